@@ -1,0 +1,64 @@
+//! The text of a description.
+
+use serde::{Deserialize, Serialize};
+use unicode_normalization::{UnicodeNormalization, is_nfc};
+
+use crate::error::check_size;
+use crate::{BodyHash, RecordError, encode};
+
+/// Limit on the UTF-8 length of a title.
+pub const MAX_TITLE_BYTES: usize = 500;
+/// Limit on the number of tags.
+pub const MAX_TAG_COUNT: usize = 64;
+/// Limit on the UTF-8 length of one tag.
+pub const MAX_TAG_BYTES: usize = 100;
+/// Limit on the UTF-8 length of a synopsis.
+pub const MAX_SYNOPSIS_BYTES: usize = 16_000;
+/// Limit on the UTF-8 length of an edit summary.
+pub const MAX_SUMMARY_BYTES: usize = 500;
+/// Upper bound on the encoding of a body within the limits above, length prefixes included.
+pub const MAX_ENCODED_BODY_BYTES: usize = MAX_TITLE_BYTES
+    + MAX_TAG_COUNT * (MAX_TAG_BYTES + 1)
+    + MAX_SYNOPSIS_BYTES
+    + MAX_SUMMARY_BYTES
+    + 16;
+
+/// One version of a video's description.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Body {
+    pub title: String,
+    pub tags: Vec<String>,
+    pub synopsis: String,
+    /// The author's reason for this edit. May be empty.
+    pub summary: String,
+    /// Whether this version removes the description from the catalog.
+    pub deleted: bool,
+}
+
+impl Body {
+    /// Converts all text to Unicode NFC. Authors do this before signing; receivers never do.
+    pub fn normalize(&mut self) {
+        let fields = [&mut self.title, &mut self.synopsis, &mut self.summary];
+        for text in fields.into_iter().chain(&mut self.tags) {
+            if !is_nfc(text) {
+                *text = text.nfc().collect();
+            }
+        }
+    }
+
+    /// Checks every size limit.
+    pub fn check_limits(&self) -> Result<(), RecordError> {
+        check_size("title", self.title.len(), MAX_TITLE_BYTES)?;
+        check_size("the tag list", self.tags.len(), MAX_TAG_COUNT)?;
+        for tag in &self.tags {
+            check_size("a tag", tag.len(), MAX_TAG_BYTES)?;
+        }
+        check_size("synopsis", self.synopsis.len(), MAX_SYNOPSIS_BYTES)?;
+        check_size("summary", self.summary.len(), MAX_SUMMARY_BYTES)
+    }
+
+    /// Returns the hash that an edit's header commits to.
+    pub fn compute_hash(&self) -> BodyHash {
+        BodyHash(blake3::hash(&encode(self)).into())
+    }
+}

@@ -1,0 +1,47 @@
+//! The error type of this crate.
+
+/// The reason why bytes or values are not an acceptable record. No state has changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error("the record is truncated or malformed: {0}")]
+    Malformed(String),
+    #[error("the record is not in canonical encoding")]
+    NotCanonical,
+    #[error("format version {found} is not supported; this release reads version {supported}")]
+    UnsupportedVersion { found: u8, supported: u8 },
+    #[error("{field} has size {size}, which exceeds the limit of {limit}")]
+    TooLarge {
+        field: &'static str,
+        size: usize,
+        limit: usize,
+    },
+    #[error(
+        "the {0} signature is invalid: the record is forged, altered, unsigned or from another community"
+    )]
+    InvalidSignature(&'static str),
+    #[error("the body does not match the body hash in the signed header")]
+    BodyHashMismatch,
+    #[error("the record is inconsistent: {0}")]
+    Inconsistent(&'static str),
+    #[error("{0} is at its maximum; a moderator must publish a fix, or the owner a new roster")]
+    CounterExhausted(&'static str),
+    #[error("invalid {name}: expected {expected}")]
+    InvalidId {
+        name: &'static str,
+        expected: &'static str,
+    },
+    #[error("invalid ticket: {0}")]
+    InvalidTicket(String),
+}
+
+/// Returns [`RecordError::TooLarge`] if `size` exceeds `limit`.
+pub(crate) fn check_size(
+    field: &'static str,
+    size: usize,
+    limit: usize,
+) -> Result<(), RecordError> {
+    if size > limit {
+        return Err(RecordError::TooLarge { field, size, limit });
+    }
+    Ok(())
+}

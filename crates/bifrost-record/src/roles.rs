@@ -1,0 +1,322 @@
+//! The role table, a function of the set of authority records, and the validity of edits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AuthorityRecord, BlockTarget, Grant, PeerId, Policy, RecordId, Roster, VerifiedAuthority,
+    VerifiedEdit,
+};
+
+const ALL_RECORD_IDS: RangeInclusive<RecordId> = RecordId([0; 32])..=RecordId([0xff; 32]);
+
+/// What a key may do, in ascending order of authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Blocked,
+    Guest,
+    Member,
+    Moderator,
+    Owner,
+}
+
+/// Whether an authentic edit counts as a version of its description.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Validity {
+    Valid,
+    /// No current member has signed or endorsed it.
+    Pending,
+    /// It is an ordinary edit of a protected description.
+    Proposal,
+    /// Its anchor has a later term than the roster, or no moderator's authority.
+    UnauthorizedAnchor,
+}
+
+/// The result of [`RoleTable::insert`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Insertion {
+    Added,
+    AlreadyPresent,
+    /// The signer lacks the role for this record under the current roster. Nothing changed.
+    Unauthorized,
+}
+
+/// The roles of all keys. Tables with equal digests give equal answers.
+#[derive(Clone, Debug)]
+pub struct RoleTable {
+    owner: PeerId,
+    /// The records that are in force or revoked: the set that peers replicate.
+    records: BTreeMap<RecordId, VerifiedAuthority>,
+    /// Records of removed moderators. A later roster or survivor list can reinstate them.
+    suspended: BTreeMap<RecordId, VerifiedAuthority>,
+    roster: Option<(RecordId, Roster)>,
+    survivors: BTreeSet<RecordId>,
+    revoked: BTreeSet<RecordId>,
+    grants: BTreeSet<(PeerId, RecordId)>,
+    blocks: BTreeSet<(BlockTarget, RecordId)>,
+    digest: u128,
+}
+
+impl RoleTable {
+    /// Returns the table of a new community: term 0, with the owner as the only moderator.
+    pub fn new(owner: PeerId) -> Self {
+        Self {
+            owner,
+            records: BTreeMap::new(),
+            suspended: BTreeMap::new(),
+            roster: None,
+            survivors: BTreeSet::new(),
+            revoked: BTreeSet::new(),
+            grants: BTreeSet::new(),
+            blocks: BTreeSet::new(),
+            digest: 0,
+        }
+    }
+
+    /// Builds the table from stored records, in any order.
+    pub fn from_records(owner: PeerId, records: Vec<VerifiedAuthority>) -> Self {
+        let mut table = Self::new(owner);
+        let (owner_records, other_records): (Vec<_>, Vec<_>) = records
+            .into_iter()
+            .partition(|record| record.get_signer() == owner);
+        for record in owner_records {
+            table.add_to_indexes(record);
+        }
+        table.suspended = other_records
+            .into_iter()
+            .map(|record| (record.id(), record))
+            .collect();
+        table.reapply_authorization();
+        table
+    }
+
+    /// Adds `record` if its signer has the authority for it.
+    pub fn insert(&mut self, record: VerifiedAuthority) -> Insertion {
+        if self.records.contains_key(&record.id()) {
+            return Insertion::AlreadyPresent;
+        }
+        if !self.is_authorized(&record, &record.id()) {
+            return Insertion::Unauthorized;
+        }
+        let affects_other_records = matches!(
+            *record,
+            AuthorityRecord::Roster(_) | AuthorityRecord::SurvivorList(_)
+        );
+        self.add_to_indexes(record);
+        if affects_other_records {
+            self.reapply_authorization();
+        }
+        Insertion::Added
+    }
+
+    /// Returns whether the signer of `record`, whose id is `id`, may issue it.
+    pub fn is_authorized(&self, record: &AuthorityRecord, id: &RecordId) -> bool {
+        match record {
+            AuthorityRecord::Roster(_) | AuthorityRecord::SurvivorList(_) => {
+                record.get_signer() == self.owner
+            }
+            _ => self.is_moderator(&record.get_signer()) || self.survivors.contains(id),
+        }
+    }
+
+    /// Applies the rules of validity to `edit`.
+    pub fn check_edit(&self, edit: &VerifiedEdit) -> Validity {
+        if let (Some(rank), Some(fix)) = (edit.version().anchor, edit.get_fix_header()) {
+            let has_authority =
+                self.is_moderator(&fix.payload.author) || self.survivors.contains(&rank.id);
+            if rank.term > self.get_term() || !has_authority {
+                return Validity::UnauthorizedAnchor;
+            }
+            if rank.protected && !edit.is_fix() {
+                return Validity::Proposal;
+            }
+        }
+        if self.is_member(&edit.author())
+            || self.is_member(&edit.sponsor())
+            || self.survivors.contains(&edit.id())
+        {
+            Validity::Valid
+        } else {
+            Validity::Pending
+        }
+    }
+
+    /// Returns the role of `peer`. An unknown key is a guest.
+    pub fn get_role(&self, peer: &PeerId) -> Role {
+        if *peer == self.owner {
+            Role::Owner
+        } else if self.is_moderator(peer) {
+            Role::Moderator
+        } else if self.is_blocked(BlockTarget::Key(*peer))
+            || self
+                .list_grants(peer)
+                .filter_map(|(_, grant)| grant.invite)
+                .any(|invite| self.is_blocked(BlockTarget::Invite(invite)))
+        {
+            Role::Blocked
+        } else if self.list_grants(peer).next().is_some() {
+            Role::Member
+        } else {
+            Role::Guest
+        }
+    }
+
+    /// Returns whether `peer` is a member, a moderator or the owner.
+    pub fn is_member(&self, peer: &PeerId) -> bool {
+        self.get_role(peer) >= Role::Member
+    }
+
+    /// Returns whether `peer` is a moderator or the owner.
+    pub fn is_moderator(&self, peer: &PeerId) -> bool {
+        *peer == self.owner || self.get_moderators().contains(peer)
+    }
+
+    /// Returns whether a block of `target` is in force.
+    pub fn is_blocked(&self, target: BlockTarget) -> bool {
+        self.list_blocks(target).next().is_some()
+    }
+
+    /// Returns whether a survivor list names `id`.
+    pub fn is_survivor(&self, id: &RecordId) -> bool {
+        self.survivors.contains(id)
+    }
+
+    /// Returns whether a revocation names `id`.
+    pub fn is_revoked(&self, id: &RecordId) -> bool {
+        self.revoked.contains(id)
+    }
+
+    /// Returns the community's owner.
+    pub fn get_owner(&self) -> PeerId {
+        self.owner
+    }
+
+    /// Returns the term of the current roster.
+    pub fn get_term(&self) -> u64 {
+        self.roster.as_ref().map_or(0, |(_, roster)| roster.term)
+    }
+
+    /// Returns the moderators besides the owner.
+    pub fn get_moderators(&self) -> &[PeerId] {
+        self.roster
+            .as_ref()
+            .map_or(&[], |(_, roster)| &roster.moderators)
+    }
+
+    /// Returns the policy of the current roster.
+    pub fn get_policy(&self) -> Policy {
+        self.roster
+            .as_ref()
+            .map_or_else(Policy::default, |(_, roster)| roster.policy)
+    }
+
+    /// Returns the newest grant of `peer` that is not revoked.
+    pub fn get_grant(&self, peer: &PeerId) -> Option<&Grant> {
+        self.list_grants(peer)
+            .max_by_key(|(id, grant)| (grant.timestamp_ms, *id))
+            .map(|(_, grant)| grant)
+    }
+
+    /// Lists the grants of `peer` that are not revoked.
+    pub fn list_grants(&self, peer: &PeerId) -> impl Iterator<Item = (RecordId, &Grant)> + use<'_> {
+        self.list_unrevoked(&self.grants, *peer)
+            .filter_map(|id| match &*self.records[&id] {
+                AuthorityRecord::Grant(grant) => Some((id, &grant.payload)),
+                _ => None,
+            })
+    }
+
+    /// Lists the blocks of `target` that have not been lifted.
+    pub fn list_blocks(&self, target: BlockTarget) -> impl Iterator<Item = RecordId> {
+        self.list_unrevoked(&self.blocks, target)
+    }
+
+    /// Returns the only owner, moderator or grantee whose key starts with `prefix`.
+    pub fn find_key_by_prefix(&self, prefix: &[u8]) -> Option<PeerId> {
+        let first = PeerId(std::array::from_fn(|index| {
+            prefix.get(index).copied().unwrap_or(0)
+        }));
+        let has_prefix = |key: &&PeerId| key.0.starts_with(prefix);
+        let grantees = self
+            .grants
+            .range((first, *ALL_RECORD_IDS.start())..)
+            .map(|(key, _)| key)
+            .take_while(has_prefix);
+        let mut keys = self
+            .get_moderators()
+            .iter()
+            .chain([&self.owner])
+            .filter(has_prefix)
+            .chain(grantees);
+        let key = keys.next()?;
+        keys.all(|other| other == key).then_some(*key)
+    }
+
+    /// Returns the replicated records by id.
+    pub fn get_records(&self) -> &BTreeMap<RecordId, VerifiedAuthority> {
+        &self.records
+    }
+
+    /// Returns the wrapping sum of the first 16 bytes of the ids in [`Self::get_records`].
+    pub fn get_digest(&self) -> u128 {
+        self.digest
+    }
+
+    fn list_unrevoked<'a, K: Ord + Copy>(
+        &'a self,
+        index: &'a BTreeSet<(K, RecordId)>,
+        key: K,
+    ) -> impl Iterator<Item = RecordId> + use<'a, K> {
+        index
+            .range((key, *ALL_RECORD_IDS.start())..=(key, *ALL_RECORD_IDS.end()))
+            .map(|(_, id)| *id)
+            .filter(|id| !self.revoked.contains(id))
+    }
+
+    fn add_to_indexes(&mut self, record: VerifiedAuthority) {
+        let id = record.id();
+        match &*record {
+            AuthorityRecord::Roster(roster) => {
+                let current_rank = self.roster.as_ref().map(|(id, roster)| (roster.term, *id));
+                if Some((roster.payload.term, id)) > current_rank {
+                    self.roster = Some((id, roster.payload.clone()));
+                }
+            }
+            AuthorityRecord::SurvivorList(list) => self.survivors.extend(&list.payload.records),
+            AuthorityRecord::Grant(grant) => self.grants.extend([(grant.payload.member, id)]),
+            AuthorityRecord::Block(block) => self.blocks.extend([(block.payload.target, id)]),
+            AuthorityRecord::Revocation(revocation) => {
+                self.revoked.extend([revocation.payload.record])
+            }
+        }
+        if self.records.insert(id, record).is_none() {
+            let summand = u128::from_be_bytes(std::array::from_fn(|index| id.0[index]));
+            self.digest = self.digest.wrapping_add(summand);
+        }
+    }
+
+    /// Suspends the records that lost their authority, and reinstates those that regained it.
+    fn reapply_authorization(&mut self) {
+        if self
+            .records
+            .iter()
+            .any(|(id, record)| !self.is_authorized(record, id))
+        {
+            self.suspended.append(&mut self.records);
+            self.revoked.clear();
+            self.grants.clear();
+            self.blocks.clear();
+            self.digest = 0;
+        }
+        for (id, record) in std::mem::take(&mut self.suspended) {
+            if self.is_authorized(&record, &id) {
+                self.add_to_indexes(record);
+            } else {
+                self.suspended.insert(id, record);
+            }
+        }
+    }
+}
