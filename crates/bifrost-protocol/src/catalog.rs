@@ -1,0 +1,69 @@
+//! The one path by which an edit becomes a winner.
+
+use bifrost_record::{Validity, VerifiedEdit};
+
+use crate::store::{StoreError, Write};
+use crate::{Event, Peer};
+
+/// The result of offering a verified edit to the catalog.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Acceptance {
+    /// The edit is staged as the new winner.
+    Won { previous: Option<VerifiedEdit> },
+    /// The edit already was the winner.
+    AlreadyWinner,
+    /// The edit is valid, but `winner` has a higher version. It is kept as history.
+    Superseded { winner: VerifiedEdit },
+    /// The edit is not valid under the current roles. Nothing changed.
+    Refused(Validity),
+    /// The store has too many staged writes. Nothing changed.
+    StoreBusy,
+    /// The current winner cannot be read, so the order is unknown. Nothing changed.
+    StoreFailed(StoreError),
+}
+
+impl Peer {
+    /// Stages `edit` as the winner if it is valid and has the highest version. Sends nothing.
+    pub(crate) fn accept_edit(&mut self, edit: &VerifiedEdit) -> Acceptance {
+        let validity = self.roles.check_edit(edit);
+        if validity != Validity::Valid {
+            return Acceptance::Refused(validity);
+        }
+        if !self.store.is_accepting_writes() {
+            return Acceptance::StoreBusy;
+        }
+        match self.reader.get_winner(edit.key()) {
+            Err(error) => Acceptance::StoreFailed(error),
+            Ok(Some(winner)) if winner.id() == edit.id() => Acceptance::AlreadyWinner,
+            Ok(Some(winner)) if winner.version() > edit.version() => {
+                if self.reader.get_edit(&edit.id()) == Ok(None) {
+                    self.write(Write::History {
+                        edit: edit.clone(),
+                        unix_ms: self.unix_ms,
+                    });
+                }
+                Acceptance::Superseded { winner }
+            }
+            Ok(previous) => {
+                self.stage_winner(edit);
+                Acceptance::Won { previous }
+            }
+        }
+    }
+
+    /// Stages `edit`, which the caller has found valid and higher than the current winner.
+    pub(crate) fn stage_winner(&mut self, edit: &VerifiedEdit) {
+        self.write(Write::Winner {
+            edit: edit.clone(),
+            unix_ms: self.unix_ms,
+        });
+        self.metrics.add("winners", "staged", 1);
+        self.on_winner_staged(edit);
+        let edit = edit.clone();
+        self.run_when_durable(move |peer| {
+            if peer.is_ready() {
+                peer.emit(Event::Shown(edit));
+            }
+        });
+    }
+}

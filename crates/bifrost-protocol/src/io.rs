@@ -1,0 +1,114 @@
+//! What passes between a [`Peer`] and its driver.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bifrost_record::{EditId, PeerId, VerifiedEdit};
+use bytes::Bytes;
+
+use crate::Peer;
+use crate::store::WriteSequence;
+
+/// An authenticated connection. The driver chooses ids, and never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// A way to send on a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// Unacknowledged and unordered, up to [`crate::MAX_DATAGRAM_BYTES`].
+    Datagram,
+    /// Reliable and ordered, up to [`crate::MAX_FRAME_BYTES`].
+    Control,
+    /// The same as `Control`, but sent after it.
+    Bulk,
+}
+
+/// Why this peer closes a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum CloseReason {
+    /// The link is not needed, or there is no slot for it.
+    Surplus = 1,
+    Duplicate = 2,
+    Timeout = 3,
+    /// The neighbor sent a malformed message or an invalid signature.
+    Violation = 4,
+}
+
+/// Something that happened outside the peer.
+pub enum Input {
+    /// A handshake finished, and proved that the other side holds the key `peer`.
+    LinkOpened {
+        link: LinkId,
+        peer: PeerId,
+        address: SocketAddr,
+        is_inbound: bool,
+        round_trip: Duration,
+    },
+    /// An [`Output::Dial`] failed. The peer also applies its own timeout.
+    DialFailed { address: SocketAddr },
+    /// The other side or the transport closed a link.
+    LinkClosed { link: LinkId },
+    /// The bytes of one [`Output::Send`] arrived, on any channel.
+    Received { link: LinkId, payload: Bytes },
+    /// The bytes of one [`Output::SendProbe`] arrived. Nothing authenticates `address`.
+    ProbeReceived { address: SocketAddr, payload: Bytes },
+    /// All writes up to and including this one are on disk.
+    Durable(WriteSequence),
+    /// The result of [`Job::run`].
+    JobFinished(JobResult),
+}
+
+/// Something that the driver must do.
+pub enum Output {
+    Dial {
+        address: SocketAddr,
+    },
+    /// The peer has already forgotten the link, and expects no [`Input::LinkClosed`].
+    Close {
+        link: LinkId,
+        reason: CloseReason,
+    },
+    Send {
+        link: LinkId,
+        channel: Channel,
+        payload: Bytes,
+    },
+    /// One connectionless, unencrypted packet of a few bytes.
+    SendProbe {
+        address: SocketAddr,
+        payload: Bytes,
+    },
+    /// Work for another thread. Jobs may finish in any order.
+    RunJob(Job),
+    Event(Event),
+}
+
+/// A change that users can observe.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// The peer left the `syncing` state. Everything that it fetched is on disk.
+    Ready,
+    /// A new winner is on disk. Not emitted while the peer is `syncing`.
+    Shown(VerifiedEdit),
+    /// The state, acknowledgements or visibility of one of this peer's own edits changed.
+    EditStatusChanged(EditId),
+    /// The role table changed.
+    RolesChanged,
+}
+
+/// A computation that may read the store and take milliseconds.
+pub struct Job(pub(crate) Box<dyn FnOnce() -> JobResult + Send>);
+
+/// The outcome of a [`Job`], to be passed to the peer that issued it.
+pub struct JobResult(pub(crate) Continuation);
+
+pub(crate) type Continuation = Box<dyn FnOnce(&mut Peer) + Send>;
+
+impl Job {
+    /// Runs the computation on the calling thread.
+    pub fn run(self) -> JobResult {
+        (self.0)()
+    }
+}

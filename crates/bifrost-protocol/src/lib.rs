@@ -1,0 +1,40 @@
+//! The bifrost gossip protocol as a state machine without I/O, clock or global randomness.
+//!
+//! A driver owns one [`Peer`], and repeats these steps:
+//!
+//! 1. [`Peer::set_clock`];
+//! 2. any number of [`Peer::handle_input`] calls and commands, such as submitting an edit;
+//! 3. [`Peer::handle_timeouts`];
+//! 4. [`Peer::poll_output`] until it returns `None`;
+//! 5. wait for input, or until [`Peer::get_next_deadline`].
+//!
+//! The daemon and the simulator are two such drivers. Equal seeds and inputs give equal outputs.
+
+#![allow(dead_code)] // Some modules are not implemented yet.
+
+pub mod admission;
+pub mod authority;
+pub mod broadcast;
+mod catalog;
+mod config;
+pub mod custody;
+mod io;
+mod link;
+pub mod message;
+mod metrics;
+pub mod overlay;
+mod peer;
+pub mod store;
+pub mod sync;
+mod time;
+mod token_bucket;
+pub mod transfers;
+
+pub use catalog::Acceptance;
+pub use config::Config;
+pub use io::{Channel, CloseReason, Event, Input, Job, JobResult, LinkId, Output};
+pub use link::NeighborInfo;
+pub use message::{MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, WIRE_FORMAT_VERSION};
+pub use metrics::Metrics;
+pub use peer::{Peer, PeerSetup};
+pub use time::{Clock, Instant};

@@ -1,0 +1,146 @@
+//! The state of one connection, and the ways to send on it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bifrost_record::{PeerId, Role, encode};
+
+use crate::message::Message;
+use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
+
+/// An open connection to a neighbor.
+pub(crate) struct Link {
+    pub peer: PeerId,
+    pub address: SocketAddr,
+    pub is_inbound: bool,
+    pub opened_at: Instant,
+    /// The lowest round-trip time seen.
+    pub round_trip: Duration,
+    /// What the neighbor last said of itself; `None` until its first status arrives.
+    pub status: Option<crate::overlay::Status>,
+    /// False while the neighbor fails to answer pings, but the link has not yet timed out.
+    pub is_responsive: bool,
+    pub received_at: Instant,
+    pub sent_at: Instant,
+    /// The overlay does not close this link as surplus before this time.
+    pub pinned_until: Instant,
+    /// Encoded messages for the next datagram.
+    pub datagram: Vec<u8>,
+}
+
+/// A neighbor, as users see it.
+#[derive(Clone, Debug)]
+pub struct NeighborInfo {
+    pub peer: PeerId,
+    pub role: Role,
+    pub address: SocketAddr,
+    pub is_inbound: bool,
+    pub is_ready: bool,
+    pub round_trip: Duration,
+    pub age: Duration,
+}
+
+impl Link {
+    /// Returns whether the neighbor says that it has left the `syncing` state.
+    pub fn is_ready(&self) -> bool {
+        self.status.is_some_and(|status| status.is_ready)
+    }
+}
+
+impl Peer {
+    /// Lists the open links.
+    pub fn list_neighbors(&self) -> Vec<NeighborInfo> {
+        let describe = |link: &Link| NeighborInfo {
+            peer: link.peer,
+            role: self.roles.get_role(&link.peer),
+            address: link.address,
+            is_inbound: link.is_inbound,
+            is_ready: link.is_ready(),
+            round_trip: link.round_trip,
+            age: self.now - link.opened_at,
+        };
+        self.links.values().map(describe).collect()
+    }
+
+    /// Returns the link to `peer`. There is at most one.
+    pub(crate) fn find_link(&self, peer: &PeerId) -> Option<LinkId> {
+        self.links
+            .iter()
+            .find(|(_, link)| link.peer == *peer)
+            .map(|(id, _)| *id)
+    }
+
+    /// Keeps the overlay from closing `link` as surplus for `duration`.
+    pub(crate) fn pin_link(&mut self, link: LinkId, duration: Duration) {
+        if let Some(state) = self.links.get_mut(&link) {
+            state.pinned_until = state.pinned_until.max(self.now + duration);
+        }
+    }
+
+    /// Sends `message`, unless `link` is closed. Datagram messages of one driver iteration share a
+    /// packet, and one that is too large for a datagram goes on [`Channel::Control`].
+    pub(crate) fn send(&mut self, link: LinkId, channel: Channel, message: impl Into<Message>) {
+        let message = message.into();
+        self.send_encoded(link, channel, message.get_kind(), &encode(&message));
+    }
+
+    /// Adds `message` to the next datagram on `link`, at the latest the next heartbeat.
+    /// It causes no packet of its own, which saves about 50 bytes.
+    pub(crate) fn send_deferred(&mut self, link: LinkId, message: impl Into<Message>) {
+        let was_due = self.links_to_flush.contains(&link);
+        self.send(link, Channel::Datagram, message);
+        if !was_due {
+            self.links_to_flush.remove(&link);
+        }
+    }
+
+    /// Like [`Self::send`], for an encoded [`Message`] whose bytes count under `kind`.
+    pub(crate) fn send_encoded(
+        &mut self,
+        link: LinkId,
+        channel: Channel,
+        kind: &'static str,
+        bytes: &[u8],
+    ) {
+        let Some(buffered_bytes) = self.links.get(&link).map(|state| state.datagram.len()) else {
+            return;
+        };
+        self.metrics.add("sent_message_bytes", kind, bytes.len());
+        if channel != Channel::Datagram || bytes.len() > MAX_DATAGRAM_BYTES {
+            let channel = if channel == Channel::Bulk {
+                channel
+            } else {
+                Channel::Control
+            };
+            self.outputs.push_back(Output::Send {
+                link,
+                channel,
+                payload: bytes.to_vec().into(),
+            });
+            return;
+        }
+        if buffered_bytes + bytes.len() > MAX_DATAGRAM_BYTES {
+            self.flush_datagram(link);
+        }
+        if let Some(state) = self.links.get_mut(&link) {
+            state.datagram.extend_from_slice(bytes);
+            self.links_to_flush.insert(link);
+        }
+    }
+
+    pub(crate) fn flush_datagram(&mut self, link: LinkId) {
+        if let Some(state) = self
+            .links
+            .get_mut(&link)
+            .filter(|state| !state.datagram.is_empty())
+        {
+            state.sent_at = self.now;
+            let payload = std::mem::take(&mut state.datagram).into();
+            self.outputs.push_back(Output::Send {
+                link,
+                channel: Channel::Datagram,
+                payload,
+            });
+        }
+    }
+}

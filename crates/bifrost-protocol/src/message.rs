@@ -1,0 +1,76 @@
+//! The wire format. A datagram or frame is a sequence of postcard-encoded [`Message`]s.
+//!
+//! The order of variants and fields, here and in each module's message type, is the format.
+
+use serde::{Deserialize, Serialize};
+
+use crate::admission::AdmissionMessage;
+use crate::authority::AuthorityMessage;
+use crate::broadcast::BroadcastMessage;
+use crate::custody::CustodyMessage;
+use crate::overlay::OverlayMessage;
+use crate::sync::SyncMessage;
+use crate::transfers::TransfersMessage;
+
+/// The version of the wire format. The transport's handshake requires equal versions.
+pub const WIRE_FORMAT_VERSION: u8 = 1;
+/// Limit on a payload on [`crate::Channel::Datagram`].
+pub const MAX_DATAGRAM_BYTES: usize = 1350;
+/// Limit on a payload on a reliable channel.
+pub const MAX_FRAME_BYTES: usize = 1 << 20;
+
+macro_rules! define_messages {
+    ($($variant:ident($type:ident) = $name:literal,)*) => {
+        /// A message for one of the protocol's modules.
+        #[derive(Debug, Serialize, Deserialize)]
+        pub enum Message {
+            $($variant($type),)*
+        }
+
+        impl Message {
+            /// Returns the label under which metrics count this message's bytes.
+            pub fn get_kind(&self) -> &'static str {
+                match self {
+                    $(Self::$variant(_) => $name,)*
+                }
+            }
+        }
+
+        $(impl From<$type> for Message {
+            fn from(message: $type) -> Self {
+                Self::$variant(message)
+            }
+        })*
+    };
+}
+
+define_messages! {
+    Overlay(OverlayMessage) = "overlay",
+    Broadcast(BroadcastMessage) = "broadcast",
+    Sync(SyncMessage) = "sync",
+    Custody(CustodyMessage) = "custody",
+    Authority(AuthorityMessage) = "authority",
+    Admission(AdmissionMessage) = "admission",
+    Transfers(TransfersMessage) = "transfers",
+}
+
+/// The sender broke the protocol. The receiver closes the link and refuses the key for a while.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Violation(pub String);
+
+impl From<bifrost_record::RecordError> for Violation {
+    fn from(error: bifrost_record::RecordError) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl Message {
+    /// Removes the first message from `payload`.
+    pub fn take_from(payload: &mut &[u8]) -> Result<Self, Violation> {
+        let (message, rest) = postcard::take_from_bytes(payload)
+            .map_err(|error| Violation(format!("malformed message: {error}")))?;
+        *payload = rest;
+        Ok(message)
+    }
+}

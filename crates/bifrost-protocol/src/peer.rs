@@ -1,0 +1,366 @@
+//! The state of one peer, and the dispatch of inputs to its modules.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bifrost_record::{
+    Charter, CommunityId, Identity, PeerId, RoleTable, Ticket, Verified, VerifiedEdit,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+use crate::io::Continuation;
+use crate::link::Link;
+use crate::message::{Message, Violation};
+use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
+use crate::time::TimerTable;
+use crate::{Clock, Config, Event, Input, Instant, Job, JobResult, LinkId, Metrics, Output};
+use crate::{admission, authority, broadcast, custody, overlay, sync, transfers};
+
+/// All that a [`Peer`] needs in order to start.
+pub struct PeerSetup {
+    pub config: Config,
+    pub identity: Identity,
+    /// The ticket that this peer joined with. A founder's has no address and no invite.
+    pub ticket: Ticket,
+    pub store: Box<dyn Store>,
+    /// The role table, if the driver has it. A simulator shares one among its peers, which copy it
+    /// on their first change. With `None` it is loaded from `store`.
+    pub roles: Option<Arc<RoleTable>>,
+    /// Secret random bytes; new on every start.
+    pub seed: [u8; 32],
+    pub clock: Clock,
+}
+
+/// One member of the network. Each module adds its own state and methods.
+pub struct Peer {
+    pub(crate) config: Config,
+    pub(crate) identity: Identity,
+    pub(crate) ticket: Ticket,
+    pub(crate) community: CommunityId,
+    pub(crate) roles: Arc<RoleTable>,
+    pub(crate) store: Box<dyn Store>,
+    pub(crate) reader: Arc<dyn StoreReader>,
+    pub(crate) rng: ChaCha12Rng,
+    pub(crate) now: Instant,
+    pub(crate) unix_ms: u64,
+    pub(crate) started_at: Instant,
+    pub(crate) links: BTreeMap<LinkId, Link>,
+    pub(crate) links_to_flush: BTreeSet<LinkId>,
+    pub(crate) outputs: VecDeque<Output>,
+    pub(crate) metrics: Metrics,
+    timers: TimerTable<Timer>,
+    staged_sequence: WriteSequence,
+    durable_sequence: WriteSequence,
+    durable_continuations: VecDeque<(WriteSequence, Continuation)>,
+
+    pub(crate) overlay: overlay::OverlayState,
+    pub(crate) broadcast: broadcast::BroadcastState,
+    pub(crate) sync: sync::SyncState,
+    pub(crate) custody: custody::CustodyState,
+    pub(crate) authority: authority::AuthorityState,
+    pub(crate) admission: admission::AdmissionState,
+    pub(crate) transfers: transfers::TransfersState,
+}
+
+/// A timer of one of the modules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Overlay(overlay::OverlayTimer),
+    Broadcast(broadcast::BroadcastTimer),
+    Sync(sync::SyncTimer),
+    Custody(custody::CustodyTimer),
+    Authority(authority::AuthorityTimer),
+    Admission(admission::AdmissionTimer),
+    Transfers(transfers::TransfersTimer),
+}
+
+/// The driver's interface.
+impl Peer {
+    /// Loads the peer's state from the store, and starts to look for neighbors.
+    pub fn new(setup: PeerSetup) -> Result<Self, StoreError> {
+        let PeerSetup {
+            config,
+            identity,
+            ticket,
+            store,
+            roles,
+            seed,
+            clock,
+        } = setup;
+        let reader = store.get_reader();
+        let roles = match roles {
+            Some(roles) => roles,
+            None => Arc::new(authority::load_role_table(&*reader, &ticket.charter)?),
+        };
+        let mut peer = Self {
+            community: ticket.charter.community_id(),
+            overlay: overlay::OverlayState::default(),
+            broadcast: broadcast::BroadcastState::new(&config.broadcast),
+            sync: sync::SyncState::default(),
+            custody: custody::CustodyState::default(),
+            authority: authority::AuthorityState::default(),
+            admission: admission::AdmissionState::default(),
+            transfers: transfers::TransfersState::default(),
+            config,
+            identity,
+            ticket,
+            roles,
+            store,
+            reader,
+            rng: ChaCha12Rng::from_seed(seed),
+            now: clock.now,
+            unix_ms: clock.unix_ms,
+            started_at: clock.now,
+            links: BTreeMap::new(),
+            links_to_flush: BTreeSet::new(),
+            outputs: VecDeque::new(),
+            metrics: Metrics::default(),
+            timers: TimerTable::new(),
+            staged_sequence: WriteSequence(0),
+            durable_sequence: WriteSequence(0),
+            durable_continuations: VecDeque::new(),
+        };
+        peer.start_overlay()?;
+        peer.start_broadcast();
+        peer.start_authority()?;
+        peer.start_transfers()?;
+        peer.start_custody()?;
+        peer.start_admission()?;
+        peer.start_sync()?;
+        Ok(peer)
+    }
+
+    /// Sets the time for the calls that follow.
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.now = self.now.max(clock.now);
+        self.unix_ms = clock.unix_ms;
+    }
+
+    /// Processes one input.
+    pub fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::LinkOpened {
+                link,
+                peer,
+                address,
+                is_inbound,
+                round_trip,
+            } => {
+                self.open_link(link, peer, address, is_inbound, round_trip);
+            }
+            Input::DialFailed { address } => self.handle_dial_failure(address),
+            Input::LinkClosed { link } => self.remove_link(link),
+            Input::Received { link, payload } => {
+                if let Err(violation) = self.handle_payload(link, &payload) {
+                    self.ban_neighbor(link, &violation);
+                }
+            }
+            Input::ProbeReceived { address, payload } => self.handle_probe(address, &payload),
+            Input::Durable(sequence) => self.durable_sequence = self.durable_sequence.max(sequence),
+            Input::JobFinished(JobResult(continuation)) => continuation(self),
+        }
+        self.run_durable_continuations();
+    }
+
+    /// Fires the timers that have expired.
+    pub fn handle_timeouts(&mut self) {
+        while let Some(timer) = self.timers.pop_expired(self.now) {
+            match timer {
+                Timer::Overlay(timer) => self.handle_overlay_timer(timer),
+                Timer::Broadcast(timer) => self.handle_broadcast_timer(timer),
+                Timer::Sync(timer) => self.handle_sync_timer(timer),
+                Timer::Custody(timer) => self.handle_custody_timer(timer),
+                Timer::Authority(timer) => self.handle_authority_timer(timer),
+                Timer::Admission(timer) => self.handle_admission_timer(timer),
+                Timer::Transfers(timer) => self.handle_transfers_timer(timer),
+            }
+        }
+    }
+
+    /// Returns the next action for the driver.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.run_durable_continuations();
+        while let Some(link) = self.links_to_flush.pop_first() {
+            self.flush_datagram(link);
+        }
+        self.outputs.pop_front()
+    }
+
+    /// Returns the time at which [`Self::handle_timeouts`] next has work.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.timers.get_next_deadline()
+    }
+
+    /// Stages the state that is worth keeping before a clean stop. The driver then flushes the
+    /// store and closes all links.
+    pub fn prepare_shutdown(&mut self) {
+        self.save_address_book();
+        self.stop_sync();
+    }
+
+    /// Returns this peer's public key.
+    pub fn peer_id(&self) -> PeerId {
+        self.identity.peer_id()
+    }
+
+    /// Returns the community's charter.
+    pub fn get_charter(&self) -> &Verified<Charter> {
+        &self.ticket.charter
+    }
+
+    /// Returns the current roles.
+    pub fn get_roles(&self) -> &Arc<RoleTable> {
+        &self.roles
+    }
+
+    /// Returns the protocol's counters.
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+
+    /// Runs `continuation` once all writes staged so far are on disk; never within this call.
+    pub fn run_when_durable(&mut self, continuation: impl FnOnce(&mut Self) + Send + 'static) {
+        self.durable_continuations
+            .push_back((self.staged_sequence, Box::new(continuation)));
+    }
+}
+
+/// Services for the modules.
+impl Peer {
+    pub(crate) fn write(&mut self, write: Write) {
+        self.staged_sequence = self.store.write(write);
+    }
+
+    pub(crate) fn write_metadata(&mut self, table: Table, key: &[u8], value: Option<Vec<u8>>) {
+        self.write(Write::Metadata {
+            table,
+            key: key.to_vec(),
+            value,
+        });
+    }
+
+    /// Runs `compute` off the driver's thread, then `finish` with its result.
+    pub(crate) fn run_job<T: Send + 'static>(
+        &mut self,
+        compute: impl FnOnce() -> T + Send + 'static,
+        finish: impl FnOnce(&mut Self, T) + Send + 'static,
+    ) {
+        self.outputs.push_back(Output::RunJob(Job(Box::new(move || {
+            let result = compute();
+            JobResult(Box::new(move |peer| finish(peer, result)))
+        }))));
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    /// Sets `timer` to fire after `delay`, replacing its earlier deadline.
+    pub(crate) fn set_timer(&mut self, timer: Timer, delay: Duration) {
+        self.timers.set(timer, self.now + delay);
+    }
+
+    /// Sets `timer` to fire after `delay`, unless it is set to fire sooner.
+    pub(crate) fn advance_timer(&mut self, timer: Timer, delay: Duration) {
+        if self
+            .timers
+            .get_deadline(timer)
+            .is_none_or(|deadline| deadline > self.now + delay)
+        {
+            self.set_timer(timer, delay);
+        }
+    }
+
+    pub(crate) fn cancel_timer(&mut self, timer: Timer) {
+        self.timers.cancel(timer);
+    }
+
+    fn run_durable_continuations(&mut self) {
+        loop {
+            let durable_sequence = self.durable_sequence;
+            let next = self
+                .durable_continuations
+                .pop_front_if(|(sequence, _)| *sequence <= durable_sequence);
+            let Some((_, continuation)) = next else {
+                return;
+            };
+            continuation(self);
+        }
+    }
+}
+
+/// Notifications from one module to the others.
+impl Peer {
+    fn handle_payload(&mut self, link: LinkId, mut payload: &[u8]) -> Result<(), Violation> {
+        self.record_activity(link);
+        while !payload.is_empty() && self.links.contains_key(&link) {
+            let length_before = payload.len();
+            let message = Message::take_from(&mut payload)?;
+            self.metrics.add(
+                "received_message_bytes",
+                message.get_kind(),
+                length_before - payload.len(),
+            );
+            match message {
+                Message::Overlay(message) => self.handle_overlay_message(link, message),
+                Message::Broadcast(message) => self.handle_broadcast_message(link, message),
+                Message::Sync(message) => self.handle_sync_message(link, message),
+                Message::Custody(message) => self.handle_custody_message(link, message),
+                Message::Authority(message) => self.handle_authority_message(link, message),
+                Message::Admission(message) => self.handle_admission_message(link, message),
+                Message::Transfers(message) => self.handle_transfers_message(link, message),
+            }?;
+        }
+        Ok(())
+    }
+
+    /// `link` is now in `self.links`. Its status is still unknown.
+    pub(crate) fn on_link_opened(&mut self, link: LinkId) {
+        self.add_authority_link(link);
+        self.add_broadcast_link(link);
+        self.add_sync_link(link);
+        self.add_transfers_link(link);
+    }
+
+    /// The status or the responsiveness of `link` changed.
+    pub(crate) fn on_link_changed(&mut self, link: LinkId) {
+        self.update_broadcast_link(link);
+        self.update_sync_link(link);
+        self.update_custody_link(link);
+        self.update_admission_link(link);
+    }
+
+    /// `link` is no longer in `self.links`.
+    pub(crate) fn on_link_closed(&mut self, link: LinkId) {
+        self.remove_authority_link(link);
+        self.remove_broadcast_link(link);
+        self.remove_sync_link(link);
+        self.remove_custody_link(link);
+        self.remove_admission_link(link);
+        self.remove_transfers_link(link);
+    }
+
+    /// The peer left the `syncing` state.
+    pub(crate) fn on_ready(&mut self) {
+        self.emit(Event::Ready);
+        self.send_status_to_all();
+        self.resume_custody();
+        self.resume_admission();
+    }
+
+    /// The role table changed.
+    pub(crate) fn on_roles_changed(&mut self) {
+        self.emit(Event::RolesChanged);
+        self.apply_roles_to_sync();
+        self.apply_roles_to_custody();
+        self.apply_roles_to_admission();
+    }
+
+    /// `edit` is staged as a winner. This runs for every record of a bulk download.
+    pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
+        self.note_winner_for_custody(edit);
+        self.note_winner_for_admission(edit);
+    }
+}

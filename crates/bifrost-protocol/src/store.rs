@@ -1,0 +1,187 @@
+//! What the protocol needs from durable storage.
+//!
+//! A write is *staged* when [`Store::write`] returns: [`Store::get_reader`] sees it from then on.
+//! It is *durable* once the driver reports [`crate::Input::Durable`]. Writes become durable in
+//! order, so a crash loses a suffix of them. A write never fails: on a full disk it stays staged
+//! until there is space, and [`Store::is_accepting_writes`] bounds the backlog.
+//! Users read durable state only, through an interface that the protocol does not use.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+
+/// The longest key prefix for which [`StoreReader::get_fingerprint`] answers.
+pub const MAX_FINGERPRINT_PREFIX_BITS: u32 = 16;
+
+/// The position of a write among those since the store was opened, starting at 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteSequence(pub u64);
+
+/// One change to the store.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Makes `edit` its video's winner, and moves the previous winner to the history. The caller
+    /// has checked the version order. Writing the current winner's id again replaces the stored
+    /// bytes, which changes the endorsement or repairs corruption.
+    Winner { edit: VerifiedEdit, unix_ms: u64 },
+    /// Adds a valid edit that is not the winner to the history, which has a size budget.
+    History { edit: VerifiedEdit, unix_ms: u64 },
+    /// Keeps `edit` for good, whether or not it is valid, so that `get_edit` always finds it.
+    /// It does not by itself become a version of its video.
+    Retain { edit: VerifiedEdit },
+    /// Sets, or with `None` deletes, one value that belongs to a protocol module.
+    Metadata {
+        table: Table,
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    },
+    /// Whether history is exempt from its size budget. Holds until the store is closed.
+    SetArchive(bool),
+}
+
+/// A namespace of opaque keys and values. The numbers are part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Table {
+    /// Record id to encoded `AuthorityRecord`.
+    Authority = 0,
+    Overlay = 1,
+    Sync = 2,
+    /// The status of each of this peer's own edits.
+    OwnEdits = 3,
+    /// Own edits that are not yet saved, or await an endorsement.
+    Outbox = 4,
+    Custody = 5,
+    Invites = 6,
+    Admission = 7,
+    Review = 8,
+    Transfers = 9,
+    TransferReports = 10,
+    /// State of the application around the protocol, such as the watchlist.
+    Application = 11,
+}
+
+/// A read failed. No state has changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Stored bytes do not match their checksum.
+    #[error("stored data is corrupt: {0}")]
+    Corrupt(String),
+    #[error("the store cannot be read: {0}")]
+    Io(String),
+}
+
+/// A winner's identity, without its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WinnerSummary {
+    pub key: VideoKey,
+    /// The first 16 bytes of the edit id, big-endian.
+    pub short_id: u128,
+}
+
+/// A winner, and its position in the order in which this store received winners.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// Positive and increasing, also across restarts; not necessarily consecutive.
+    pub position: u64,
+    pub winner: WinnerSummary,
+}
+
+/// A digest of a set of winners.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fingerprint {
+    /// The wrapping sum of [`WinnerSummary::short_id`].
+    pub sum: u128,
+    pub count: u64,
+}
+
+/// A key and its value.
+pub type MetadataEntry = (Vec<u8>, Vec<u8>);
+
+/// Reads staged and durable state. Jobs call it from other threads while writes continue.
+pub trait StoreReader: Send + Sync {
+    /// Returns the winner of the video with this key.
+    fn get_winner(&self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError>;
+
+    /// Returns a winner, a version in the history, or a retained edit.
+    fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError>;
+
+    /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
+    fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError>;
+
+    /// Lists the first `limit` winners in `keys`, in key order.
+    fn list_winners(
+        &self,
+        keys: RangeInclusive<VideoKey>,
+        limit: usize,
+    ) -> Result<Vec<WinnerSummary>, StoreError>;
+
+    /// Lists the first `limit` current winners with a position above `after_position`, in order.
+    fn list_changes(&self, after_position: u64, limit: usize) -> Result<Vec<Change>, StoreError>;
+
+    /// Returns the position of the newest winner, or 0.
+    fn get_last_position(&self) -> u64;
+
+    /// Returns a position below that of every winner written at or after `unix_ms`. It may be
+    /// early by the changes of about a second.
+    fn find_position(&self, unix_ms: u64) -> Result<u64, StoreError>;
+
+    /// Returns the digest of the winners whose key's top `prefix_bits` bits equal `prefix`, without
+    /// reading them. `(0, 0)` covers the catalog. See [`MAX_FINGERPRINT_PREFIX_BITS`].
+    fn get_fingerprint(&self, prefix_bits: u32, prefix: u32) -> Fingerprint;
+
+    /// Returns one value.
+    fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Lists the first `limit` entries whose key is at least `first_key`, in key order.
+    fn list_metadata(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<MetadataEntry>, StoreError>;
+}
+
+/// The write side, which one [`crate::Peer`] owns.
+pub trait Store: Send {
+    /// Returns the view that includes staged writes.
+    fn get_reader(&self) -> Arc<dyn StoreReader>;
+
+    /// Stages `write` without blocking on the disk.
+    fn write(&mut self, write: Write) -> WriteSequence;
+
+    /// Returns false while the staged writes exceed their memory budget. The protocol then takes
+    /// no new edits.
+    fn is_accepting_writes(&self) -> bool;
+}
+
+impl WinnerSummary {
+    /// Returns the summary of `edit`.
+    pub fn from_edit(edit: &VerifiedEdit) -> Self {
+        let id = edit.id();
+        Self {
+            key: edit.key(),
+            short_id: u128::from_be_bytes(std::array::from_fn(|index| id.0[index])),
+        }
+    }
+}
+
+impl Fingerprint {
+    /// Accounts for a video's winner changing from `previous_short_id` to `short_id`.
+    pub fn replace_winner(&mut self, previous_short_id: Option<u128>, short_id: u128) {
+        self.sum = self
+            .sum
+            .wrapping_sub(previous_short_id.unwrap_or(0))
+            .wrapping_add(short_id);
+        self.count += u64::from(previous_short_id.is_none());
+    }
+
+    /// Returns the digest of the union of two disjoint sets.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            sum: self.sum.wrapping_add(other.sum),
+            count: self.count + other.count,
+        }
+    }
+}

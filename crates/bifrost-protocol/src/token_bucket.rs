@@ -1,0 +1,47 @@
+//! The rate limiter that all modules share.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A token bucket that starts full.
+#[derive(Clone, Debug)]
+pub(crate) struct TokenBucket {
+    tokens_per_second: f64,
+    capacity: f64,
+    tokens: f64,
+    updated_at: Instant,
+}
+
+impl TokenBucket {
+    pub fn new(tokens_per_second: f64, capacity: f64) -> Self {
+        Self {
+            tokens_per_second,
+            capacity,
+            tokens: capacity,
+            updated_at: Instant(0),
+        }
+    }
+
+    /// Returns the tokens that are available at `now`.
+    pub fn get_tokens(&self, now: Instant) -> f64 {
+        let refill = (now - self.updated_at).as_secs_f64() * self.tokens_per_second;
+        (self.tokens + refill).min(self.capacity)
+    }
+
+    /// Takes `amount` tokens if that many are available.
+    pub fn try_take(&mut self, now: Instant, amount: f64) -> bool {
+        let tokens = self.get_tokens(now);
+        if tokens >= amount {
+            self.tokens = tokens - amount;
+            self.updated_at = now;
+        }
+        tokens >= amount
+    }
+
+    /// Returns a time after which `amount` tokens are available; never zero.
+    pub fn get_wait(&self, now: Instant, amount: f64) -> Duration {
+        let seconds = (amount - self.get_tokens(now)).max(0.0) / self.tokens_per_second;
+        Duration::try_from_secs_f64(seconds + 0.001).unwrap_or(Duration::MAX)
+    }
+}
