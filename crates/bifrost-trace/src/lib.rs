@@ -1,0 +1,13 @@
+//! Workload traces, the site delay model and measurement definitions.
+//!
+//! The testbed (real processes) and the simulator both build on this crate, so that they replay
+//! the same input and compute the same figures. It depends on no other bifrost crate.
+
+mod codec;
+mod format;
+pub mod measure;
+pub mod network;
+pub mod workload;
+
+pub use codec::{TraceError, read_trace, read_trace_file, write_trace, write_trace_parts};
+pub use format::{Action, Description, Event, Header, PeerSpec, Role, Seed, StopMode, Trace};

@@ -1,0 +1,67 @@
+//! The figures of one run.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::{EditClass, LatencySummary};
+
+/// The figures of one run. The first four fields are the headline figures.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Measurements {
+    pub staleness_p99_ms: f64,
+    pub catch_up_p99_ms: f64,
+    /// IP bytes per online peer and honest edit, without catch-up.
+    pub received_bytes_per_edit: f64,
+    /// Share of the ring's edits that any honest peer ever showed.
+    pub spam_shown_ratio: f64,
+    /// From an edit's submission until another peer that was ready then shows it, or an honest
+    /// successor. Covers moderators, members and guests; not proposals or pending edits.
+    pub staleness: LatencySummary,
+    pub staleness_by_class: BTreeMap<EditClass, LatencySummary>,
+    /// Share of the samples of `staleness` that are not misses.
+    pub delivery_ratio: f64,
+    pub edit_counts: BTreeMap<EditClass, u64>,
+    pub spam_shown_count: u64,
+    /// From process start until the peer is ready and shows every winner that the online peers
+    /// showed at that start, or a successor.
+    pub catch_up: LatencySummary,
+    /// The same, from the resumption of a paused process.
+    pub catch_up_after_resume: LatencySummary,
+    /// Peers that left before catching up, too early to count as a miss.
+    pub interrupted_catch_up_count: u64,
+    pub traffic: TrafficSummary,
+}
+
+/// IP bytes of honest peers between time 0 and the end of the trace.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct TrafficSummary {
+    /// Received by peers that were ready and had caught up.
+    pub steady_received_bytes: u64,
+    /// Received by peers that were syncing or catching up.
+    pub catch_up_received_bytes: u64,
+    pub catch_up_bytes_per_return: f64,
+    /// Per winner that a returning peer lacked; includes the fixed cost of each return.
+    pub catch_up_bytes_per_missed_winner: f64,
+    pub sent_bytes: u64,
+    pub mean_online_peer_count: f64,
+    pub mean_sent_mb_per_online_hour: f64,
+    /// Mean send rate of the busiest 1% over that of all, among peers online for at least a
+    /// quarter of the trace.
+    pub busiest_percent_sent_ratio: f64,
+    /// The measured receive rate for 40% of a day. Too low if absences are shorter than usual,
+    /// as they are in any short trace.
+    pub measured_mb_per_day: f64,
+    /// The steady rate for 40% of a day, plus `catch_up_bytes_per_missed_winner` for every honest
+    /// edit of the other 60%. Too high, because catch-up skips superseded versions.
+    pub estimated_mb_per_day: f64,
+}
+
+/// Returns `numerator / denominator`, or 0 if `denominator` is 0.
+pub(super) fn divide(numerator: f64, denominator: f64) -> f64 {
+    if denominator == 0.0 {
+        0.0
+    } else {
+        numerator / denominator
+    }
+}
