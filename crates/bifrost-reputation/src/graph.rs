@@ -1,0 +1,236 @@
+//! The second-hand pairs: what each uploader of the viewer reports, within a memory budget.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bifrost_record::PeerId;
+
+use crate::peer_table::{BYTES_PER_PEER, PeerTable};
+use crate::report::MAX_PAIR_COUNT;
+use crate::row::{INDEX_LIMIT, Row};
+use crate::{Counters, FlowPath, ReportVersion, TransferReport};
+
+/// An upper estimate of the tree nodes and allocation headers of one reporter.
+const BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, Reporter)>() + 2 * size_of::<RowRank>());
+
+/// The direction of a reporter's pairs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Direction {
+    /// What the reporter received: the source of credit.
+    Received,
+    /// What the reporter sent: the source of debit.
+    Sent,
+}
+
+impl Direction {
+    const ALL: [Self; 2] = [Self::Received, Self::Sent];
+
+    fn select_bytes(self, counters: &Counters) -> u64 {
+        match self {
+            Self::Received => counters.downloaded_bytes,
+            Self::Sent => counters.uploaded_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Reporter {
+    version: ReportVersion,
+    /// `c(reporter→viewer)`.
+    first_hand_bytes: u64,
+    /// Indexed by [`Direction`].
+    rows: [Row; 2],
+}
+
+/// The order of pruning: exact rows first, because rounding frees two thirds of a row for about
+/// 0.14% of its flow, and then the row whose smallest pair carries the least flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct RowRank {
+    is_rounded: bool,
+    smallest_flow_bytes: u64,
+    reporter: PeerId,
+    direction: Direction,
+}
+
+/// Every change costs time in proportion to one report, and a credit lookup is one hash probe.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Graph {
+    reporters: BTreeMap<PeerId, Reporter>,
+    peers: PeerTable,
+    /// One entry for each row that has pairs.
+    pruning_order: BTreeSet<RowRank>,
+    pair_count: usize,
+    row_memory_bytes: usize,
+}
+
+impl Graph {
+    pub fn get_pair_count(&self) -> usize {
+        self.pair_count
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.row_memory_bytes
+            + self.peers.get_memory_bytes()
+            + self.reporters.len() * BYTES_PER_REPORTER
+    }
+
+    pub fn get_version(&self, reporter: &PeerId) -> Option<ReportVersion> {
+        self.reporters.get(reporter).map(|entry| entry.version)
+    }
+
+    pub fn get_credit_bytes(&self, peer: &PeerId) -> u64 {
+        self.peers.get_credit_bytes(peer)
+    }
+
+    pub fn iter_credits(&self) -> impl Iterator<Item = (PeerId, u64)> {
+        self.peers.iter_credits()
+    }
+
+    /// Returns the paths between the viewer and `peer` through each reporter that lists it.
+    pub fn find_paths(&self, peer: &PeerId, direction: Direction) -> Vec<FlowPath> {
+        let Some(peer_index) = self.peers.find_index(peer) else {
+            return Vec::new();
+        };
+        let paths = self.reporters.iter().filter_map(|(&via, reporter)| {
+            let row = &reporter.rows[direction as usize];
+            let amount = row.find_amount(peer_index)?;
+            Some(FlowPath {
+                via: Some(via),
+                reported_bytes: amount,
+                first_hand_bytes: reporter.first_hand_bytes,
+                flow_bytes: row.compute_flow(amount, reporter.first_hand_bytes / 2),
+            })
+        });
+        paths.collect()
+    }
+
+    /// Replaces all pairs of `report.reporter`. Pairs with `viewer` count in the reporter's totals,
+    /// but are not stored, because the viewer's own log is the only source for those.
+    pub fn replace_report(
+        &mut self,
+        viewer: &PeerId,
+        report: &TransferReport,
+        first_hand_bytes: u64,
+    ) {
+        let rows = Direction::ALL.map(|direction| {
+            let mut listed_bytes = 0;
+            let mut pairs = Vec::new();
+            for pair in report.pairs.iter().take(MAX_PAIR_COUNT) {
+                let amount = direction.select_bytes(&pair.counters);
+                listed_bytes += u128::from(amount);
+                if amount > 0 && pair.partner != *viewer {
+                    pairs.push((self.peers.acquire(pair.partner), amount));
+                }
+            }
+            Row::new(
+                listed_bytes.max(direction.select_bytes(&report.totals).into()),
+                pairs,
+            )
+        });
+        self.reporters.entry(report.reporter).or_default();
+        self.update_reporter(report.reporter, &Direction::ALL, |entry, peers| {
+            for (peer_index, _) in entry.rows.iter().flat_map(Row::iter_pairs) {
+                peers.release(peer_index);
+            }
+            *entry = Reporter {
+                version: report.get_version(),
+                first_hand_bytes,
+                rows,
+            };
+        });
+    }
+
+    /// Rescales the flows through `reporter` after it uploaded more to the viewer.
+    pub fn set_first_hand_bytes(&mut self, reporter: &PeerId, first_hand_bytes: u64) {
+        if self
+            .reporters
+            .get(reporter)
+            .is_some_and(|old| old.first_hand_bytes != first_hand_bytes)
+        {
+            self.update_reporter(*reporter, &Direction::ALL, |entry, _| {
+                entry.first_hand_bytes = first_hand_bytes;
+            });
+        }
+    }
+
+    /// Rounds rows, then drops the pairs that carry the least flow, until the graph fits in
+    /// `budget_bytes` or has no pairs. The peer table may take a third of the budget.
+    pub fn prune(&mut self, budget_bytes: usize) {
+        let max_peer_count = (budget_bytes / 3 / BYTES_PER_PEER).min(INDEX_LIMIT - MAX_PAIR_COUNT);
+        while self.get_memory_bytes() > budget_bytes || self.peers.get_peer_count() > max_peer_count
+        {
+            let Some(&rank) = self.pruning_order.first() else {
+                return;
+            };
+            self.update_reporter(rank.reporter, &[rank.direction], |entry, peers| {
+                entry.rows[rank.direction as usize].shrink(|peer_index| peers.release(peer_index));
+            });
+        }
+    }
+
+    /// Applies `update`, which may change only the rows of `directions`, and keeps the credits,
+    /// the counts and the pruning order in step.
+    fn update_reporter(
+        &mut self,
+        reporter: PeerId,
+        directions: &[Direction],
+        update: impl FnOnce(&mut Reporter, &mut PeerTable),
+    ) {
+        let Some(mut entry) = self.reporters.remove(&reporter) else {
+            return;
+        };
+        for &direction in directions {
+            self.detach_row(reporter, direction, &entry);
+        }
+        update(&mut entry, &mut self.peers);
+        for &direction in directions {
+            self.attach_row(reporter, direction, &entry);
+        }
+        self.reporters.insert(reporter, entry);
+    }
+
+    fn attach_row(&mut self, reporter: PeerId, direction: Direction, entry: &Reporter) {
+        let row = &entry.rows[direction as usize];
+        self.pair_count += row.get_pair_count();
+        self.row_memory_bytes += row.get_memory_bytes();
+        self.pruning_order
+            .extend(entry.rank_row(reporter, direction));
+        for (peer_index, flow_bytes) in entry.iter_credit_flows(direction) {
+            self.peers.replace_flow(peer_index, 0, flow_bytes);
+        }
+    }
+
+    fn detach_row(&mut self, reporter: PeerId, direction: Direction, entry: &Reporter) {
+        let row = &entry.rows[direction as usize];
+        self.pair_count -= row.get_pair_count();
+        self.row_memory_bytes -= row.get_memory_bytes();
+        if let Some(rank) = entry.rank_row(reporter, direction) {
+            self.pruning_order.remove(&rank);
+        }
+        for (peer_index, flow_bytes) in entry.iter_credit_flows(direction) {
+            self.peers.replace_flow(peer_index, flow_bytes, 0);
+        }
+    }
+}
+
+impl Reporter {
+    fn rank_row(&self, reporter: PeerId, direction: Direction) -> Option<RowRank> {
+        let row = &self.rows[direction as usize];
+        (row.get_pair_count() > 0).then(|| RowRank {
+            is_rounded: row.is_rounded(),
+            smallest_flow_bytes: row
+                .compute_flow(row.get_smallest_amount(), self.first_hand_bytes / 2),
+            reporter,
+            direction,
+        })
+    }
+
+    /// Returns the `(peer index, flow)` pairs that the row adds to credits. Debit is only needed
+    /// for a verdict, so it is summed on demand.
+    fn iter_credit_flows(&self, direction: Direction) -> impl Iterator<Item = (u32, u64)> {
+        let row = &self.rows[direction as usize];
+        let pairs = row
+            .iter_pairs()
+            .take_while(move |_| direction == Direction::Received);
+        pairs.map(|(index, amount)| (index, row.compute_flow(amount, self.first_hand_bytes / 2)))
+    }
+}

@@ -1,0 +1,215 @@
+//! The first-hand transfer log.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use bifrost_record::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Counters, MAX_PAIRS_PER_DIRECTION, Pair, TransferReport};
+
+/// The limit of each total counter (1 EiB). It keeps every sum of flows within a `u64`.
+pub const MAX_TOTAL_BYTES: u64 = 1 << 60;
+
+/// An increment of the bytes traded with one partner, as this peer saw them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    pub partner: PeerId,
+    /// Bytes that this peer sent to `partner`.
+    #[serde(default)]
+    pub uploaded_bytes: u64,
+    /// Bytes that this peer received from `partner`.
+    #[serde(default)]
+    pub downloaded_bytes: u64,
+}
+
+/// Why a batch of transfers was refused. The log is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    #[error("the partner of transfer {index} is this peer itself")]
+    PartnerIsSelf { index: usize },
+    #[error("transfer {index} would raise this peer's total above {MAX_TOTAL_BYTES} bytes")]
+    TotalTooLarge { index: usize },
+}
+
+/// The cumulative bytes that this peer traded with each partner. Nothing is ever pruned from it.
+#[derive(Clone, Debug)]
+pub struct TransferLog {
+    owner: PeerId,
+    run_id: u32,
+    entries: BTreeMap<PeerId, Entry>,
+    /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
+    totals: Entry,
+}
+
+/// Counters, split at the start of this process so that recovery counts no byte twice.
+#[derive(Clone, Copy, Debug, Default)]
+struct Entry {
+    earlier_runs: Counters,
+    current_run: Counters,
+}
+
+impl Entry {
+    fn get_counters(&self) -> Counters {
+        self.earlier_runs.saturating_add(self.current_run)
+    }
+}
+
+impl Transfer {
+    fn to_counters(self) -> Counters {
+        Counters {
+            uploaded_bytes: self.uploaded_bytes,
+            downloaded_bytes: self.downloaded_bytes,
+            spent_bytes: 0,
+        }
+    }
+}
+
+impl TransferLog {
+    /// Builds the log of `owner` from its stored `pairs` and `totals`.
+    pub fn new(
+        owner: PeerId,
+        run_id: u32,
+        pairs: impl IntoIterator<Item = Pair>,
+        totals: Counters,
+    ) -> Self {
+        let mut log = Self {
+            owner,
+            run_id,
+            entries: BTreeMap::new(),
+            totals: Entry::default(),
+        };
+        log.merge_earlier_run(pairs, totals);
+        log
+    }
+
+    /// Returns the peer whose log this is.
+    pub fn get_owner(&self) -> PeerId {
+        self.owner
+    }
+
+    /// Returns the counters for `partner`, which are zero for a stranger.
+    pub fn get_counters(&self, partner: &PeerId) -> Counters {
+        self.entries
+            .get(partner)
+            .map(Entry::get_counters)
+            .unwrap_or_default()
+    }
+
+    /// Returns the totals over all partners.
+    pub fn get_totals(&self) -> Counters {
+        self.totals.get_counters()
+    }
+
+    /// Returns all pairs in ascending order of partner.
+    pub fn iter_pairs(&self) -> impl ExactSizeIterator<Item = Pair> {
+        self.entries.iter().map(|(&partner, entry)| Pair {
+            partner,
+            counters: entry.get_counters(),
+        })
+    }
+
+    /// Returns the unsigned report of the current state.
+    pub fn build_report(&self) -> TransferReport {
+        let mut candidates: Vec<Pair> = self.iter_pairs().collect();
+        let mut pairs = Vec::new();
+        let directions: [fn(&Counters) -> u64; 2] = [
+            |counters| counters.downloaded_bytes,
+            |counters| counters.uploaded_bytes,
+        ];
+        for get_bytes in directions {
+            if candidates.len() > MAX_PAIRS_PER_DIRECTION {
+                candidates.select_nth_unstable_by_key(MAX_PAIRS_PER_DIRECTION, |pair| {
+                    (Reverse(get_bytes(&pair.counters)), pair.partner)
+                });
+            }
+            let largest = candidates.iter().take(MAX_PAIRS_PER_DIRECTION);
+            pairs.extend(largest.filter(|pair| get_bytes(&pair.counters) > 0));
+        }
+        pairs.sort_unstable_by_key(|pair: &Pair| pair.partner);
+        pairs.dedup();
+        TransferReport {
+            reporter: self.owner,
+            run_id: self.run_id,
+            totals: self.get_totals(),
+            pairs,
+        }
+    }
+
+    /// Adds all of `transfers`, or none.
+    pub(crate) fn record(&mut self, transfers: &[Transfer]) -> Result<(), TransferError> {
+        let mut totals = self.get_totals();
+        for (index, transfer) in transfers.iter().enumerate() {
+            if transfer.partner == self.owner {
+                return Err(TransferError::PartnerIsSelf { index });
+            }
+            totals = totals.saturating_add(transfer.to_counters());
+            if totals.uploaded_bytes.max(totals.downloaded_bytes) > MAX_TOTAL_BYTES {
+                return Err(TransferError::TotalTooLarge { index });
+            }
+        }
+        for transfer in transfers {
+            self.add_increment(transfer.partner, transfer.to_counters());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn spend(&mut self, partner: &PeerId, price_bytes: u64) -> bool {
+        let is_affordable = self.get_counters(partner).get_unspent_bytes() >= price_bytes;
+        if is_affordable {
+            self.add_increment(
+                *partner,
+                Counters {
+                    spent_bytes: price_bytes,
+                    ..Counters::default()
+                },
+            );
+        }
+        is_affordable
+    }
+
+    /// Returns the partners whose counters rose.
+    pub(crate) fn recover(&mut self, report: &TransferReport) -> Vec<PeerId> {
+        if report.reporter != self.owner || report.run_id == self.run_id {
+            return Vec::new();
+        }
+        self.merge_earlier_run(report.pairs.iter().copied(), report.totals)
+    }
+
+    /// Returns an upper estimate of the heap size, which allows for half-full tree nodes.
+    pub(crate) fn estimate_memory_bytes(&self) -> usize {
+        self.entries.len() * 2 * size_of::<(PeerId, Entry)>()
+    }
+
+    fn add_increment(&mut self, partner: PeerId, increment: Counters) {
+        if increment == Counters::default() {
+            return;
+        }
+        for entry in [self.entries.entry(partner).or_default(), &mut self.totals] {
+            entry.current_run = entry.current_run.saturating_add(increment);
+        }
+    }
+
+    fn merge_earlier_run(
+        &mut self,
+        pairs: impl IntoIterator<Item = Pair>,
+        totals: Counters,
+    ) -> Vec<PeerId> {
+        let mut changed_partners = Vec::new();
+        for pair in pairs {
+            let counters = &mut self.entries.entry(pair.partner).or_default().earlier_runs;
+            let merged = counters.merge_maxima(pair.counters);
+            if std::mem::replace(counters, merged) != merged {
+                changed_partners.push(pair.partner);
+            }
+        }
+        let listed_totals = self.entries.values().map(|entry| entry.earlier_runs).sum();
+        self.totals.earlier_runs = self
+            .totals
+            .earlier_runs
+            .merge_maxima(totals)
+            .merge_maxima(listed_totals);
+        changed_partners
+    }
+}

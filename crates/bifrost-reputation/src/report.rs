@@ -1,0 +1,85 @@
+//! The signed summary of one peer's transfer log.
+
+use bifrost_record::{Payload, PeerId, RecordError, RecordKind};
+use serde::{Deserialize, Serialize};
+
+use crate::Counters;
+
+/// A report lists this many of the largest uploaders, and as many of the largest downloaders.
+pub const MAX_PAIRS_PER_DIRECTION: usize = 1024;
+
+pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION;
+
+/// The counters for one partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pair {
+    pub partner: PeerId,
+    pub counters: Counters,
+}
+
+/// The order of one reporter's reports: the sum of the three total counters.
+///
+/// Counters only grow, so this needs neither a clock nor a stored sequence number, and the almost
+/// empty report of a peer that lost its disk cannot replace the report that it has to recover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReportVersion(pub u64);
+
+/// A peer's totals and its largest pairs. It names no videos and no addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferReport {
+    pub reporter: PeerId,
+    /// A random number that differs for each start of the reporter. See
+    /// [`crate::Reputation::recover_log`].
+    pub run_id: u32,
+    /// The totals over all partners, unlisted ones included.
+    pub totals: Counters,
+    /// In strictly ascending order of `partner`.
+    pub pairs: Vec<Pair>,
+}
+
+impl From<Counters> for ReportVersion {
+    fn from(totals: Counters) -> Self {
+        let traded_bytes = totals
+            .uploaded_bytes
+            .saturating_add(totals.downloaded_bytes);
+        Self(traded_bytes.saturating_add(totals.spent_bytes))
+    }
+}
+
+impl TransferReport {
+    /// Returns the version. A report with a higher version replaces this one whole.
+    pub fn get_version(&self) -> ReportVersion {
+        self.totals.into()
+    }
+
+    pub(crate) fn find_pair_index(&self, partner: &PeerId) -> Option<usize> {
+        self.pairs
+            .binary_search_by(|pair| pair.partner.cmp(partner))
+            .ok()
+    }
+}
+
+impl Payload for TransferReport {
+    const KIND: RecordKind = RecordKind::TransferReport;
+    const NAME: &'static str = "transfer report";
+
+    fn get_signer(&self) -> PeerId {
+        self.reporter
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        let reason = if self.pairs.len() > MAX_PAIR_COUNT {
+            "a transfer report lists more than 2048 pairs"
+        } else if !self
+            .pairs
+            .is_sorted_by(|left, right| left.partner < right.partner)
+        {
+            "the partners of a transfer report are not in strictly ascending order"
+        } else if self.find_pair_index(&self.reporter).is_some() {
+            "a transfer report lists its reporter as a partner"
+        } else {
+            return Ok(());
+        };
+        Err(RecordError::Inconsistent(reason))
+    }
+}
