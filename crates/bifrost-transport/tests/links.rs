@@ -1,0 +1,435 @@
+//! Transports on loopback sockets, driven from one thread.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use bifrost_transport::{
+    Channel, CloseReason, Config, ConnectError, Direction, Event, LinkId, MAX_DATAGRAM_BYTES,
+    MAX_FRAME_BYTES, SendError, Transport,
+};
+use bytes::Bytes;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Host {
+    transport: Transport,
+    events: Vec<Event>,
+}
+
+impl Host {
+    fn start(seed: u8) -> Self {
+        Self::start_with(seed, |_| {})
+    }
+
+    fn start_with(seed: u8, configure: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config::new(([127, 0, 0, 1], 0).into(), [seed; 32], [9; 32], 1);
+        configure(&mut config);
+        Self {
+            transport: Transport::bind(config).unwrap(),
+            events: Vec::new(),
+        }
+    }
+
+    fn get_address(&self) -> SocketAddr {
+        self.transport.get_local_address()
+    }
+
+    fn dial(&mut self, address: SocketAddr) -> LinkId {
+        self.transport.connect(Instant::now(), address).unwrap()
+    }
+
+    fn send(&mut self, link: LinkId, channel: Channel, payload: &[u8]) {
+        self.transport
+            .send(Instant::now(), link, channel, payload)
+            .unwrap();
+    }
+
+    fn run_iteration(&mut self) {
+        while self.transport.receive(Instant::now()) {}
+        self.transport.handle_timeout(Instant::now());
+        self.transport.flush(Instant::now());
+        self.events
+            .extend(std::iter::from_fn(|| self.transport.poll_event()));
+    }
+
+    fn list_up_links(&self) -> Vec<LinkId> {
+        let links = self.events.iter().filter_map(|event| match event {
+            Event::LinkUp { link, .. } => Some(*link),
+            _ => None,
+        });
+        links.collect()
+    }
+
+    fn list_messages(&self, expected_channel: Channel) -> Vec<(LinkId, Bytes)> {
+        let messages = self.events.iter().filter_map(|event| match event {
+            Event::Message {
+                link,
+                channel,
+                payload,
+            } if *channel == expected_channel => Some((*link, payload.clone())),
+            _ => None,
+        });
+        messages.collect()
+    }
+
+    fn find_close_reason(&self, expected_link: LinkId) -> Option<CloseReason> {
+        self.events.iter().find_map(|event| match event {
+            Event::LinkDown { link, reason } if *link == expected_link => Some(*reason),
+            _ => None,
+        })
+    }
+}
+
+#[track_caller]
+fn wait_until(first: &mut Host, second: &mut Host, condition: impl Fn(&Host, &Host) -> bool) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !condition(first, second) {
+        assert!(
+            Instant::now() < deadline,
+            "the condition did not hold within {TEST_TIMEOUT:?}"
+        );
+        first.run_iteration();
+        second.run_iteration();
+        std::thread::sleep(Duration::from_micros(200));
+    }
+}
+
+fn wait_until_idle(first: &mut Host, second: &mut Host) {
+    let is_idle = |host: &Host| host.transport.poll_timeout(Instant::now()).is_none();
+    wait_until(first, second, |first, second| {
+        is_idle(first) && is_idle(second)
+    });
+}
+
+#[track_caller]
+fn wait_for_close(host: &mut Host, other: &mut Host, link: LinkId) -> CloseReason {
+    wait_until(host, other, |host, _| {
+        host.find_close_reason(link).is_some()
+    });
+    host.find_close_reason(link).unwrap()
+}
+
+fn connect_hosts(dialer: &mut Host, listener: &mut Host) -> (LinkId, LinkId) {
+    let link_count = listener.list_up_links().len();
+    let link = dialer.dial(listener.get_address());
+    wait_until(dialer, listener, |_, listener| {
+        listener.list_up_links().len() > link_count
+    });
+    (link, listener.list_up_links()[link_count])
+}
+
+#[test]
+fn both_sides_learn_the_remote_key_and_address() {
+    let (mut dialer, mut listener) = (Host::start(1), Host::start(2));
+    connect_hosts(&mut dialer, &mut listener);
+    for (host, other, expected_direction) in [
+        (&dialer, &listener, Direction::Outbound),
+        (&listener, &dialer, Direction::Inbound),
+    ] {
+        let Event::LinkUp {
+            remote_key,
+            remote_address,
+            direction,
+            ..
+        } = host.events[0]
+        else {
+            panic!("unexpected event {:?}", host.events[0]);
+        };
+        assert_eq!(remote_key, other.transport.get_local_key());
+        assert_eq!(
+            (remote_address, direction),
+            (other.get_address(), expected_direction)
+        );
+    }
+    let expected_key: [u8; 32] = ed25519_zebra::SigningKey::from_bytes(&[1; 32])
+        .verification_key()
+        .into();
+    assert_eq!(dialer.transport.get_local_key(), expected_key);
+}
+
+#[test]
+fn frames_arrive_in_order_and_control_overtakes_bulk() {
+    let (mut sender, mut receiver) = (Host::start(1), Host::start(2));
+    let (link, remote_link) = connect_hosts(&mut sender, &mut receiver);
+    let frames: Vec<_> = (0..8)
+        .map(|index| (remote_link, Bytes::from(vec![index; MAX_FRAME_BYTES])))
+        .collect();
+    frames
+        .iter()
+        .for_each(|(_, frame)| sender.send(link, Channel::Bulk, frame));
+    sender.transport.watch_bulk_queue(Instant::now(), link, 0);
+    sender.send(link, Channel::Control, b"fix");
+    assert!(sender.transport.get_queued_bytes(link, Channel::Bulk) > 8 * MAX_FRAME_BYTES);
+    wait_until(&mut sender, &mut receiver, |sender, _| {
+        sender.events.contains(&Event::BulkDrained { link })
+    });
+    assert!(matches!(
+        receiver.events[1],
+        Event::Message {
+            channel: Channel::Control,
+            ..
+        }
+    ));
+    assert!(receiver.list_messages(Channel::Bulk) == frames);
+    assert_eq!(sender.transport.get_metrics().buffered_bytes, 0);
+}
+
+#[test]
+fn datagram_costs_38_bytes_and_causes_no_reply_or_timer() {
+    let (mut sender, mut receiver) = (Host::start(1), Host::start(2));
+    let (link, remote_link) = connect_hosts(&mut sender, &mut receiver);
+    wait_until_idle(&mut sender, &mut receiver);
+    let before = receiver.transport.get_metrics();
+    sender.send(link, Channel::Datagram, &[7; MAX_DATAGRAM_BYTES]);
+    wait_until(&mut sender, &mut receiver, |_, receiver| {
+        receiver.events.len() == 2
+    });
+    assert_eq!(
+        receiver.list_messages(Channel::Datagram),
+        [(remote_link, vec![7; MAX_DATAGRAM_BYTES].into())]
+    );
+    let after = receiver.transport.get_metrics();
+    assert_eq!(
+        after.datagram.received_bytes,
+        MAX_DATAGRAM_BYTES as u64 + 38
+    );
+    assert_eq!(after.sum_sent_bytes(), before.sum_sent_bytes());
+    assert_eq!(receiver.transport.poll_timeout(Instant::now()), None);
+}
+
+#[test]
+fn oversized_payloads_and_unroutable_addresses_are_errors() {
+    let (mut host, mut other) = (Host::start(1), Host::start(2));
+    let (link, _) = connect_hosts(&mut host, &mut other);
+    let now = Instant::now();
+    for (channel, limit) in [
+        (Channel::Datagram, MAX_DATAGRAM_BYTES),
+        (Channel::Control, MAX_FRAME_BYTES),
+    ] {
+        let result = host.transport.send(now, link, channel, &vec![0; limit + 1]);
+        assert_eq!(
+            result,
+            Err(SendError::TooLarge {
+                size: limit + 1,
+                limit
+            })
+        );
+    }
+    assert_eq!(
+        host.transport.send(now, LinkId(99), Channel::Bulk, b""),
+        Err(SendError::LinkNotUp)
+    );
+    let address = ([127, 0, 0, 1], 0).into();
+    assert_eq!(
+        host.transport.connect(now, address),
+        Err(ConnectError::Unroutable(address))
+    );
+}
+
+#[test]
+fn failed_handshakes_name_their_cause() {
+    type Configure = fn(&mut Config);
+    let cases: [(Configure, CloseReason); 5] = [
+        (
+            |config| config.community_id = [0; 32],
+            CloseReason::Incompatible,
+        ),
+        (|config| config.wire_version = 2, CloseReason::Incompatible),
+        (|config| config.max_link_count = 0, CloseReason::Refused),
+        (|config| config.identity_seed = [1; 32], CloseReason::OwnKey),
+        (
+            |config| config.accepts_inbound = false,
+            CloseReason::HandshakeTimeout,
+        ),
+    ];
+    for (configure, expected_reason) in cases {
+        let (mut dialer, mut listener) = (Host::start(1), Host::start_with(2, configure));
+        let link = dialer.dial(listener.get_address());
+        assert_eq!(
+            wait_for_close(&mut dialer, &mut listener, link),
+            expected_reason
+        );
+        wait_until_idle(&mut dialer, &mut listener);
+        assert_eq!(listener.events, []);
+        assert_eq!(
+            dialer.transport.get_metrics().link_count + listener.transport.get_metrics().link_count,
+            0
+        );
+    }
+}
+
+#[test]
+fn simultaneous_dials_make_two_independent_links() {
+    let (mut first, mut second) = (Host::start(1), Host::start(2));
+    let first_link = first.dial(second.get_address());
+    let second_link = second.dial(first.get_address());
+    wait_until(&mut first, &mut second, |first, second| {
+        first.events.len() == 2 && second.events.len() == 2
+    });
+    for link in first.list_up_links() {
+        first.send(link, Channel::Datagram, &[u8::from(link == first_link)]);
+    }
+    wait_until(&mut first, &mut second, |_, second| {
+        second.events.len() == 4
+    });
+    for (link, payload) in second.list_messages(Channel::Datagram) {
+        assert_eq!(payload[0], u8::from(link != second_link));
+    }
+}
+
+#[test]
+fn close_delivers_queued_control_frames_and_then_the_code() {
+    let (mut host, mut other) = (Host::start(1), Host::start(2));
+    let (link, remote_link) = connect_hosts(&mut host, &mut other);
+    host.send(link, Channel::Control, b"last frame");
+    host.transport.close(Instant::now(), link, 42);
+    assert_eq!(
+        wait_for_close(&mut other, &mut host, remote_link),
+        CloseReason::Remote(42)
+    );
+    assert_eq!(other.list_messages(Channel::Control).len(), 1);
+    wait_until_idle(&mut host, &mut other);
+    assert_eq!(
+        (host.events.len(), host.transport.get_metrics().link_count),
+        (1, 0)
+    );
+}
+
+#[test]
+fn shutdown_closes_every_link() {
+    let (mut host, mut other) = (Host::start(1), Host::start(2));
+    let (_, remote_link) = connect_hosts(&mut host, &mut other);
+    wait_until_idle(&mut host, &mut other);
+    host.transport.shut_down(Instant::now(), 7);
+    assert_eq!(
+        wait_for_close(&mut other, &mut Host::start(3), remote_link),
+        CloseReason::Remote(7)
+    );
+}
+
+#[test]
+fn restarted_peer_resets_old_links_and_keeps_new_ones() {
+    for channel in [Channel::Datagram, Channel::Control] {
+        let (mut host, mut other) = (Host::start(1), Host::start(2));
+        let (old_link, _) = connect_hosts(&mut host, &mut other);
+        wait_until_idle(&mut host, &mut other);
+        let address = other.get_address();
+        drop(other);
+        let mut restarted = Host::start_with(2, |config| config.listen_address = address);
+        let (_, new_link) = connect_hosts(&mut restarted, &mut host);
+        host.send(old_link, channel, b"old");
+        host.send(new_link, channel, b"new");
+        assert_eq!(
+            wait_for_close(&mut host, &mut restarted, old_link),
+            CloseReason::Reset
+        );
+        wait_until_idle(&mut host, &mut restarted);
+        assert_eq!(
+            restarted.list_messages(channel),
+            [(LinkId(0), "new".into())]
+        );
+        assert_eq!(host.find_close_reason(new_link), None);
+    }
+}
+
+#[test]
+fn neighbor_that_stops_reading_is_closed_at_either_limit() {
+    let limits: [fn(&mut Config); 2] = [
+        |config| config.max_queued_bytes_per_link = 1 << 20,
+        |config| config.max_buffered_bytes = 1 << 20,
+    ];
+    for configure in limits {
+        let (mut sender, mut receiver) = (Host::start_with(1, configure), Host::start(2));
+        let (other_link, _) = connect_hosts(&mut sender, &mut receiver);
+        let (link, remote_link) = connect_hosts(&mut sender, &mut receiver);
+        receiver
+            .transport
+            .set_reading_paused(Instant::now(), remote_link, true);
+        for _ in 0..200 {
+            let _ = sender
+                .transport
+                .send(Instant::now(), link, Channel::Bulk, &[0; 50_000]);
+            sender.run_iteration();
+            receiver.run_iteration();
+            assert!(sender.transport.get_metrics().buffered_bytes <= 1 << 20);
+        }
+        assert_eq!(sender.find_close_reason(link), Some(CloseReason::Overflow));
+        assert_eq!(sender.find_close_reason(other_link), None);
+        assert_eq!(sender.transport.get_metrics().buffered_bytes, 0);
+    }
+}
+
+#[test]
+fn upload_cap_holds_and_bulk_does_not_displace_datagrams() {
+    const BYTES_PER_SECOND: u64 = 200_000;
+    let start = Instant::now();
+    let mut sender = Host::start_with(1, |config| {
+        config.upload_bytes_per_second = Some(BYTES_PER_SECOND)
+    });
+    let mut receiver = Host::start(2);
+    for _ in 0..2 {
+        let (link, _) = connect_hosts(&mut sender, &mut receiver);
+        (0..20).for_each(|_| sender.send(link, Channel::Bulk, &[0; 10_000]));
+    }
+    for frame_count in 1..=40 {
+        sender.send(LinkId(0), Channel::Datagram, &[0; 300]);
+        wait_until(&mut sender, &mut receiver, |_, receiver| {
+            receiver.list_messages(Channel::Bulk).len() >= frame_count
+        });
+        let allowed_bytes = BYTES_PER_SECOND as f64 * (start.elapsed().as_secs_f64() + 0.25);
+        assert!(sender.transport.get_metrics().sum_sent_bytes() as f64 <= allowed_bytes);
+    }
+    wait_until_idle(&mut sender, &mut receiver);
+    assert_eq!(receiver.list_messages(Channel::Datagram).len(), 40);
+}
+
+#[test]
+fn probes_need_no_link_and_work_over_ipv6() {
+    for ip in ["127.0.0.1", "::1"] {
+        let address = SocketAddr::new(ip.parse().unwrap(), 0);
+        if UdpSocket::bind(address).is_err() {
+            eprintln!("skipped {ip}: this machine does not have the address");
+            continue;
+        }
+        let [mut host, mut other] =
+            [1, 2].map(|seed| Host::start_with(seed, |config| config.listen_address = address));
+        host.transport
+            .send_probe(Instant::now(), other.get_address(), b"nonce")
+            .unwrap();
+        wait_until(&mut host, &mut other, |_, other| !other.events.is_empty());
+        assert_eq!(
+            other.events,
+            [Event::Probe {
+                remote_address: host.get_address(),
+                payload: "nonce".into()
+            }]
+        );
+        connect_hosts(&mut host, &mut other);
+    }
+}
+
+#[test]
+fn malformed_packets_change_nothing_and_are_not_amplified() {
+    let (mut host, mut other) = (Host::start(1), Host::start(2));
+    let (link, _) = connect_hosts(&mut other, &mut host);
+    wait_until_idle(&mut host, &mut other);
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut random_bytes = blake3::Hasher::new().finalize_xof();
+    for first_byte in 0..=255 {
+        for length in [1, 2, 9, 10, 30, 1200, 9000] {
+            let mut packet = vec![first_byte; length];
+            random_bytes.fill(&mut packet[1..]);
+            let sent_bytes = host.transport.get_metrics().sum_sent_bytes();
+            socket.send_to(&packet, host.get_address()).unwrap();
+            host.run_iteration();
+            assert!(
+                host.transport.get_metrics().sum_sent_bytes() - sent_bytes <= length as u64 + 28
+            );
+        }
+    }
+    assert_eq!(host.transport.get_metrics().link_count, 1);
+    other.send(link, Channel::Datagram, b"still up");
+    wait_until(&mut host, &mut other, |host, _| {
+        host.list_messages(Channel::Datagram).len() == 1
+    });
+}
