@@ -12,6 +12,9 @@ use crate::{Counters, FlowPath, ReportVersion, TransferReport};
 /// An upper estimate of the tree nodes and allocation headers of one reporter.
 const BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, Reporter)>() + 2 * size_of::<RowRank>());
 
+/// The peer table may take a third of the budget: 74,000 peers by default.
+const PEER_TABLE_SHARE_DIVISOR: usize = 3;
+
 /// The direction of a reporter's pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Direction {
@@ -67,9 +70,15 @@ impl Graph {
         self.pair_count
     }
 
-    pub fn get_memory_bytes(&self) -> usize {
+    /// Returns the heap size that counts against `budget_bytes`. The peer table cannot shrink, and
+    /// it briefly holds the ids of one report beyond its share. That spare capacity, at most
+    /// 150 kB, is left out: dropping pairs would not free it.
+    pub fn get_memory_bytes(&self, budget_bytes: usize) -> usize {
         self.row_memory_bytes
-            + self.peers.get_memory_bytes()
+            + self
+                .peers
+                .get_memory_bytes()
+                .min(budget_bytes / PEER_TABLE_SHARE_DIVISOR)
             + self.reporters.len() * BYTES_PER_REPORTER
     }
 
@@ -153,10 +162,12 @@ impl Graph {
     }
 
     /// Rounds rows, then drops the pairs that carry the least flow, until the graph fits in
-    /// `budget_bytes` or has no pairs. The peer table may take a third of the budget.
+    /// `budget_bytes` or has no pairs.
     pub fn prune(&mut self, budget_bytes: usize) {
-        let max_peer_count = (budget_bytes / 3 / BYTES_PER_PEER).min(INDEX_LIMIT - MAX_PAIR_COUNT);
-        while self.get_memory_bytes() > budget_bytes || self.peers.get_peer_count() > max_peer_count
+        let max_peer_count = (budget_bytes / PEER_TABLE_SHARE_DIVISOR / BYTES_PER_PEER)
+            .min(INDEX_LIMIT - MAX_PAIR_COUNT);
+        while self.get_memory_bytes(budget_bytes) > budget_bytes
+            || self.peers.get_peer_count() > max_peer_count
         {
             let Some(&rank) = self.pruning_order.first() else {
                 return;

@@ -91,9 +91,10 @@ impl Reputation {
         self.log.iter_pairs().len() + self.graph.get_pair_count()
     }
 
-    /// Returns an upper estimate of the heap size.
+    /// Returns an estimate of the heap size, which is at most 150 kB too low.
     pub fn get_memory_bytes(&self) -> usize {
-        self.log.estimate_memory_bytes() + self.graph.get_memory_bytes()
+        self.log.estimate_memory_bytes()
+            + self.graph.get_memory_bytes(self.get_graph_budget_bytes())
     }
 
     /// Returns the version of the report of `reporter` that is in the graph.
@@ -134,7 +135,7 @@ impl Reputation {
         }
         self.graph
             .replace_report(&self.log.get_owner(), report, first_hand_bytes);
-        self.prune_graph();
+        self.graph.prune(self.get_graph_budget_bytes());
         true
     }
 
@@ -143,13 +144,11 @@ impl Reputation {
             self.graph
                 .set_first_hand_bytes(partner, self.get_first_hand_bytes(partner));
         }
-        self.prune_graph();
+        self.graph.prune(self.get_graph_budget_bytes());
     }
 
-    fn prune_graph(&mut self) {
-        self.graph.prune(
-            self.memory_budget_bytes
-                .saturating_sub(self.log.estimate_memory_bytes()),
-        );
+    fn get_graph_budget_bytes(&self) -> usize {
+        self.memory_budget_bytes
+            .saturating_sub(self.log.estimate_memory_bytes())
     }
 }
