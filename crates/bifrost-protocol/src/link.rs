@@ -6,6 +6,8 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
+use crate::overlay::{LinkPurpose, PendingPing};
+use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
 
 /// An open connection to a neighbor.
@@ -13,6 +15,7 @@ pub(crate) struct Link {
     pub peer: PeerId,
     pub address: SocketAddr,
     pub is_inbound: bool,
+    pub purpose: LinkPurpose,
     pub opened_at: Instant,
     /// The lowest round-trip time seen.
     pub round_trip: Duration,
@@ -20,10 +23,15 @@ pub(crate) struct Link {
     pub status: Option<crate::overlay::Status>,
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.
     pub is_responsive: bool,
+    pub ping: Option<PendingPing>,
+    /// Set once either side has announced that it closes the link.
+    pub closes_at: Option<Instant>,
     pub received_at: Instant,
     pub sent_at: Instant,
     /// The overlay does not close this link as surplus before this time.
     pub pinned_until: Instant,
+    /// Limits the probes that this neighbor can cause.
+    pub probe_budget: TokenBucket,
     /// Encoded messages for the next datagram.
     pub datagram: Vec<u8>,
 }
@@ -41,6 +49,16 @@ pub struct NeighborInfo {
 }
 
 impl Link {
+    /// Returns whether new work should use this link: it answers, and is not about to close.
+    pub fn is_usable(&self) -> bool {
+        self.is_responsive && self.closes_at.is_none()
+    }
+
+    /// Returns whether strangers can dial the neighbor at `address`.
+    pub fn accepts_inbound(&self) -> bool {
+        !self.is_inbound || self.status.is_some_and(|status| status.accepts_inbound)
+    }
+
     /// Returns whether the neighbor says that it has left the `syncing` state.
     pub fn is_ready(&self) -> bool {
         self.status.is_some_and(|status| status.is_ready)
@@ -60,6 +78,18 @@ impl Peer {
             age: self.now - link.opened_at,
         };
         self.links.values().map(describe).collect()
+    }
+
+    pub(crate) fn list_link_ids(&self) -> Vec<LinkId> {
+        self.links.keys().copied().collect()
+    }
+
+    pub(crate) fn list_usable_link_ids(&self) -> Vec<LinkId> {
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_usable())
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     /// Returns the link to `peer`. There is at most one.

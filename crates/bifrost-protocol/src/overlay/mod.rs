@@ -1,67 +1,191 @@
-//! The choice of neighbors.
-use crate::message::Violation;
-use crate::store::StoreError;
-use crate::{LinkId, Peer};
-use bifrost_record::*;
-use serde::{Deserialize, Serialize};
+//! The overlay: which peers are neighbors, and whether they are alive.
+//!
+//! A peer dials a few near neighbors and a few random ones from a bounded address book, which
+//! its neighbors' samples refill. It prefers members and peers with credit, so identities that cost
+//! nothing cannot take its outbound links.
+
+mod address_book;
+mod discovery;
+mod lifecycle;
+mod liveness;
+mod selection;
+
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
-#[derive(Debug, Serialize, Deserialize)]
-pub enum OverlayMessage {}
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum OverlayTimer {}
-#[derive(Default)]
-pub(crate) struct OverlayState {}
-#[derive(Clone, Debug, Default)]
-pub struct OverlayConfig {}
+
+use bifrost_record::{PeerId, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Violation;
+use crate::peer::Timer;
+use crate::store::StoreError;
+use crate::{Channel, Instant, LinkId, Peer};
+use address_book::AddressBook;
+pub use discovery::Probe;
+pub(crate) use liveness::PendingPing;
+pub(crate) use selection::LinkPurpose;
+
+/// Settings of the overlay. `journal/overlay.md` has the measurements behind the defaults.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OverlayConfig {
+    /// Outbound links to the nearest peers.
+    pub near_link_count: usize,
+    /// Outbound links to random peers, for a peer that accepts inbound links.
+    pub random_link_count: usize,
+    /// The same, for a peer that accepts none.
+    pub outbound_only_random_link_count: usize,
+    /// Inbound links beyond this count are closed after a few seconds.
+    pub max_inbound_link_count: usize,
+    /// The longest silence towards a neighbor. All peers of a community need the same value.
+    pub heartbeat_interval_ms: u64,
+}
+
+impl Default for OverlayConfig {
+    fn default() -> Self {
+        Self {
+            near_link_count: 4,
+            random_link_count: 6,
+            outbound_only_random_link_count: 2,
+            max_inbound_link_count: 48,
+            heartbeat_interval_ms: 6000,
+        }
+    }
+}
+
+/// What a peer says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub is_ready: bool,
     pub accepts_inbound: bool,
     pub is_archive: bool,
 }
+
+/// The overlay's messages.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum OverlayMessage {
+    Heartbeat,
+    /// Asks for a `Pong` at once.
+    Ping,
+    Pong,
+    Status(Status),
+    /// The receiver's address, as the sender sees it.
+    ObservedAddress(SocketAddr),
+    SampleRequest,
+    /// Addresses of some of the sender's neighbors.
+    Sample(Vec<SocketAddr>),
+    /// Asks the receiver to have a third peer probe the sender.
+    ReachabilityRequest,
+    /// Asks the receiver to probe a neighbor of the sender.
+    ProbeRequest(SocketAddr),
+    /// The neighbor with this key prefix stopped answering the sender.
+    Suspicion([u8; 4]),
+    /// The sender closes this link soon; routes should move off it.
+    Closing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum OverlayTimer {
+    Liveness,
+    Selection,
+    Sampling,
+    Reachability,
+    SaveAddressBook,
+}
+
+#[derive(Default)]
+pub(crate) struct OverlayState {
+    book: AddressBook,
+    dials: BTreeMap<SocketAddr, selection::Dial>,
+    banned_until: BTreeMap<PeerId, Instant>,
+    discovery: discovery::DiscoveryState,
+    /// When a random link is next replaced.
+    rotation_at: Instant,
+    old_address_probe_at: Instant,
+    has_had_neighbor: bool,
+    sent_status: Option<Status>,
+}
+
 impl Peer {
-    pub(crate) fn start_overlay(&mut self) -> Result<(), StoreError> {
-        Ok(())
-    }
-    pub(crate) fn handle_overlay_message(
-        &mut self,
-        _link: LinkId,
-        message: OverlayMessage,
-    ) -> Result<(), Violation> {
-        match message {}
-    }
-    pub(crate) fn handle_overlay_timer(&mut self, timer: OverlayTimer) {
-        match timer {}
-    }
-    pub(crate) fn open_link(&mut self, _: LinkId, _: PeerId, _: SocketAddr, _: bool, _: Duration) {}
-    pub(crate) fn remove_link(&mut self, _: LinkId) {}
-    pub(crate) fn record_activity(&mut self, _: LinkId) {}
-    pub(crate) fn ban_neighbor(&mut self, _: LinkId, _: &Violation) {}
-    pub(crate) fn handle_dial_failure(&mut self, _: SocketAddr) {}
-    pub(crate) fn handle_probe(&mut self, _: SocketAddr, _: &[u8]) {}
-    pub(crate) fn save_address_book(&mut self) {}
-    pub(crate) fn send_status_to_all(&mut self) {}
-    /// Opens a link to `address` unless one is open or being opened. Use `pin_link` to keep it.
-    pub(crate) fn dial(&mut self, _address: SocketAddr) {}
-    /// Returns whether this peer has ever had an address or a neighbor.
-    pub(crate) fn has_known_peers(&self) -> bool {
-        false
-    }
-    /// Returns whether every known address has been tried since the start, and no dial is in progress.
-    pub(crate) fn has_tried_all_addresses(&self) -> bool {
-        true
-    }
-    /// Returns whether `peer` is a member or has credit.
-    pub(crate) fn is_trusted(&self, _peer: &PeerId) -> bool {
-        true
-    }
     /// Returns whether this peer keeps all history.
     pub fn is_archive(&self) -> bool {
-        false
+        self.config
+            .archive
+            .unwrap_or_else(|| self.roles.is_moderator(&self.peer_id()))
     }
-    /// Lists addresses for a new ticket: this peer's own, then those of neighbors that accept inbound links.
-    pub fn list_ticket_addresses(&self) -> Vec<SocketAddr> {
-        Vec::new()
+
+    /// Returns whether `peer` is a member, or a guest with credit.
+    pub(crate) fn is_trusted(&self, peer: &PeerId) -> bool {
+        match self.roles.get_role(peer) {
+            Role::Blocked => false,
+            Role::Guest => {
+                self.get_credit(peer) >= self.roles.get_policy().endorsement_price_bytes.max(1) / 2
+            }
+            Role::Member | Role::Moderator | Role::Owner => true,
+        }
+    }
+
+    /// Returns whether this peer has ever had an address or a neighbor.
+    pub(crate) fn has_known_peers(&self) -> bool {
+        self.overlay.has_had_neighbor || !self.overlay.book.is_empty()
+    }
+
+    pub(crate) fn start_overlay(&mut self) -> Result<(), StoreError> {
+        self.load_address_book();
+        self.start_discovery();
+        self.start_selection();
+        Ok(())
+    }
+
+    /// Tells all neighbors this peer's status, if it changed.
+    pub(crate) fn send_status_to_all(&mut self) {
+        let status = self.get_own_status();
+        if self.overlay.sent_status.replace(status) != Some(status) {
+            for link in self.list_link_ids() {
+                self.send(link, Channel::Control, OverlayMessage::Status(status));
+            }
+        }
+    }
+
+    fn get_own_status(&self) -> Status {
+        Status {
+            is_ready: self.is_ready(),
+            accepts_inbound: self.accepts_inbound(),
+            is_archive: self.is_archive(),
+        }
+    }
+
+    pub(crate) fn handle_overlay_message(
+        &mut self,
+        link: LinkId,
+        message: OverlayMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            OverlayMessage::Heartbeat | OverlayMessage::Pong => {}
+            OverlayMessage::Ping => self.send(link, Channel::Datagram, OverlayMessage::Pong),
+            OverlayMessage::Status(status) => self.handle_status(link, status),
+            OverlayMessage::ObservedAddress(address) => self.handle_observed_address(link, address),
+            OverlayMessage::SampleRequest => self.send_sample(link),
+            OverlayMessage::Sample(addresses) => return self.handle_sample(link, addresses),
+            OverlayMessage::ReachabilityRequest => self.handle_reachability_request(link),
+            OverlayMessage::ProbeRequest(address) => self.handle_probe_request(link, address),
+            OverlayMessage::Suspicion(key_prefix) => self.handle_suspicion(link, key_prefix),
+            OverlayMessage::Closing => self.mark_closing(link),
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_overlay_timer(&mut self, timer: OverlayTimer) {
+        match timer {
+            OverlayTimer::Liveness => self.check_liveness(),
+            OverlayTimer::Selection => self.select_neighbors(),
+            OverlayTimer::Sampling => self.request_sample(),
+            OverlayTimer::Reachability => self.check_reachability(),
+            OverlayTimer::SaveAddressBook => self.save_address_book(),
+        }
+    }
+
+    fn advance_overlay_timer(&mut self, timer: OverlayTimer, delay: std::time::Duration) {
+        self.advance_timer(Timer::Overlay(timer), delay);
     }
 }

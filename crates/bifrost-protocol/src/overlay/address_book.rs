@@ -1,0 +1,251 @@
+//! The partial view: a bounded set of addresses, which persists across restarts.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use bifrost_record::{PeerId, decode, encode};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use super::OverlayTimer;
+use super::discovery::PeerLoad;
+use crate::store::Table;
+use crate::{Instant, Peer};
+
+/// Addresses at which this peer has had a neighbor. Hearsay cannot displace them.
+const MAX_PROVEN_COUNT: usize = 128;
+/// Addresses that are known only from samples.
+const MAX_HEARSAY_COUNT: usize = 96;
+/// Below this many proven addresses, an untrusted neighbor's address is also worth keeping.
+const MIN_PROVEN_COUNT: usize = 16;
+/// The book changes with every link, and is saved at most this often.
+const SAVE_DELAY: Duration = Duration::from_secs(300);
+const STORE_KEY: &[u8] = b"address_book";
+
+#[derive(Clone, Default)]
+pub(super) struct Entry {
+    pub is_proven: bool,
+    /// The key last seen at this address.
+    pub peer: Option<PeerId>,
+    pub round_trip: Option<Duration>,
+    pub probed_at: Option<Instant>,
+    /// The nonce of the unanswered probe.
+    pub nonce: Option<u32>,
+    /// The last answer to a probe.
+    pub answer: Option<(Instant, PeerLoad)>,
+    /// Probes and dials since the last success.
+    pub failure_count: u8,
+    /// When the first of those attempts was made.
+    pub failing_since: Option<Instant>,
+    /// No dial before this time.
+    pub backoff_until: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct AddressBook {
+    pub entries: BTreeMap<SocketAddr, Entry>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredBook {
+    has_had_neighbor: bool,
+    accepts_inbound: bool,
+    /// Address, whether it is proven, and round-trip time in milliseconds.
+    addresses: Vec<(SocketAddr, bool, Option<u16>)>,
+}
+
+impl AddressBook {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn count_proven(&self) -> usize {
+        self.entries
+            .values()
+            .filter(|entry| entry.is_proven)
+            .count()
+    }
+
+    /// Adds `address` if it is new. A full book loses the hearsay address that failed most.
+    pub fn add_hearsay(&mut self, address: SocketAddr, rng: &mut impl Rng) {
+        if self.entries.contains_key(&address) {
+            return;
+        }
+        if self.entries.len() - self.count_proven() >= MAX_HEARSAY_COUNT {
+            let hearsay = self.entries.iter().filter(|(_, entry)| !entry.is_proven);
+            let victim = hearsay.max_by_key(|(_, entry)| (entry.failure_count, rng.next_u32()));
+            if let Some((&victim, _)) = victim {
+                self.entries.remove(&victim);
+            }
+        }
+        self.entries.insert(address, Entry::default());
+    }
+
+    /// Marks `address` as proven. A full book loses a random proven address: evicting those that
+    /// fail would forget the other side of a long partition.
+    pub fn add_proven(&mut self, address: SocketAddr, rng: &mut impl Rng) {
+        let is_new = self
+            .entries
+            .get(&address)
+            .is_none_or(|entry| !entry.is_proven);
+        if is_new && self.count_proven() >= MAX_PROVEN_COUNT {
+            let proven = self.entries.iter().filter(|(_, entry)| entry.is_proven);
+            if let Some((&victim, _)) = proven.choose(rng) {
+                self.entries.remove(&victim);
+            }
+        }
+        self.entries.entry(address).or_default().is_proven = true;
+    }
+}
+
+/// Returns whether a neighbor at `source` may direct this peer to `address`. A peer on the
+/// internet must not be able to aim probes at this host or its local network.
+pub(super) fn is_plausible_address(address: SocketAddr, source: SocketAddr) -> bool {
+    let get_scope = |ip: IpAddr| match ip.to_canonical() {
+        ip if ip.is_loopback() => 0,
+        IpAddr::V4(ip) if ip.is_private() || ip.is_link_local() => 1,
+        IpAddr::V6(ip) if ip.is_unique_local() || ip.is_unicast_link_local() => 1,
+        _ => 2,
+    };
+    let ip = address.ip().to_canonical();
+    let is_broadcast = matches!(ip, IpAddr::V4(ip) if ip.is_broadcast());
+    let is_unicast = !(ip.is_unspecified() || ip.is_multicast() || is_broadcast);
+    is_unicast && address.port() != 0 && get_scope(ip) >= get_scope(source.ip())
+}
+
+impl Peer {
+    /// Records that `peer` accepts links at `address`.
+    pub(super) fn remember_neighbor(
+        &mut self,
+        address: SocketAddr,
+        peer: PeerId,
+        round_trip: Duration,
+    ) {
+        let is_book_small = self.overlay.book.count_proven() < MIN_PROVEN_COUNT;
+        let was_proven = self
+            .overlay
+            .book
+            .entries
+            .get(&address)
+            .is_some_and(|entry| entry.is_proven);
+        if is_book_small || self.is_trusted(&peer) {
+            self.overlay.book.add_proven(address, &mut self.rng);
+            if !was_proven {
+                let delay = if is_book_small {
+                    Duration::from_secs(1)
+                } else {
+                    SAVE_DELAY
+                };
+                self.advance_overlay_timer(OverlayTimer::SaveAddressBook, delay);
+            }
+        }
+        if let Some(entry) = self.overlay.book.entries.get_mut(&address) {
+            entry.peer = Some(peer);
+            entry.round_trip = Some(
+                entry
+                    .round_trip
+                    .map_or(round_trip, |known| known.min(round_trip)),
+            );
+            entry.failure_count = 0;
+            entry.failing_since = None;
+        }
+    }
+
+    /// The book can be rebuilt from the ticket, so an unreadable one does not prevent a start.
+    pub(super) fn load_address_book(&mut self) {
+        let stored = match self.reader.get_metadata(Table::Overlay, STORE_KEY) {
+            Ok(None) => StoredBook::default(),
+            result => {
+                let book = result.ok().flatten().and_then(|bytes| decode(&bytes).ok());
+                book.unwrap_or(StoredBook {
+                    has_had_neighbor: true,
+                    ..StoredBook::default()
+                })
+            }
+        };
+        self.overlay.has_had_neighbor = stored.has_had_neighbor;
+        for (address, is_proven, round_trip_ms) in stored.addresses {
+            let round_trip =
+                round_trip_ms.map(|milliseconds| Duration::from_millis(milliseconds.into()));
+            self.overlay.book.entries.insert(
+                address,
+                Entry {
+                    is_proven,
+                    round_trip,
+                    ..Entry::default()
+                },
+            );
+        }
+        for address in self.ticket.addresses.clone() {
+            if !self.is_own_address(address) {
+                self.overlay.book.add_proven(address, &mut self.rng);
+            }
+        }
+        self.overlay.discovery.reached_at = stored.accepts_inbound.then_some(self.now);
+    }
+
+    pub(crate) fn save_address_book(&mut self) {
+        let convert_entry = |(address, entry): (&SocketAddr, &Entry)| {
+            let round_trip_ms = entry
+                .round_trip
+                .and_then(|time| u16::try_from(time.as_millis()).ok());
+            (*address, entry.is_proven, round_trip_ms)
+        };
+        let book = StoredBook {
+            has_had_neighbor: self.overlay.has_had_neighbor,
+            accepts_inbound: self.accepts_inbound(),
+            addresses: self
+                .overlay
+                .book
+                .entries
+                .iter()
+                .map(convert_entry)
+                .collect(),
+        };
+        if self.store.is_accepting_writes() {
+            self.write_metadata(Table::Overlay, STORE_KEY, Some(encode(&book)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn hearsay_is_bounded_and_displaces_no_proven_address() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut book = AddressBook::default();
+        let proven_address = SocketAddr::from(([127, 0, 0, 1], 1));
+        book.add_proven(proven_address, &mut rng);
+        for port in 2..2000 {
+            book.add_hearsay(SocketAddr::from(([127, 0, 0, 1], port)), &mut rng);
+        }
+        assert_eq!(book.entries.len(), MAX_HEARSAY_COUNT + 1);
+        assert!(book.entries[&proven_address].is_proven);
+    }
+
+    #[test]
+    fn remote_neighbor_cannot_name_local_addresses() {
+        let remote = "192.0.2.1:7000".parse().unwrap();
+        for local in [
+            "127.0.0.1:80",
+            "192.168.0.1:80",
+            "[::ffff:10.0.0.1]:80",
+            "224.0.0.1:80",
+        ] {
+            assert!(
+                !is_plausible_address(local.parse().unwrap(), remote),
+                "{local}"
+            );
+        }
+        assert!(is_plausible_address(
+            "192.0.2.9:7000".parse().unwrap(),
+            remote
+        ));
+    }
+}
