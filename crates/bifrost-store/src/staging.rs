@@ -12,6 +12,8 @@ use crate::{CatalogSummary, StoreMetrics, StoreOptions};
 /// The memory that a staged write takes beside its text: the header and the index entries.
 const STAGED_OVERHEAD_BYTES: usize = 800;
 
+type MetadataKey = (Table, Vec<u8>);
+
 /// What the writer thread, the protocol and the readers share.
 pub(crate) struct Shared {
     pub database: Database,
@@ -32,7 +34,7 @@ pub(crate) struct State {
     pub queue: VecDeque<StagedWrite>,
     pub winners: BTreeMap<VideoKey, (u64, VerifiedEdit)>,
     pub edits: HashMap<EditId, (u64, VerifiedEdit)>,
-    pub metadata: BTreeMap<(Table, Vec<u8>), (u64, Option<Vec<u8>>)>,
+    pub metadata: BTreeMap<MetadataKey, (u64, Option<Vec<u8>>)>,
     pub fingerprints: BTreeMap<u16, Fingerprint>,
     pub catalog_fingerprint: Fingerprint,
     pub next_position: u64,
