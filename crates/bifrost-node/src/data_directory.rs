@@ -1,0 +1,198 @@
+//! The two files that make a directory a peer: its secret key and its community's ticket.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use bifrost_record::{Identity, Ticket};
+use data_encoding::HEXLOWER_PERMISSIVE;
+use tempfile::NamedTempFile;
+
+use crate::NodeError;
+use crate::clock::SystemClock;
+
+/// One line: the secret seed and then the public key, in hex. The public key detects damage.
+pub const IDENTITY_FILE_NAME: &str = "identity.key";
+
+/// One line: the ticket that the peer joined with, or a founder's ticket without addresses.
+pub const TICKET_FILE_NAME: &str = "community.ticket";
+
+/// A peer's key and its community.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    pub identity: Identity,
+    pub ticket: Ticket,
+}
+
+/// Founds a community in `directory`, owned by its identity, which is created if there is none.
+pub fn init(directory: &Path, name: &str) -> Result<Membership, NodeError> {
+    let _lock = lock_directory(directory)?;
+    if let Some(ticket) = read_ticket(directory)? {
+        return Err(report_initialized(directory, &ticket));
+    }
+    let stored_identity = read_optional_identity(&directory.join(IDENTITY_FILE_NAME))?;
+    let identity = stored_identity.clone().map_or_else(generate_identity, Ok)?;
+    let created_at_ms = SystemClock::from_environment()?.read().unix_ms;
+    let charter = identity
+        .sign_charter(name, created_at_ms)
+        .map_err(NodeError::InvalidCharter)?;
+    let ticket = Ticket {
+        charter,
+        addresses: Vec::new(),
+        invite: None,
+    };
+    save_membership(
+        directory,
+        Membership { identity, ticket },
+        stored_identity.is_none(),
+    )
+}
+
+/// Records `ticket` in `directory`, and creates an identity if there is none. A later ticket of the
+/// same community replaces the addresses, and the invite if it has one.
+pub fn join(directory: &Path, ticket: &Ticket) -> Result<Membership, NodeError> {
+    let _lock = lock_directory(directory)?;
+    let mut ticket = ticket.clone();
+    let identity_path = directory.join(IDENTITY_FILE_NAME);
+    let stored_identity = match read_ticket(directory)? {
+        Some(stored) if stored.charter != ticket.charter => {
+            return Err(report_initialized(directory, &stored));
+        }
+        Some(stored) => {
+            ticket.invite = ticket.invite.or(stored.invite);
+            Some(read_identity(&identity_path)?)
+        }
+        None => read_optional_identity(&identity_path)?,
+    };
+    let identity = stored_identity.clone().map_or_else(generate_identity, Ok)?;
+    save_membership(
+        directory,
+        Membership { identity, ticket },
+        stored_identity.is_none(),
+    )
+}
+
+/// Reads what [`init`] or [`join`] wrote. It never creates a key.
+pub fn load(directory: &Path) -> Result<Membership, NodeError> {
+    let ticket =
+        read_ticket(directory)?.ok_or_else(|| NodeError::NotInitialized(directory.to_owned()))?;
+    Ok(Membership {
+        identity: read_identity(&directory.join(IDENTITY_FILE_NAME))?,
+        ticket,
+    })
+}
+
+/// Reads a key file, such as a backup of [`IDENTITY_FILE_NAME`].
+pub fn read_identity(path: &Path) -> Result<Identity, NodeError> {
+    read_optional_identity(path)?.ok_or_else(|| NodeError::MissingIdentity(path.to_owned()))
+}
+
+/// Replaces `path` atomically and durably with a file of mode 0600.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<(), NodeError> {
+    let directory = path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."));
+    let write = || {
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().map_err(describe_failure("write", path))
+}
+
+/// Returns 32 bytes from the operating system's random source.
+pub(crate) fn generate_seed() -> Result<[u8; 32], NodeError> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed)
+        .map_err(|error| NodeError::System(io::Error::other(error.to_string())))?;
+    Ok(seed)
+}
+
+fn generate_identity() -> Result<Identity, NodeError> {
+    generate_seed().map(Identity::from_seed)
+}
+
+/// Creates `directory`, and excludes a concurrent `init` or `join` until the result is dropped.
+fn lock_directory(directory: &Path) -> Result<File, NodeError> {
+    let lock = || {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(directory)?;
+        // The directory's own entry must survive a power loss too. An unreadable parent is no error.
+        if let Ok(parent) = File::open(directory.join("..")) {
+            let _ = parent.sync_all();
+        }
+        let file = File::open(directory)?;
+        file.lock()?;
+        Ok(file)
+    };
+    lock().map_err(describe_failure("create the data directory", directory))
+}
+
+/// Writes the key first, so that no crash leaves a ticket without it.
+fn save_membership(
+    directory: &Path,
+    membership: Membership,
+    is_new_identity: bool,
+) -> Result<Membership, NodeError> {
+    if is_new_identity {
+        let key_pair = [
+            membership.identity.get_seed(),
+            membership.identity.peer_id().0,
+        ];
+        let line = HEXLOWER_PERMISSIVE.encode(key_pair.as_flattened()) + "\n";
+        write_private_file(&directory.join(IDENTITY_FILE_NAME), line.as_bytes())?;
+    }
+    write_private_file(
+        &directory.join(TICKET_FILE_NAME),
+        format!("{}\n", membership.ticket).as_bytes(),
+    )?;
+    Ok(membership)
+}
+
+fn read_optional_identity(path: &Path) -> Result<Option<Identity>, NodeError> {
+    let parse = |text: Vec<u8>| {
+        let key_pair = HEXLOWER_PERMISSIVE.decode(text.trim_ascii()).ok()?;
+        let (seed, public_key) = key_pair.split_first_chunk()?;
+        Some(Identity::from_seed(*seed)).filter(|identity| identity.peer_id().0 == public_key)
+    };
+    read_optional_file(path)?
+        .map(|text| parse(text).ok_or_else(|| NodeError::InvalidIdentity(path.to_owned())))
+        .transpose()
+}
+
+fn read_ticket(directory: &Path) -> Result<Option<Ticket>, NodeError> {
+    let path = directory.join(TICKET_FILE_NAME);
+    let ticket = read_optional_file(&path)?.map(|text| String::from_utf8_lossy(&text).parse());
+    ticket
+        .transpose()
+        .map_err(|cause| NodeError::InvalidTicketFile { path, cause })
+}
+
+/// Returns `None` only if the directory has no such entry. A dangling symbolic link is an error.
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>, NodeError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
+        result => result.map(Some).map_err(describe_failure("read", path)),
+    }
+}
+
+fn report_initialized(directory: &Path, ticket: &Ticket) -> NodeError {
+    NodeError::AlreadyInitialized {
+        directory: directory.to_owned(),
+        name: ticket.charter.name.clone(),
+    }
+}
+
+fn describe_failure(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> NodeError {
+    move |cause| NodeError::File {
+        action,
+        path: path.to_owned(),
+        cause,
+    }
+}

@@ -1,0 +1,244 @@
+//! The thread that drives the protocol with packets, commands and time.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use bifrost_protocol::{Channel, Event, Input, LinkId, Output, Peer};
+use bifrost_record::PeerId;
+use bifrost_transport::{self as transport, CloseReason, Direction, SendError, Transport};
+use tokio::sync::broadcast;
+
+use crate::clock::SystemClock;
+use crate::handle::Command;
+use crate::worker_pool::WorkerPool;
+
+pub(crate) const SOCKET_TOKEN: mio::Token = mio::Token(0);
+pub(crate) const WAKER_TOKEN: mio::Token = mio::Token(1);
+
+/// Packets and commands each get this much of an iteration, so that neither starves the other or
+/// the timers. Within it, their replies share packets.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+
+/// The kernel's timeout does not count system sleep, so this bounds the reaction to a wake.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// The close code of a shutdown. The protocol's own codes start at 1.
+const SHUTDOWN_CODE: u8 = 0;
+
+const _: () = assert!(bifrost_protocol::MAX_DATAGRAM_BYTES <= transport::MAX_DATAGRAM_BYTES);
+const _: () = assert!(bifrost_protocol::MAX_FRAME_BYTES <= transport::MAX_FRAME_BYTES);
+
+pub(crate) struct EventLoop {
+    pub peer: Peer,
+    pub transport: Transport,
+    pub poll: mio::Poll,
+    pub clock: SystemClock,
+    pub commands: mpsc::Receiver<Command>,
+    pub events: broadcast::Sender<Event>,
+    pub workers: WorkerPool,
+    /// The address of each outbound handshake in progress.
+    pub dials: HashMap<transport::LinkId, SocketAddr>,
+}
+
+impl EventLoop {
+    /// Runs until [`Command::ShutDown`], then closes all links and returns the peer.
+    pub fn run(mut self) -> Peer {
+        let mut readiness_events = mio::Events::with_capacity(4);
+        let mut has_packets = true;
+        loop {
+            if has_packets {
+                has_packets = self.receive_packets();
+            }
+            let Some(has_commands) = self.run_commands() else {
+                break;
+            };
+            self.transport.handle_timeout(Instant::now());
+            self.deliver_transport_events();
+            self.peer.handle_timeouts();
+            self.execute_outputs();
+
+            let timeout = if has_packets || has_commands {
+                Duration::ZERO
+            } else {
+                self.compute_timeout()
+            };
+            match self.poll.poll(&mut readiness_events, Some(timeout)) {
+                Ok(()) => {
+                    has_packets |= readiness_events
+                        .iter()
+                        .any(|event| event.token() == SOCKET_TOKEN)
+                }
+                // The process was stopped and continued. Read what arrived before any timer fires.
+                Err(error) if error.kind() == ErrorKind::Interrupted => has_packets = true,
+                Err(error) => panic!("waiting for the socket failed: {error}"),
+            }
+        }
+        self.peer.prepare_shutdown();
+        self.execute_outputs();
+        self.transport.shut_down(Instant::now(), SHUTDOWN_CODE);
+        self.workers.shut_down();
+        self.peer
+    }
+
+    /// Returns whether more packets may be waiting.
+    fn receive_packets(&mut self) -> bool {
+        let deadline = Instant::now() + TIME_SLICE;
+        loop {
+            let has_more = self.transport.receive(Instant::now());
+            self.deliver_transport_events();
+            if !has_more || Instant::now() >= deadline {
+                // Forward before any command runs.
+                self.execute_outputs();
+                return has_more;
+            }
+        }
+    }
+
+    /// Returns whether more commands may be waiting, or `None` to shut down.
+    fn run_commands(&mut self) -> Option<bool> {
+        let deadline = Instant::now() + TIME_SLICE;
+        while let Ok(command) = self.commands.try_recv() {
+            self.peer.set_clock(self.clock.read());
+            match command {
+                Command::Input(input) => self.peer.handle_input(input),
+                Command::Call(function) => function(self),
+                Command::ShutDown => return None,
+            }
+            if Instant::now() >= deadline {
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+
+    fn compute_timeout(&self) -> Duration {
+        let now = Instant::now();
+        let transport_timeout = self
+            .transport
+            .poll_timeout(now)
+            .map(|deadline| deadline.saturating_duration_since(now));
+        let peer_timeout = self
+            .peer
+            .get_next_deadline()
+            .map(|deadline| deadline - self.clock.read().now);
+        [transport_timeout, peer_timeout]
+            .into_iter()
+            .flatten()
+            .fold(MAX_WAIT, Duration::min)
+    }
+
+    fn deliver_transport_events(&mut self) {
+        self.peer.set_clock(self.clock.read());
+        while let Some(event) = self.transport.poll_event() {
+            let input = match event {
+                transport::Event::Message { link, payload, .. } => Input::Received {
+                    link: LinkId(link.0),
+                    payload,
+                },
+                transport::Event::Probe {
+                    remote_address,
+                    payload,
+                } => Input::ProbeReceived {
+                    address: remote_address,
+                    payload,
+                },
+                transport::Event::LinkUp {
+                    link,
+                    remote_key,
+                    remote_address,
+                    direction,
+                    rtt,
+                } => {
+                    let peer = PeerId(remote_key);
+                    tracing::debug!(link = link.0, ?peer, %remote_address, ?direction, ?rtt, "link opened");
+                    Input::LinkOpened {
+                        link: LinkId(link.0),
+                        peer,
+                        address: self.dials.remove(&link).unwrap_or(remote_address),
+                        is_inbound: direction == Direction::Inbound,
+                        round_trip: rtt,
+                    }
+                }
+                transport::Event::LinkDown { link, reason } => match self.dials.remove(&link) {
+                    Some(address) => {
+                        tracing::debug!(%address, %reason, "dial failed");
+                        Input::DialFailed { address }
+                    }
+                    None => {
+                        if reason == CloseReason::Overflow {
+                            tracing::info!(link = link.0, %reason, "link closed");
+                        } else {
+                            tracing::debug!(link = link.0, %reason, "link closed");
+                        }
+                        Input::LinkClosed {
+                            link: LinkId(link.0),
+                        }
+                    }
+                },
+                transport::Event::BulkDrained { .. } => continue,
+            };
+            self.peer.handle_input(input);
+        }
+    }
+
+    fn execute_outputs(&mut self) {
+        let now = Instant::now();
+        while let Some(output) = self.peer.poll_output() {
+            match output {
+                Output::Send {
+                    link,
+                    channel,
+                    payload,
+                } => {
+                    let channel = match channel {
+                        Channel::Datagram => transport::Channel::Datagram,
+                        Channel::Control => transport::Channel::Control,
+                        Channel::Bulk => transport::Channel::Bulk,
+                    };
+                    report_send_result(self.transport.send(
+                        now,
+                        transport::LinkId(link.0),
+                        channel,
+                        &payload,
+                    ));
+                }
+                Output::SendProbe { address, payload } => {
+                    report_send_result(self.transport.send_probe(now, address, &payload))
+                }
+                Output::Dial { address } => match self.transport.connect(now, address) {
+                    Ok(link) => {
+                        self.dials.insert(link, address);
+                    }
+                    Err(error) => {
+                        tracing::debug!(%error, "dial failed");
+                        self.peer.handle_input(Input::DialFailed { address });
+                    }
+                },
+                Output::Close { link, reason } => {
+                    tracing::debug!(link = link.0, ?reason, "closing link");
+                    self.transport
+                        .close(now, transport::LinkId(link.0), reason as u8);
+                }
+                Output::RunJob(job) => self.workers.submit(job),
+                Output::Event(event) => {
+                    // An error means that nobody is subscribed.
+                    let _ = self.events.send(event);
+                }
+            }
+        }
+        self.transport.flush(now);
+    }
+}
+
+fn report_send_result(result: Result<(), SendError>) {
+    match result {
+        // The event that says so is on its way to the protocol.
+        Ok(()) | Err(SendError::LinkNotUp) => {}
+        Err(error @ SendError::TooLarge { .. }) => {
+            tracing::error!(%error, "a message was not sent")
+        }
+    }
+}

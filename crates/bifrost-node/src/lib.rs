@@ -1,0 +1,25 @@
+//! The runtime of a peer: its data directory, socket, clocks and threads.
+//!
+//! One thread owns the [`bifrost_protocol::Peer`] and the socket, so a packet is verified and
+//! forwarded without a lock or a context switch. Other threads reach it through a [`NodeHandle`].
+
+mod clock;
+mod data_directory;
+mod error;
+mod event_loop;
+mod handle;
+mod local_address;
+mod node;
+mod panic;
+mod worker_pool;
+
+pub use bifrost_transport::{MIN_UPLOAD_BYTES_PER_SECOND, Metrics as TransportMetrics, Traffic};
+pub use clock::CLOCK_OFFSET_VARIABLE;
+pub use data_directory::{
+    IDENTITY_FILE_NAME, Membership, TICKET_FILE_NAME, init, join, load, read_identity,
+    write_private_file,
+};
+pub use error::{NodeError, NodeStopped};
+pub use handle::NodeHandle;
+pub use node::{Node, NodeConfig, STORE_DIRECTORY_NAME};
+pub use panic::install_abort_on_panic;

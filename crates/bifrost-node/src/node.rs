@@ -1,0 +1,185 @@
+//! Starts and stops a peer.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bifrost_protocol::{Input, Peer, PeerSetup, WIRE_FORMAT_VERSION};
+use bifrost_store::{StoreHandle, StoreOptions};
+use bifrost_transport::Transport;
+use tokio::sync::{Semaphore, broadcast};
+
+use crate::clock::SystemClock;
+use crate::data_directory::generate_seed;
+use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
+use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
+use crate::local_address::resolve_wildcard;
+use crate::panic::AbortOnUnwind;
+use crate::worker_pool::WorkerPool;
+use crate::{Membership, NodeError, NodeHandle, load};
+
+/// The store's directory inside the data directory.
+pub const STORE_DIRECTORY_NAME: &str = "store";
+
+/// How far a subscriber may fall behind: over a minute of a burst of 3,000 edits a minute.
+const EVENT_CAPACITY: usize = 4096;
+
+/// How long a shutdown waits for staged writes. Nothing staged was acknowledged or shown.
+const STORE_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The settings of a [`Node`].
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// A directory that [`crate::init`] or [`crate::join`] has set up.
+    pub data_directory: PathBuf,
+    /// The UDP address of all peer traffic. Port 0 picks a free port.
+    pub listen_address: SocketAddr,
+    /// Cap on sent IP bytes, at least [`crate::MIN_UPLOAD_BYTES_PER_SECOND`].
+    pub upload_bytes_per_second: Option<u64>,
+    /// Whether to ask the router to forward the port. Ignored on a loopback or public address.
+    pub enable_port_mapping: bool,
+    /// The node fills in `local_address`.
+    pub protocol: bifrost_protocol::Config,
+    pub store: StoreOptions,
+}
+
+impl NodeConfig {
+    /// Returns the default settings.
+    pub fn new(data_directory: impl Into<PathBuf>, listen_address: SocketAddr) -> Self {
+        Self {
+            data_directory: data_directory.into(),
+            listen_address,
+            upload_bytes_per_second: None,
+            enable_port_mapping: true,
+            protocol: bifrost_protocol::Config::default(),
+            store: StoreOptions::default(),
+        }
+    }
+}
+
+/// A running peer. Dropping it shuts it down.
+pub struct Node {
+    handle: NodeHandle,
+    /// `None` once the node has stopped.
+    resources: Option<(JoinHandle<Peer>, StoreHandle)>,
+}
+
+impl Node {
+    /// Locks the data directory, binds the socket, and starts the event loop's thread.
+    pub fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
+        let Membership { identity, ticket } = load(&config.data_directory)?;
+        let (peer_id, community) = (identity.peer_id(), ticket.charter.community_id());
+        let clock = SystemClock::from_environment()?;
+        let poll = mio::Poll::new().map_err(NodeError::System)?;
+        let waker =
+            Arc::new(mio::Waker::new(poll.registry(), WAKER_TOKEN).map_err(NodeError::System)?);
+        let (sender, receiver) = mpsc::channel();
+        let commands = CommandSender { sender, waker };
+
+        // The store comes first, so that a second process reports the lock and not the busy port.
+        let durable_commands = commands.clone();
+        let store = bifrost_store::open(
+            &config.data_directory.join(STORE_DIRECTORY_NAME),
+            community,
+            config.store,
+            move |sequence| {
+                durable_commands.send(Command::Input(Input::Durable(sequence)));
+            },
+        )
+        .map_err(NodeError::OpenStore)?;
+
+        let address = config.listen_address;
+        let mut transport = Transport::bind(bifrost_transport::Config {
+            upload_bytes_per_second: config.upload_bytes_per_second,
+            ..bifrost_transport::Config::new(
+                address,
+                identity.get_seed(),
+                community.0,
+                WIRE_FORMAT_VERSION.into(),
+            )
+        })
+        .map_err(|cause| NodeError::Listen { address, cause })?;
+        transport
+            .register(poll.registry(), SOCKET_TOKEN)
+            .map_err(NodeError::System)?;
+        let local_address = transport.get_local_address();
+        config.protocol.local_address = Some(resolve_wildcard(local_address));
+
+        let peer = Peer::new(PeerSetup {
+            config: config.protocol,
+            identity,
+            ticket,
+            store: Box::new(store.store),
+            roles: None,
+            seed: generate_seed()?,
+            clock: clock.read(),
+        })
+        .map_err(NodeError::LoadState)?;
+
+        let events = broadcast::Sender::new(EVENT_CAPACITY);
+        let handle = NodeHandle {
+            commands: commands.clone(),
+            call_slots: Arc::new(Semaphore::new(MAX_PENDING_CALLS)),
+            events: events.downgrade(),
+            reader: store.reader,
+            local_address,
+            peer_id,
+        };
+        let workers = WorkerPool::new(commands).map_err(NodeError::System)?;
+        let event_loop = EventLoop {
+            peer,
+            transport,
+            poll,
+            clock,
+            commands: receiver,
+            events,
+            workers,
+            dials: HashMap::new(),
+        };
+        let thread = std::thread::Builder::new()
+            .name("bifrost-loop".to_owned())
+            .spawn(move || {
+                let _guard = AbortOnUnwind;
+                event_loop.run()
+            })
+            .map_err(NodeError::System)?;
+        Ok(Self {
+            handle,
+            resources: Some((thread, store.handle)),
+        })
+    }
+
+    /// Returns a handle for other threads.
+    pub fn get_handle(&self) -> NodeHandle {
+        self.handle.clone()
+    }
+
+    /// Closes all links, so that neighbors react at once, then flushes and closes the store.
+    /// It blocks for as long as the disk needs.
+    pub fn shut_down(mut self) -> Result<(), NodeError> {
+        self.stop()
+    }
+
+    fn stop(&mut self) -> Result<(), NodeError> {
+        let Some((thread, store)) = self.resources.take() else {
+            return Ok(());
+        };
+        self.handle.commands.send(Command::ShutDown);
+        // The thread cannot have panicked, because that aborts the process.
+        drop(thread.join());
+        store
+            .close(STORE_CLOSE_TIMEOUT)
+            .map_err(NodeError::CloseStore)
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        if let Err(error) = self.stop() {
+            tracing::warn!(%error, "the shutdown was not clean");
+        }
+    }
+}
