@@ -1,40 +1,209 @@
 //! Publishing this peer's edits, and keeping those of others.
-#![allow(dead_code, unused_imports)] // Not implemented yet.
+//!
+//! An edit is *saved* once it is on its author's disk and [`REQUIRED_ACKNOWLEDGEMENTS`] other
+//! peers, its *custodians*, have each signed that it is on theirs. The unit of this exchange is a
+//! *batch*: one interactive edit, or many imported ones that share a signature per custodian.
 
-use bifrost_record::*;
+mod archive;
+mod custodian;
+mod import;
+mod outbox;
+mod retained;
+mod selection;
+mod status;
+mod submit;
+
+use std::collections::BTreeMap;
+
+use bifrost_record::{Edit, EditId, Payload, PeerId, RecordKind, Signature, VerifiedEdit};
 use serde::{Deserialize, Serialize};
+
+pub use import::{ImportOutcome, ImportRow};
+pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
+pub use submit::{Change, EditRequest, SubmitError};
 
 use crate::message::Violation;
 use crate::store::StoreError;
 use crate::{LinkId, Peer};
 
+/// The number of other peers that must hold an edit before it is saved.
+pub const REQUIRED_ACKNOWLEDGEMENTS: usize = 3;
+/// Limit on the edits in a batch; verifying that many takes a few milliseconds.
+pub const MAX_BATCH_EDITS: usize = 256;
+/// A batch ends with the edit that reaches this size, so it always fits a frame.
+const MAX_BATCH_BYTES: usize = 512 * 1024;
+
+/// The number that an author gives to a batch. It has no meaning to other peers.
+pub type BatchNumber = u64;
+
+/// The messages of this module.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum CustodyMessage {}
+pub enum CustodyMessage {
+    /// Asks the receiver to keep edits of the sender for good.
+    Request {
+        batch: BatchNumber,
+        content: BatchContent,
+    },
+    /// The batch is on the sender's disk. `signature` covers an [`Acknowledgement`].
+    Acknowledge {
+        batch: BatchNumber,
+        signature: Signature,
+    },
+    /// The sender cannot resolve an abbreviated [`BatchContent`], and needs the whole edits.
+    Resend { batch: BatchNumber },
+    /// The sender takes no batch from the receiver for `retry_after_ms`.
+    Refuse {
+        batch: BatchNumber,
+        retry_after_ms: u32,
+    },
+    /// Asks an archive peer which of these retained edits it lacks.
+    Offer { ids: Vec<EditId> },
+    /// The indexes, in the last `Offer`, of the edits that are not on the sender's disk.
+    Missing { indexes: Vec<u16> },
+    /// The edits that an archive peer reported as `Missing`.
+    Deposit { edits: Vec<Edit> },
+}
+
+/// The edits of a batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BatchContent {
+    Whole(Vec<Edit>),
+    /// For edits that the receiver probably has from anti-entropy.
+    Ids(Vec<EditId>),
+}
+
+/// A custodian's statement that it has a batch on disk, and keeps it for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub custodian: PeerId,
+    /// The result of [`compute_batch_digest`].
+    pub batch_digest: [u8; 32],
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum CustodyTimer {}
+pub(crate) enum CustodyTimer {
+    /// Sends the requests that are due.
+    Dispatch,
+    /// Examines the next retained edits that are not in the catalog.
+    Review,
+}
 
 #[derive(Default)]
-pub(crate) struct CustodyState {}
+pub(crate) struct CustodyState {
+    author: submit::AuthorState,
+    outbox: outbox::Outbox,
+    custodian: custodian::CustodianState,
+    review: retained::ReviewState,
+    links: BTreeMap<LinkId, LinkState>,
+}
+
+/// This module's state for one neighbor.
+#[derive(Default)]
+struct LinkState {
+    outbound: selection::CandidateState,
+    inbound: custodian::RequesterState,
+    archive: archive::ArchiveState,
+}
+
+impl Payload for Acknowledgement {
+    const KIND: RecordKind = RecordKind::Acknowledgement;
+    const NAME: &'static str = "acknowledgement";
+
+    fn get_signer(&self) -> PeerId {
+        self.custodian
+    }
+}
+
+/// Returns the hash of a batch's edit ids, in order.
+pub fn compute_batch_digest(ids: &[EditId]) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    for id in ids {
+        hasher.update(&id.0);
+    }
+    hasher.finalize().into()
+}
+
+fn list_ids(edits: &[VerifiedEdit]) -> Vec<EditId> {
+    edits.iter().map(VerifiedEdit::id).collect()
+}
+
+fn check_batch_length(edit_count: usize) -> Result<(), Violation> {
+    if !(1..=MAX_BATCH_EDITS).contains(&edit_count) {
+        return Err(Violation(format!(
+            "a custody batch has {edit_count} edits; expected 1 to {MAX_BATCH_EDITS}"
+        )));
+    }
+    Ok(())
+}
 
 impl Peer {
     pub(crate) fn start_custody(&mut self) -> Result<(), StoreError> {
-        Ok(())
-    }
-    pub(crate) fn handle_custody_message(
-        &mut self,
-        _link: LinkId,
-        message: CustodyMessage,
-    ) -> Result<(), Violation> {
-        match message {}
-    }
-    pub(crate) fn handle_custody_timer(&mut self, timer: CustodyTimer) {
-        match timer {}
+        self.start_outbox()
     }
 
-    pub(crate) fn update_custody_link(&mut self, _link: LinkId) {}
-    pub(crate) fn remove_custody_link(&mut self, _link: LinkId) {}
-    pub(crate) fn resume_custody(&mut self) {}
-    pub(crate) fn apply_roles_to_custody(&mut self) {}
-    pub(crate) fn note_winner_for_custody(&mut self, _edit: &VerifiedEdit) {}
+    pub(crate) fn handle_custody_message(
+        &mut self,
+        link: LinkId,
+        message: CustodyMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            CustodyMessage::Request { batch, content } => {
+                self.handle_custody_request(link, batch, content)?;
+            }
+            CustodyMessage::Acknowledge { batch, signature } => {
+                self.handle_acknowledgement(link, batch, signature)?;
+            }
+            CustodyMessage::Resend { batch } => self.resend_whole_batch(link, batch),
+            CustodyMessage::Refuse {
+                batch,
+                retry_after_ms,
+            } => self.handle_custody_refusal(link, batch, retry_after_ms),
+            CustodyMessage::Offer { ids } => self.handle_archive_offer(link, ids)?,
+            CustodyMessage::Missing { indexes } => self.handle_archive_reply(link, &indexes),
+            CustodyMessage::Deposit { edits } => self.handle_archive_deposit(link, edits)?,
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_custody_timer(&mut self, timer: CustodyTimer) {
+        match timer {
+            CustodyTimer::Dispatch => self.dispatch_outbox(),
+            CustodyTimer::Review => self.review_retained_page(),
+        }
+    }
+
+    pub(crate) fn update_custody_link(&mut self, link: LinkId) {
+        self.schedule_dispatch();
+        self.start_archive_offers(link);
+    }
+
+    pub(crate) fn remove_custody_link(&mut self, link: LinkId) {
+        self.custody.links.remove(&link);
+        self.custody.outbox.remove_requests(link);
+        self.schedule_dispatch();
+    }
+
+    pub(crate) fn resume_custody(&mut self) {
+        self.schedule_dispatch();
+        self.schedule_retained_review();
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            self.start_archive_offers(link);
+        }
+    }
+
+    pub(crate) fn apply_roles_to_custody(&mut self) {
+        self.schedule_dispatch();
+        self.schedule_retained_review();
+    }
+
+    pub(crate) fn note_winner_for_custody(&mut self, edit: &VerifiedEdit) {
+        self.report_visibility_changes(edit.key());
+    }
+
+    /// Returns `None` if `link` is closed.
+    fn get_custody_link(&mut self, link: LinkId) -> Option<&mut LinkState> {
+        self.links
+            .contains_key(&link)
+            .then(|| self.custody.links.entry(link).or_default())
+    }
 }

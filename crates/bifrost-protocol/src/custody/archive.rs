@@ -1,0 +1,162 @@
+//! Offering retained edits to archive peers.
+//!
+//! Anti-entropy skips superseded versions, so an edit that was superseded while all its holders
+//! were offline would otherwise enter no archive. Once per link to an archive peer, a holder
+//! offers the ids that no archive has confirmed yet, one page at a time.
+
+use bifrost_record::{Edit, EditId, Validity, decode, encode, verify_edits};
+
+use super::retained::UNARCHIVED_PREFIX;
+use super::{CustodyMessage, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
+use crate::message::Violation;
+use crate::store::Table;
+use crate::{Channel, LinkId, Peer};
+
+/// The number of list entries read for one offer.
+const MAX_ENTRIES_PER_OFFER: usize = 32;
+
+/// The exchange with one neighbor, in either direction.
+#[derive(Default)]
+pub(super) struct ArchiveState {
+    has_started: bool,
+    /// The list entries of the unanswered offer: each key with its edit ids.
+    offered_entries: Vec<(Vec<u8>, Vec<EditId>)>,
+    is_answering: bool,
+    /// Whether this peer reported missing edits, and so accepts one deposit.
+    expects_deposit: bool,
+}
+
+impl Peer {
+    pub(super) fn start_archive_offers(&mut self, link: LinkId) {
+        // Only a member's word that it archives an edit ends the offers.
+        let is_eligible = self.links.get(&link).is_some_and(|state| {
+            (state.status).is_some_and(|status| status.is_archive && status.is_ready)
+                && self.roles.is_member(&state.peer)
+        });
+        if is_eligible
+            && self.is_ready()
+            && let Some(state) = self.get_custody_link(link)
+            && !std::mem::replace(&mut state.archive.has_started, true)
+        {
+            self.send_archive_offer(link, &[UNARCHIVED_PREFIX]);
+        }
+    }
+
+    fn send_archive_offer(&mut self, link: LinkId, first_key: &[u8]) {
+        let entries = (self.reader).list_metadata(Table::Custody, first_key, MAX_ENTRIES_PER_OFFER);
+        let mut ids = Vec::new();
+        let mut offered_entries = Vec::new();
+        for (key, value) in entries.unwrap_or_default() {
+            let entry_ids: Vec<EditId> = decode(&value).unwrap_or_default();
+            if key.first() != Some(&UNARCHIVED_PREFIX)
+                || ids.len() + entry_ids.len() > MAX_BATCH_EDITS
+            {
+                break;
+            }
+            ids.extend(&entry_ids);
+            offered_entries.push((key, entry_ids));
+        }
+        if !ids.is_empty()
+            && let Some(state) = self.get_custody_link(link)
+        {
+            state.archive.offered_entries = offered_entries;
+            self.send(link, Channel::Bulk, CustodyMessage::Offer { ids });
+        }
+    }
+
+    pub(super) fn handle_archive_offer(
+        &mut self,
+        link: LinkId,
+        ids: Vec<EditId>,
+    ) -> Result<(), Violation> {
+        check_batch_length(ids.len())?;
+        if !self.is_archive()
+            || (self.get_custody_link(link))
+                .is_none_or(|state| std::mem::replace(&mut state.archive.is_answering, true))
+        {
+            return Ok(());
+        }
+        let reader = self.reader.clone();
+        let list_missing = move || -> Vec<u16> {
+            let is_missing = |id| !matches!(reader.get_edit(id), Ok(Some(_)));
+            let missing = (0..).zip(&ids).filter(|(_, id)| is_missing(id));
+            missing.map(|(index, _)| index).collect()
+        };
+        self.run_job(list_missing, move |peer, indexes| {
+            peer.run_when_durable(move |peer| {
+                if let Some(state) = peer.get_custody_link(link) {
+                    state.archive.is_answering = false;
+                    state.archive.expects_deposit = !indexes.is_empty();
+                    peer.send(link, Channel::Bulk, CustodyMessage::Missing { indexes });
+                }
+            });
+        });
+        Ok(())
+    }
+
+    /// Deposits the missing edits, and removes the entries that the archive has in full. The
+    /// others stay until a later offer confirms them.
+    pub(super) fn handle_archive_reply(&mut self, link: LinkId, indexes: &[u16]) {
+        let state = self.get_custody_link(link);
+        let entries = state.map(|state| std::mem::take(&mut state.archive.offered_entries));
+        let entries = entries.unwrap_or_default();
+        let Some(next_key) = entries.last().map(|(key, _)| [key, &[0][..]].concat()) else {
+            return;
+        };
+        let offered_ids: Vec<EditId> = entries.iter().flat_map(|(_, ids)| ids).copied().collect();
+        let missing_ids: Vec<EditId> = (indexes.iter().take(MAX_BATCH_EDITS))
+            .filter_map(|index| offered_ids.get(usize::from(*index)).copied())
+            .collect();
+        let (reader, roles) = (self.reader.clone(), self.roles.clone());
+        let read_valid_edits = move || -> Vec<_> {
+            (missing_ids.iter())
+                .filter_map(|id| reader.get_edit(id).ok().flatten())
+                .filter(|edit| roles.check_edit(edit) == Validity::Valid)
+                .collect()
+        };
+        self.run_job(read_valid_edits, move |peer, missing_edits| {
+            for (key, ids) in &entries {
+                if !missing_edits.iter().any(|edit| ids.contains(&edit.id())) {
+                    peer.write_metadata(Table::Custody, key, None);
+                }
+            }
+            let mut byte_count = 0;
+            let edits: Vec<Edit> = (missing_edits.iter().map(|edit| Edit::clone(edit)))
+                .take_while(|edit| {
+                    byte_count += encode(edit).len();
+                    byte_count <= MAX_BATCH_BYTES
+                })
+                .collect();
+            if !edits.is_empty() {
+                peer.send(link, Channel::Bulk, CustodyMessage::Deposit { edits });
+            }
+            peer.send_archive_offer(link, &next_key);
+        });
+    }
+
+    pub(super) fn handle_archive_deposit(
+        &mut self,
+        link: LinkId,
+        edits: Vec<Edit>,
+    ) -> Result<(), Violation> {
+        check_batch_length(edits.len())?;
+        if !(self.get_custody_link(link))
+            .is_some_and(|state| std::mem::take(&mut state.archive.expects_deposit))
+        {
+            return Ok(());
+        }
+        let community = self.community;
+        self.run_job(
+            move || verify_edits(&community, edits),
+            move |peer, results| {
+                for result in results {
+                    match result {
+                        Ok(edit) => drop(peer.accept_edit(&edit)),
+                        Err(error) => return peer.ban_neighbor(link, &error.into()),
+                    }
+                }
+            },
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,207 @@
+//! The custodian's side: rate limits, verification, and the acknowledgement after fsync.
+
+use std::time::Duration;
+
+use bifrost_record::{EditId, PeerId, Rate, RecordError, Role, VerifiedEdit, verify_edits};
+
+use super::submit::get_rate_bucket;
+use super::{
+    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, check_batch_length,
+    compute_batch_digest, list_ids,
+};
+use crate::message::Violation;
+use crate::store::StoreReader;
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, LinkId, Peer};
+
+/// The one rate for all guests without credit. It equals the default guest allowance, so that in a
+/// community of four, where each peer keeps every edit, custody is not the tighter limit.
+const GUEST_RATE: Rate = Rate {
+    per_minute: 120,
+    burst: 300,
+};
+/// Limit on batches under verification, per link and in all. Each is at most one frame.
+const MAX_JOBS_PER_LINK: usize = 8;
+const MAX_JOBS: usize = 16;
+/// The pause demanded of an author while the store or the job queue is full.
+const BUSY_PAUSE: Duration = Duration::from_millis(100);
+/// The least pause demanded of an author that is over its rate. Every refused request has
+/// already cost its bytes, so retries must be rare.
+const RATE_LIMIT_PAUSE: Duration = Duration::from_secs(5);
+/// The pause demanded of a blocked author.
+const BLOCKED_PAUSE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct CustodianState {
+    guest_limit: Option<(Rate, TokenBucket)>,
+    job_count: usize,
+}
+
+/// What a custodian tracks of one neighbor as an author.
+#[derive(Default)]
+pub(super) struct RequesterState {
+    limit: Option<(Rate, TokenBucket)>,
+    job_count: usize,
+}
+
+/// The verified edits of a batch, or `None` if the whole edits are needed.
+type ResolvedBatch = Result<Option<Vec<VerifiedEdit>>, RecordError>;
+
+/// Returns the stored edits with these `ids`, or `None` if one is absent or unreadable.
+pub(super) fn read_edits(reader: &dyn StoreReader, ids: &[EditId]) -> Option<Vec<VerifiedEdit>> {
+    ids.iter().map(|id| reader.get_edit(id).ok()?).collect()
+}
+
+impl Peer {
+    pub(super) fn handle_custody_request(
+        &mut self,
+        link: LinkId,
+        batch: BatchNumber,
+        content: BatchContent,
+    ) -> Result<(), Violation> {
+        let edit_count = match &content {
+            BatchContent::Whole(edits) => edits.len(),
+            BatchContent::Ids(ids) => ids.len(),
+        };
+        check_batch_length(edit_count)?;
+        if let Err(pause) = self.check_custody_capacity(link, edit_count) {
+            self.refuse_custody(link, batch, pause);
+            return Ok(());
+        }
+        let (community, reader) = (self.community, self.reader.clone());
+        let resolve = move || -> ResolvedBatch {
+            match content {
+                BatchContent::Whole(edits) => {
+                    let edits: Result<_, _> = verify_edits(&community, edits).into_iter().collect();
+                    edits.map(Some)
+                }
+                BatchContent::Ids(ids) => Ok(read_edits(&*reader, &ids)),
+            }
+        };
+        // One signature check costs less than two thread switches.
+        if edit_count == 1 {
+            return self.take_custody(link, batch, resolve());
+        }
+        self.update_custody_job_counts(link, 1);
+        self.run_job(resolve, move |peer, resolved| {
+            peer.update_custody_job_counts(link, -1);
+            if let Err(violation) = peer.take_custody(link, batch, resolved) {
+                peer.ban_neighbor(link, &violation);
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns the pause to demand if the neighbor's request cannot be taken now.
+    fn check_custody_capacity(&mut self, link: LinkId, edit_count: usize) -> Result<(), Duration> {
+        let link_job_count =
+            (self.get_custody_link(link)).map_or(0, |state| state.inbound.job_count);
+        let are_jobs_full =
+            link_job_count >= MAX_JOBS_PER_LINK || self.custody.custodian.job_count >= MAX_JOBS;
+        if !self.store.is_accepting_writes() || edit_count > 1 && are_jobs_full {
+            return Err(BUSY_PAUSE);
+        }
+        let now = self.now;
+        match self.get_custody_bucket(link)? {
+            Some(bucket) if bucket.get_tokens(now) < edit_count as f64 => Err(bucket
+                .get_wait(now, edit_count as f64)
+                .max(RATE_LIMIT_PAUSE)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the neighbor's rate limit, `None` for a moderator, or the pause to demand of a
+    /// neighbor that gets no custody at all.
+    fn get_custody_bucket(&mut self, link: LinkId) -> Result<Option<&mut TokenBucket>, Duration> {
+        let author = self.links.get(&link).ok_or(BUSY_PAUSE)?.peer;
+        let rate = match self.roles.get_role(&author) {
+            Role::Moderator | Role::Owner => return Ok(None),
+            Role::Blocked => return Err(BLOCKED_PAUSE),
+            Role::Member => self.get_member_custody_rate(&author),
+            Role::Guest if self.has_custody_credit(&author) => GUEST_RATE,
+            Role::Guest => {
+                let limit = &mut self.custody.custodian.guest_limit;
+                return Ok(Some(get_rate_bucket(limit, GUEST_RATE)));
+            }
+        };
+        let state = self.custody.links.entry(link).or_default();
+        Ok(Some(get_rate_bucket(&mut state.inbound.limit, rate)))
+    }
+
+    /// Twice the grant's rate, so that a backlog drains while its author keeps editing.
+    fn get_member_custody_rate(&self, author: &PeerId) -> Rate {
+        let rate = (self.roles.get_grant(author)).map_or(GUEST_RATE, |grant| grant.rate);
+        Rate {
+            per_minute: rate.per_minute.saturating_mul(2).max(GUEST_RATE.per_minute),
+            burst: rate.burst.saturating_mul(2).max(GUEST_RATE.burst),
+        }
+    }
+
+    fn update_custody_job_counts(&mut self, link: LinkId, change: isize) {
+        let total_count = &mut self.custody.custodian.job_count;
+        *total_count = total_count.saturating_add_signed(change);
+        if let Some(state) = self.get_custody_link(link) {
+            state.inbound.job_count = state.inbound.job_count.saturating_add_signed(change);
+        }
+    }
+
+    fn take_custody(
+        &mut self,
+        link: LinkId,
+        batch: BatchNumber,
+        resolved: ResolvedBatch,
+    ) -> Result<(), Violation> {
+        let Some(author) = self.links.get(&link).map(|state| state.peer) else {
+            return Ok(());
+        };
+        let Some(edits) = resolved? else {
+            self.send(link, Channel::Datagram, CustodyMessage::Resend { batch });
+            return Ok(());
+        };
+        if edits.iter().any(|edit| edit.author() != author) {
+            return Err(Violation("custody request for another key's edit".into()));
+        }
+        let now = self.now;
+        let is_within_rate = self.get_custody_bucket(link).is_ok_and(|bucket| {
+            bucket.is_none_or(|bucket| bucket.try_take(now, edits.len() as f64))
+        });
+        if !is_within_rate {
+            self.refuse_custody(link, batch, RATE_LIMIT_PAUSE);
+            return Ok(());
+        }
+        // While syncing, the roles may be outdated; the review on becoming ready accepts these.
+        let are_in_catalog: Vec<bool> = (edits.iter())
+            .map(|edit| self.is_ready() && super::retained::is_in_catalog(&self.accept_edit(edit)))
+            .collect();
+        self.retain_edits(&edits, &are_in_catalog);
+        self.metrics.add("custody_edits", "retained", edits.len());
+        let acknowledgement = Acknowledgement {
+            custodian: self.peer_id(),
+            batch_digest: compute_batch_digest(&list_ids(&edits)),
+        };
+        let signed = self.identity.sign(&self.community, acknowledgement)?;
+        let signature = signed.into_signed().signature;
+        // A lost acknowledgement of a large batch would cost a long timeout.
+        let channel = match edits.len() {
+            1 => Channel::Datagram,
+            _ => Channel::Control,
+        };
+        self.run_when_durable(move |peer| {
+            peer.send(
+                link,
+                channel,
+                CustodyMessage::Acknowledge { batch, signature },
+            );
+        });
+        Ok(())
+    }
+
+    fn refuse_custody(&mut self, link: LinkId, batch: BatchNumber, pause: Duration) {
+        self.metrics.add("custody_edits", "refused", 1);
+        let message = CustodyMessage::Refuse {
+            batch,
+            retry_after_ms: u32::try_from(pause.as_millis()).unwrap_or(u32::MAX),
+        };
+        self.send(link, Channel::Datagram, message);
+    }
+}

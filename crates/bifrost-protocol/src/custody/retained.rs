@@ -1,0 +1,160 @@
+//! Edits that this peer keeps for good, as their author or custodian.
+//!
+//! A retained winner spreads by anti-entropy. Two lists in [`Table::Custody`] cover the rest:
+//!
+//! | Key | Value | Meaning |
+//! |---|---|---|
+//! | `0`, edit id | none | The edit is not in the catalog: pending, a proposal, or taken while syncing |
+//! | `1`, batch digest | edit ids | No archive peer is known to have these edits |
+
+use std::time::Duration;
+
+use bifrost_record::{EditId, RecordId, Validity, VerifiedEdit, encode};
+
+use super::{CustodyTimer, compute_batch_digest};
+use crate::peer::Timer;
+use crate::store::{StoreError, StoreReader, Table, Write};
+use crate::{Acceptance, Peer};
+
+const UNACCEPTED_PREFIX: u8 = 0;
+pub(super) const UNARCHIVED_PREFIX: u8 = 1;
+/// The number of edits that one job reads.
+const REVIEW_PAGE_LENGTH: usize = 64;
+/// The pause between pages, and between reviews. It bounds the work that role changes can cause.
+const REVIEW_PAGE_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause before a review is repeated because the store was busy or unreadable.
+const REVIEW_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The progress of the pass over the edits that are not in the catalog.
+#[derive(Default)]
+pub(super) struct ReviewState {
+    /// The first key of the next page; `None` between passes.
+    next_key: Option<Vec<u8>>,
+    is_job_running: bool,
+    is_another_pass_needed: bool,
+    /// Whether a pass has finished since the start. Only the first one seeks admission.
+    has_finished_pass: bool,
+}
+
+/// Returns whether the edit that gave `acceptance` is now the winner or in the history.
+pub(super) fn is_in_catalog(acceptance: &Acceptance) -> bool {
+    matches!(
+        acceptance,
+        Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
+    )
+}
+
+fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
+    [&[prefix], suffix].concat()
+}
+
+/// Reads one page of the list. An edit that cannot be read is `None`.
+fn read_unaccepted_page(
+    reader: &dyn StoreReader,
+    first_key: &[u8],
+) -> Result<Vec<(EditId, Option<VerifiedEdit>)>, StoreError> {
+    let entries = reader.list_metadata(Table::Custody, first_key, REVIEW_PAGE_LENGTH)?;
+    let ids = entries.iter().filter_map(|(key, _)| {
+        Some(RecordId(
+            key.strip_prefix(&[UNACCEPTED_PREFIX])?.try_into().ok()?,
+        ))
+    });
+    Ok(ids
+        .map(|id| (id, reader.get_edit(&id).ok().flatten()))
+        .collect())
+}
+
+impl Peer {
+    /// Stages `edits` as retained. `are_in_catalog` has one value for each.
+    pub(super) fn retain_edits(&mut self, edits: &[VerifiedEdit], are_in_catalog: &[bool]) {
+        let mut accepted_ids = Vec::new();
+        for (edit, is_in_catalog) in edits.iter().zip(are_in_catalog) {
+            self.write(Write::Retain { edit: edit.clone() });
+            if *is_in_catalog {
+                accepted_ids.push(edit.id());
+                continue;
+            }
+            let key = make_key(UNACCEPTED_PREFIX, &edit.id().0);
+            self.write_metadata(Table::Custody, &key, Some(Vec::new()));
+            if self.roles.check_edit(edit) == Validity::Valid {
+                self.schedule_retained_review();
+            }
+        }
+        self.list_as_unarchived(&accepted_ids);
+    }
+
+    /// Starts a pass over the edits that are not in the catalog, after the current one.
+    pub(super) fn schedule_retained_review(&mut self) {
+        let state = &mut self.custody.review;
+        state.is_another_pass_needed = true;
+        if state.next_key.is_none() {
+            self.advance_timer(
+                Timer::Custody(CustodyTimer::Review),
+                Duration::from_millis(1),
+            );
+        }
+    }
+
+    pub(super) fn review_retained_page(&mut self) {
+        if !self.is_ready() || self.custody.review.is_job_running {
+            return;
+        }
+        let state = &mut self.custody.review;
+        if state.next_key.is_none() && std::mem::take(&mut state.is_another_pass_needed) {
+            state.next_key = Some(vec![UNACCEPTED_PREFIX]);
+        }
+        let Some(first_key) = state.next_key.clone() else {
+            return;
+        };
+        state.is_job_running = true;
+        let reader = self.reader.clone();
+        self.run_job(
+            move || read_unaccepted_page(&*reader, &first_key),
+            |peer, page| {
+                peer.custody.review.is_job_running = false;
+                let delay = match page.is_ok_and(|page| peer.review_page(&page)) {
+                    true => REVIEW_PAGE_INTERVAL,
+                    false => REVIEW_RETRY_INTERVAL,
+                };
+                peer.set_timer(Timer::Custody(CustodyTimer::Review), delay);
+            },
+        );
+    }
+
+    /// Returns false if the page must be read again.
+    fn review_page(&mut self, page: &[(EditId, Option<VerifiedEdit>)]) -> bool {
+        let mut accepted_ids = Vec::new();
+        for edit in page.iter().filter_map(|(_, edit)| edit.as_ref()) {
+            let winner = self.reader.get_winner(edit.key()).ok().flatten();
+            let is_outranked = winner.is_some_and(|winner| winner.version() >= edit.version());
+            let is_valid = self.roles.check_edit(edit) == Validity::Valid;
+            if is_valid && is_in_catalog(&self.publish_edit(edit)) {
+                accepted_ids.push(edit.id());
+            } else if is_valid || !is_outranked {
+                if !is_valid && !self.custody.review.has_finished_pass {
+                    self.request_admission(edit);
+                }
+                continue;
+            }
+            let key = make_key(UNACCEPTED_PREFIX, &edit.id().0);
+            self.write_metadata(Table::Custody, &key, None);
+        }
+        self.list_as_unarchived(&accepted_ids);
+        if !self.store.is_accepting_writes() {
+            return false;
+        }
+        let state = &mut self.custody.review;
+        state.next_key = (page.last())
+            .filter(|_| page.len() == REVIEW_PAGE_LENGTH)
+            .map(|(id, _)| [&[UNACCEPTED_PREFIX], &id.0[..], &[0]].concat());
+        state.has_finished_pass |= state.next_key.is_none();
+        true
+    }
+
+    fn list_as_unarchived(&mut self, ids: &[EditId]) {
+        if !ids.is_empty() {
+            let key = make_key(UNARCHIVED_PREFIX, &compute_batch_digest(ids));
+            self.write_metadata(Table::Custody, &key, Some(encode(ids)));
+        }
+    }
+}

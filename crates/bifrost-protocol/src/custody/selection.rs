@@ -1,0 +1,119 @@
+//! The choice of custodians.
+//!
+//! The promise rests on one honest custodian, so the choice spreads over parties that an attacker
+//! is unlikely to control together: partners with credit, and members from different invites.
+
+use std::time::Duration;
+
+use bifrost_record::{InviteId, PeerId, Role};
+
+use super::REQUIRED_ACKNOWLEDGEMENTS;
+use crate::{Instant, LinkId, Peer};
+
+/// What an author has learned about one neighbor as a custodian.
+#[derive(Default)]
+pub(super) struct CandidateState {
+    /// The neighbor refused a batch, and gets no request before this time.
+    pub refused_until: Instant,
+    /// The neighbor missed a timeout, and is asked last before this time.
+    pub demoted_until: Instant,
+}
+
+/// A set of keys that one attacker can obtain at the price of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum TrustGroup {
+    Guests,
+    Invite(InviteId),
+    Key(PeerId),
+}
+
+/// A neighbor that can be asked for custody.
+#[derive(Clone, Debug)]
+pub(super) struct Candidate {
+    pub link: LinkId,
+    pub peer: PeerId,
+    pub group: TrustGroup,
+    pub has_credit: bool,
+    pub is_ready: bool,
+    pub is_demoted: bool,
+    pub refused_until: Instant,
+    pub round_trip: Duration,
+    /// Requests to this neighbor that are unanswered and have not timed out, by priority.
+    pub request_counts: [usize; 2],
+}
+
+impl Candidate {
+    /// Returns the sort key, lowest first, given the groups that already hold the batch.
+    pub fn compute_rank(&self, used_groups: &[TrustGroup]) -> impl Ord + use<> {
+        let is_stranger = self.group == TrustGroup::Guests && !self.has_credit;
+        (
+            self.is_demoted,
+            is_stranger,
+            used_groups.contains(&self.group),
+            !self.has_credit,
+            !self.is_ready,
+            self.round_trip,
+        )
+    }
+}
+
+/// Returns whether a custodian from `group` may join `used_groups`. While a member is reachable,
+/// guests alone never make an edit saved: their keys are free, so one ring could hold them all.
+pub(super) fn is_group_allowed(
+    group: TrustGroup,
+    used_groups: &[TrustGroup],
+    candidates: &[Candidate],
+) -> bool {
+    let guest_count = used_groups
+        .iter()
+        .filter(|used| **used == TrustGroup::Guests)
+        .count();
+    group != TrustGroup::Guests
+        || guest_count + 1 < REQUIRED_ACKNOWLEDGEMENTS
+        || candidates
+            .iter()
+            .all(|candidate| candidate.group == TrustGroup::Guests)
+}
+
+impl Peer {
+    /// Lists the responsive neighbors that are not blocked.
+    pub(super) fn list_custody_candidates(&self) -> Vec<Candidate> {
+        let default_state = CandidateState::default();
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_responsive && link.status.is_some())
+            .filter(|(_, link)| self.roles.get_role(&link.peer) != Role::Blocked)
+            .map(|(id, link)| {
+                let state =
+                    (self.custody.links.get(id)).map_or(&default_state, |state| &state.outbound);
+                Candidate {
+                    link: *id,
+                    peer: link.peer,
+                    group: self.get_trust_group(&link.peer),
+                    has_credit: self.has_custody_credit(&link.peer),
+                    is_ready: link.is_ready(),
+                    is_demoted: state.demoted_until > self.now,
+                    refused_until: state.refused_until,
+                    round_trip: link.round_trip,
+                    request_counts: [0; 2],
+                }
+            })
+            .collect()
+    }
+
+    /// Returns whether the credit of `peer` is worth at least one endorsement. A lower threshold
+    /// would let one small upload qualify a whole ring.
+    pub(super) fn has_custody_credit(&self, peer: &PeerId) -> bool {
+        self.get_credit(peer) >= self.roles.get_policy().endorsement_price_bytes.max(2) / 2
+    }
+
+    pub(super) fn get_trust_group(&self, peer: &PeerId) -> TrustGroup {
+        match self.roles.get_role(peer) {
+            Role::Blocked | Role::Guest => TrustGroup::Guests,
+            Role::Member => (self.roles.get_grant(peer))
+                .and_then(|grant| grant.invite)
+                .map_or(TrustGroup::Key(*peer), TrustGroup::Invite),
+            Role::Moderator | Role::Owner => TrustGroup::Key(*peer),
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Signing and publishing one edit of this peer's user, and taking a record from that user.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bifrost_record::{
+    Body, Edit, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit, VideoId,
+    VideoKey,
+};
+
+use super::outbox::Priority;
+use crate::store::StoreError;
+use crate::token_bucket::TokenBucket;
+use crate::{Acceptance, Event, Peer};
+
+/// The number of recent own edits whose changes of visibility raise an event.
+const WATCHED_EDIT_COUNT: usize = 1024;
+/// Timestamps of own edits increase strictly, unless the clock steps back by more than this.
+const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
+
+/// An edit that a user asks for.
+#[derive(Clone, Debug)]
+pub struct EditRequest {
+    pub video: VideoId,
+    pub change: Change,
+    /// The author's reason. May be empty.
+    pub summary: String,
+    /// If set, the request fails unless this edit is the winner.
+    pub parent: Option<EditId>,
+    /// For moderators. `None` protects an existing description, and leaves a new one open.
+    pub protect: Option<bool>,
+    /// Permits an edit on an explicit `parent` while the peer is `syncing`.
+    pub allow_while_syncing: bool,
+}
+
+/// What an [`EditRequest`] does to a description.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// Creates or replaces the description.
+    Replace {
+        title: String,
+        tags: Vec<String>,
+        synopsis: String,
+    },
+    /// Replaces the given fields of an existing description.
+    Patch {
+        title: Option<String>,
+        tags: Option<Vec<String>>,
+        synopsis: Option<String>,
+    },
+    Delete,
+}
+
+/// Why an edit or a record was not taken. No state has changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    #[error("the peer is syncing, and cannot yet tell which version is current")]
+    Syncing,
+    #[error("this peer's key is blocked in the community")]
+    Blocked,
+    #[error("only a moderator can protect a description")]
+    NotModerator,
+    #[error("only a member or a moderator can import descriptions")]
+    NotMember,
+    #[error("video {0} has no description")]
+    NotFound(VideoId),
+    #[error("parent {parent} is no longer the winning version; reapply the change to the winner")]
+    ParentConflict {
+        parent: EditId,
+        winner: Option<EditId>,
+    },
+    #[error("the rate of this member's grant is used up; retry in {} ms", .0.as_millis())]
+    RateLimited(Duration),
+    #[error("the store has too many unwritten changes; the disk is slow or full")]
+    StoreBusy,
+    #[error("the record is authentic but not valid: {}", describe_validity(*.0))]
+    Invalid(Validity),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+#[derive(Default)]
+pub(super) struct AuthorState {
+    signing_limit: Option<(Rate, TokenBucket)>,
+    last_timestamp_ms: u64,
+    watched_edits: BTreeSet<(VideoKey, EditId)>,
+    watch_order: VecDeque<(VideoKey, EditId)>,
+}
+
+fn describe_validity(validity: Validity) -> &'static str {
+    match validity {
+        Validity::Valid => "no rule refuses it",
+        Validity::Pending => "no current member has signed or endorsed it",
+        Validity::Proposal => "it is an ordinary edit of a protected description",
+        Validity::UnauthorizedAnchor => "the fix that it is or cites has no moderator's authority",
+    }
+}
+
+impl EditRequest {
+    /// Returns a request with no summary, no explicit parent and the default protection.
+    pub fn new(video: VideoId, change: Change) -> Self {
+        Self {
+            video,
+            change,
+            summary: String::new(),
+            parent: None,
+            protect: None,
+            allow_while_syncing: false,
+        }
+    }
+}
+
+impl Change {
+    /// Returns the changed body, or `None` if this change needs a `current` one and there is none.
+    fn apply(self, current: Option<&Body>, summary: String) -> Option<Body> {
+        let current = current.filter(|body| !body.deleted);
+        let deleted = matches!(self, Self::Delete);
+        let (title, tags, synopsis) = match self {
+            Self::Replace {
+                title,
+                tags,
+                synopsis,
+            } => (title, tags, synopsis),
+            Self::Patch {
+                title,
+                tags,
+                synopsis,
+            } => {
+                let current = current?;
+                (
+                    title.unwrap_or_else(|| current.title.clone()),
+                    tags.unwrap_or_else(|| current.tags.clone()),
+                    synopsis.unwrap_or_else(|| current.synopsis.clone()),
+                )
+            }
+            Self::Delete => current.map(|_| Default::default())?,
+        };
+        Some(Body {
+            title,
+            tags,
+            synopsis,
+            summary,
+            deleted,
+        })
+    }
+}
+
+impl Peer {
+    /// Signs an edit on top of the current winner, pushes it or seeks its endorsement, and asks
+    /// custodians to keep it. None of that waits for the disk. [`Event::EditStatusChanged`]
+    /// follows once the edit is on this peer's disk, and for each later change.
+    pub fn submit_edit(&mut self, request: EditRequest) -> Result<VerifiedEdit, SubmitError> {
+        if !(self.is_ready() || request.allow_while_syncing && request.parent.is_some()) {
+            return Err(SubmitError::Syncing);
+        }
+        let role = self.roles.get_role(&self.peer_id());
+        if role == Role::Blocked {
+            return Err(SubmitError::Blocked);
+        }
+        let winner = self.reader.get_winner(request.video.compute_key())?;
+        let winner_id = winner.as_ref().map(VerifiedEdit::id);
+        if let Some(parent) = request.parent.filter(|parent| Some(*parent) != winner_id) {
+            return Err(SubmitError::ParentConflict {
+                parent,
+                winner: winner_id,
+            });
+        }
+        let kind = match (role >= Role::Moderator, request.protect, winner.is_some()) {
+            (false, Some(true), _) => return Err(SubmitError::NotModerator),
+            (false, ..) | (true, None | Some(false), false) => EditKind::Ordinary,
+            (true, protect, _) => EditKind::Fix {
+                term: self.roles.get_term(),
+                protected: protect.unwrap_or(true),
+            },
+        };
+        let body = request
+            .change
+            .apply(winner.as_ref().map(|edit| &edit.body), request.summary)
+            .ok_or(SubmitError::NotFound(request.video))?;
+        if !self.store.is_accepting_writes() {
+            return Err(SubmitError::StoreBusy);
+        }
+        let timestamp_ms = self.take_edit_timestamp();
+        let edit = self.identity.sign_edit(
+            &self.community,
+            request.video,
+            winner.as_ref(),
+            kind,
+            body,
+            timestamp_ms,
+        )?;
+        self.take_signing_tokens(1)
+            .map_err(SubmitError::RateLimited)?;
+        self.submit_signed_edit(&edit, winner.as_ref());
+        Ok(edit)
+    }
+
+    /// Verifies an edit that a user supplies, and treats it like one from a neighbor: if it is
+    /// valid, it becomes the winner and is pushed, or it enters the history.
+    pub fn submit_foreign_edit(&mut self, edit: Edit) -> Result<VerifiedEdit, SubmitError> {
+        let edit = edit.verify(&self.community)?;
+        if !self.is_ready() {
+            return Err(SubmitError::Syncing);
+        }
+        match self.publish_edit(&edit) {
+            Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => {
+                Ok(edit)
+            }
+            Acceptance::Refused(validity) => Err(SubmitError::Invalid(validity)),
+            Acceptance::StoreBusy => Err(SubmitError::StoreBusy),
+            Acceptance::StoreFailed(error) => Err(error.into()),
+        }
+    }
+
+    /// Publishes and saves `edit`, which this peer has just signed on top of `parent`.
+    /// It takes no signing token.
+    pub(crate) fn submit_signed_edit(
+        &mut self,
+        edit: &VerifiedEdit,
+        parent: Option<&VerifiedEdit>,
+    ) {
+        let _ = parent;
+        let is_valid = self.roles.check_edit(edit) == Validity::Valid;
+        let is_in_catalog = is_valid && super::retained::is_in_catalog(&self.publish_edit(edit));
+        self.retain_edits(std::slice::from_ref(edit), &[is_in_catalog]);
+        self.enqueue_batch(std::slice::from_ref(edit), Priority::Interactive);
+        self.watch_own_edit(edit);
+        if !is_valid {
+            self.request_admission(edit);
+        }
+    }
+
+    /// Takes `count` tokens from the rate of this peer's grant, which edits and endorsements
+    /// share, or returns the time until that many are available. Moderators have no rate.
+    pub(crate) fn take_signing_tokens(&mut self, count: usize) -> Result<(), Duration> {
+        let now = self.now;
+        let Some(bucket) = self.get_signing_bucket() else {
+            return Ok(());
+        };
+        if bucket.try_take(now, count as f64) {
+            Ok(())
+        } else {
+            Err(bucket.get_wait(now, count as f64))
+        }
+    }
+
+    pub(super) fn get_signing_bucket(&mut self) -> Option<&mut TokenBucket> {
+        let peer_id = self.peer_id();
+        if self.roles.is_moderator(&peer_id) {
+            return None;
+        }
+        let rate = self.roles.get_grant(&peer_id)?.rate;
+        Some(get_rate_bucket(
+            &mut self.custody.author.signing_limit,
+            rate,
+        ))
+    }
+
+    /// Makes the later of two own edits on the same parent win.
+    fn take_edit_timestamp(&mut self) -> u64 {
+        let last_ms = &mut self.custody.author.last_timestamp_ms;
+        let is_behind = (last_ms.checked_sub(self.unix_ms))
+            .is_some_and(|lead_ms| lead_ms < MAX_TIMESTAMP_LEAD_MS);
+        *last_ms = if is_behind {
+            last_ms.saturating_add(1)
+        } else {
+            self.unix_ms
+        };
+        *last_ms
+    }
+
+    fn watch_own_edit(&mut self, edit: &VerifiedEdit) {
+        let state = &mut self.custody.author;
+        state.watched_edits.insert((edit.key(), edit.id()));
+        state.watch_order.push_back((edit.key(), edit.id()));
+        if state.watch_order.len() > WATCHED_EDIT_COUNT
+            && let Some(oldest) = state.watch_order.pop_front()
+        {
+            state.watched_edits.remove(&oldest);
+        }
+    }
+
+    /// Raises an event for the recent own edits of the video `key`, which has a new winner.
+    pub(super) fn report_visibility_changes(&mut self, key: VideoKey) {
+        let watched_edits = &mut self.custody.author.watched_edits;
+        let range = (key, EditId::default())..=(key, bifrost_record::RecordId([0xff; 32]));
+        let ids: Vec<EditId> = watched_edits.range(range).map(|(_, id)| *id).collect();
+        for id in ids {
+            // Once it is superseded, the visibility of an edit is final.
+            let status = self.get_edit_status(&id).ok().flatten();
+            if status.is_none_or(|status| status.visibility == super::Visibility::Superseded) {
+                self.custody.author.watched_edits.remove(&(key, id));
+            }
+            self.run_when_durable(move |peer| peer.emit(Event::EditStatusChanged(id)));
+        }
+    }
+}
+
+/// Returns the bucket in `limit`, which is replaced by a full one if its rate is not `rate`.
+pub(super) fn get_rate_bucket(
+    limit: &mut Option<(Rate, TokenBucket)>,
+    rate: Rate,
+) -> &mut TokenBucket {
+    limit.take_if(|(current_rate, _)| *current_rate != rate);
+    let create_bucket = || {
+        let bucket = TokenBucket::new(f64::from(rate.per_minute) / 60.0, f64::from(rate.burst));
+        (rate, bucket)
+    };
+    &mut limit.get_or_insert_with(create_bucket).1
+}
