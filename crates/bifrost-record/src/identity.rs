@@ -9,7 +9,7 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerId, RecordId};
+use crate::{PeerId, RecordId, signature_cache};
 
 /// A secret signing key.
 #[derive(Clone)]
@@ -62,10 +62,12 @@ impl fmt::Debug for Identity {
 
 impl SignatureClaim {
     pub fn is_valid(&self) -> bool {
-        is_acceptable_key(&self.signer)
-            && VerificationKey::try_from(self.signer.0)
-                .and_then(|key| key.verify(&self.convert_signature(), &self.id.0))
-                .is_ok()
+        signature_cache::memoize(self, || {
+            is_acceptable_key(&self.signer)
+                && VerificationKey::try_from(self.signer.0)
+                    .and_then(|key| key.verify(&self.convert_signature(), &self.id.0))
+                    .is_ok()
+        })
     }
 
     fn convert_signature(&self) -> ed25519_zebra::Signature {
@@ -75,6 +77,9 @@ impl SignatureClaim {
 
 /// Returns whether [`SignatureClaim::is_valid`] holds for all `claims`, at a fraction of its cost.
 pub(crate) fn are_all_valid(claims: &[SignatureClaim]) -> bool {
+    if signature_cache::is_enabled() {
+        return claims.iter().all(SignatureClaim::is_valid);
+    }
     // The batch coefficients derive from the whole batch, so a signer cannot predict them, and
     // verification needs no source of randomness.
     let mut transcript = blake3::Hasher::new();

@@ -12,6 +12,7 @@ mod id;
 mod identity;
 mod record;
 mod roles;
+mod signature_cache;
 mod signed;
 mod ticket;
 mod version;
@@ -33,6 +34,7 @@ pub use id::{BodyHash, CommunityId, EditId, InviteId, PeerId, RecordId, VideoId,
 pub use identity::{Identity, Signature};
 pub use record::{MAX_RECORD_BYTES, RECORD_FORMAT_VERSION, Record};
 pub use roles::{Insertion, Role, RoleTable, Validity};
+pub use signature_cache::enable_signature_cache;
 pub use signed::{Payload, RecordKind, Signed, Verified};
 pub use ticket::{Invite, MAX_TICKET_ADDRESSES, Ticket};
 pub use version::{AnchorRank, Version};

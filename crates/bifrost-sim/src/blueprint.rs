@@ -1,0 +1,186 @@
+//! The description of a simulated community, and the records that found it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bifrost_protocol::Config;
+use bifrost_record::{
+    Body, Charter, EditKind, Grant, Identity, Policy, RoleTable, Roster, Verified,
+    VerifiedAuthority, VideoId,
+};
+use bifrost_trace::network::SITE_COUNT;
+use bifrost_trace::{PeerSpec, Role};
+use rayon::prelude::*;
+
+use crate::store::SeedCatalog;
+use crate::{make_body, make_video};
+
+/// The wall clock of a peer without skew at simulated time 0: 2026-01-01 00:00 UTC.
+pub const START_UNIX_MS: u64 = 1_767_225_600_000;
+/// Age of the founding records and the seed catalog: older than any recent-changes window.
+const SEED_AGE_MS: u64 = 90 * 86_400_000;
+
+/// All that determines a run. The fields are public: change them before [`crate::Simulation::new`].
+#[derive(Clone, Debug)]
+pub struct Blueprint {
+    pub seed: u64,
+    /// Peer 0 is the owner. Every disk starts with the roster and a grant for each member.
+    pub peers: Vec<PeerSpec>,
+    /// Descriptions that the owner signed, and that every disk starts with.
+    pub catalog: Vec<(VideoId, Body)>,
+    pub policy: Policy,
+    /// The settings of every peer, apart from `local_address`.
+    pub config: Config,
+    pub timing: Timing,
+    /// Above 1, peers run in parallel. The result is the same.
+    pub thread_count: usize,
+}
+
+/// Delays inside a machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// From an input to the packets that it causes: decoding and one signature check.
+    pub processing: Duration,
+    /// From a write to its durability. Writes during an fsync wait for the next one.
+    pub fsync: Duration,
+    /// The longest duration of a job. Each takes a random time, so jobs finish in any order.
+    pub job: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            processing: Duration::from_micros(200),
+            fsync: Duration::from_millis(2),
+            job: Duration::from_millis(1),
+        }
+    }
+}
+
+impl Blueprint {
+    /// Describes an owner and `peer_count - 1` members.
+    pub fn with_members(seed: u64, peer_count: usize) -> Self {
+        Self::with_roles(seed, 1, peer_count - 1, 0)
+    }
+
+    /// Describes moderators (the owner first), then members, then guests. All are online, accept
+    /// inbound connections, and take the sites in turn.
+    pub fn with_roles(
+        seed: u64,
+        moderator_count: usize,
+        member_count: usize,
+        guest_count: usize,
+    ) -> Self {
+        let roles = [
+            (Role::Moderator, moderator_count),
+            (Role::Member, member_count),
+            (Role::Guest, guest_count),
+        ];
+        let peers = (roles.into_iter())
+            .flat_map(|(role, count)| std::iter::repeat_n(role, count))
+            .enumerate()
+            .map(|(index, role)| PeerSpec {
+                role,
+                site: index % SITE_COUNT,
+                online: true,
+                inbound: true,
+            });
+        Self::with_peers(seed, peers.collect())
+    }
+
+    /// Describes `peers`, with an empty catalog and default settings.
+    pub fn with_peers(seed: u64, peers: Vec<PeerSpec>) -> Self {
+        Self {
+            seed,
+            peers,
+            catalog: Vec::new(),
+            policy: Policy::default(),
+            config: Config::default(),
+            timing: Timing::default(),
+            thread_count: 1,
+        }
+    }
+
+    /// Seeds every disk with descriptions of `make_video(0..video_count)`.
+    pub fn with_catalog(mut self, video_count: u64) -> Self {
+        self.catalog = (0..video_count)
+            .map(|number| (make_video(number), make_body(&format!("Video {number}"))))
+            .collect();
+        self
+    }
+}
+
+/// The keys and records that exist before simulated time 0.
+pub(crate) struct Genesis {
+    pub identities: Vec<Identity>,
+    pub charter: Verified<Charter>,
+    pub catalog: Arc<SeedCatalog>,
+}
+
+impl Genesis {
+    /// Signs the records of `blueprint`, and takes its catalog.
+    pub fn create(blueprint: &mut Blueprint) -> Self {
+        let identities: Vec<_> = (0..blueprint.peers.len())
+            .map(|index| Identity::from_seed(derive_seed(blueprint.seed, "identity", index)))
+            .collect();
+        let (owner, timestamp_ms) = (&identities[0], START_UNIX_MS - SEED_AGE_MS);
+        let charter = (owner.sign_charter("Simulated community", timestamp_ms))
+            .expect("the name is within the size limit");
+        let community = charter.community_id();
+        let list_keys = |role: Role| {
+            (blueprint.peers.iter().zip(&identities).skip(1))
+                .filter(move |(spec, _)| spec.role == role)
+                .map(|(_, identity)| identity.peer_id())
+        };
+        let roster = Roster {
+            owner: owner.peer_id(),
+            term: 1,
+            moderators: list_keys(Role::Moderator).collect(),
+            policy: blueprint.policy,
+            timestamp_ms,
+        };
+        let roster = (owner.sign(&community, roster)).expect("too many moderators for one roster");
+        let grants = list_keys(Role::Member).map(|member| {
+            let grant = Grant {
+                issuer: owner.peer_id(),
+                member,
+                invite: None,
+                rate: blueprint.policy.member_rate,
+                timestamp_ms,
+            };
+            let grant = owner.sign(&community, grant);
+            VerifiedAuthority::from(grant.expect("the owner is the issuer"))
+        });
+        let roles =
+            RoleTable::from_records(owner.peer_id(), grants.chain([roster.into()]).collect());
+        let winners = std::mem::take(&mut blueprint.catalog)
+            .into_par_iter()
+            .map(|(video, body)| {
+                owner
+                    .sign_edit(
+                        &community,
+                        video,
+                        None,
+                        EditKind::Ordinary,
+                        body,
+                        timestamp_ms,
+                    )
+                    .unwrap_or_else(|error| panic!("seed description of {video}: {error}"))
+            })
+            .collect();
+        Self {
+            catalog: Arc::new(SeedCatalog::new(
+                winners,
+                Some(Arc::new(roles)),
+                timestamp_ms,
+            )),
+            identities,
+            charter,
+        }
+    }
+}
+
+/// Returns independent random bytes for each `purpose` and `index` of a run.
+pub(crate) fn derive_seed(seed: u64, purpose: &str, index: usize) -> [u8; 32] {
+    blake3::hash(format!("{seed} {purpose} {index}").as_bytes()).into()
+}

@@ -1,0 +1,122 @@
+//! Faults of processes, disks, clocks and the network.
+
+use std::time::Duration;
+
+use bifrost_trace::network::Partition;
+
+use crate::Simulation;
+use crate::network::AddressFilter;
+use crate::node::Node;
+use crate::store::Snapshot;
+
+/// Processes and disks.
+impl Simulation {
+    /// Starts a stopped peer on its disk.
+    pub fn start(&mut self, index: usize) {
+        self.change_node(index, Node::start);
+    }
+
+    /// Stops the peer cleanly: it flushes its store and closes its links.
+    pub fn stop(&mut self, index: usize) {
+        self.scheduler.update_node(index, Node::stop);
+    }
+
+    /// Crashes the peer: it sends nothing more, and loses a random suffix of its staged writes.
+    pub fn kill(&mut self, index: usize) {
+        self.change_node(index, Node::kill);
+    }
+
+    /// Crashes the peer with exactly the first `kept_count` of its staged writes on disk.
+    pub fn kill_keeping_writes(&mut self, index: usize, kept_count: usize) {
+        self.change_node(index, |node| node.end_process(kept_count));
+    }
+
+    /// Crashes the peer if it runs, and deletes all but its key and ticket, seeded records included.
+    pub fn wipe(&mut self, index: usize) {
+        self.restore(index, &Snapshot::default());
+    }
+
+    /// Copies the durable content of the peer's disk.
+    pub fn take_snapshot(&self, index: usize) -> Snapshot {
+        self.get_store(index).take_snapshot()
+    }
+
+    /// Crashes the peer if it runs, and replaces its disk.
+    pub fn restore(&mut self, index: usize, snapshot: &Snapshot) {
+        self.change_node(index, |node| node.replace_disk(snapshot));
+    }
+
+    /// Freezes a running peer, as system sleep does: packets to it are lost, and its clocks run on.
+    pub fn pause(&mut self, index: usize) {
+        self.change_node(index, |node| {
+            if let Some(process) = &mut node.process {
+                process.is_paused = true;
+            }
+        });
+    }
+
+    /// Ends a pause.
+    pub fn resume(&mut self, index: usize) {
+        self.change_node(index, Node::resume);
+    }
+
+    /// While the disk is full, no write becomes durable. This holds across restarts.
+    pub fn set_disk_full(&mut self, index: usize, is_full: bool) {
+        self.change_node(index, |node| node.is_disk_full = is_full);
+    }
+
+    /// Sets the error of the peer's wall clock, with immediate effect.
+    pub fn set_clock_offset(&mut self, index: usize, offset_ms: i64) {
+        self.change_node(index, |node| node.clock_offset_ms = offset_ms);
+    }
+
+    fn change_node(&mut self, index: usize, change: impl FnOnce(&mut Node)) {
+        self.scheduler.update_node(index, |node, _, _| change(node));
+    }
+}
+
+/// The network.
+impl Simulation {
+    /// Drops all packets between different `sides`. A peer on no side reaches all.
+    pub fn partition(&mut self, sides: &[Vec<usize>]) {
+        self.scheduler.environment.partition = Partition::new(sides, false);
+    }
+
+    /// Drops only the packets from each side to the sides after it.
+    pub fn partition_one_way(&mut self, sides: &[Vec<usize>]) {
+        self.scheduler.environment.partition = Partition::new(sides, true);
+    }
+
+    /// Ends the partition.
+    pub fn heal(&mut self) {
+        self.scheduler.environment.partition = Partition::default();
+    }
+
+    /// Drops the share `ratio` of the packets that the peer sends.
+    pub fn set_loss(&mut self, index: usize, ratio: f64) {
+        self.change_node(index, |node| node.loss_ratio = ratio.clamp(0.0, 1.0));
+    }
+
+    /// Adds a random delay of up to `max_jitter` to every packet, which reorders packets.
+    pub fn set_jitter(&mut self, max_jitter: Duration) {
+        self.scheduler.environment.max_jitter = max_jitter;
+    }
+
+    /// Caps the peer's access link in each direction; 0 removes the cap.
+    pub fn set_bandwidth(&mut self, index: usize, bits_per_second: u64) {
+        self.change_node(index, |node| {
+            node.uplink.bits_per_second = bits_per_second;
+            node.downlink.bits_per_second = bits_per_second;
+        });
+    }
+
+    /// Moves the peer to a new address. Packets to the old one are lost, and its links go silent.
+    pub fn change_address(&mut self, index: usize) {
+        self.change_node(index, |node| {
+            node.address_change_count = node.address_change_count.wrapping_add(1);
+            if let Some(filter) = &mut node.address_filter {
+                *filter = AddressFilter::default();
+            }
+        });
+    }
+}

@@ -1,0 +1,36 @@
+//! Runs production [`bifrost_protocol::Peer`]s on a seeded clock, network and disk.
+//!
+//! A seed reproduces a run exactly, with any number of threads.
+//!
+//! ```
+//! use std::time::Duration;
+//! use bifrost_sim::{Blueprint, Simulation};
+//!
+//! // Peer 0 is the owner, and the others are members.
+//! let mut simulation = Simulation::new(Blueprint::with_members(7, 5));
+//! simulation.wait_until_ready();
+//! simulation.partition(&[vec![0, 1], vec![2, 3, 4]]);
+//! simulation.kill(4);
+//! simulation.run_for(Duration::from_secs(60));
+//! simulation.heal();
+//! simulation.start(4);
+//! simulation.wait_until(Duration::from_secs(60), "convergence", Simulation::is_converged);
+//! ```
+
+mod blueprint;
+mod faults;
+mod fixtures;
+mod network;
+mod node;
+mod observation;
+mod scheduler;
+mod simulation;
+pub mod store;
+mod transport;
+
+pub use bifrost_trace::{PeerSpec, Role as PeerRole};
+pub use blueprint::{Blueprint, START_UNIX_MS, Timing};
+pub use fixtures::{make_body, make_video};
+pub use network::{Envelope, Traffic};
+pub use observation::{Observation, ObservationKind};
+pub use simulation::Simulation;

@@ -1,0 +1,384 @@
+//! Building a simulation, running it, and inspecting its peers.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bifrost_protocol::message::Message;
+use bifrost_protocol::store::{Fingerprint, StoreReader};
+use bifrost_protocol::{Channel, Config, Event, Instant, Peer};
+use bifrost_record::{
+    Charter, CommunityId, Identity, PeerId, Ticket, Verified, VerifiedEdit, VideoId, encode,
+};
+use bifrost_trace::network::Partition;
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::blueprint::{Genesis, derive_seed};
+use crate::network::{AddressFilter, Environment, make_address};
+use crate::node::Node;
+use crate::scheduler::Scheduler;
+use crate::store::MemoryStore;
+use crate::{Blueprint, Envelope, Observation, ObservationKind, Traffic};
+
+/// Addresses in each peer's ticket.
+const TICKET_ADDRESS_COUNT: usize = 4;
+/// Time in which [`Simulation::wait_until_ready`] expects every peer to be ready.
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A community of production peers. Methods take a peer's index in [`Blueprint::peers`].
+pub struct Simulation {
+    pub(crate) scheduler: Scheduler,
+    seed: u64,
+    charter: Verified<Charter>,
+}
+
+/// Construction and time.
+impl Simulation {
+    /// Creates the disks and starts the peers that are `online`, at time 0.
+    ///
+    /// The owner's ticket has no address. Every other ticket lists up to 4 random peers that have
+    /// a lower index, are online and accept inbound connections.
+    pub fn new(mut blueprint: Blueprint) -> Self {
+        bifrost_record::enable_signature_cache();
+        let genesis = Genesis::create(&mut blueprint);
+        let mut rng = ChaCha8Rng::from_seed(derive_seed(blueprint.seed, "tickets", 0));
+        let (first_store, mut public_addresses) = (MemoryStore::default(), Vec::new());
+        let mut nodes = Vec::new();
+        for (index, identity) in genesis.identities.into_iter().enumerate() {
+            let ticket = Ticket {
+                charter: genesis.charter.clone(),
+                addresses: public_addresses
+                    .sample(&mut rng, TICKET_ADDRESS_COUNT)
+                    .copied()
+                    .collect(),
+                invite: None,
+            };
+            let store = first_store.create_sibling(genesis.catalog.clone());
+            let seed = derive_seed(blueprint.seed, "node", index);
+            let mut node = Node::new(
+                index,
+                identity,
+                ticket,
+                blueprint.config.clone(),
+                store,
+                seed,
+            );
+            let spec = blueprint.peers[index];
+            node.address_filter = (!spec.inbound).then(AddressFilter::default);
+            if index == 0 || (spec.inbound && spec.online && spec.role.is_honest()) {
+                public_addresses.push(make_address(index, 0));
+            }
+            nodes.push(node);
+        }
+        let environment = Environment {
+            sites: blueprint.peers.iter().map(|spec| spec.site).collect(),
+            partition: Partition::default(),
+            timing: blueprint.timing,
+            max_jitter: Duration::ZERO,
+            filter: None,
+        };
+        let mut simulation = Self {
+            scheduler: Scheduler::new(nodes, environment, blueprint.thread_count),
+            seed: blueprint.seed,
+            charter: genesis.charter,
+        };
+        for (index, spec) in blueprint.peers.iter().enumerate() {
+            if spec.online {
+                simulation.start(index);
+            }
+        }
+        simulation
+    }
+
+    /// Returns the simulated time since the start.
+    pub fn get_time(&self) -> Duration {
+        self.scheduler.now - Instant(0)
+    }
+
+    /// Advances the simulated time by `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Runs until `condition` holds, for `timeout` at most, and returns whether it holds.
+    /// It is checked after each 10 ms in which anything happened.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> bool {
+        let end = self.scheduler.now + timeout;
+        while !condition(self) {
+            if self.scheduler.now >= end {
+                return false;
+            }
+            self.scheduler.run_window(end);
+        }
+        true
+    }
+
+    /// Like [`Self::run_until`], but panics after `timeout`. Returns the elapsed time.
+    #[track_caller]
+    pub fn wait_until(
+        &mut self,
+        timeout: Duration,
+        description: &str,
+        condition: impl FnMut(&Self) -> bool,
+    ) -> Duration {
+        let start = self.get_time();
+        let is_met = self.run_until(timeout, condition);
+        assert!(
+            is_met,
+            "timeout after {timeout:?} waiting for {description}\n{}",
+            self.format_state()
+        );
+        self.get_time() - start
+    }
+
+    /// Runs until every active peer is ready, and panics after 2 simulated minutes.
+    #[track_caller]
+    pub fn wait_until_ready(&mut self) -> Duration {
+        self.wait_until(READY_TIMEOUT, "all peers to be ready", |simulation| {
+            simulation
+                .list_active_peers()
+                .all(|index| simulation.is_ready(index))
+        })
+    }
+
+    /// Runs until every active peer shows exactly `edit`, and panics after `timeout`.
+    #[track_caller]
+    pub fn wait_until_shown(&mut self, timeout: Duration, edit: &VerifiedEdit) -> Duration {
+        let description = format!("all peers to show edit {:?}", edit.id());
+        self.wait_until(timeout, &description, |simulation| {
+            simulation
+                .list_active_peers()
+                .all(|index| simulation.is_showing(index, edit))
+        })
+    }
+}
+
+/// Commands and messages.
+impl Simulation {
+    /// Calls `command` on a running peer at the current time, then processes the peer's outputs.
+    #[track_caller]
+    pub fn call<T>(&mut self, index: usize, command: impl FnOnce(&mut Peer) -> T) -> T {
+        assert!(self.is_active(index), "peer {index} is stopped or paused");
+        self.scheduler.update_node(index, |node, _, _| {
+            command(&mut node.process.as_mut().expect("the peer is active").peer)
+        })
+    }
+
+    /// Changes the settings and the ticket that the peer uses from its next start.
+    pub fn configure(&mut self, index: usize, change: impl FnOnce(&mut Config, &mut Ticket)) {
+        (self.scheduler).update_node(index, |node, _, _| {
+            change(&mut node.config, &mut node.ticket)
+        });
+    }
+
+    /// Passes every message to `filter` as it is sent, and drops it if the result is false. On a
+    /// reliable channel, that is as if the sender had withheld it. Replaces the previous filter.
+    pub fn set_filter(
+        &mut self,
+        filter: impl Fn(&Envelope, &Message) -> bool + Send + Sync + 'static,
+    ) {
+        self.scheduler.environment.filter = Some(Box::new(filter));
+    }
+
+    /// Removes the filter.
+    pub fn clear_filter(&mut self) {
+        self.scheduler.environment.filter = None;
+    }
+
+    /// Sends `message` on the link from `source` to `destination`, bypassing the sender's protocol
+    /// state and the filter. Returns false if there is no such link.
+    pub fn inject_message(
+        &mut self,
+        source: usize,
+        destination: usize,
+        channel: Channel,
+        message: impl Into<Message>,
+    ) -> bool {
+        self.inject_bytes(source, destination, channel, encode(&message.into()))
+    }
+
+    /// Like [`Self::inject_message`], for arbitrary bytes.
+    pub fn inject_bytes(
+        &mut self,
+        source: usize,
+        destination: usize,
+        channel: Channel,
+        payload: Vec<u8>,
+    ) -> bool {
+        let (now, address) = (self.scheduler.now, self.get_address(destination));
+        let result = self.scheduler.update_node(source, |node, _, _| {
+            let transport = &mut node.process.as_mut()?.transport;
+            transport.send(now, transport.find_link(address)?, channel, payload.into());
+            Some(())
+        });
+        result.is_some()
+    }
+}
+
+/// Inspection.
+impl Simulation {
+    /// Returns the number of peers, running or not.
+    pub fn count_peers(&self) -> usize {
+        self.scheduler.environment.sites.len()
+    }
+
+    /// Returns the community's charter.
+    pub fn get_charter(&self) -> &Verified<Charter> {
+        &self.charter
+    }
+
+    /// Returns the id that all signatures cover.
+    pub fn get_community(&self) -> CommunityId {
+        self.charter.community_id()
+    }
+
+    /// Returns the peer's secret key.
+    pub fn get_identity(&self, index: usize) -> &Identity {
+        &self.scheduler.get_node(index).identity
+    }
+
+    /// Returns the peer's public key.
+    pub fn get_peer_id(&self, index: usize) -> PeerId {
+        self.get_identity(index).peer_id()
+    }
+
+    /// Returns the index of the peer with the key `peer`.
+    pub fn find_index(&self, peer: &PeerId) -> Option<usize> {
+        (0..self.count_peers()).find(|&index| self.get_peer_id(index) == *peer)
+    }
+
+    /// Returns the peer's current address.
+    pub fn get_address(&self, index: usize) -> SocketAddr {
+        self.scheduler.get_node(index).get_address()
+    }
+
+    /// Returns the protocol state of a running or paused peer.
+    #[track_caller]
+    pub fn get_peer(&self, index: usize) -> &Peer {
+        match &self.scheduler.get_node(index).process {
+            Some(process) => &process.peer,
+            None => panic!("peer {index} is not running"),
+        }
+    }
+
+    /// Returns the peer's disk.
+    pub fn get_store(&self, index: usize) -> &MemoryStore {
+        &self.scheduler.get_node(index).store
+    }
+
+    /// Returns the peer's IP traffic since time 0.
+    pub fn get_traffic(&self, index: usize) -> Traffic {
+        self.scheduler.get_node(index).traffic
+    }
+
+    /// Returns one of the protocol's counters of a running peer, since its start.
+    pub fn get_counter(&self, index: usize, name: &str, kind: &str) -> u64 {
+        (self.get_peer(index).get_metrics().list_counters())
+            .find(|counter| (counter.0, counter.1) == (name, kind))
+            .map_or(0, |(_, _, value)| value)
+    }
+
+    /// Returns whether the peer has a process, paused or not.
+    pub fn is_running(&self, index: usize) -> bool {
+        self.scheduler.get_node(index).process.is_some()
+    }
+
+    /// Returns whether the peer is running and not paused.
+    pub fn is_active(&self, index: usize) -> bool {
+        (self.scheduler.get_node(index).process.as_ref()).is_some_and(|process| !process.is_paused)
+    }
+
+    /// Returns whether the peer is active and has left the `syncing` state.
+    pub fn is_ready(&self, index: usize) -> bool {
+        self.is_active(index) && self.get_peer(index).is_ready()
+    }
+
+    /// Lists the peers that are running and not paused.
+    pub fn list_active_peers(&self) -> impl Iterator<Item = usize> {
+        (0..self.count_peers()).filter(|&index| self.is_active(index))
+    }
+
+    /// Lists the peers to which a running peer has a link.
+    pub fn list_neighbors(&self, index: usize) -> Vec<usize> {
+        (self.get_peer(index).list_neighbors().iter())
+            .filter_map(|neighbor| self.scheduler.environment.find_peer(neighbor.address))
+            .collect()
+    }
+
+    /// Returns what a user reads: the durable winner, if the peer is ready.
+    pub fn get_shown(&self, index: usize, video: VideoId) -> Option<VerifiedEdit> {
+        (self
+            .get_store(index)
+            .get_durable_winner(video.compute_key()))
+        .filter(|_| self.is_ready(index))
+    }
+
+    /// Returns whether the peer shows exactly `edit`.
+    pub fn is_showing(&self, index: usize, edit: &VerifiedEdit) -> bool {
+        (self.get_shown(index, edit.video())).is_some_and(|shown| shown.id() == edit.id())
+    }
+
+    /// Returns whether all active peers are ready, and have the same roles and durable winners.
+    pub fn is_converged(&self) -> bool {
+        let mut states = self
+            .list_active_peers()
+            .map(|index| self.get_digests(index));
+        let first_state = states.next();
+        states.all(|state| Some(state) == first_state)
+            && self
+                .list_active_peers()
+                .all(|index| self.is_ready(index) && !self.get_store(index).has_staged_edits())
+    }
+
+    /// Returns the log, in time order.
+    pub fn get_observations(&self) -> &[Observation] {
+        &self.scheduler.observations
+    }
+
+    /// Removes and returns the log. Long runs call this to bound their memory.
+    pub fn take_observations(&mut self) -> Vec<Observation> {
+        std::mem::take(&mut self.scheduler.observations)
+    }
+
+    /// Lists the events of one peer in the log, each with its time.
+    pub fn list_events(&self, index: usize) -> impl Iterator<Item = (Duration, &Event)> {
+        self.get_observations()
+            .iter()
+            .filter_map(move |observation| match &observation.kind {
+                ObservationKind::Event(event) if observation.peer == index => {
+                    Some((observation.time, event))
+                }
+                _ => None,
+            })
+    }
+
+    /// Returns the seed, the time and one line for each of the first 50 active peers.
+    pub fn format_state(&self) -> String {
+        let mut text = format!("seed {}, time {:?}", self.seed, self.get_time());
+        for index in self.list_active_peers().take(50) {
+            let (roles_digest, fingerprint) = self.get_digests(index);
+            text += &format!(
+                "\npeer {index}: {:?}, is_ready {}, roles {:04x}, {} winners {:04x}, neighbors {:?}",
+                self.get_peer(index)
+                    .get_roles()
+                    .get_role(&self.get_peer_id(index)),
+                self.is_ready(index),
+                roles_digest as u16,
+                fingerprint.count,
+                fingerprint.sum as u16,
+                self.list_neighbors(index),
+            );
+        }
+        text
+    }
+
+    fn get_digests(&self, index: usize) -> (u128, Fingerprint) {
+        let roles_digest = self.get_peer(index).get_roles().get_digest();
+        (roles_digest, self.get_store(index).get_fingerprint(0, 0))
+    }
+}

@@ -1,0 +1,195 @@
+//! A [`Store`] in memory that tells staged writes from durable ones.
+//!
+//! It keeps all history, and never reports corruption.
+
+mod seed;
+mod state;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bifrost_protocol::store::{
+    Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, Store, StoreError,
+    StoreReader, Table, WinnerSummary, Write, WriteSequence,
+};
+use bifrost_record::{EditId, RoleTable, VerifiedEdit, VideoKey};
+use parking_lot::RwLock;
+
+use seed::EditPool;
+pub use seed::SeedCatalog;
+use state::{EntryKind, State};
+
+/// Staged writes above which the store reports a backlog: about 8 MB of typical edits.
+pub const MAX_STAGED_WRITE_COUNT: usize = 4096;
+
+/// A handle to one simulated disk. Clones refer to the same disk.
+#[derive(Clone, Default)]
+pub struct MemoryStore {
+    state: Arc<RwLock<State>>,
+    pool: Arc<EditPool>,
+}
+
+/// A copy of a disk's durable content.
+#[derive(Clone, Default)]
+pub struct Snapshot(State);
+
+impl MemoryStore {
+    /// Returns a disk that holds `seed`.
+    pub fn new(seed: Arc<SeedCatalog>) -> Self {
+        Self::default().create_sibling(seed)
+    }
+
+    /// Returns another disk, which shares the memory of equal edits with this one.
+    pub fn create_sibling(&self, seed: Arc<SeedCatalog>) -> Self {
+        Self {
+            state: Arc::new(RwLock::new(State::new(seed))),
+            pool: self.pool.clone(),
+        }
+    }
+
+    /// Returns the sequence of the last write.
+    pub fn get_staged_sequence(&self) -> WriteSequence {
+        WriteSequence(self.state.read().get_staged_sequence())
+    }
+
+    /// Returns the number of writes that a crash could lose.
+    pub fn count_staged_writes(&self) -> usize {
+        self.state.read().count_staged_writes()
+    }
+
+    /// Returns whether a crash could lose an edit.
+    pub fn has_staged_edits(&self) -> bool {
+        self.state.read().has_staged_edits()
+    }
+
+    /// Makes all writes up to and including `sequence` durable.
+    pub fn commit(&self, sequence: WriteSequence) {
+        self.state.write().commit(sequence.0);
+    }
+
+    /// Closes the store. The first `kept_count` staged writes survive, and the others are lost.
+    pub fn close(&self, kept_count: usize) {
+        let mut state = self.state.write();
+        let lost_count = state.count_staged_writes().saturating_sub(kept_count);
+        let sequence = state.get_staged_sequence() - lost_count as u64;
+        state.commit(sequence);
+        state.discard_staged_writes();
+    }
+
+    /// Copies the durable content.
+    pub fn take_snapshot(&self) -> Snapshot {
+        let mut state = self.state.read().clone();
+        state.discard_staged_writes();
+        Snapshot(state)
+    }
+
+    /// Replaces the content. `Snapshot::default()` is an empty disk.
+    pub fn restore(&self, snapshot: &Snapshot) {
+        *self.state.write() = snapshot.0.clone();
+    }
+
+    /// Returns the winner that a user of a ready peer reads.
+    pub fn get_durable_winner(&self, key: VideoKey) -> Option<VerifiedEdit> {
+        self.state.read().get_durable_winner(key).cloned()
+    }
+
+    /// Returns whether `edit` would survive a crash, as a winner, history or a retained edit.
+    pub fn has_durable_edit(&self, edit: &VerifiedEdit) -> bool {
+        self.state.read().has_durable_edit(edit.key(), &edit.id())
+    }
+
+    /// Lists the durable winners that were stored at or after `first_index`, a former result of
+    /// [`Self::get_durable_log_length`]. The seed catalog is not included.
+    pub fn list_durable_winners(&self, first_index: usize) -> Vec<VerifiedEdit> {
+        self.state.read().list_durable_winners(first_index)
+    }
+
+    /// Returns the number of durable edit writes.
+    pub fn get_durable_log_length(&self) -> usize {
+        self.state.read().get_durable_log_length()
+    }
+
+    /// Returns the role table of the seed catalog, if no authority record was written since.
+    pub fn get_shared_roles(&self) -> Option<Arc<RoleTable>> {
+        let state = self.state.read();
+        (state.seed.roles.clone()).filter(|_| !state.has_changed_metadata(Table::Authority))
+    }
+}
+
+impl Store for MemoryStore {
+    fn get_reader(&self) -> Arc<dyn StoreReader> {
+        Arc::new(self.clone())
+    }
+
+    fn write(&mut self, write: Write) -> WriteSequence {
+        let mut state = self.state.write();
+        let mut append = |edit, kind, unix_ms| state.append(self.pool.intern(edit), kind, unix_ms);
+        match write {
+            Write::Winner { edit, unix_ms } => append(edit, EntryKind::Winner, unix_ms),
+            Write::History { edit, unix_ms } => append(edit, EntryKind::History, unix_ms),
+            Write::Retain { edit } => append(edit, EntryKind::Retained, 0),
+            Write::Metadata { table, key, value } => state.set_metadata(table, key, value),
+            Write::SetArchive(_) => state.skip_write(),
+        }
+        WriteSequence(state.get_staged_sequence())
+    }
+
+    fn is_accepting_writes(&self) -> bool {
+        self.count_staged_writes() < MAX_STAGED_WRITE_COUNT
+    }
+}
+
+impl StoreReader for MemoryStore {
+    fn get_winner(&self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError> {
+        Ok(self.state.read().get_winner(key).cloned())
+    }
+
+    fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
+        Ok(self.state.read().get_edit(id).cloned())
+    }
+
+    fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError> {
+        Ok(self.state.read().list_versions(key, limit))
+    }
+
+    fn list_winners(
+        &self,
+        keys: RangeInclusive<VideoKey>,
+        limit: usize,
+    ) -> Result<Vec<WinnerSummary>, StoreError> {
+        Ok(self.state.read().list_winners(keys, limit))
+    }
+
+    fn list_changes(&self, after_position: u64, limit: usize) -> Result<Vec<Change>, StoreError> {
+        Ok(self.state.read().list_changes(after_position, limit))
+    }
+
+    fn get_last_position(&self) -> u64 {
+        self.state.read().get_last_position()
+    }
+
+    fn find_position(&self, unix_ms: u64) -> Result<u64, StoreError> {
+        Ok(self.state.read().find_position(unix_ms))
+    }
+
+    fn get_fingerprint(&self, prefix_bits: u32, prefix: u32) -> Fingerprint {
+        assert!(
+            prefix_bits <= MAX_FINGERPRINT_PREFIX_BITS && prefix >> prefix_bits == 0,
+            "get_fingerprint: prefix {prefix} with prefix_bits {prefix_bits} is out of range"
+        );
+        self.state.read().compute_fingerprint(prefix_bits, prefix)
+    }
+
+    fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.state.read().get_metadata(table, key))
+    }
+
+    fn list_metadata(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<MetadataEntry>, StoreError> {
+        Ok(self.state.read().list_metadata(table, first_key, limit))
+    }
+}

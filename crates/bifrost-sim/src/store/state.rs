@@ -1,0 +1,371 @@
+//! The content of one simulated disk: an append-only log of edits, its indexes, and metadata.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bifrost_protocol::store::{Change, Fingerprint, MetadataEntry, Table, WinnerSummary};
+use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+use hashbrown::HashTable;
+
+use super::SeedCatalog;
+
+/// A log index that refers to no entry. An `Option` would enlarge every entry.
+const NO_ENTRY: u32 = u32::MAX;
+
+type MetadataKey = (Table, Vec<u8>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EntryKind {
+    Winner,
+    /// A former winner.
+    Superseded,
+    History,
+    Retained,
+}
+
+#[derive(Clone)]
+struct Entry {
+    edit: VerifiedEdit,
+    /// The previous entry of the same video.
+    previous_index: u32,
+    /// The highest write time up to this entry, so that the log is sorted by it.
+    max_unix_seconds: u32,
+    kind: EntryKind,
+}
+
+/// The log indexes of a video's winner and of its newest entry.
+#[derive(Clone, Copy)]
+struct VideoEntries {
+    winner_index: u32,
+    newest_index: u32,
+}
+
+/// What reverts one staged write.
+#[derive(Clone)]
+enum Undo {
+    Append,
+    Metadata(MetadataKey, Option<Option<Vec<u8>>>),
+    Nothing,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct State {
+    pub seed: Arc<SeedCatalog>,
+    log: Vec<Entry>,
+    durable_log_length: usize,
+    videos: BTreeMap<VideoKey, VideoEntries>,
+    /// The newest log index of each edit id.
+    index_by_id: HashTable<u32>,
+    fingerprint: Fingerprint,
+    /// `None` hides a value of the seed catalog.
+    metadata: BTreeMap<MetadataKey, Option<Vec<u8>>>,
+    staged_writes: VecDeque<Undo>,
+    /// The number of durable writes since the store was opened.
+    durable_count: u64,
+}
+
+/// Writes and durability.
+impl State {
+    pub fn new(seed: Arc<SeedCatalog>) -> Self {
+        Self {
+            fingerprint: seed.compute_fingerprint(&(VideoKey(0)..=VideoKey(u128::MAX))),
+            seed,
+            ..Self::default()
+        }
+    }
+
+    pub fn append(&mut self, edit: VerifiedEdit, kind: EntryKind, unix_ms: u64) {
+        let (index, key) = (self.log.len() as u32, edit.key());
+        let video = self.videos.entry(key).or_insert(VideoEntries {
+            winner_index: NO_ENTRY,
+            newest_index: NO_ENTRY,
+        });
+        let previous_index = std::mem::replace(&mut video.newest_index, index);
+        if kind == EntryKind::Winner {
+            let previous_winner_index = std::mem::replace(&mut video.winner_index, index);
+            let previous_winner = match self.log.get_mut(previous_winner_index as usize) {
+                Some(entry) => {
+                    entry.kind = EntryKind::Superseded;
+                    Some(&entry.edit)
+                }
+                None => self.seed.get_winner(key),
+            };
+            (self.fingerprint)
+                .replace_winner(previous_winner.map(get_short_id), get_short_id(&edit));
+        }
+        let unix_seconds = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
+        let previous_seconds = self.log.last().map_or(0, |entry| entry.max_unix_seconds);
+        let id = edit.id();
+        self.log.push(Entry {
+            edit,
+            previous_index,
+            max_unix_seconds: unix_seconds.max(previous_seconds),
+            kind,
+        });
+        let get_id = |index: &u32| self.log[*index as usize].edit.id();
+        let slot = self.index_by_id.entry(
+            id.get_prefix(),
+            |index| get_id(index) == id,
+            |index| get_id(index).get_prefix(),
+        );
+        slot.insert(index);
+        self.staged_writes.push_back(Undo::Append);
+    }
+
+    pub fn set_metadata(&mut self, table: Table, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let key = (table, key);
+        let previous = match value.is_none() && table != Table::Authority {
+            true => self.metadata.remove(&key),
+            false => self.metadata.insert(key.clone(), value),
+        };
+        self.staged_writes.push_back(Undo::Metadata(key, previous));
+    }
+
+    /// Stages a write that changes no stored data.
+    pub fn skip_write(&mut self) {
+        self.staged_writes.push_back(Undo::Nothing);
+    }
+
+    pub fn count_staged_writes(&self) -> usize {
+        self.staged_writes.len()
+    }
+
+    pub fn has_staged_edits(&self) -> bool {
+        self.log.len() > self.durable_log_length
+    }
+
+    pub fn get_staged_sequence(&self) -> u64 {
+        self.durable_count + self.staged_writes.len() as u64
+    }
+
+    pub fn commit(&mut self, sequence: u64) {
+        while self.durable_count < sequence
+            && let Some(write) = self.staged_writes.pop_front()
+        {
+            self.durable_count += 1;
+            self.durable_log_length += usize::from(matches!(write, Undo::Append));
+        }
+        if self.staged_writes.is_empty() {
+            self.staged_writes.shrink_to(16);
+        }
+    }
+
+    /// Discards the staged writes, and restarts the write sequence.
+    pub fn discard_staged_writes(&mut self) {
+        for write in std::mem::take(&mut self.staged_writes).into_iter().rev() {
+            match write {
+                Undo::Metadata(key, Some(previous)) => drop(self.metadata.insert(key, previous)),
+                Undo::Metadata(key, None) => drop(self.metadata.remove(&key)),
+                Undo::Append | Undo::Nothing => {}
+            }
+        }
+        if self.log.len() > self.durable_log_length {
+            let old = std::mem::replace(self, Self::new(self.seed.clone()));
+            self.metadata = old.metadata;
+            for entry in old.log.into_iter().take(old.durable_log_length) {
+                let kind = match entry.kind {
+                    EntryKind::Superseded => EntryKind::Winner,
+                    kind => kind,
+                };
+                self.append(entry.edit, kind, u64::from(entry.max_unix_seconds) * 1000);
+            }
+            self.commit(u64::MAX);
+        }
+        self.durable_count = 0;
+    }
+}
+
+/// Reads.
+impl State {
+    pub fn get_winner(&self, key: VideoKey) -> Option<&VerifiedEdit> {
+        self.get_changed_winner(key)
+            .or_else(|| self.seed.get_winner(key))
+    }
+
+    pub fn get_durable_winner(&self, key: VideoKey) -> Option<&VerifiedEdit> {
+        self.list_entries(key)
+            .filter(|(index, _)| *index < self.durable_log_length)
+            .find(|(_, entry)| matches!(entry.kind, EntryKind::Winner | EntryKind::Superseded))
+            .map(|(_, entry)| &entry.edit)
+            .or_else(|| self.seed.get_winner(key))
+    }
+
+    /// Lists the durable winners at or after `first_index` of the log.
+    pub fn list_durable_winners(&self, first_index: usize) -> Vec<VerifiedEdit> {
+        let is_durable_winner = |entry: &&Entry| match entry.kind {
+            EntryKind::Winner => true,
+            EntryKind::Superseded if self.durable_log_length < self.log.len() => self
+                .get_durable_winner(entry.edit.key())
+                .is_some_and(|winner| winner.id() == entry.edit.id()),
+            _ => false,
+        };
+        (self.log[..self.durable_log_length].iter().skip(first_index))
+            .filter(is_durable_winner)
+            .map(|entry| entry.edit.clone())
+            .collect()
+    }
+
+    pub fn get_durable_log_length(&self) -> usize {
+        self.durable_log_length
+    }
+
+    pub fn get_edit(&self, id: &EditId) -> Option<&VerifiedEdit> {
+        let get_edit = |index: &u32| &self.log[*index as usize].edit;
+        let edit = (self.index_by_id)
+            .find(id.get_prefix(), |index| get_edit(index).id() == *id)
+            .map(get_edit)
+            .or_else(|| self.seed.get_edit(id))?;
+        // The winner's copy has the endorsement that is in force.
+        (self.get_changed_winner(edit.key()))
+            .filter(|winner| winner.id() == *id)
+            .or(Some(edit))
+    }
+
+    pub fn has_durable_edit(&self, key: VideoKey, id: &EditId) -> bool {
+        self.seed.get_edit(id).is_some()
+            || (self.list_entries(key))
+                .any(|(index, entry)| index < self.durable_log_length && entry.edit.id() == *id)
+    }
+
+    pub fn list_versions(&self, key: VideoKey, limit: usize) -> Vec<VerifiedEdit> {
+        let history = (self.list_entries(key))
+            .filter(|(_, entry)| entry.kind != EntryKind::Retained)
+            .map(|(_, entry)| &entry.edit);
+        let mut listed_ids = std::collections::BTreeSet::new();
+        (self.get_winner(key).into_iter())
+            .chain(history)
+            .chain(self.seed.get_winner(key))
+            .filter(|edit| listed_ids.insert(edit.id()))
+            .take(limit)
+            .cloned()
+            .collect()
+    }
+
+    pub fn list_winners(&self, keys: RangeInclusive<VideoKey>, limit: usize) -> Vec<WinnerSummary> {
+        if keys.is_empty() {
+            return Vec::new();
+        }
+        let seeded = &self.seed.summaries[self.seed.find_indexes(&keys)];
+        let mut winners: Vec<_> = (self.list_changed_winners(keys))
+            .map(WinnerSummary::from_edit)
+            .take(limit)
+            .chain(seeded.iter().copied().take(limit))
+            .collect();
+        // The sort is stable, so a changed winner precedes the seeded one that it replaces.
+        winners.sort_by_key(|winner| winner.key);
+        winners.dedup_by_key(|winner| winner.key);
+        winners.truncate(limit);
+        winners
+    }
+
+    pub fn list_changes(&self, after_position: u64, limit: usize) -> Vec<Change> {
+        let skip_count = usize::try_from(after_position).unwrap_or(usize::MAX);
+        let seed_length = self.seed.summaries.len();
+        let seeded = (self
+            .seed
+            .summaries
+            .iter()
+            .copied()
+            .enumerate()
+            .skip(skip_count))
+        .filter(|(_, winner)| self.get_changed_winner(winner.key).is_none());
+        let changed = (self.log.iter().enumerate())
+            .skip(skip_count.saturating_sub(seed_length))
+            .filter(|(_, entry)| entry.kind == EntryKind::Winner)
+            .map(|(index, entry)| (seed_length + index, WinnerSummary::from_edit(&entry.edit)));
+        (seeded.chain(changed).take(limit))
+            .map(|(index, winner)| Change {
+                position: index as u64 + 1,
+                winner,
+            })
+            .collect()
+    }
+
+    pub fn get_last_position(&self) -> u64 {
+        let last_index = (self.log.iter()).rposition(|entry| entry.kind == EntryKind::Winner);
+        (self.seed.winners.len() + last_index.map_or(0, |index| index + 1)) as u64
+    }
+
+    pub fn find_position(&self, unix_ms: u64) -> u64 {
+        if unix_ms <= self.seed.written_at_ms {
+            return 0;
+        }
+        let is_earlier = |entry: &Entry| u64::from(entry.max_unix_seconds) < unix_ms / 1000;
+        let position = self.seed.winners.len() + self.log.partition_point(is_earlier);
+        self.get_last_position().min(position as u64)
+    }
+
+    pub fn compute_fingerprint(&self, prefix_bits: u32, prefix: u32) -> Fingerprint {
+        if prefix_bits == 0 {
+            return self.fingerprint;
+        }
+        let first_key = u128::from(prefix) << (128 - prefix_bits);
+        let keys = VideoKey(first_key)..=VideoKey(first_key | (u128::MAX >> prefix_bits));
+        let mut fingerprint = self.seed.compute_fingerprint(&keys);
+        for winner in self.list_changed_winners(keys) {
+            let seeded = self.seed.get_winner(winner.key());
+            fingerprint.replace_winner(seeded.map(get_short_id), get_short_id(winner));
+        }
+        fingerprint
+    }
+
+    pub fn get_metadata(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        match self.metadata.get(&(table, key.to_vec())) {
+            Some(value) => value.clone(),
+            None if table == Table::Authority => self.seed.authority_table.get(key).cloned(),
+            None => None,
+        }
+    }
+
+    pub fn list_metadata(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        limit: usize,
+    ) -> Vec<MetadataEntry> {
+        let mut entries: Vec<_> = (self.metadata.range((table, first_key.to_vec())..))
+            .take_while(|((entry_table, _), _)| *entry_table == table)
+            .filter_map(|((_, key), value)| Some((key.clone(), value.clone()?)))
+            .take(limit)
+            .collect();
+        if table == Table::Authority {
+            let seeded = (self.seed.authority_table.range(first_key.to_vec()..))
+                .filter(|(key, _)| !self.metadata.contains_key(&(table, key.to_vec())))
+                .map(|(key, value)| (key.clone(), value.clone()));
+            entries.extend(seeded.take(limit));
+            entries.sort();
+            entries.truncate(limit);
+        }
+        entries
+    }
+
+    pub fn has_changed_metadata(&self, table: Table) -> bool {
+        (self.metadata.range((table, Vec::new())..).next())
+            .is_some_and(|((entry_table, _), _)| *entry_table == table)
+    }
+
+    fn get_changed_winner(&self, key: VideoKey) -> Option<&VerifiedEdit> {
+        let index = self.videos.get(&key)?.winner_index;
+        Some(&self.log.get(index as usize)?.edit)
+    }
+
+    fn list_changed_winners(
+        &self,
+        keys: RangeInclusive<VideoKey>,
+    ) -> impl Iterator<Item = &VerifiedEdit> {
+        (self.videos.range(keys))
+            .filter_map(|(_, video)| Some(&self.log.get(video.winner_index as usize)?.edit))
+    }
+
+    /// Lists the log entries of one video with their indexes, the newest first.
+    fn list_entries(&self, key: VideoKey) -> impl Iterator<Item = (usize, &Entry)> {
+        let get_entry = |index: u32| Some((index as usize, self.log.get(index as usize)?));
+        let newest = (self.videos.get(&key)).and_then(|video| get_entry(video.newest_index));
+        std::iter::successors(newest, move |(_, entry)| get_entry(entry.previous_index))
+    }
+}
+
+fn get_short_id(edit: &VerifiedEdit) -> u128 {
+    WinnerSummary::from_edit(edit).short_id
+}

@@ -1,0 +1,408 @@
+//! A packet-level model of the transport: handshakes, datagrams, streams and probes.
+//!
+//! It has the timing and the packet sizes of the real transport, but no cryptography.
+
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bifrost_protocol::{Channel, Input, Instant, LinkId};
+use bifrost_record::PeerId;
+use bifrost_trace::network::IP_UDP_HEADER_BYTES;
+use bytes::Bytes;
+
+use crate::Traffic;
+use stream::{StreamPacket, Streams};
+
+/// IP, UDP and transport headers and the authentication tag of a datagram.
+const DATAGRAM_OVERHEAD_BYTES: usize = 47;
+/// IP, UDP and QUIC headers and the authentication tag.
+const QUIC_OVERHEAD_BYTES: usize = 54;
+const STREAM_FRAME_BYTES: usize = 6;
+const ACKNOWLEDGEMENT_FRAME_BYTES: usize = 8;
+const CLOSE_FRAME_BYTES: usize = 4;
+/// IP bytes of the four flights of a handshake.
+const INITIAL_BYTES: usize = 1228;
+const ACCEPT_BYTES: usize = 1400;
+const FINISH_BYTES: usize = 1400;
+const CONFIRM_BYTES: usize = 272;
+/// The first retransmission of a handshake flight; it doubles each time.
+const HANDSHAKE_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The content of a packet. `link` is the receiver's id of the connection.
+pub(crate) enum PacketBody {
+    Initial {
+        dialer_link: LinkId,
+    },
+    Accept {
+        link: LinkId,
+        acceptor_link: LinkId,
+        peer: PeerId,
+    },
+    Finish {
+        link: LinkId,
+        peer: PeerId,
+    },
+    Confirm,
+    Datagram {
+        link: LinkId,
+        payload: Bytes,
+    },
+    Stream {
+        link: LinkId,
+        packet: Box<StreamPacket>,
+    },
+    Close {
+        link: LinkId,
+    },
+    Probe(Bytes),
+}
+
+struct Connection {
+    address: SocketAddr,
+    /// The other side's id of this connection; unknown to a dialer until `Accept`.
+    remote_link: Option<LinkId>,
+    state: ConnectionState,
+    deadline: Option<Instant>,
+}
+
+enum ConnectionState {
+    Handshaking {
+        started_at: Instant,
+        sent_at: Instant,
+    },
+    Open(Box<Streams>),
+}
+
+/// The connections of one process.
+pub(crate) struct Transport {
+    local_peer: PeerId,
+    /// The highest link id so far. It continues across restarts, so old packets match nothing.
+    pub last_link: u64,
+    connections: BTreeMap<LinkId, Connection>,
+    deadlines: BTreeSet<(Instant, LinkId)>,
+    links_to_flush: Vec<LinkId>,
+    /// Packets for the driver to send.
+    pub packets: Vec<(SocketAddr, PacketBody)>,
+    /// Inputs for the driver to pass to the protocol.
+    pub inputs: Vec<Input>,
+}
+
+impl PacketBody {
+    /// Returns the size on the wire, with IP and UDP headers.
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Initial { .. } => INITIAL_BYTES,
+            Self::Accept { .. } => ACCEPT_BYTES,
+            Self::Finish { .. } => FINISH_BYTES,
+            Self::Confirm => CONFIRM_BYTES,
+            Self::Datagram { payload, .. } => DATAGRAM_OVERHEAD_BYTES + payload.len(),
+            Self::Stream { packet, .. } => {
+                let data = packet.data.as_ref();
+                QUIC_OVERHEAD_BYTES
+                    + data.map_or(0, |(_, segment)| STREAM_FRAME_BYTES + segment.size_bytes)
+                    + packet.acknowledged_numbers.len().min(1) * ACKNOWLEDGEMENT_FRAME_BYTES
+            }
+            Self::Close { .. } => QUIC_OVERHEAD_BYTES + CLOSE_FRAME_BYTES,
+            Self::Probe(payload) => IP_UDP_HEADER_BYTES + 1 + payload.len(),
+        }
+    }
+
+    /// Adds this packet to the receive counters of `traffic`.
+    pub fn record_receipt(&self, traffic: &mut Traffic) {
+        let size_bytes = self.count_bytes() as u64;
+        traffic.received_bytes += size_bytes;
+        traffic.received_packet_count += 1;
+        match self {
+            Self::Datagram { .. } => {
+                traffic.received_datagram_header_bytes += DATAGRAM_OVERHEAD_BYTES as u64;
+            }
+            Self::Stream { packet, .. } if packet.data.is_some() => {}
+            Self::Stream { .. } => traffic.received_acknowledgement_bytes += size_bytes,
+            Self::Probe(_) => traffic.received_probe_bytes += size_bytes,
+            _ => traffic.received_handshake_bytes += size_bytes,
+        }
+    }
+}
+
+impl Transport {
+    pub fn new(local_peer: PeerId, last_link: u64) -> Self {
+        Self {
+            local_peer,
+            last_link,
+            connections: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            links_to_flush: Vec::new(),
+            packets: Vec::new(),
+            inputs: Vec::new(),
+        }
+    }
+
+    pub fn dial(&mut self, now: Instant, address: SocketAddr) {
+        self.start_handshake(now, address, None);
+    }
+
+    pub fn send(&mut self, now: Instant, link: LinkId, channel: Channel, payload: Bytes) {
+        let Some(Connection {
+            address,
+            remote_link: Some(remote_link),
+            state: ConnectionState::Open(streams),
+            ..
+        }) = self.connections.get_mut(&link)
+        else {
+            return;
+        };
+        if channel == Channel::Datagram {
+            let link = *remote_link;
+            self.packets
+                .push((*address, PacketBody::Datagram { link, payload }));
+        } else {
+            streams.enqueue(now, channel == Channel::Bulk, payload);
+            self.links_to_flush.push(link);
+        }
+    }
+
+    /// Closes `link` at once. As in QUIC, stream data that is not yet sent is discarded.
+    pub fn close(&mut self, link: LinkId) {
+        if let Some(connection) = self.remove_connection(link)
+            && let Some(link) = connection.remote_link
+        {
+            self.packets
+                .push((connection.address, PacketBody::Close { link }));
+        }
+    }
+
+    pub fn close_all(&mut self) {
+        while let Some((&link, _)) = self.connections.first_key_value() {
+            self.close(link);
+        }
+    }
+
+    pub fn get_address(&self, link: LinkId) -> Option<SocketAddr> {
+        Some(self.connections.get(&link)?.address)
+    }
+
+    /// Returns the newest open link to `address`.
+    pub fn find_link(&self, address: SocketAddr) -> Option<LinkId> {
+        let (link, _) = self.connections.iter().rfind(|(_, connection)| {
+            connection.address == address && matches!(connection.state, ConnectionState::Open(_))
+        })?;
+        Some(*link)
+    }
+
+    pub fn handle_packet(&mut self, now: Instant, source: SocketAddr, body: PacketBody) {
+        match body {
+            PacketBody::Initial { dialer_link } => {
+                let is_duplicate = (self.connections.values())
+                    .any(|known| known.address == source && known.remote_link == Some(dialer_link));
+                if !is_duplicate {
+                    self.start_handshake(now, source, Some(dialer_link));
+                }
+            }
+            PacketBody::Accept {
+                link,
+                acceptor_link,
+                peer,
+            } => {
+                if let Some(connection) = self.find_connection(link, source)
+                    && *connection.remote_link.get_or_insert(acceptor_link) == acceptor_link
+                {
+                    let finish = PacketBody::Finish {
+                        link: acceptor_link,
+                        peer: self.local_peer,
+                    };
+                    self.packets.push((source, finish));
+                    self.open_link(now, link, peer, false);
+                }
+            }
+            PacketBody::Finish { link, peer } => {
+                if self.find_connection(link, source).is_some() {
+                    self.packets.push((source, PacketBody::Confirm));
+                    self.open_link(now, link, peer, true);
+                }
+            }
+            PacketBody::Confirm => {}
+            PacketBody::Datagram { link, payload } => {
+                if self.find_streams(link, source).is_some() {
+                    self.inputs.push(Input::Received { link, payload });
+                }
+            }
+            PacketBody::Stream { link, packet } => {
+                if let Some(streams) = self.find_streams(link, source) {
+                    let frames = streams.handle_packet(now, *packet).into_iter();
+                    self.inputs
+                        .extend(frames.map(|payload| Input::Received { link, payload }));
+                    self.links_to_flush.push(link);
+                }
+            }
+            PacketBody::Close { link } => {
+                if self.find_connection(link, source).is_some() {
+                    self.fail_connection(link);
+                }
+            }
+            PacketBody::Probe(payload) => {
+                self.inputs.push(Input::ProbeReceived {
+                    address: source,
+                    payload,
+                });
+            }
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub fn handle_timeouts(&mut self, now: Instant) {
+        while let Some(&(deadline, link)) = self.deadlines.first()
+            && deadline <= now
+        {
+            self.set_deadline(link, None);
+            match &self.connections[&link].state {
+                ConnectionState::Handshaking { started_at, .. }
+                    if now - *started_at < HANDSHAKE_TIMEOUT =>
+                {
+                    self.send_handshake_flight(now, link);
+                }
+                ConnectionState::Open(streams) if !streams.has_timed_out(now) => {
+                    self.links_to_flush.push(link);
+                }
+                _ => self.fail_connection(link),
+            }
+        }
+    }
+
+    /// Moves the stream data and acknowledgements that are due to `packets`.
+    pub fn flush(&mut self, now: Instant) {
+        while let Some(link) = self.links_to_flush.pop() {
+            let Some(Connection {
+                address,
+                remote_link: Some(remote_link),
+                state: ConnectionState::Open(streams),
+                ..
+            }) = self.connections.get_mut(&link)
+            else {
+                continue;
+            };
+            while let Some(packet) = streams.poll_packet(now) {
+                let body = PacketBody::Stream {
+                    link: *remote_link,
+                    packet: Box::new(packet),
+                };
+                self.packets.push((*address, body));
+            }
+            let deadline = streams.get_next_deadline();
+            self.set_deadline(link, deadline);
+        }
+    }
+
+    fn start_handshake(&mut self, now: Instant, address: SocketAddr, remote_link: Option<LinkId>) {
+        self.last_link += 1;
+        let link = LinkId(self.last_link);
+        let connection = Connection {
+            address,
+            remote_link,
+            state: ConnectionState::Handshaking {
+                started_at: now,
+                sent_at: now,
+            },
+            deadline: None,
+        };
+        self.connections.insert(link, connection);
+        self.send_handshake_flight(now, link);
+    }
+
+    fn send_handshake_flight(&mut self, now: Instant, link: LinkId) {
+        let Some(Connection {
+            address,
+            remote_link,
+            state:
+                ConnectionState::Handshaking {
+                    started_at,
+                    sent_at,
+                },
+            ..
+        }) = self.connections.get_mut(&link)
+        else {
+            return;
+        };
+        *sent_at = now;
+        let flight = match *remote_link {
+            None => PacketBody::Initial { dialer_link: link },
+            Some(dialer_link) => PacketBody::Accept {
+                link: dialer_link,
+                acceptor_link: link,
+                peer: self.local_peer,
+            },
+        };
+        self.packets.push((*address, flight));
+        let retransmission_time = now + (now - *started_at) + HANDSHAKE_RETRANSMISSION_DELAY;
+        let deadline = retransmission_time.min(*started_at + HANDSHAKE_TIMEOUT);
+        self.set_deadline(link, Some(deadline));
+    }
+
+    fn open_link(&mut self, now: Instant, link: LinkId, peer: PeerId, is_inbound: bool) {
+        if let Some(connection) = self.connections.get_mut(&link)
+            && let ConnectionState::Handshaking { sent_at, .. } = connection.state
+        {
+            let (address, round_trip) = (connection.address, now - sent_at);
+            connection.state = ConnectionState::Open(Box::new(Streams::new(round_trip)));
+            self.set_deadline(link, None);
+            self.inputs.push(Input::LinkOpened {
+                link,
+                peer,
+                address,
+                is_inbound,
+                round_trip,
+            });
+        }
+    }
+
+    fn fail_connection(&mut self, link: LinkId) {
+        let Some(Connection {
+            address,
+            remote_link,
+            state,
+            ..
+        }) = self.remove_connection(link)
+        else {
+            return;
+        };
+        match (state, remote_link) {
+            (ConnectionState::Open(_), _) => self.inputs.push(Input::LinkClosed { link }),
+            (_, None) => self.inputs.push(Input::DialFailed { address }),
+            (_, Some(_)) => {}
+        }
+    }
+
+    fn remove_connection(&mut self, link: LinkId) -> Option<Connection> {
+        self.set_deadline(link, None);
+        self.connections.remove(&link)
+    }
+
+    /// A connection does not migrate: packets from another address are ignored.
+    fn find_connection(&mut self, link: LinkId, source: SocketAddr) -> Option<&mut Connection> {
+        (self.connections.get_mut(&link)).filter(|connection| connection.address == source)
+    }
+
+    fn find_streams(&mut self, link: LinkId, source: SocketAddr) -> Option<&mut Streams> {
+        match &mut self.find_connection(link, source)?.state {
+            ConnectionState::Open(streams) => Some(streams),
+            ConnectionState::Handshaking { .. } => None,
+        }
+    }
+
+    fn set_deadline(&mut self, link: LinkId, deadline: Option<Instant>) {
+        let Some(connection) = self.connections.get_mut(&link) else {
+            return;
+        };
+        if let Some(previous) = std::mem::replace(&mut connection.deadline, deadline) {
+            self.deadlines.remove(&(previous, link));
+        }
+        self.deadlines
+            .extend(deadline.map(|deadline| (deadline, link)));
+    }
+}

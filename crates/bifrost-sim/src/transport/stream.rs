@@ -1,0 +1,233 @@
+//! The two reliable streams of a connection: segmentation, acknowledgements, retransmission and
+//! a congestion window, after RFC 9002. There is no pacing and no flow control.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bifrost_protocol::Instant;
+use bytes::Bytes;
+
+/// Stream bytes in one packet.
+const MAX_SEGMENT_BYTES: usize = 1370;
+/// The length prefix of a frame.
+const FRAME_PREFIX_BYTES: usize = 4;
+/// The congestion window at the start and its lower limit, in packets (RFC 9002).
+const INITIAL_WINDOW: f64 = 10.0;
+const MIN_WINDOW: f64 = 2.0;
+/// The window's upper limit, in packets: quinn's default stream receive window of 1.25 MB.
+const MAX_WINDOW: f64 = 900.0;
+/// The factor of the window after a loss (CUBIC).
+const WINDOW_REDUCTION: f64 = 0.7;
+/// A packet is lost once a packet with a number this much higher is acknowledged.
+const REORDERING_THRESHOLD: u64 = 3;
+/// The longest delay of an acknowledgement; every second packet is acknowledged at once.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
+/// The connection fails when data stays unacknowledged for this long.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The stream data of one packet.
+#[derive(Clone)]
+pub(crate) struct Segment {
+    /// 0 is the control stream, and 1 the bulk stream.
+    stream: usize,
+    index: u64,
+    pub size_bytes: usize,
+    /// The frames whose last byte is in this segment.
+    frames: Vec<Bytes>,
+}
+
+/// A QUIC packet with stream data, acknowledgements or both.
+pub(crate) struct StreamPacket {
+    pub data: Option<(u64, Segment)>,
+    pub acknowledged_numbers: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// Frames to send, each with the number of its bytes that are not yet in a segment.
+    send_queue: VecDeque<(Bytes, usize)>,
+    next_send_index: u64,
+    next_receive_index: u64,
+    reorder_buffer: BTreeMap<u64, Vec<Bytes>>,
+}
+
+pub(super) struct Streams {
+    streams: [Stream; 2],
+    next_packet_number: u64,
+    in_flight: BTreeMap<u64, (Instant, Segment)>,
+    lost_segments: VecDeque<Segment>,
+    window: f64,
+    slow_start_threshold: f64,
+    /// The loss of an earlier packet belongs to a congestion event that is already handled.
+    recovery_packet_number: u64,
+    smoothed_round_trip: Duration,
+    timeout_count: u32,
+    last_sent_at: Instant,
+    last_progress_at: Instant,
+    unacknowledged_numbers: Vec<u64>,
+    acknowledgement_deadline: Option<Instant>,
+}
+
+impl Streams {
+    pub fn new(round_trip: Duration) -> Self {
+        Self {
+            streams: Default::default(),
+            next_packet_number: 0,
+            in_flight: BTreeMap::new(),
+            lost_segments: VecDeque::new(),
+            window: INITIAL_WINDOW,
+            slow_start_threshold: MAX_WINDOW,
+            recovery_packet_number: 0,
+            smoothed_round_trip: round_trip,
+            timeout_count: 0,
+            last_sent_at: Instant(0),
+            last_progress_at: Instant(0),
+            unacknowledged_numbers: Vec::new(),
+            acknowledgement_deadline: None,
+        }
+    }
+
+    pub fn enqueue(&mut self, now: Instant, is_bulk: bool, frame: Bytes) {
+        if self.in_flight.is_empty() {
+            self.last_progress_at = now;
+        }
+        let size_bytes = FRAME_PREFIX_BYTES + frame.len();
+        (self.streams[usize::from(is_bulk)].send_queue).push_back((frame, size_bytes));
+    }
+
+    /// Returns the frames that `packet` completes, in stream order.
+    pub fn handle_packet(&mut self, now: Instant, packet: StreamPacket) -> Vec<Bytes> {
+        self.handle_acknowledgements(now, &packet.acknowledged_numbers);
+        let Some((number, segment)) = packet.data else {
+            return Vec::new();
+        };
+        let stream = &mut self.streams[segment.stream];
+        self.unacknowledged_numbers.push(number);
+        let is_urgent =
+            self.unacknowledged_numbers.len() >= 2 || segment.index != stream.next_receive_index;
+        self.acknowledgement_deadline = Some(match is_urgent {
+            true => now,
+            false => now + MAX_ACKNOWLEDGEMENT_DELAY,
+        });
+        if segment.index >= stream.next_receive_index {
+            stream.reorder_buffer.insert(segment.index, segment.frames);
+        }
+        let mut frames = Vec::new();
+        while let Some(completed) = stream.reorder_buffer.remove(&stream.next_receive_index) {
+            stream.next_receive_index += 1;
+            frames.extend(completed);
+        }
+        frames
+    }
+
+    /// Returns the next packet to send.
+    pub fn poll_packet(&mut self, now: Instant) -> Option<StreamPacket> {
+        let is_probe = self
+            .get_probe_deadline()
+            .is_some_and(|deadline| deadline <= now);
+        let segment = if is_probe {
+            self.timeout_count += 1;
+            self.in_flight.pop_first().map(|(_, (_, segment))| segment)
+        } else if (self.in_flight.len() as f64) < self.window {
+            self.lost_segments
+                .pop_front()
+                .or_else(|| self.cut_segment())
+        } else {
+            None
+        };
+        if segment.is_none()
+            && self
+                .acknowledgement_deadline
+                .is_none_or(|deadline| deadline > now)
+        {
+            return None;
+        }
+        let data = segment.map(|segment| {
+            self.next_packet_number += 1;
+            self.last_sent_at = now;
+            (self.in_flight).insert(self.next_packet_number, (now, segment.clone()));
+            (self.next_packet_number, segment)
+        });
+        self.acknowledgement_deadline = None;
+        Some(StreamPacket {
+            data,
+            acknowledged_numbers: std::mem::take(&mut self.unacknowledged_numbers),
+        })
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        (self.get_probe_deadline().into_iter())
+            .chain(self.acknowledgement_deadline)
+            .min()
+    }
+
+    pub fn has_timed_out(&self, now: Instant) -> bool {
+        !self.in_flight.is_empty() && now - self.last_progress_at >= UNACKNOWLEDGED_TIMEOUT
+    }
+
+    fn get_probe_deadline(&self) -> Option<Instant> {
+        let timeout = self.smoothed_round_trip * 2 + MAX_ACKNOWLEDGEMENT_DELAY;
+        (!self.in_flight.is_empty())
+            .then(|| self.last_sent_at + timeout * (1 << self.timeout_count.min(10)))
+    }
+
+    fn cut_segment(&mut self) -> Option<Segment> {
+        let (stream_index, stream) = (self.streams.iter_mut().enumerate())
+            .find(|(_, stream)| !stream.send_queue.is_empty())?;
+        let mut segment = Segment {
+            stream: stream_index,
+            index: stream.next_send_index,
+            size_bytes: 0,
+            frames: Vec::new(),
+        };
+        stream.next_send_index += 1;
+        while let Some((_, unsent_bytes)) = stream.send_queue.front_mut() {
+            let size_bytes = (*unsent_bytes).min(MAX_SEGMENT_BYTES - segment.size_bytes);
+            segment.size_bytes += size_bytes;
+            *unsent_bytes -= size_bytes;
+            if *unsent_bytes > 0 {
+                break;
+            }
+            segment
+                .frames
+                .extend(stream.send_queue.pop_front().map(|(frame, _)| frame));
+        }
+        Some(segment)
+    }
+
+    fn handle_acknowledgements(&mut self, now: Instant, numbers: &[u64]) {
+        let Some(&highest_number) = numbers.iter().max() else {
+            return;
+        };
+        let is_window_limited = self.in_flight.len() as f64 * 2.0 >= self.window;
+        for number in numbers {
+            let Some((sent_at, _)) = self.in_flight.remove(number) else {
+                continue;
+            };
+            self.smoothed_round_trip = (self.smoothed_round_trip * 7 + (now - sent_at)) / 8;
+            if is_window_limited {
+                let is_slow_start = self.window < self.slow_start_threshold;
+                let increment = if is_slow_start {
+                    1.0
+                } else {
+                    1.0 / self.window
+                };
+                self.window = MAX_WINDOW.min(self.window + increment);
+            }
+        }
+        (self.timeout_count, self.last_progress_at) = (0, now);
+        while let Some(oldest) = self.in_flight.first_entry()
+            && *oldest.key() < highest_number
+            && (*oldest.key() + REORDERING_THRESHOLD <= highest_number
+                || now - oldest.get().0 > self.smoothed_round_trip * 9 / 8)
+        {
+            let (number, (_, segment)) = oldest.remove_entry();
+            self.lost_segments.push_back(segment);
+            if number > self.recovery_packet_number {
+                self.recovery_packet_number = self.next_packet_number;
+                self.window = MIN_WINDOW.max(self.window * WINDOW_REDUCTION);
+                self.slow_start_threshold = self.window;
+            }
+        }
+    }
+}
