@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bifrost_protocol::{Channel, Event, Input, LinkId, Output, Peer};
 use bifrost_record::PeerId;
-use bifrost_transport::{self as transport, CloseReason, Direction, SendError, Transport};
+use bifrost_transport::{self as transport, Direction, SendError, Transport};
 use tokio::sync::broadcast;
 
 use crate::clock::SystemClock;
@@ -168,11 +168,7 @@ impl EventLoop {
                         Input::DialFailed { address }
                     }
                     None => {
-                        if reason == CloseReason::Overflow {
-                            tracing::info!(link = link.0, %reason, "link closed");
-                        } else {
-                            tracing::debug!(link = link.0, %reason, "link closed");
-                        }
+                        tracing::debug!(link = link.0, %reason, "link closed");
                         Input::LinkClosed {
                             link: LinkId(link.0),
                         }

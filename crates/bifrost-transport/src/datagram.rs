@@ -12,7 +12,9 @@ use ccm::consts::{U8, U12};
 use ccm::{AeadInOut, Ccm, KeyInit};
 use quinn_proto::Connection;
 
-const HEADER_BYTES: usize = 2;
+use crate::fingerprint::{Fingerprint, get_fingerprint};
+
+pub(crate) const HEADER_BYTES: usize = 2;
 const TAG_BYTES: usize = 8;
 
 /// Bytes that a datagram adds to its payload, besides the IP and UDP headers.
@@ -21,12 +23,9 @@ pub const DATAGRAM_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// The number of distinct counters in a header. A link survives half as many consecutive losses.
 const COUNTER_RANGE: u64 = 1 << 14;
 
-/// Fingerprints are sampled at this interval, so that they cover a round trip at any packet rate.
+/// The last fingerprint of each such interval is kept, which covers a round trip at any packet rate.
 const FINGERPRINT_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_FINGERPRINT_COUNT: usize = 16;
-
-/// The 8 bytes after a datagram's header. Only someone who saw the packet can know them.
-pub(crate) type Fingerprint = [u8; 8];
 
 type Cipher = Ccm<Aes128, U8, U12>;
 
@@ -94,9 +93,11 @@ impl DatagramChannel {
         if self.next_fingerprint_time.is_none_or(|time| now >= time) {
             self.next_fingerprint_time = Some(now + FINGERPRINT_INTERVAL);
             self.sent_fingerprints.truncate(MAX_FINGERPRINT_COUNT - 1);
-            self.sent_fingerprints
-                .push_front(get_fingerprint(packet).unwrap_or_default());
+        } else {
+            self.sent_fingerprints.pop_front();
         }
+        self.sent_fingerprints
+            .push_front(get_fingerprint(packet).unwrap_or_default());
     }
 
     /// Returns the payload of `packet`. State changes only on success.
@@ -143,11 +144,6 @@ impl DatagramChannel {
         let header = u64::from(header);
         (header < COUNTER_RANGE).then(|| lowest + header.wrapping_sub(lowest) % COUNTER_RANGE)
     }
-}
-
-/// Returns the fingerprint of a datagram, or `None` if `packet` is too short to be one.
-pub(crate) fn get_fingerprint(packet: &[u8]) -> Option<Fingerprint> {
-    packet.get(HEADER_BYTES..)?.first_chunk().copied()
 }
 
 fn build_nonce(counter: u64) -> [u8; 12] {

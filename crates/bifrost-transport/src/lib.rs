@@ -14,6 +14,9 @@
 
 mod config;
 mod datagram;
+mod fingerprint;
+#[cfg_attr(not(target_os = "linux"), path = "icmp_unsupported.rs")]
+mod icmp;
 mod link;
 mod quic;
 mod socket;

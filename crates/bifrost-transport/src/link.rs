@@ -10,12 +10,11 @@ use quinn_proto::{
 };
 
 use crate::datagram::DatagramChannel;
+use crate::fingerprint::{Fingerprint, get_fingerprint};
 use crate::socket::{Path, Socket};
 use crate::stream::{ByteCounter, FrameReader, FrameWriter};
 use crate::upload_limit::Priority;
-use crate::{
-    Channel, CloseReason, Direction, Event, HANDSHAKE_TIMEOUT, LinkId, Metrics, PublicKey, quic,
-};
+use crate::{Channel, CloseReason, Direction, Event, HANDSHAKE_TIMEOUT, LinkId, Metrics, quic};
 
 /// The indexes of the two unidirectional streams that each side opens.
 pub(crate) const CONTROL_INDEX: usize = 0;
@@ -27,8 +26,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// QUIC application error codes. Those below 256 belong to the caller.
 const OVERFLOW_CODE: u32 = 256;
-const OWN_KEY_CODE: u32 = 257;
-const OTHER_FAILURE_CODE: u32 = 258;
+const OTHER_FAILURE_CODE: u32 = 257;
 
 /// The TLS alert for an ALPN mismatch.
 const NO_APPLICATION_PROTOCOL_ALERT: u8 = 120;
@@ -77,6 +75,8 @@ pub(crate) struct Link {
     pub bulk_threshold: Option<usize>,
     /// Whether the last handshake flight is still unsent. No datagram may overtake it.
     pub has_unsent_handshake: bool,
+    /// Identifies the first packet of an outbound handshake, and its retransmissions.
+    dial_fingerprint: Option<Fingerprint>,
     /// A lower bound on the `Bulk` bytes that quinn holds and has not sent. Kept only under a cap.
     unsent_bulk_bytes: usize,
     /// The deadline under which the transport's timer set lists this link.
@@ -106,6 +106,7 @@ impl Link {
             is_reading_paused: false,
             bulk_threshold: None,
             has_unsent_handshake: false,
+            dial_fingerprint: None,
             unsent_bulk_bytes: 0,
             scheduled_deadline: None,
             is_flush_queued: false,
@@ -121,6 +122,14 @@ impl Link {
 
     pub fn is_handshaking(&self) -> bool {
         matches!(self.phase, Phase::Handshaking { .. })
+    }
+
+    /// Returns whether this link recently sent a packet with `fingerprint`.
+    pub fn has_sent(&self, fingerprint: &Fingerprint) -> bool {
+        match &self.datagrams {
+            Some(channel) => channel.has_sent(fingerprint),
+            None => self.dial_fingerprint == Some(*fingerprint),
+        }
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -186,7 +195,6 @@ impl Link {
         }
         let code = match reason {
             CloseReason::Overflow => OVERFLOW_CODE,
-            CloseReason::OwnKey => OWN_KEY_CODE,
             _ => OTHER_FAILURE_CODE,
         };
         self.close_connection(now, code);
@@ -196,13 +204,12 @@ impl Link {
     pub fn process_events(
         &mut self,
         now: Instant,
-        local_key: &PublicKey,
         events: &mut VecDeque<Event>,
     ) -> Result<(), CloseReason> {
         while let Some(event) = self.connection.poll() {
             match event {
                 quinn_proto::Event::Connected if self.is_handshaking() => {
-                    events.push_back(self.complete_handshake(local_key)?);
+                    events.push_back(self.complete_handshake()?);
                     self.read_streams(events)?;
                 }
                 quinn_proto::Event::Stream(
@@ -238,11 +245,8 @@ impl Link {
         Ok(())
     }
 
-    fn complete_handshake(&mut self, local_key: &PublicKey) -> Result<Event, CloseReason> {
+    fn complete_handshake(&mut self) -> Result<Event, CloseReason> {
         let remote_key = quic::get_remote_key(&self.connection).ok_or(CloseReason::Violation)?;
-        if remote_key == *local_key {
-            return Err(CloseReason::OwnKey);
-        }
         for priority in [1, 0] {
             let stream = self
                 .connection
@@ -336,6 +340,9 @@ impl Link {
                     Backlog::None
                 });
             };
+            if self.dial_fingerprint.is_none() && self.connection.side().is_client() {
+                self.dial_fingerprint = get_fingerprint(buffer);
+            }
             socket.send_quic(now, &transmit, buffer);
             self.unsent_bulk_bytes = self.unsent_bulk_bytes.saturating_sub(transmit.size);
         }
@@ -359,7 +366,6 @@ fn convert_error(error: &ConnectionError) -> CloseReason {
             return match u32::try_from(close.error_code.into_inner()) {
                 Ok(code @ 0..=255) => CloseReason::Remote(code as u8),
                 Ok(OVERFLOW_CODE) => CloseReason::Overflow,
-                Ok(OWN_KEY_CODE) => CloseReason::OwnKey,
                 _ => CloseReason::Violation,
             };
         }

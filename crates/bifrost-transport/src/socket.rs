@@ -8,6 +8,8 @@ use mio::net::UdpSocket;
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::{Domain, Type};
 
+use crate::fingerprint::Fingerprint;
+use crate::icmp;
 use crate::upload_limit::{Priority, UploadLimit};
 use crate::{Config, Metrics, Traffic};
 
@@ -28,6 +30,11 @@ pub(crate) const RECEIVE_MESSAGE_BYTES: usize = 1 << 16;
 
 /// Packets per system call with segmentation offload. Their total must stay below 64 KiB.
 const MAX_SEGMENT_COUNT: usize = 32;
+
+/// The kernel reports an ICMP error about an earlier packet by failing the next call, unsent.
+const MAX_SEND_ATTEMPTS: usize = 4;
+
+const ERROR_BATCH_SIZE: usize = 64;
 
 /// The kind of a packet, by its first byte. QUIC always sets bit 6.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,6 +74,8 @@ pub(crate) struct Socket {
     pub local_address: SocketAddr,
     pub metrics: Metrics,
     upload_limit: Option<UploadLimit>,
+    /// Whether a call failed since the kernel's error queue was last empty.
+    may_have_queued_errors: bool,
 }
 
 impl Socket {
@@ -82,10 +91,18 @@ impl Socket {
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
         let socket = UdpSocket::from_std(socket.into());
+        // Some sandboxes lack these options. Without them, failures are only noticed later.
+        if let Err(error) = state
+            .enable_transport_errors((&socket).into())
+            .and_then(|()| icmp::allow_fragmentation(&socket))
+        {
+            tracing::debug!(%error, "ICMP errors are not available");
+        }
         Ok(Self {
             local_address: socket.local_addr()?,
             socket,
             state,
+            may_have_queued_errors: false,
             metrics: Metrics::default(),
             upload_limit: config
                 .upload_bytes_per_second
@@ -153,7 +170,15 @@ impl Socket {
             segment_size,
             src_ip: path.local_ip.map(|ip| self.map_ip(ip)),
         };
-        if let Err(error) = self.state.try_send((&self.socket).into(), &transmit) {
+        let mut result = Ok(());
+        for _ in 0..MAX_SEND_ATTEMPTS {
+            result = self.state.try_send((&self.socket).into(), &transmit);
+            if !is_failure(&result) {
+                break;
+            }
+            self.may_have_queued_errors = true;
+        }
+        if let Err(error) = result {
             tracing::trace!(%error, remote_address = %path.remote_address, "send failed");
             self.metrics.send_failures += 1;
             return;
@@ -180,15 +205,28 @@ impl Socket {
     /// Reads messages into consecutive [`RECEIVE_MESSAGE_BYTES`] slices of `buffer`, and returns
     /// their number.
     pub fn receive(
-        &self,
+        &mut self,
         buffer: &mut [u8],
         metadata: &mut [RecvMeta; RECEIVE_BATCH_SIZE],
     ) -> io::Result<usize> {
         let mut chunks = buffer.chunks_mut(RECEIVE_MESSAGE_BYTES);
         let mut slices: [_; RECEIVE_BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        self.state
-            .recv((&self.socket).into(), &mut slices, metadata)
+        let result = self
+            .state
+            .recv((&self.socket).into(), &mut slices, metadata);
+        self.may_have_queued_errors |= is_failure(&result);
+        result
+    }
+
+    /// Reads a batch of ICMP errors. Returns the destination and the fingerprint of each packet
+    /// that reached a closed port. While more are queued, [`Self::receive`] returns an error.
+    pub fn take_unreachable_reports(&mut self) -> Vec<(SocketAddr, Fingerprint)> {
+        if !std::mem::take(&mut self.may_have_queued_errors) {
+            return Vec::new();
+        }
+        let errors = std::iter::from_fn(|| icmp::read_error(&self.socket).ok());
+        errors.take(ERROR_BATCH_SIZE).flatten().collect()
     }
 
     pub fn get_path(&self, metadata: &RecvMeta) -> Path {
@@ -230,6 +268,12 @@ impl Socket {
 /// socket has one address.
 pub(crate) fn canonicalize_address(address: SocketAddr) -> SocketAddr {
     SocketAddr::new(address.ip().to_canonical(), address.port())
+}
+
+fn is_failure<T>(result: &io::Result<T>) -> bool {
+    result
+        .as_ref()
+        .is_err_and(|error| error.kind() != io::ErrorKind::WouldBlock)
 }
 
 /// Returns the size of the IP and UDP headers.

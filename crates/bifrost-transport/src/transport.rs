@@ -342,7 +342,7 @@ impl Transport {
             return;
         };
         let was_handshaking = link.is_handshaking();
-        if let Err(reason) = link.process_events(now, &self.quic.local_key, &mut self.events) {
+        if let Err(reason) = link.process_events(now, &mut self.events) {
             link.fail(now, reason, &mut self.events, &mut self.socket.metrics);
             if reason == CloseReason::HandshakeTimeout {
                 // Nobody is known to listen, so a close packet would be wasted.

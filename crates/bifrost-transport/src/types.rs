@@ -70,8 +70,6 @@ pub enum CloseReason {
     Incompatible,
     #[error("the remote peer is at its limit of links")]
     Refused,
-    #[error("the remote peer has this peer's own key")]
-    OwnKey,
     #[error("the remote peer has no state for the link; it restarted or an address changed")]
     Reset,
     #[error("no process listens on the remote address")]

@@ -229,14 +229,13 @@ fn oversized_payloads_and_unroutable_addresses_are_errors() {
 #[test]
 fn failed_handshakes_name_their_cause() {
     type Configure = fn(&mut Config);
-    let cases: [(Configure, CloseReason); 5] = [
+    let cases: [(Configure, CloseReason); 4] = [
         (
             |config| config.community_id = [0; 32],
             CloseReason::Incompatible,
         ),
         (|config| config.wire_version = 2, CloseReason::Incompatible),
         (|config| config.max_link_count = 0, CloseReason::Refused),
-        (|config| config.identity_seed = [1; 32], CloseReason::OwnKey),
         (
             |config| config.accepts_inbound = false,
             CloseReason::HandshakeTimeout,
@@ -330,6 +329,36 @@ fn restarted_peer_resets_old_links_and_keeps_new_ones() {
         );
         assert_eq!(host.find_close_reason(new_link), None);
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn closed_port_ends_its_links_and_loses_no_other_packet() {
+    let [mut host, mut stopped, mut other] = [1, 2, 3].map(Host::start);
+    let (stopped_link, _) = connect_hosts(&mut host, &mut stopped);
+    let (other_link, _) = connect_hosts(&mut host, &mut other);
+    let address = stopped.get_address();
+    // A socket that is connected to itself keeps the port reserved, and accepts no packet.
+    drop(stopped);
+    let placeholder = UdpSocket::bind(address).unwrap();
+    placeholder.connect(address).unwrap();
+    for _ in 0..100 {
+        host.send(stopped_link, Channel::Datagram, b"lost");
+        host.send(other_link, Channel::Datagram, b"delivered");
+    }
+    assert_eq!(
+        wait_for_close(&mut host, &mut other, stopped_link),
+        CloseReason::Unreachable
+    );
+    wait_until(&mut host, &mut other, |_, other| {
+        other.list_messages(Channel::Datagram).len() == 100
+    });
+    let dialed_link = host.dial(address);
+    assert_eq!(
+        wait_for_close(&mut host, &mut other, dialed_link),
+        CloseReason::Unreachable
+    );
+    assert_eq!(host.find_close_reason(other_link), None);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Reads the socket and dispatches each packet by its class.
 
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -8,7 +9,8 @@ use quinn_proto::{DatagramEvent, Incoming};
 use quinn_udp::RecvMeta;
 
 use super::{MAX_LINKS_PER_ADDRESS, Transport};
-use crate::datagram::{Fingerprint, OpenError, get_fingerprint};
+use crate::datagram::OpenError;
+use crate::fingerprint::{Fingerprint, get_fingerprint};
 use crate::link::Phase;
 use crate::socket::{PacketClass, Path, RECEIVE_BATCH_SIZE, RECEIVE_MESSAGE_BYTES, RESET_PREFIX};
 use crate::{Channel, CloseReason, Event, MAX_PROBE_BYTES};
@@ -42,6 +44,9 @@ impl Transport {
         }
         self.receive_buffer = buffer;
         self.enforce_buffer_limit(now);
+        for (address, fingerprint) in self.socket.take_unreachable_reports() {
+            self.abort_by_fingerprint(now, address, &fingerprint, CloseReason::Unreachable);
+        }
         match result {
             // Where the system reads in batches, a short batch means that the socket is empty.
             Ok(count) => count == RECEIVE_BATCH_SIZE || !cfg!(target_os = "linux"),
@@ -69,7 +74,12 @@ impl Transport {
             }
             PacketClass::Reset => {
                 if let Ok(fingerprint) = packet[1..].try_into() {
-                    self.abort_by_fingerprint(now, path, &fingerprint, CloseReason::Reset);
+                    self.abort_by_fingerprint(
+                        now,
+                        path.remote_address,
+                        &fingerprint,
+                        CloseReason::Reset,
+                    );
                 }
             }
             PacketClass::Probe | PacketClass::Unassigned => {}
@@ -117,21 +127,17 @@ impl Transport {
         }
     }
 
-    /// Ends the link that recently sent the datagram with `fingerprint`.
+    /// Ends the link that recently sent the packet with `fingerprint`.
     fn abort_by_fingerprint(
         &mut self,
         now: Instant,
-        path: Path,
+        address: SocketAddr,
         fingerprint: &Fingerprint,
         reason: CloseReason,
     ) {
         let id = self
-            .list_links(path.remote_address)
-            .find(|link| {
-                link.datagrams
-                    .as_ref()
-                    .is_some_and(|channel| channel.has_sent(fingerprint))
-            })
+            .list_links(address)
+            .find(|link| link.has_sent(fingerprint))
             .map(|link| link.id);
         if let Some(id) = id {
             self.abort_link(now, id, reason);
