@@ -39,6 +39,12 @@ impl TokenBucket {
         tokens >= amount
     }
 
+    /// Takes `amount` tokens even if the balance becomes negative, for a cost known only afterwards.
+    pub fn take_with_debt(&mut self, now: Instant, amount: f64) {
+        self.tokens = self.get_tokens(now) - amount;
+        self.updated_at = now;
+    }
+
     /// Returns a time after which `amount` tokens are available; never zero.
     pub fn get_wait(&self, now: Instant, amount: f64) -> Duration {
         let seconds = (amount - self.get_tokens(now)).max(0.0) / self.tokens_per_second;

@@ -42,9 +42,9 @@ impl ReportDelta {
         }
     }
 
-    /// Returns the version of the report that [`Self::apply`] builds.
-    pub fn get_version(&self) -> ReportVersion {
-        self.totals.into()
+    /// Returns the version of the report that this delta applies to.
+    pub fn get_base_version(&self) -> ReportVersion {
+        self.base_version
     }
 
     /// Returns the unverified target report, or `None` if the delta does not fit `base`.

@@ -38,6 +38,8 @@ pub enum TransferError {
 pub struct TransferLog {
     owner: PeerId,
     run_id: u32,
+    /// Whether a report of another run has raised this log.
+    has_recovered: bool,
     entries: BTreeMap<PeerId, Entry>,
     /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
     totals: Entry,
@@ -77,6 +79,7 @@ impl TransferLog {
         let mut log = Self {
             owner,
             run_id,
+            has_recovered: false,
             entries: BTreeMap::new(),
             totals: Entry::default(),
         };
@@ -174,7 +177,20 @@ impl TransferLog {
         if report.reporter != self.owner || report.run_id == self.run_id {
             return Vec::new();
         }
-        self.merge_earlier_run(report.pairs.iter().copied(), report.totals)
+        if self.has_recovered {
+            // The other run may be a second machine with the same key, whose report includes this
+            // run's increments. Adding them on top each time would grow both logs without end.
+            for entry in self.entries.values_mut().chain([&mut self.totals]) {
+                *entry = Entry {
+                    earlier_runs: entry.get_counters(),
+                    current_run: Counters::default(),
+                };
+            }
+        }
+        let old_totals = self.get_totals();
+        let changed_partners = self.merge_earlier_run(report.pairs.iter().copied(), report.totals);
+        self.has_recovered |= self.get_totals() != old_totals;
+        changed_partners
     }
 
     /// Returns an upper estimate of the heap size, which allows for half-full tree nodes.

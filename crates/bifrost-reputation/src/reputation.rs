@@ -116,8 +116,9 @@ impl Reputation {
     }
 
     /// Raises the log to what the viewer's own verified `report` from an earlier run states, after
-    /// its disk was lost or restored. Increments of the current run stay on top, and a report of
-    /// the current run is ignored, so no byte counts twice. Returns the partners that changed.
+    /// its disk was lost or restored. Increments of the current run stay on top of the first such
+    /// report. Later ones only raise each counter to their own value, and a report of the current
+    /// run is ignored, so no byte counts twice. Returns the partners that changed.
     pub fn recover_log(&mut self, report: &TransferReport) -> Vec<PeerId> {
         let changed_partners = self.log.recover(report);
         self.rescale_flows(changed_partners.iter());

@@ -149,7 +149,7 @@ fn wiped_peer_recovers_totals_and_spent_bytes_and_counts_no_byte_twice() {
     let mut view = make_view(2, usize::MAX);
     record_transfer(&mut view, 1, 0, 30);
     assert!(view.get_log().build_report().get_version() < last_report.get_version());
-    for report in [&stale_report, &last_report, &stale_report, &last_report] {
+    for report in [&last_report, &stale_report, &last_report] {
         view.recover_log(report);
         assert_eq!(view.recover_log(&view.get_log().build_report()), []);
     }
@@ -194,4 +194,22 @@ fn invalid_batch_changes_nothing() {
         );
         assert_eq!(view.get_pair_count(), 0);
     }
+}
+
+#[test]
+fn two_machines_with_one_key_stop_raising_each_other() {
+    let mut views = [1, 2].map(|run_id| make_view(run_id, usize::MAX));
+    views
+        .iter_mut()
+        .for_each(|view| record_transfer(view, 1, 0, 100));
+    record_transfer(&mut views[0], 2, 0, 1);
+    for round in 0..100 {
+        let report = views[round % 2].get_log().build_report();
+        let changed_partners = views[(round + 1) % 2].recover_log(&report);
+        assert!(round < 3 || changed_partners.is_empty());
+    }
+    assert_eq!(
+        views[0].get_log().get_totals(),
+        views[1].get_log().get_totals()
+    );
 }
