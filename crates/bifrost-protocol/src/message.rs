@@ -9,6 +9,7 @@ use crate::authority::AuthorityMessage;
 use crate::broadcast::BroadcastMessage;
 use crate::custody::CustodyMessage;
 use crate::overlay::OverlayMessage;
+use crate::routing::RoutingMessage;
 use crate::sync::SyncMessage;
 use crate::transfers::TransfersMessage;
 
@@ -52,6 +53,7 @@ define_messages! {
     Authority(AuthorityMessage) = "authority",
     Admission(AdmissionMessage) = "admission",
     Transfers(TransfersMessage) = "transfers",
+    Routing(RoutingMessage) = "routing",
 }
 
 /// The sender broke the protocol. The receiver closes the link and refuses the key for a while.

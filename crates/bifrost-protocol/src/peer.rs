@@ -16,7 +16,9 @@ use crate::message::{Message, Violation};
 use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
 use crate::time::TimerTable;
 use crate::{Clock, Config, Event, Input, Instant, Job, JobResult, LinkId, Metrics, Output};
-use crate::{admission, authority, broadcast, custody, overlay, sync, transfers};
+use crate::{
+    admission, authority, broadcast, custody, moderation, overlay, routing, sync, transfers,
+};
 
 /// All that a [`Peer`] needs in order to start.
 pub struct PeerSetup {
@@ -62,6 +64,8 @@ pub struct Peer {
     pub(crate) authority: authority::AuthorityState,
     pub(crate) admission: admission::AdmissionState,
     pub(crate) transfers: transfers::TransfersState,
+    pub(crate) routing: routing::RoutingState,
+    pub(crate) moderation: moderation::ModerationState,
 }
 
 /// A timer of one of the modules.
@@ -74,6 +78,7 @@ pub(crate) enum Timer {
     Authority(authority::AuthorityTimer),
     Admission(admission::AdmissionTimer),
     Transfers(transfers::TransfersTimer),
+    Moderation(moderation::ModerationTimer),
 }
 
 /// The driver's interface.
@@ -103,6 +108,8 @@ impl Peer {
             authority: authority::AuthorityState::default(),
             admission: admission::AdmissionState::default(),
             transfers: transfers::TransfersState::default(),
+            routing: routing::RoutingState::default(),
+            moderation: moderation::ModerationState::default(),
             config,
             identity,
             ticket,
@@ -127,7 +134,7 @@ impl Peer {
         peer.start_authority()?;
         peer.start_transfers()?;
         peer.start_custody()?;
-        peer.start_admission()?;
+        peer.start_moderation()?;
         peer.start_sync()?;
         Ok(peer)
     }
@@ -175,6 +182,7 @@ impl Peer {
                 Timer::Authority(timer) => self.handle_authority_timer(timer),
                 Timer::Admission(timer) => self.handle_admission_timer(timer),
                 Timer::Transfers(timer) => self.handle_transfers_timer(timer),
+                Timer::Moderation(timer) => self.handle_moderation_timer(timer),
             }
         }
     }
@@ -311,6 +319,7 @@ impl Peer {
                 Message::Authority(message) => self.handle_authority_message(link, message),
                 Message::Admission(message) => self.handle_admission_message(link, message),
                 Message::Transfers(message) => self.handle_transfers_message(link, message),
+                Message::Routing(message) => self.handle_routing_message(link, message),
             }?;
         }
         Ok(())
@@ -340,6 +349,7 @@ impl Peer {
         self.remove_custody_link(link);
         self.remove_admission_link(link);
         self.remove_transfers_link(link);
+        self.remove_routing_link(link);
     }
 
     /// The peer left the `syncing` state.
@@ -348,6 +358,7 @@ impl Peer {
         self.send_status_to_all();
         self.resume_custody();
         self.resume_admission();
+        self.resume_moderation();
     }
 
     /// The role table changed.
@@ -362,5 +373,6 @@ impl Peer {
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
         self.note_winner_for_custody(edit);
         self.note_winner_for_admission(edit);
+        self.note_winner_for_moderation(edit);
     }
 }

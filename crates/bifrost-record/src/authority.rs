@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_size;
+use crate::identity::are_all_valid;
 use crate::{
     CommunityId, Identity, InviteId, Payload, PeerId, RecordError, RecordId, RecordKind, Signed,
     Verified,
@@ -235,10 +236,38 @@ impl AuthorityRecord {
         match_any_variant!(self, signed => signed.payload.compute_id(community))
     }
 
+    /// Returns whether this is a roster or a survivor list, which only the owner may sign.
+    pub fn is_reserved_to_owner(&self) -> bool {
+        matches!(self, Self::Roster(_) | Self::SurvivorList(_))
+    }
+
     /// Returns the key that must have signed this record.
     pub fn get_signer(&self) -> PeerId {
         match_any_variant!(self, signed => signed.payload.get_signer())
     }
+}
+
+/// Does what [`AuthorityRecord::verify`] does for all `records`, using batch verification.
+/// Fails with the error of the first invalid record.
+pub fn verify_authority_records(
+    community: &CommunityId,
+    records: Vec<AuthorityRecord>,
+) -> Result<Vec<VerifiedAuthority>, RecordError> {
+    let mut claims = Vec::with_capacity(records.len());
+    for record in &records {
+        match_any_variant!(record, signed => {
+            signed.payload.check_structure()?;
+            claims.push(signed.make_claim(community));
+        });
+    }
+    let records = records.into_iter();
+    if claims.len() < 2 || !are_all_valid(&claims) {
+        return records.map(|record| record.verify(community)).collect();
+    }
+    Ok(records
+        .zip(claims)
+        .map(|(record, claim)| VerifiedAuthority(Arc::new((claim.id, record))))
+        .collect())
 }
 
 impl VerifiedAuthority {

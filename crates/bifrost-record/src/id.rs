@@ -75,7 +75,7 @@ define_id!(
     BodyHash, 32, "body hash", "64 hex digits"
 );
 define_id!(
-    /// The public name of an invite: a hash of its secret.
+    /// The public name of an invite: half of the public key that its secret generates.
     InviteId, 16, "invite id", "32 hex digits"
 );
 

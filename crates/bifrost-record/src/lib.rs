@@ -20,6 +20,7 @@ mod version;
 pub use authority::{
     AuthorityRecord, Block, BlockTarget, Charter, Grant, MAX_MODERATOR_COUNT, MAX_REASON_BYTES,
     MAX_SURVIVORS_PER_LIST, Policy, Rate, Revocation, Roster, SurvivorList, VerifiedAuthority,
+    verify_authority_records,
 };
 pub use body::{
     Body, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES, MAX_TAG_BYTES,

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthorityRecord, BlockTarget, Grant, PeerId, Policy, RecordId, Roster, VerifiedAuthority,
-    VerifiedEdit,
+    AuthorityRecord, BlockTarget, Grant, InviteId, PeerId, Policy, RecordId, Roster,
+    VerifiedAuthority, VerifiedEdit,
 };
 
 const ALL_RECORD_IDS: RangeInclusive<RecordId> = RecordId([0; 32])..=RecordId([0xff; 32]);
@@ -53,11 +53,16 @@ pub struct RoleTable {
     /// Records of removed moderators. A later roster or survivor list can reinstate them.
     suspended: BTreeMap<RecordId, VerifiedAuthority>,
     roster: Option<(RecordId, Roster)>,
+    /// The owner, and the moderators of every roster.
+    all_moderators: BTreeSet<PeerId>,
     survivors: BTreeSet<RecordId>,
     revoked: BTreeSet<RecordId>,
     grants: BTreeSet<(PeerId, RecordId)>,
     blocks: BTreeSet<(BlockTarget, RecordId)>,
+    grant_counts: BTreeMap<InviteId, u32>,
     digest: u128,
+    /// Like `digest`, over the rosters and survivor lists alone.
+    roster_digest: u128,
 }
 
 impl RoleTable {
@@ -68,11 +73,14 @@ impl RoleTable {
             records: BTreeMap::new(),
             suspended: BTreeMap::new(),
             roster: None,
+            all_moderators: BTreeSet::from([owner]),
             survivors: BTreeSet::new(),
             revoked: BTreeSet::new(),
             grants: BTreeSet::new(),
             blocks: BTreeSet::new(),
+            grant_counts: BTreeMap::new(),
             digest: 0,
+            roster_digest: 0,
         }
     }
 
@@ -101,10 +109,7 @@ impl RoleTable {
         if !self.is_authorized(&record, &record.id()) {
             return Insertion::Unauthorized;
         }
-        let affects_other_records = matches!(
-            *record,
-            AuthorityRecord::Roster(_) | AuthorityRecord::SurvivorList(_)
-        );
+        let affects_other_records = record.is_reserved_to_owner();
         self.add_to_indexes(record);
         if affects_other_records {
             self.reapply_authorization();
@@ -114,11 +119,10 @@ impl RoleTable {
 
     /// Returns whether the signer of `record`, whose id is `id`, may issue it.
     pub fn is_authorized(&self, record: &AuthorityRecord, id: &RecordId) -> bool {
-        match record {
-            AuthorityRecord::Roster(_) | AuthorityRecord::SurvivorList(_) => {
-                record.get_signer() == self.owner
-            }
-            _ => self.is_moderator(&record.get_signer()) || self.survivors.contains(id),
+        if record.is_reserved_to_owner() {
+            record.get_signer() == self.owner
+        } else {
+            self.is_moderator(&record.get_signer()) || self.survivors.contains(id)
         }
     }
 
@@ -265,6 +269,38 @@ impl RoleTable {
         self.digest
     }
 
+    /// Returns the digest of the rosters and survivor lists, which authorize all other records.
+    pub fn get_roster_digest(&self) -> u128 {
+        self.roster_digest
+    }
+
+    /// Returns the number of grants, revoked ones included.
+    pub fn get_grant_count(&self) -> usize {
+        self.grants.len()
+    }
+
+    /// Returns the number of grants that name `invite`, revoked ones included.
+    pub fn count_invite_uses(&self, invite: &InviteId) -> u32 {
+        self.grant_counts.get(invite).copied().unwrap_or(0)
+    }
+
+    /// Lists the ids of all grants of `peer`, revoked ones included.
+    pub fn list_all_grant_ids(&self, peer: &PeerId) -> impl Iterator<Item = RecordId> + use<'_> {
+        self.grants
+            .range((*peer, *ALL_RECORD_IDS.start())..=(*peer, *ALL_RECORD_IDS.end()))
+            .map(|(_, id)| *id)
+    }
+
+    /// Returns whether any roster, current or not, names `peer`.
+    pub fn was_ever_moderator(&self, peer: &PeerId) -> bool {
+        self.all_moderators.contains(peer)
+    }
+
+    /// Returns whether a grant or a roster, in force or not, names `peer`.
+    pub fn was_ever_member(&self, peer: &PeerId) -> bool {
+        self.was_ever_moderator(peer) || self.list_all_grant_ids(peer).next().is_some()
+    }
+
     fn list_unrevoked<'a, K: Ord + Copy>(
         &'a self,
         index: &'a BTreeSet<(K, RecordId)>,
@@ -278,24 +314,35 @@ impl RoleTable {
 
     fn add_to_indexes(&mut self, record: VerifiedAuthority) {
         let id = record.id();
+        if self.records.contains_key(&id) {
+            return;
+        }
         match &*record {
             AuthorityRecord::Roster(roster) => {
+                self.all_moderators.extend(&roster.payload.moderators);
                 let current_rank = self.roster.as_ref().map(|(id, roster)| (roster.term, *id));
                 if Some((roster.payload.term, id)) > current_rank {
                     self.roster = Some((id, roster.payload.clone()));
                 }
             }
             AuthorityRecord::SurvivorList(list) => self.survivors.extend(&list.payload.records),
-            AuthorityRecord::Grant(grant) => self.grants.extend([(grant.payload.member, id)]),
+            AuthorityRecord::Grant(grant) => {
+                self.grants.insert((grant.payload.member, id));
+                if let Some(invite) = grant.payload.invite {
+                    *self.grant_counts.entry(invite).or_default() += 1;
+                }
+            }
             AuthorityRecord::Block(block) => self.blocks.extend([(block.payload.target, id)]),
             AuthorityRecord::Revocation(revocation) => {
                 self.revoked.extend([revocation.payload.record])
             }
         }
-        if self.records.insert(id, record).is_none() {
-            let summand = u128::from_be_bytes(std::array::from_fn(|index| id.0[index]));
-            self.digest = self.digest.wrapping_add(summand);
+        let summand = u128::from_be_bytes(std::array::from_fn(|index| id.0[index]));
+        self.digest = self.digest.wrapping_add(summand);
+        if record.is_reserved_to_owner() {
+            self.roster_digest = self.roster_digest.wrapping_add(summand);
         }
+        self.records.insert(id, record);
     }
 
     /// Suspends the records that lost their authority, and reinstates those that regained it.
@@ -309,7 +356,9 @@ impl RoleTable {
             self.revoked.clear();
             self.grants.clear();
             self.blocks.clear();
+            self.grant_counts.clear();
             self.digest = 0;
+            self.roster_digest = 0;
         }
         for (id, record) in std::mem::take(&mut self.suspended) {
             if self.is_authorized(&record, &id) {

@@ -26,6 +26,8 @@ pub enum RecordKind {
     Redemption = 10,
     ReviewDecision = 11,
     RouteRoot = 12,
+    Presence = 13,
+    InviteProof = 14,
 }
 
 /// A value that can be signed.

@@ -41,8 +41,14 @@ impl Invite {
     /// Returns the public name of this invite: the first half of the public key whose seed is
     /// the secret. A holder can thus prove possession by signing, without revealing the secret.
     pub fn compute_id(&self) -> InviteId {
-        let key = crate::Identity::from_seed(self.secret).peer_id();
-        InviteId(std::array::from_fn(|index| key.0[index]))
+        InviteId::from_key(&crate::Identity::from_seed(self.secret).peer_id())
+    }
+}
+
+impl InviteId {
+    /// Returns the id of the invite whose secret is the seed of `key`.
+    pub fn from_key(key: &PeerId) -> Self {
+        Self(std::array::from_fn(|index| key.0[index]))
     }
 }
 

@@ -1,43 +1,158 @@
-//! Endorsement of guests' edits, and the review queue.
-#![allow(dead_code, unused_imports)] // Not implemented yet.
+//! Endorsement of guests' edits: the guest's side (`applicant`), the member's side (`endorser`),
+//! and the community-wide guest allowance (`allowance`).
 
-use bifrost_record::*;
+mod allowance;
+mod applicant;
+mod endorser;
+
+use bifrost_record::{Edit, Endorsement, Signed};
 use serde::{Deserialize, Serialize};
 
-use crate::message::Violation;
-use crate::store::StoreError;
-use crate::{LinkId, Peer};
+pub use allowance::AllowanceUsage;
+pub use endorser::AllowanceStatus;
 
+use crate::authority::ShortId;
+use crate::message::Violation;
+use crate::routing::{Route, RoutedContent};
+use crate::{Channel, LinkId, Peer};
+
+/// The messages between neighbors.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum AdmissionMessage {}
+pub enum AdmissionMessage {
+    Endorsement(EndorsementMessage),
+    /// The guest has a new edit, and withholds it because it was told to wait.
+    Demand,
+    /// Asks whether a request would succeed now.
+    Poll {
+        is_from_attack: bool,
+    },
+    /// The answer to [`Self::Poll`]; a `wait_ms` of 0 invites a request.
+    PollAnswer(Wait),
+    /// Stands for a fixed number of requests that members refused. Members flood it.
+    DemandSample {
+        nonce: [u8; 4],
+        is_under_attack: bool,
+    },
+    /// A member's estimate, for a neighbor that has just started.
+    Usage(AllowanceUsage),
+}
+
+/// The messages about one edit. They also travel along routes, where only paid endorsement applies.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum EndorsementMessage {
+    Request {
+        edit: Box<Edit>,
+        /// Whether the edit was first refused during an attack. It then competes only for the
+        /// reduced allowance, so that the backlog of an attack is not admitted afterwards.
+        is_from_attack: bool,
+    },
+    Answer(ShortId, Answer),
+}
+
+/// A member's decision.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// The member endorsed and published the edit.
+    Published,
+    /// The member already shows the edit with this endorsement.
+    AlreadyEndorsed(Box<Signed<Endorsement>>),
+    /// The author has no unspent bytes at the member, and the allowance has no token.
+    Wait(Wait),
+    /// The author has no unspent bytes at the member, which was reached along a route.
+    Unpaid,
+    /// The member is syncing or busy, or does not find the edit acceptable. Another one may.
+    Declined,
+}
+
+/// The time before which the guest should not ask for the allowance again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    pub wait_ms: u32,
+    pub is_under_attack: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum AdmissionTimer {}
+pub(crate) enum AdmissionTimer {
+    SendRequests,
+}
 
 #[derive(Default)]
-pub(crate) struct AdmissionState {}
+pub(crate) struct AdmissionState {
+    applicant: applicant::ApplicantState,
+    endorser: endorser::EndorserState,
+}
 
 impl Peer {
-    pub(crate) fn start_admission(&mut self) -> Result<(), StoreError> {
-        Ok(())
-    }
     pub(crate) fn handle_admission_message(
         &mut self,
-        _link: LinkId,
+        link: LinkId,
         message: AdmissionMessage,
     ) -> Result<(), Violation> {
-        match message {}
-    }
-    pub(crate) fn handle_admission_timer(&mut self, timer: AdmissionTimer) {
-        match timer {}
+        match message {
+            AdmissionMessage::Endorsement(message) => {
+                self.handle_endorsement_message(&Route::from_link(link), message)?
+            }
+            AdmissionMessage::Demand => self.record_refused_demand(link),
+            AdmissionMessage::Poll { is_from_attack } => {
+                self.answer_allowance_poll(link, is_from_attack)
+            }
+            AdmissionMessage::PollAnswer(wait) => self.handle_poll_answer(link, wait),
+            AdmissionMessage::DemandSample {
+                nonce,
+                is_under_attack,
+            } => {
+                self.handle_demand_sample(Some(link), nonce, is_under_attack);
+            }
+            AdmissionMessage::Usage(usage) => self.handle_allowance_usage(link, usage),
+        }
+        Ok(())
     }
 
-    pub(crate) fn update_admission_link(&mut self, _link: LinkId) {}
-    pub(crate) fn remove_admission_link(&mut self, _link: LinkId) {}
-    pub(crate) fn resume_admission(&mut self) {}
-    pub(crate) fn apply_roles_to_admission(&mut self) {}
-    pub(crate) fn note_winner_for_admission(&mut self, _edit: &VerifiedEdit) {}
-    /// Seeks an endorsement for an own pending edit, or offers an own proposal for review.
-    /// Custody calls this on submission, and after a restart for edits that are still in the outbox.
-    pub(crate) fn request_admission(&mut self, _edit: &VerifiedEdit) {}
+    pub(crate) fn handle_endorsement_message(
+        &mut self,
+        route: &Route,
+        message: EndorsementMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            EndorsementMessage::Request {
+                edit,
+                is_from_attack,
+            } => self.handle_endorsement_request(route, *edit, is_from_attack),
+            EndorsementMessage::Answer(id, answer) => {
+                self.handle_endorsement_answer(route, id, answer)
+            }
+        }
+    }
+
+    pub(crate) fn handle_admission_timer(&mut self, timer: AdmissionTimer) {
+        match timer {
+            AdmissionTimer::SendRequests => self.send_endorsement_requests(),
+        }
+    }
+
+    pub(crate) fn update_admission_link(&mut self, link: LinkId) {
+        self.send_allowance_usage(link);
+        self.send_endorsement_requests();
+    }
+
+    pub(crate) fn remove_admission_link(&mut self, link: LinkId) {
+        self.remove_endorser_link(link);
+        self.remove_applicant_link(link);
+    }
+
+    pub(crate) fn resume_admission(&mut self) {
+        self.send_endorsement_requests();
+    }
+
+    fn send_endorsement_message(&mut self, route: &Route, message: EndorsementMessage) {
+        if route.is_direct() {
+            self.send(
+                route.link,
+                Channel::Datagram,
+                AdmissionMessage::Endorsement(message),
+            );
+        } else {
+            self.send_routed(route, RoutedContent::Endorsement(message));
+        }
+    }
 }

@@ -1,52 +1,244 @@
-//! Replication of the records that assign roles.
-#![allow(dead_code, unused_imports)] // Not implemented yet.
+//! Replication of the records that assign roles, and the commands that create them.
+//!
+//! New records are pushed (`push`). Each new link, and any sign of a difference, leads to a
+//! comparison of digests and a pull of what is missing (`reconciliation`).
 
-use bifrost_record::*;
+mod commands;
+mod invite;
+mod push;
+mod reconciliation;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bifrost_record::{
+    AuthorityRecord, Charter, RecordId, RoleTable, Verified, VerifiedAuthority, decode, encode,
+    verify_authority_records,
+};
 use serde::{Deserialize, Serialize};
 
+pub use commands::CommandError;
+pub use invite::{InviteInfo, InviteMessage, InviteProof, InviteRefusal, Redemption};
+pub use reconciliation::{IdRange, PullRequest, RangeDigest, Summary};
+
 use crate::message::Violation;
-use crate::store::StoreError;
+use crate::store::{MetadataEntry, StoreError, StoreReader, Table};
 use crate::{LinkId, Peer};
 
+/// Limit on the records or ids in one message. Verifying that many takes about 8 ms.
+const MAX_BATCH_COUNT: usize = 512;
+/// The entries that one read of a metadata table returns.
+const PAGE_ENTRY_COUNT: usize = 1024;
+
+/// The first 8 bytes of a record id.
+pub type ShortId = [u8; 8];
+
+/// The messages that replicate authority records.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum AuthorityMessage {}
+pub enum AuthorityMessage {
+    /// The digest of the sender's role table.
+    Summary(Summary),
+    /// The sender has these new records.
+    Announce(Vec<ShortId>),
+    /// Asks for announced records.
+    Request(Vec<ShortId>),
+    /// Pushed or requested records.
+    Records(Vec<AuthorityRecord>),
+    /// One step of a reconciliation.
+    Pull(Vec<PullRequest>),
+    /// Records in answer to [`Self::Pull`].
+    PulledRecords(Vec<AuthorityRecord>),
+    /// Ends the answer to [`Self::Pull`]: the digests of the parts of each range to split.
+    PullEnd(Vec<RangeDigest>),
+    /// Asks for a [`Self::Summary`].
+    SummaryRequest,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum AuthorityTimer {}
+pub(crate) enum AuthorityTimer {
+    Announce,
+    RequestTimeout,
+    StartPull,
+    PeriodicSummary,
+    Redeem,
+}
 
 #[derive(Default)]
-pub(crate) struct AuthorityState {}
+pub(crate) struct AuthorityState {
+    links: BTreeMap<LinkId, reconciliation::LinkState>,
+    /// The last time at which a pull started or added a record.
+    pull_progress_at: crate::Instant,
+    push: push::PushState,
+    redemption: invite::RedemptionState,
+}
 
 /// Builds the role table from the stored authority records.
 pub fn load_role_table(
-    _reader: &dyn crate::store::StoreReader,
+    reader: &dyn StoreReader,
     charter: &Verified<Charter>,
 ) -> Result<RoleTable, StoreError> {
-    Ok(RoleTable::new(charter.owner))
+    let community = charter.community_id();
+    let mut records = Vec::new();
+    visit_metadata(reader, Table::Authority, &[], |(key, value)| {
+        // Reconciliation fetches a damaged record again.
+        let record = decode::<AuthorityRecord>(&value).ok();
+        let record = record.map(|record| record.restore_from_storage(&community));
+        records.extend(record.filter(|record| record.id().0[..] == key[..]));
+    })?;
+    Ok(RoleTable::from_records(charter.owner, records))
+}
+
+/// Calls `visit` with each entry of `table` whose key starts with `prefix`, in key order.
+pub(crate) fn visit_metadata(
+    reader: &dyn StoreReader,
+    table: Table,
+    prefix: &[u8],
+    mut visit: impl FnMut(MetadataEntry),
+) -> Result<(), StoreError> {
+    let mut first_key = prefix.to_vec();
+    loop {
+        let page = reader.list_metadata(table, &first_key, PAGE_ENTRY_COUNT)?;
+        let is_last_page = page.len() < PAGE_ENTRY_COUNT;
+        if let Some((last_key, _)) = page.last() {
+            first_key = [last_key, &[0][..]].concat();
+        }
+        for entry in page {
+            if !entry.0.starts_with(prefix) {
+                return Ok(());
+            }
+            visit(entry);
+        }
+        if is_last_page {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns the first 8 bytes of `id`.
+pub fn shorten_id(id: &RecordId) -> ShortId {
+    id.get_prefix().to_be_bytes()
+}
+
+fn check_batch_count(count: usize) -> Result<(), Violation> {
+    if count > MAX_BATCH_COUNT {
+        return Err(Violation(format!(
+            "a batch has {count} items; the limit is {MAX_BATCH_COUNT}"
+        )));
+    }
+    Ok(())
 }
 
 impl Peer {
     pub(crate) fn start_authority(&mut self) -> Result<(), StoreError> {
+        self.schedule_periodic_summary();
+        self.start_redemption();
         Ok(())
     }
+
     pub(crate) fn handle_authority_message(
         &mut self,
-        _link: LinkId,
+        link: LinkId,
         message: AuthorityMessage,
     ) -> Result<(), Violation> {
-        match message {}
-    }
-    pub(crate) fn handle_authority_timer(&mut self, timer: AuthorityTimer) {
-        match timer {}
+        match message {
+            AuthorityMessage::Summary(summary) => self.handle_role_summary(link, summary),
+            AuthorityMessage::SummaryRequest => self.send_role_summary(link),
+            AuthorityMessage::Announce(ids) => {
+                check_batch_count(ids.len())?;
+                self.handle_authority_announcement(link, ids);
+            }
+            AuthorityMessage::Request(ids) => {
+                check_batch_count(ids.len())?;
+                self.handle_authority_request(link, &ids);
+            }
+            AuthorityMessage::Records(records) => {
+                let (added_records, has_unauthorized) = self.receive_authority_records(records)?;
+                self.push_authority_records(Some(link), &added_records);
+                if has_unauthorized {
+                    self.request_role_reconciliation(link);
+                }
+            }
+            AuthorityMessage::Pull(requests) => self.serve_role_pull(link, requests)?,
+            AuthorityMessage::PulledRecords(records) => {
+                let (added_records, _) = self.receive_authority_records(records)?;
+                self.note_pulled_records(link, &added_records);
+            }
+            AuthorityMessage::PullEnd(digests) => self.finish_role_pull_step(link, &digests)?,
+        }
+        Ok(())
     }
 
-    pub(crate) fn add_authority_link(&mut self, _link: LinkId) {}
-    pub(crate) fn remove_authority_link(&mut self, _link: LinkId) {}
-    /// Returns whether this peer has fetched the authority records that the neighbor had when `link` opened.
-    /// The module calls `update_sync_link` when this becomes true.
-    pub(crate) fn are_roles_reconciled(&self, _link: LinkId) -> bool {
+    pub(crate) fn handle_authority_timer(&mut self, timer: AuthorityTimer) {
+        match timer {
+            AuthorityTimer::Announce => self.send_authority_announcements(),
+            AuthorityTimer::RequestTimeout => self.expire_authority_requests(),
+            AuthorityTimer::StartPull => self.start_role_pulls(),
+            AuthorityTimer::PeriodicSummary => self.send_periodic_summary(),
+            AuthorityTimer::Redeem => self.retry_redemption(),
+        }
+    }
+
+    pub(crate) fn add_authority_link(&mut self, link: LinkId) {
+        self.authority
+            .links
+            .insert(link, reconciliation::LinkState::default());
+        self.send_role_summary(link);
+        if let Some(peer) = self.links.get(&link).map(|link| link.peer) {
+            self.redeem_invite_at(&peer);
+        }
+    }
+
+    pub(crate) fn remove_authority_link(&mut self, link: LinkId) {
+        self.authority.links.remove(&link);
+        self.start_role_pulls();
+    }
+
+    /// Verifies and adds those of `records` that are new and authorized. Returns them, and whether
+    /// any other record was unauthorized.
+    fn receive_authority_records(
+        &mut self,
+        records: Vec<AuthorityRecord>,
+    ) -> Result<(Vec<VerifiedAuthority>, bool), Violation> {
+        check_batch_count(records.len())?;
+        let (rosters, other_records) = records
+            .into_iter()
+            .partition(AuthorityRecord::is_reserved_to_owner);
+        let mut added_records = Vec::new();
+        let mut has_unauthorized = false;
+        let mut result = Ok(());
+        for mut records in [rosters, other_records] as [Vec<_>; 2] {
+            records.retain(|record| {
+                let id = record.compute_id(&self.community);
+                let is_authorized = self.roles.is_authorized(record, &id);
+                has_unauthorized |= !is_authorized;
+                is_authorized && !self.roles.get_records().contains_key(&id)
+            });
+            match verify_authority_records(&self.community, records) {
+                Ok(records) => added_records.extend(
+                    records
+                        .into_iter()
+                        .filter(|record| self.stage_authority_record(record)),
+                ),
+                Err(error) => result = Err(error),
+            }
+        }
+        if !added_records.is_empty() {
+            self.on_roles_changed();
+        }
+        result?;
+        Ok((added_records, has_unauthorized))
+    }
+
+    /// Adds `record` to the role table and the store if it is new and authorized.
+    fn stage_authority_record(&mut self, record: &VerifiedAuthority) -> bool {
+        let id = record.id();
+        // The table may be shared, so it is copied only for a real change.
+        if self.roles.get_records().contains_key(&id) || !self.roles.is_authorized(record, &id) {
+            return false;
+        }
+        Arc::make_mut(&mut self.roles).insert(record.clone());
+        self.write_metadata(Table::Authority, &id.0, Some(encode(&**record)));
+        self.metrics.add("authority_records", "added", 1);
         true
     }
-    /// The neighbor sent an edit that is not valid here, so the role tables may differ. Rate-limited.
-    pub(crate) fn request_role_reconciliation(&mut self, _link: LinkId) {}
 }

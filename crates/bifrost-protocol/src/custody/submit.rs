@@ -246,7 +246,7 @@ impl Peer {
         }
     }
 
-    pub(super) fn get_signing_bucket(&mut self) -> Option<&mut TokenBucket> {
+    pub(crate) fn get_signing_bucket(&mut self) -> Option<&mut TokenBucket> {
         let peer_id = self.peer_id();
         if self.roles.is_moderator(&peer_id) {
             return None;

@@ -1,0 +1,205 @@
+//! One peer's estimate of the community's use of the guest allowance, and of the demand for it.
+//!
+//! Every peer sees every endorsement that the allowance pays for, so each keeps a replica of one
+//! community-wide token bucket. Members decide alone, and learn of each other's decisions one
+//! broadcast later. Three rules bound the overshoot:
+//!
+//! - Overshoot is a debt, which later refills repay.
+//! - Each member keeps a random reserve. When tokens are scarce, members therefore become willing
+//!   one after another, as with randomized suppression timers.
+//! - A run of endorsements at the attack rate pauses the allowance, until samples of the refused
+//!   demand have shown whether it is an attack.
+
+use std::time::Duration;
+
+use bifrost_record::Rate;
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+/// Demand above this multiple of the allowance is an attack. A tenfold burst of the expected
+/// workload is 4.75 times the default allowance.
+const ATTACK_DEMAND_FACTOR: f64 = 10.0;
+/// The demand, in requests per second, that is never an attack.
+const MIN_ATTACK_DEMAND: f64 = 20.0;
+/// The share of the allowance that remains during an attack.
+const ATTACK_SHARE: f64 = 0.1;
+/// The next three values are amounts of excess demand, in seconds at the attack threshold.
+/// Endorsements above this amount pause the allowance.
+const PAUSE_EXCESS_SECONDS: f64 = 1.0;
+/// Demand above this amount is an attack.
+const ATTACK_EXCESS_SECONDS: f64 = 8.0;
+/// The limit on the amount, and so on the time from the end of an attack to recovery.
+const MAX_EXCESS_SECONDS: f64 = 90.0;
+/// The demand that one sample stands for, outside and during an attack, in the same unit.
+const SAMPLE_SECONDS: [f64; 2] = [0.4, 4.0];
+/// Samples of 83 requests a second reach `ATTACK_EXCESS_SECONDS` in about 2.5 seconds.
+const PAUSE_DURATION: Duration = Duration::from_secs(5);
+/// Limit on a debt, as the time that repays it.
+const MAX_DEBT_SECONDS: f64 = 300.0;
+/// The share of the burst within which the reserves lie.
+const RESERVE_SHARE: f64 = 0.1;
+/// The number of members for which the reserves are spread.
+const MAX_MEMBER_COUNT: f64 = 65_536.0;
+
+/// The amounts that decay with time. All zero means an unused allowance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AllowanceUsage {
+    /// The tokens missing from the full bucket.
+    pub spent_tokens: f64,
+    /// The tokens missing from the smaller bucket that also applies during an attack.
+    pub spent_attack_tokens: f64,
+    /// The demand above the attack threshold, in seconds at that threshold.
+    pub excess_demand_seconds: f64,
+}
+
+/// What decides an author's turn when tokens are scarce.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Applicant {
+    /// Whether the author has second-hand credit of at least the price of an endorsement.
+    pub has_credit: bool,
+    /// From 0 to 1: how much the author or its source address has recently received.
+    pub usage_share: f64,
+    /// Whether the edit was first refused during an attack.
+    pub is_from_attack: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct AllowanceMeter {
+    usage: AllowanceUsage,
+    /// Like `excess_demand_seconds`, for endorsements alone.
+    excess_endorsement_seconds: f64,
+    paused_until: Instant,
+    updated_at: Instant,
+    tokens_per_second: f64,
+    capacity: f64,
+}
+
+impl AllowanceMeter {
+    /// Applies the time since the last call, and sets the policy's `rate`.
+    pub fn advance_clock(&mut self, now: Instant, rate: Rate) {
+        let seconds = (now - self.updated_at).as_secs_f64();
+        self.updated_at = now;
+        self.tokens_per_second = f64::from(rate.per_minute) / 60.0;
+        self.capacity = rate.burst.into();
+        let refill = seconds * self.tokens_per_second;
+        let max_debt = MAX_DEBT_SECONDS * self.tokens_per_second;
+        let max_spent_attack_tokens = self.get_attack_capacity() + max_debt * ATTACK_SHARE;
+        let usage = &mut self.usage;
+        usage.spent_tokens = (usage.spent_tokens.min(self.capacity + max_debt) - refill).max(0.0);
+        usage.spent_attack_tokens = (usage.spent_attack_tokens.min(max_spent_attack_tokens)
+            - refill * ATTACK_SHARE)
+            .max(0.0);
+        usage.excess_demand_seconds =
+            (usage.excess_demand_seconds.min(MAX_EXCESS_SECONDS) - seconds).max(0.0);
+        self.excess_endorsement_seconds = (self.excess_endorsement_seconds - seconds).max(0.0);
+    }
+
+    pub fn get_usage(&self) -> AllowanceUsage {
+        self.usage
+    }
+
+    pub fn get_available_tokens(&self) -> f64 {
+        (self.capacity - self.usage.spent_tokens).max(0.0)
+    }
+
+    pub fn is_under_attack(&self) -> bool {
+        self.usage.excess_demand_seconds > ATTACK_EXCESS_SECONDS
+    }
+
+    /// Returns whether a peer that has just started would be wrong to assume an unused allowance.
+    pub fn is_usage_significant(&self) -> bool {
+        self.is_under_attack() || self.usage.spent_tokens > self.capacity * RESERVE_SHARE
+    }
+
+    /// Raises each amount to that in `usage`. `f64::max` ignores NaN.
+    pub fn merge_usage(&mut self, usage: AllowanceUsage) {
+        let own = &mut self.usage;
+        own.spent_tokens = own.spent_tokens.max(usage.spent_tokens);
+        own.spent_attack_tokens = own.spent_attack_tokens.max(usage.spent_attack_tokens);
+        own.excess_demand_seconds = own.excess_demand_seconds.max(usage.excess_demand_seconds);
+    }
+
+    /// Accounts for one endorsement by any member.
+    pub fn record_endorsement(&mut self) {
+        self.usage.spent_tokens += 1.0;
+        // Outside an attack the small bucket only empties, so an attack starts with no tokens.
+        let spent_attack_tokens = self.usage.spent_attack_tokens;
+        self.usage.spent_attack_tokens = match self.is_under_attack() {
+            true => spent_attack_tokens + 1.0,
+            false => (spent_attack_tokens + 1.0)
+                .min(self.get_attack_capacity())
+                .max(spent_attack_tokens),
+        };
+        let seconds = 1.0 / self.get_attack_demand();
+        self.usage.excess_demand_seconds += seconds;
+        self.excess_endorsement_seconds += seconds;
+        if self.excess_endorsement_seconds > PAUSE_EXCESS_SECONDS {
+            self.excess_endorsement_seconds = 0.0;
+            self.paused_until = self.updated_at + PAUSE_DURATION;
+        }
+    }
+
+    /// Returns the probability with which a refused request becomes a sample.
+    pub fn get_sample_probability(&self) -> f64 {
+        1.0 / (SAMPLE_SECONDS[usize::from(self.is_under_attack())] * self.get_attack_demand())
+    }
+
+    /// Accounts for a sample. Returns false if the estimate is at its limit, so that passing the
+    /// sample on would add nothing.
+    pub fn record_sample(&mut self, was_under_attack: bool) -> bool {
+        let seconds =
+            self.usage.excess_demand_seconds + SAMPLE_SECONDS[usize::from(was_under_attack)];
+        self.usage.excess_demand_seconds = seconds.min(MAX_EXCESS_SECONDS);
+        seconds <= MAX_EXCESS_SECONDS
+    }
+
+    /// Returns the least time until this member may endorse for `applicant`; zero if it may now.
+    /// `lottery_value` is the member's own uniform value between 0 and 1.
+    pub fn compute_wait(&self, applicant: Applicant, lottery_value: f64) -> Duration {
+        // The number of willing members grows exponentially with the tokens, whatever their total.
+        let rank = (1.0 + lottery_value.ln() / MAX_MEMBER_COUNT.ln()).clamp(0.0, 1.0);
+        let reserve_fraction = match applicant.has_credit {
+            true => 0.3 * rank,
+            false => 0.3 + 0.4 * rank + 0.3 * applicant.usage_share,
+        };
+        let compute_seconds =
+            |capacity: f64, spent: f64, max_reserve: f64, tokens_per_second: f64| {
+                let required_tokens = 1.0 + (max_reserve - 1.0).max(0.0) * reserve_fraction;
+                let missing_tokens = required_tokens - (capacity - spent);
+                match missing_tokens {
+                    ..=1e-9 => 0.0,
+                    _ if capacity < 1.0 => f64::INFINITY,
+                    _ => missing_tokens / tokens_per_second,
+                }
+            };
+        let max_reserve = self.capacity * RESERVE_SHARE;
+        let mut seconds = compute_seconds(
+            self.capacity,
+            self.usage.spent_tokens,
+            max_reserve,
+            self.tokens_per_second,
+        );
+        if self.is_under_attack() || applicant.is_from_attack {
+            let capacity = self.get_attack_capacity();
+            let rate = self.tokens_per_second * ATTACK_SHARE;
+            seconds = seconds.max(compute_seconds(
+                capacity,
+                self.usage.spent_attack_tokens,
+                capacity,
+                rate,
+            ));
+        }
+        let wait = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+        wait.max(self.paused_until - self.updated_at)
+    }
+
+    /// Returns the requests per second above which demand is an attack.
+    fn get_attack_demand(&self) -> f64 {
+        (self.tokens_per_second * ATTACK_DEMAND_FACTOR).max(MIN_ATTACK_DEMAND)
+    }
+
+    fn get_attack_capacity(&self) -> f64 {
+        (self.capacity * ATTACK_SHARE * RESERVE_SHARE).max(1.0)
+    }
+}

@@ -1,0 +1,472 @@
+//! A guest's search for a member that endorses its edits.
+//!
+//! The guest sends an edit to its nearest member neighbor, and to the next one only after a refusal
+//! or a timeout. Once told to wait, it sends no more edits: it polls with a few bytes, and turns to
+//! the members that it has uploaded to, wherever they are.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bifrost_record::{PeerId, Role, Validity, VerifiedEdit, decode, encode};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::{AdmissionMessage, AdmissionTimer, Answer, EndorsementMessage, Wait};
+use crate::authority::{ShortId, shorten_id};
+use crate::message::Violation;
+use crate::peer::Timer;
+use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
+use crate::store::Table;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// Automatic retries end this long after the first refusal.
+const RETRY_PERIOD: Duration = Duration::from_secs(300);
+/// Limit on the edits that seek an endorsement. Further ones are only offered for review.
+const MAX_APPLICATION_COUNT: usize = 2000;
+/// Limit on the requests without an answer.
+const MAX_OUTSTANDING_COUNT: usize = 4;
+/// A neighbor's answer is overdue after two round trips and this time.
+const ANSWER_MARGIN: Duration = Duration::from_millis(50);
+/// The timeout of a request along a route, of a poll, and of the arrival of a published edit.
+const LONG_TIMEOUT: Duration = Duration::from_secs(2);
+/// The members that are asked in a row before a pause.
+const MAX_ASKED_COUNT: usize = 4;
+/// The pause after such a round is half the time since the first refusal, and at least this.
+const MIN_ROUND_PAUSE: Duration = Duration::from_millis(250);
+/// Limit on any wait, so that one member cannot silence a guest.
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// The time for which a member that found no unspent bytes is not asked to be paid.
+const UNPAID_PERIOD: Duration = Duration::from_secs(120);
+/// The time between searches for trade partners doubles from this value, up to `MAX_WAIT`.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The upload recipients among which members are looked for.
+const MAX_RECIPIENT_COUNT: usize = 128;
+
+#[derive(Default)]
+pub(super) struct ApplicantState {
+    /// Oldest first.
+    applications: VecDeque<Application>,
+    /// The time of the next poll, while the allowance is known to have no token.
+    next_poll_at: Option<Instant>,
+    polled_link: Option<LinkId>,
+    /// The member that answered the last poll with an invitation.
+    inviting_link: Option<LinkId>,
+    /// Whether the last wait was due to an attack.
+    is_under_attack: bool,
+    unpaid_members: BTreeMap<PeerId, Instant>,
+    next_search_at: Instant,
+    search_count: u32,
+}
+
+struct Application {
+    edit: VerifiedEdit,
+    refused_at: Option<Instant>,
+    is_from_attack: bool,
+    asked_members: Vec<PeerId>,
+    /// The member whose answer is outstanding.
+    request: Option<(PeerId, Route)>,
+    /// The timeout of that request, or else the earliest time of the next one.
+    deadline: Instant,
+}
+
+impl Peer {
+    /// Seeks an endorsement for an own pending edit, or offers an own proposal for review. Custody
+    /// calls this on submission, and after a restart for edits that are still in the outbox.
+    pub(crate) fn request_admission(&mut self, edit: &VerifiedEdit) {
+        let applications = &self.admission.applicant.applications;
+        if applications
+            .iter()
+            .any(|application| application.edit.id() == edit.id())
+        {
+            return;
+        }
+        let stored_value = self
+            .reader
+            .get_metadata(Table::Admission, &edit.id().0)
+            .ok()
+            .flatten();
+        let refused_at_ms = stored_value.and_then(|value| decode::<u64>(&value).ok());
+        let refusal_age =
+            refused_at_ms.map(|unix_ms| Duration::from_millis(self.unix_ms.abs_diff(unix_ms)));
+        let is_eligible = self.is_endorsable(edit)
+            && applications.len() < MAX_APPLICATION_COUNT
+            && refusal_age.is_none_or(|age| age < RETRY_PERIOD);
+        if !is_eligible || refusal_age.is_some() {
+            self.submit_for_review(edit);
+        }
+        if is_eligible {
+            self.admission
+                .applicant
+                .applications
+                .push_back(Application {
+                    edit: edit.clone(),
+                    refused_at: refusal_age
+                        .map(|age| Instant(self.now.0.saturating_sub(age.as_micros() as u64))),
+                    // The cause of a refusal before a restart is not known.
+                    is_from_attack: refusal_age.is_some(),
+                    asked_members: Vec::new(),
+                    request: None,
+                    deadline: self.now,
+                });
+            self.send_endorsement_requests();
+        }
+    }
+
+    /// Ends the applications that `winner` fulfils or outranks.
+    pub(crate) fn note_winner_for_admission(&mut self, winner: &VerifiedEdit) {
+        self.remove_applications(|_, edit| {
+            edit.key() == winner.key() && edit.version() <= winner.version()
+        });
+    }
+
+    pub(crate) fn apply_roles_to_admission(&mut self) {
+        self.remove_applications(|peer, edit| !peer.is_endorsable(edit));
+        self.send_endorsement_requests();
+    }
+
+    /// Ends the application for `id`, which a moderator rejected.
+    pub(crate) fn cancel_admission(&mut self, id: &bifrost_record::EditId) {
+        self.admission
+            .applicant
+            .applications
+            .retain(|application| application.edit.id() != *id);
+    }
+
+    fn is_endorsable(&self, edit: &VerifiedEdit) -> bool {
+        edit.author() == self.peer_id()
+            && self.roles.check_edit(edit) == Validity::Pending
+            && self.roles.get_role(&edit.author()) != Role::Blocked
+    }
+
+    fn remove_applications(&mut self, is_finished: impl Fn(&Self, &VerifiedEdit) -> bool) {
+        let mut index = 0;
+        while let Some(application) = self.admission.applicant.applications.get(index) {
+            if !is_finished(self, &application.edit) {
+                index += 1;
+            } else if let Some(application) = self.admission.applicant.applications.remove(index) {
+                if application.refused_at.is_some() {
+                    self.write_metadata(Table::Admission, &application.edit.id().0, None);
+                }
+                self.advance_timer(
+                    Timer::Admission(AdmissionTimer::SendRequests),
+                    Duration::ZERO,
+                );
+            }
+        }
+    }
+
+    /// Takes the next step of each application whose deadline has passed.
+    pub(crate) fn send_endorsement_requests(&mut self) {
+        let now = self.now;
+        let state = &mut self.admission.applicant;
+        state.applications.retain(|application| {
+            application
+                .refused_at
+                .is_none_or(|time| now - time < RETRY_PERIOD)
+        });
+        if state.applications.is_empty() {
+            state.next_poll_at.take_if(|time| *time <= now);
+            return;
+        }
+        let expired_requests = state
+            .applications
+            .iter_mut()
+            .filter(|application| application.deadline <= now);
+        let silent_members: Vec<_> = expired_requests
+            .filter_map(|application| application.request.take())
+            .collect();
+        for (member, _) in silent_members {
+            self.remove_route(&member);
+        }
+        if !self.is_ready() {
+            return;
+        }
+        let payer = self.find_payer();
+        let applications = &self.admission.applicant.applications;
+        let mut outstanding_count = applications
+            .iter()
+            .filter(|application| application.request.is_some())
+            .count();
+        // An edit from an attack has the lowest chance, so it must not hold up the others.
+        let mut indexes: Vec<_> = (0..applications.len())
+            .filter(|index| applications[*index].deadline <= now)
+            .collect();
+        indexes.sort_by_key(|index| applications[*index].is_from_attack);
+        for index in indexes {
+            let state = &mut self.admission.applicant;
+            let inviting_link = state
+                .inviting_link
+                .take()
+                .filter(|link| self.links.contains_key(link));
+            let is_waiting = state.next_poll_at.is_some();
+            let destination = match inviting_link {
+                Some(link) => Some((self.links[&link].peer, Route::from_link(link))),
+                None if is_waiting => payer.clone(),
+                None => self.choose_member_neighbor(index),
+            };
+            match destination {
+                Some((member, route)) if outstanding_count < MAX_OUTSTANDING_COUNT => {
+                    outstanding_count += 1;
+                    self.send_endorsement_request(index, member, route);
+                }
+                None if is_waiting => self.withhold_application(index),
+                _ => {}
+            }
+        }
+        self.poll_allowance();
+        let state = &self.admission.applicant;
+        let deadlines = state
+            .applications
+            .iter()
+            .map(|application| application.deadline);
+        let deadlines = deadlines
+            .chain(state.next_poll_at)
+            .chain([state.next_search_at]);
+        let deadline = deadlines
+            .filter(|deadline| *deadline > now)
+            .min()
+            .unwrap_or(now + MAX_WAIT);
+        self.set_timer(
+            Timer::Admission(AdmissionTimer::SendRequests),
+            deadline - now,
+        );
+    }
+
+    fn send_endorsement_request(&mut self, index: usize, member: PeerId, route: Route) {
+        let link = self.links.get(&route.link).filter(|_| route.is_direct());
+        let timeout = link.map_or(LONG_TIMEOUT, |link| 2 * link.round_trip + ANSWER_MARGIN);
+        let application = &mut self.admission.applicant.applications[index];
+        application.deadline = self.now + timeout;
+        application.request = Some((member, route.clone()));
+        if !application.asked_members.contains(&member)
+            && application.asked_members.len() < MAX_ASKED_COUNT
+        {
+            application.asked_members.push(member);
+        }
+        let message = EndorsementMessage::Request {
+            edit: Box::new((*application.edit).clone()),
+            is_from_attack: application.is_from_attack,
+        };
+        self.send_endorsement_message(&route, message);
+    }
+
+    /// Returns the nearest member neighbor that the application has not asked in this round. After
+    /// the last one, it pauses the application.
+    fn choose_member_neighbor(&mut self, index: usize) -> Option<(PeerId, Route)> {
+        let asked_members = &self.admission.applicant.applications[index].asked_members;
+        let link = self
+            .list_endorser_links()
+            .filter(|link| {
+                asked_members.len() < MAX_ASKED_COUNT
+                    && !asked_members.contains(&self.links[link].peer)
+            })
+            .min_by_key(|link| self.links[link].round_trip);
+        let application = &mut self.admission.applicant.applications[index];
+        if link.is_none() && !application.asked_members.is_empty() {
+            application.asked_members.clear();
+            let refusal_age = application
+                .refused_at
+                .map_or(Duration::ZERO, |time| self.now - time);
+            application.deadline = self.now + (refusal_age / 2).max(MIN_ROUND_PAUSE);
+            self.record_refusal(index);
+        }
+        link.map(|link| (self.links[&link].peer, Route::from_link(link)))
+    }
+
+    fn list_endorser_links(&self) -> impl Iterator<Item = LinkId> {
+        let links = self
+            .links
+            .iter()
+            .filter(|(_, link)| link.is_ready() && link.is_responsive);
+        links
+            .map(|(id, _)| *id)
+            .filter(|link| self.is_member_link(*link))
+    }
+
+    /// Returns a reachable member that may hold unspent bytes from this peer, while the allowance
+    /// has no token or no neighbor is a member. Searches for one if none is reachable.
+    fn find_payer(&mut self) -> Option<(PeerId, Route)> {
+        let now = self.now;
+        self.admission.applicant.next_poll_at?;
+        self.admission
+            .applicant
+            .unpaid_members
+            .retain(|_, time| now - *time < UNPAID_PERIOD);
+        let mut members = self.list_upload_recipients(MAX_RECIPIENT_COUNT);
+        members.retain(|peer| {
+            self.roles.is_member(peer)
+                && !self.admission.applicant.unpaid_members.contains_key(peer)
+        });
+        let routes = members
+            .iter()
+            .filter_map(|member| Some((*member, self.find_route(member)?)));
+        let payer = routes.min_by_key(|(_, route)| !route.is_direct());
+        let state = &mut self.admission.applicant;
+        if payer.is_none() && !members.is_empty() && state.next_search_at <= now {
+            let search_count = state.search_count;
+            state.search_count = search_count.saturating_add(1);
+            state.next_search_at =
+                now + (MIN_SEARCH_INTERVAL * (1 << search_count.min(8))).min(MAX_WAIT);
+            // Successive searches cover all members, those with the largest amounts first.
+            let offset = search_count as usize * MAX_SEARCH_KEYS % members.len();
+            members.rotate_left(offset);
+            self.start_search(SearchTarget::from_keys(&members), search_count);
+        }
+        payer
+    }
+
+    /// Reports a new edit as demand, without sending it.
+    fn withhold_application(&mut self, index: usize) {
+        if self.admission.applicant.applications[index]
+            .refused_at
+            .is_none()
+            && let Some(link) = self.choose_random_endorser_link()
+        {
+            self.record_refusal(index);
+            self.send(link, Channel::Datagram, AdmissionMessage::Demand);
+        }
+    }
+
+    fn choose_random_endorser_link(&mut self) -> Option<LinkId> {
+        let links: Vec<_> = self.list_endorser_links().collect();
+        links.into_iter().choose(&mut self.rng)
+    }
+
+    fn record_refusal(&mut self, index: usize) {
+        let state = &mut self.admission.applicant;
+        let application = &mut state.applications[index];
+        application.is_from_attack |= state.is_under_attack && state.next_poll_at.is_some();
+        if application.refused_at.is_none() {
+            application.refused_at = Some(self.now);
+            let edit = application.edit.clone();
+            self.write_metadata(Table::Admission, &edit.id().0, Some(encode(&self.unix_ms)));
+            self.submit_for_review(&edit);
+        }
+    }
+
+    fn poll_allowance(&mut self) {
+        if self
+            .admission
+            .applicant
+            .next_poll_at
+            .is_some_and(|time| time <= self.now)
+        {
+            let link = self.choose_random_endorser_link();
+            let state = &mut self.admission.applicant;
+            state.next_poll_at = Some(self.now + LONG_TIMEOUT);
+            state.polled_link = link;
+            let is_from_attack = state
+                .applications
+                .iter()
+                .all(|application| application.is_from_attack);
+            if let Some(link) = link {
+                self.send(
+                    link,
+                    Channel::Datagram,
+                    AdmissionMessage::Poll { is_from_attack },
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_poll_answer(&mut self, link: LinkId, wait: Wait) {
+        let state = &mut self.admission.applicant;
+        if state
+            .polled_link
+            .take_if(|polled_link| *polled_link == link)
+            .is_none()
+        {
+            return;
+        }
+        if wait.wait_ms == 0 {
+            state.inviting_link = Some(link);
+            state.is_under_attack = wait.is_under_attack;
+        } else {
+            self.start_allowance_wait(wait);
+        }
+        self.send_endorsement_requests();
+    }
+
+    fn start_allowance_wait(&mut self, wait: Wait) {
+        let delay = Duration::from_millis(wait.wait_ms.into()).min(MAX_WAIT);
+        let state = &mut self.admission.applicant;
+        state.next_poll_at = Some(self.now + delay.mul_f64(self.rng.random_range(1.0..1.5)));
+        state.is_under_attack = wait.is_under_attack;
+        for application in &mut state.applications {
+            application.is_from_attack |= wait.is_under_attack;
+        }
+    }
+
+    pub(super) fn handle_endorsement_answer(
+        &mut self,
+        route: &Route,
+        id: ShortId,
+        answer: Answer,
+    ) -> Result<(), Violation> {
+        let state = &mut self.admission.applicant;
+        let Some(index) = state
+            .applications
+            .iter()
+            .position(|application| shorten_id(&application.edit.id()) == id)
+        else {
+            return Ok(());
+        };
+        let application = &mut state.applications[index];
+        let Some((member, _)) = application
+            .request
+            .take_if(|(_, asked_route)| asked_route.link == route.link)
+        else {
+            return Ok(());
+        };
+        application.deadline = self.now;
+        let is_waiting = state.next_poll_at.is_some();
+        match answer {
+            Answer::Published => {
+                application.deadline = self.now + LONG_TIMEOUT;
+                state.search_count = 0;
+                if !state.is_under_attack && route.is_direct() {
+                    state.next_poll_at = None;
+                }
+            }
+            Answer::AlreadyEndorsed(endorsement) => {
+                application.deadline = self.now + LONG_TIMEOUT;
+                let edit = application
+                    .edit
+                    .attach_endorsement(endorsement.verify(&self.community)?)?;
+                self.publish_edit(&edit);
+            }
+            Answer::Wait(wait) => {
+                state.unpaid_members.insert(member, self.now);
+                application.asked_members.clear();
+                self.start_allowance_wait(wait);
+                self.record_refusal(index);
+            }
+            Answer::Unpaid => {
+                state.unpaid_members.insert(member, self.now);
+                state.next_search_at = self.now;
+                self.record_refusal(index);
+            }
+            Answer::Declined if is_waiting => {
+                application.deadline = self.now + LONG_TIMEOUT;
+                self.remove_route(&member);
+                self.record_refusal(index);
+            }
+            Answer::Declined => {}
+        }
+        self.send_endorsement_requests();
+        Ok(())
+    }
+
+    pub(super) fn remove_applicant_link(&mut self, link: LinkId) {
+        for application in &mut self.admission.applicant.applications {
+            if application
+                .request
+                .take_if(|(_, route)| route.link == link)
+                .is_some()
+            {
+                application.deadline = self.now;
+            }
+        }
+        self.send_endorsement_requests();
+    }
+}

@@ -1,0 +1,437 @@
+//! A member's decision on a guest's edit. It needs no timer and no human.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bifrost_record::{
+    BlockTarget, Edit, EndorsementKind, PeerId, Role, Validity, VerifiedEdit, Version,
+};
+use rand::RngExt;
+
+use super::allowance::{AllowanceMeter, Applicant};
+use super::{AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, Wait};
+use crate::authority::shorten_id;
+use crate::message::Violation;
+use crate::routing::{Route, push_bounded};
+use crate::token_bucket::TokenBucket;
+use crate::{Acceptance, Channel, Instant, LinkId, Peer};
+
+/// How far an edit's `edit_number` may exceed the winner's. It is above 1 because the guest can
+/// have seen versions that are still on their way to the member.
+const MAX_COUNTER_STEP: u64 = 4;
+/// The requests per second of one neighbor that the allowance serves or counts as demand, so that
+/// one guest's import does not look like an attack.
+const LINK_REQUESTS_PER_SECOND: f64 = 4.0;
+const LINK_REQUEST_BURST: f64 = 10.0;
+/// The refused requests after which a neighbor that ignores its waits is disconnected.
+const REFUSALS_PER_SECOND: f64 = 0.5;
+const REFUSAL_BURST: f64 = 40.0;
+/// The time in which an endorsement reaches nearly all members.
+const BROADCAST_SECONDS: f64 = 0.1;
+/// Limit on one member's unpaid endorsements within that time.
+const MAX_OWN_BURST: f64 = 20.0;
+/// The waits that a guest is told when tokens are scarce; they set the cost of polling.
+const MIN_SCARCITY_WAIT: Duration = Duration::from_secs(2);
+const MIN_ATTACK_WAIT: Duration = Duration::from_secs(20);
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// The time after which a member draws its reserve again.
+const LOTTERY_INTERVAL: Duration = Duration::from_secs(10);
+/// The recent samples, authors and source addresses that a peer remembers.
+const HISTORY_LENGTH: usize = 64;
+/// The time after a start in which a peer adopts its neighbors' estimates, even if it is ready.
+const USAGE_ADOPTION_PERIOD: Duration = Duration::from_secs(10);
+
+/// The guest allowance as this peer sees it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AllowanceStatus {
+    pub is_closed: bool,
+    pub is_under_attack: bool,
+    pub available_tokens: u32,
+}
+
+#[derive(Default)]
+pub(super) struct EndorserState {
+    meter: AllowanceMeter,
+    /// This member's uniform value, and the time at which it is drawn again.
+    lottery: (f64, Instant),
+    /// The time from which this member's own burst is whole again.
+    own_burst_restored_at: Instant,
+    links: BTreeMap<LinkId, GuestLink>,
+    sample_nonces: VecDeque<[u8; 4]>,
+    /// The authors of the latest unpaid endorsements by any member.
+    recent_authors: VecDeque<PeerId>,
+    /// The source addresses of the latest unpaid endorsements by this member.
+    recent_addresses: VecDeque<IpAddr>,
+}
+
+struct GuestLink {
+    requests: TokenBucket,
+    refusals: TokenBucket,
+    /// The time before which a poll counts as demand.
+    next_poll_at: Instant,
+}
+
+impl Peer {
+    /// Returns this peer's estimate of the guest allowance.
+    pub fn get_allowance_status(&mut self) -> AllowanceStatus {
+        let is_closed = self.roles.is_blocked(BlockTarget::GuestAllowance);
+        let meter = self.get_allowance_meter();
+        AllowanceStatus {
+            is_closed,
+            is_under_attack: meter.is_under_attack(),
+            available_tokens: meter.get_available_tokens() as u32,
+        }
+    }
+
+    /// Accounts for `edit`, which was just published here or pushed to here. Pulled edits can be
+    /// hours old, so they do not count.
+    pub(crate) fn record_allowance_use(&mut self, edit: &VerifiedEdit) {
+        if edit
+            .endorsement
+            .as_ref()
+            .is_some_and(|signed| signed.payload.kind == EndorsementKind::Allowance)
+        {
+            self.get_allowance_meter().record_endorsement();
+            push_bounded(
+                &mut self.admission.endorser.recent_authors,
+                edit.author(),
+                HISTORY_LENGTH,
+            );
+        }
+    }
+
+    pub(super) fn handle_endorsement_request(
+        &mut self,
+        route: &Route,
+        edit: Edit,
+        is_from_attack: bool,
+    ) -> Result<(), Violation> {
+        let version = edit.compute_version(&self.community)?;
+        let answer = self.decide_endorsement(route, edit, &version, is_from_attack)?;
+        if route.is_direct() && matches!(answer, Answer::Wait(_)) {
+            self.record_refused_demand(route.link);
+            let now = self.now;
+            if !self.get_guest_link(route.link).refusals.try_take(now, 1.0) {
+                return Err(Violation(
+                    "endorsement requests continue during the stated wait".into(),
+                ));
+            }
+        }
+        self.send_endorsement_message(
+            route,
+            EndorsementMessage::Answer(shorten_id(&version.id), answer),
+        );
+        Ok(())
+    }
+
+    /// Runs the checks that need no signature first.
+    fn decide_endorsement(
+        &mut self,
+        route: &Route,
+        edit: Edit,
+        version: &Version,
+        is_from_attack: bool,
+    ) -> Result<Answer, Violation> {
+        let author = edit.header.payload.author;
+        let can_endorse = self.is_ready()
+            && self.store.is_accepting_writes()
+            && self.roles.is_member(&self.peer_id())
+            && self.roles.get_role(&author) != Role::Blocked;
+        let now = self.now;
+        let is_over_rate = self
+            .get_signing_bucket()
+            .is_some_and(|bucket| bucket.get_tokens(now) < 1.0);
+        if !can_endorse || is_over_rate {
+            return Ok(Answer::Declined);
+        }
+        let Ok(winner) = self
+            .reader
+            .get_winner(edit.header.payload.video.compute_key())
+        else {
+            return Ok(Answer::Declined);
+        };
+        if let Some(winner) = winner.as_ref().filter(|winner| winner.id() == version.id) {
+            return Ok(winner
+                .endorsement
+                .clone()
+                .map_or(Answer::Declined, |signed| {
+                    Answer::AlreadyEndorsed(Box::new(signed))
+                }));
+        }
+        if !is_plausible_successor(version, winner.as_ref().map(VerifiedEdit::version)) {
+            self.metrics.add("endorsement_refusals", "counter", 1);
+            return Ok(Answer::Declined);
+        }
+
+        let price_bytes = self.roles.get_policy().endorsement_price_bytes;
+        let is_from_author = route.is_direct()
+            && self
+                .links
+                .get(&route.link)
+                .is_some_and(|link| link.peer == author);
+        let refusal = match is_from_author {
+            true => self.check_allowance(route.link, is_from_attack).err(),
+            false => Some(Answer::Unpaid),
+        };
+        let is_member = self.roles.is_member(&author);
+        let refusal = match refusal {
+            Some(answer) if !is_member && self.get_credit(&author) == 0 => {
+                self.metrics.add("endorsement_refusals", "allowance", 1);
+                return Ok(answer);
+            }
+            refusal => refusal,
+        };
+
+        let edit = edit.verify(&self.community)?;
+        let kind = match self.roles.check_edit(&edit) {
+            // The author does not yet know that it is a member.
+            Validity::Valid if is_member => return Ok(self.publish_for_author(&edit)),
+            Validity::Pending if self.try_spend_received_bytes(&author, price_bytes) => {
+                EndorsementKind::Paid
+            }
+            Validity::Pending => match refusal {
+                Some(answer) => return Ok(answer),
+                None => EndorsementKind::Allowance,
+            },
+            _ => return Ok(Answer::Declined),
+        };
+        if self.take_signing_tokens(1).is_err() {
+            return Ok(Answer::Declined);
+        }
+        let edit = self.identity.endorse_edit(&self.community, &edit, kind);
+        if kind == EndorsementKind::Allowance {
+            self.record_own_allowance_use(route.link, &edit);
+        }
+        self.metrics.add(
+            "endorsements",
+            if kind == EndorsementKind::Paid {
+                "paid"
+            } else {
+                "allowance"
+            },
+            1,
+        );
+        Ok(self.publish_for_author(&edit))
+    }
+
+    fn publish_for_author(&mut self, edit: &VerifiedEdit) -> Answer {
+        match self.publish_edit(edit) {
+            Acceptance::Won { .. } => Answer::Published,
+            _ => Answer::Declined,
+        }
+    }
+
+    /// Checks that the allowance has a token for the neighbor on `link`. Takes nothing.
+    fn check_allowance(&mut self, link: LinkId, is_from_attack: bool) -> Result<(), Answer> {
+        let wait = self.compute_allowance_wait(link, is_from_attack);
+        if wait.wait_ms > 0 {
+            return Err(Answer::Wait(wait));
+        }
+        // All members together must not endorse much more than the burst before they hear of
+        // each other's endorsements.
+        if (self.admission.endorser.own_burst_restored_at - self.now).as_secs_f64()
+            > BROADCAST_SECONDS - self.get_own_burst_cost().as_secs_f64() + 1e-6
+        {
+            self.record_refused_demand(link);
+            return Err(Answer::Declined);
+        }
+        Ok(())
+    }
+
+    /// Returns the part of `BROADCAST_SECONDS` that one endorsement by this member uses up.
+    fn get_own_burst_cost(&self) -> Duration {
+        let burst = f64::from(self.roles.get_policy().guest_allowance.burst);
+        let own_burst =
+            (burst / (self.roles.get_grant_count() + 1) as f64).clamp(1.0, MAX_OWN_BURST);
+        Duration::from_secs_f64(BROADCAST_SECONDS / own_burst)
+    }
+
+    fn record_own_allowance_use(&mut self, link: LinkId, edit: &VerifiedEdit) {
+        let (now, cost) = (self.now, self.get_own_burst_cost());
+        self.record_allowance_use(edit);
+        self.get_guest_link(link).requests.try_take(now, 1.0);
+        let state = &mut self.admission.endorser;
+        state.own_burst_restored_at = state.own_burst_restored_at.max(now) + cost;
+        state.lottery.1 = now;
+        if let Some(link) = self.links.get(&link) {
+            push_bounded(
+                &mut state.recent_addresses,
+                link.address.ip(),
+                HISTORY_LENGTH,
+            );
+        }
+    }
+
+    fn compute_allowance_wait(&mut self, link: LinkId, is_from_attack: bool) -> Wait {
+        let now = self.now;
+        if self.admission.endorser.lottery.1 <= now {
+            self.admission.endorser.lottery = (self.rng.random(), now + LOTTERY_INTERVAL);
+        }
+        let applicant = self.describe_applicant(link, is_from_attack);
+        let lottery_value = self.admission.endorser.lottery.0;
+        let meter = self.get_allowance_meter();
+        let is_under_attack = meter.is_under_attack();
+        let mut wait = meter.compute_wait(applicant, lottery_value);
+        if self.roles.is_blocked(BlockTarget::GuestAllowance) {
+            wait = MAX_WAIT;
+        }
+        let requests = &self.get_guest_link(link).requests;
+        if !wait.is_zero() {
+            let min_wait = if is_under_attack || is_from_attack {
+                MIN_ATTACK_WAIT
+            } else {
+                MIN_SCARCITY_WAIT
+            };
+            wait = wait.clamp(min_wait, MAX_WAIT);
+        } else if requests.get_tokens(now) < 1.0 {
+            wait = requests.get_wait(now, LINK_REQUEST_BURST);
+        }
+        self.get_guest_link(link).next_poll_at = now + wait / 2;
+        Wait {
+            wait_ms: wait.as_millis() as u32,
+            is_under_attack,
+        }
+    }
+
+    fn describe_applicant(&self, link: LinkId, is_from_attack: bool) -> Applicant {
+        let Some(link) = self.links.get(&link) else {
+            return Applicant::default();
+        };
+        let state = &self.admission.endorser;
+        let author_count = state
+            .recent_authors
+            .iter()
+            .filter(|author| **author == link.peer)
+            .count();
+        let address_count = state
+            .recent_addresses
+            .iter()
+            .filter(|ip| **ip == link.address.ip())
+            .count();
+        let use_count = (author_count + address_count) as f64;
+        Applicant {
+            has_credit: self.get_credit(&link.peer)
+                >= self.roles.get_policy().endorsement_price_bytes,
+            usage_share: use_count / (use_count + 2.0),
+            is_from_attack,
+        }
+    }
+
+    pub(super) fn answer_allowance_poll(&mut self, link: LinkId, is_from_attack: bool) {
+        let next_poll_at = self.get_guest_link(link).next_poll_at;
+        if self.now < next_poll_at {
+            return self.record_refused_demand(link);
+        }
+        let wait = self.compute_allowance_wait(link, is_from_attack);
+        self.send(link, Channel::Datagram, AdmissionMessage::PollAnswer(wait));
+    }
+
+    /// Counts one request of the neighbor on `link` that the allowance did not serve.
+    pub(super) fn record_refused_demand(&mut self, link: LinkId) {
+        let now = self.now;
+        let meter = self.get_allowance_meter();
+        let (probability, is_under_attack) =
+            (meter.get_sample_probability(), meter.is_under_attack());
+        if self.roles.is_member(&self.peer_id())
+            && self.get_guest_link(link).requests.try_take(now, 1.0)
+            && self.rng.random_bool(probability.min(1.0))
+        {
+            let nonce = self.rng.random();
+            self.handle_demand_sample(None, nonce, is_under_attack);
+        }
+    }
+
+    pub(super) fn handle_demand_sample(
+        &mut self,
+        source: Option<LinkId>,
+        nonce: [u8; 4],
+        is_under_attack: bool,
+    ) {
+        let nonces = &self.admission.endorser.sample_nonces;
+        if nonces.contains(&nonce) || source.is_some_and(|link| !self.is_member_link(link)) {
+            return;
+        }
+        push_bounded(
+            &mut self.admission.endorser.sample_nonces,
+            nonce,
+            4 * HISTORY_LENGTH,
+        );
+        if !self.get_allowance_meter().record_sample(is_under_attack) {
+            return;
+        }
+        let links = self.links.keys().copied();
+        for link in links
+            .filter(|link| Some(*link) != source && self.is_member_link(*link))
+            .collect::<Vec<_>>()
+        {
+            let message = AdmissionMessage::DemandSample {
+                nonce,
+                is_under_attack,
+            };
+            // Detecting an attack is urgent. Confirming that it continues is not.
+            if is_under_attack {
+                self.send_deferred(link, message);
+            } else {
+                self.send(link, Channel::Datagram, message);
+            }
+        }
+    }
+
+    pub(super) fn send_allowance_usage(&mut self, link: LinkId) {
+        let is_new_link = self
+            .links
+            .get(&link)
+            .is_some_and(|link| self.now - link.opened_at < Duration::from_secs(1));
+        if is_new_link
+            && self.get_allowance_meter().is_usage_significant()
+            && self.is_member_link(link)
+            && self.roles.is_member(&self.peer_id())
+        {
+            let usage = self.admission.endorser.meter.get_usage();
+            self.send(link, Channel::Datagram, AdmissionMessage::Usage(usage));
+        }
+    }
+
+    pub(super) fn handle_allowance_usage(&mut self, link: LinkId, usage: AllowanceUsage) {
+        let is_starting = !self.is_ready() || self.now - self.started_at < USAGE_ADOPTION_PERIOD;
+        if is_starting && self.is_member_link(link) {
+            self.get_allowance_meter().merge_usage(usage);
+        }
+    }
+
+    pub(super) fn remove_endorser_link(&mut self, link: LinkId) {
+        self.admission.endorser.links.remove(&link);
+    }
+
+    pub(super) fn is_member_link(&self, link: LinkId) -> bool {
+        self.links
+            .get(&link)
+            .is_some_and(|link| self.roles.is_member(&link.peer))
+    }
+
+    fn get_allowance_meter(&mut self) -> &mut AllowanceMeter {
+        let meter = &mut self.admission.endorser.meter;
+        meter.advance_clock(self.now, self.roles.get_policy().guest_allowance);
+        meter
+    }
+
+    fn get_guest_link(&mut self, link: LinkId) -> &mut GuestLink {
+        self.admission
+            .endorser
+            .links
+            .entry(link)
+            .or_insert_with(|| GuestLink {
+                requests: TokenBucket::new(LINK_REQUESTS_PER_SECOND, LINK_REQUEST_BURST),
+                refusals: TokenBucket::new(REFUSALS_PER_SECOND, REFUSAL_BURST),
+                next_poll_at: Instant(0),
+            })
+    }
+}
+
+/// Returns whether `version` outranks `winner` without a jump in `edit_number`.
+fn is_plausible_successor(version: &Version, winner: Option<&Version>) -> bool {
+    let same_anchor_winner = winner.filter(|winner| winner.anchor == version.anchor);
+    let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
+    Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)
+}

@@ -1,0 +1,206 @@
+//! The push of new authority records.
+//!
+//! These records are rare, so they are flooded whole, which is the fastest way. Once they exceed a
+//! small byte budget, as when many peers join at once, they are announced in batches instead, and
+//! each peer fetches each record once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{AuthorityRecord, VerifiedAuthority, encode};
+
+use super::{AuthorityMessage, AuthorityTimer, IdRange, MAX_BATCH_COUNT, ShortId, shorten_id};
+use crate::peer::Timer;
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// The flooded bytes per link, for grants and for all other records each: a grant per 16 seconds.
+const FLOOD_BYTES_PER_SECOND: f64 = 10.0;
+const FLOOD_BURST_BYTES: f64 = 2000.0;
+/// The shortest time between two announcements, so that packet overhead does not dominate.
+const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The time after which a record that its first announcer did not deliver is pulled from others.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limit on the requested records. Further announcements lead to a reconciliation.
+const MAX_REQUEST_COUNT: usize = 4096;
+
+pub(super) struct PushState {
+    /// The budgets of grants and of all other records.
+    flood_limits: [TokenBucket; 2],
+    /// The records to announce, each with the links that are known to have it.
+    unannounced: BTreeMap<ShortId, Vec<LinkId>>,
+    /// Whether there were too many records to announce, so that neighbors get a summary.
+    has_overflowed: bool,
+    next_announcement_at: Instant,
+    /// The time of each outstanding request, and the links that announced the record.
+    requests: BTreeMap<ShortId, (Instant, Vec<LinkId>)>,
+}
+
+impl Default for PushState {
+    fn default() -> Self {
+        Self {
+            flood_limits: std::array::from_fn(|_| {
+                TokenBucket::new(FLOOD_BYTES_PER_SECOND, FLOOD_BURST_BYTES)
+            }),
+            unannounced: BTreeMap::new(),
+            has_overflowed: false,
+            next_announcement_at: Instant(0),
+            requests: BTreeMap::new(),
+        }
+    }
+}
+
+impl Peer {
+    /// Passes on `records`, which this peer created or received on `source`.
+    pub(super) fn push_authority_records(
+        &mut self,
+        source: Option<LinkId>,
+        records: &[VerifiedAuthority],
+    ) {
+        let mut flooded_records = Vec::new();
+        for record in records {
+            let push = &mut self.authority.push;
+            // A record that had to be requested is part of a burst.
+            let was_requested = push.requests.contains_key(&shorten_id(&record.id()));
+            let limit =
+                &mut push.flood_limits[usize::from(matches!(**record, AuthorityRecord::Grant(_)))];
+            if !was_requested && limit.try_take(self.now, encode(&**record).len() as f64) {
+                flooded_records.push(AuthorityRecord::clone(record));
+            } else {
+                self.announce_authority_record(source, record);
+            }
+        }
+        if !flooded_records.is_empty() {
+            let links: Vec<_> = self
+                .links
+                .keys()
+                .copied()
+                .filter(|link| Some(*link) != source)
+                .collect();
+            for link in links {
+                self.send(
+                    link,
+                    Channel::Control,
+                    AuthorityMessage::Records(flooded_records.clone()),
+                );
+            }
+        }
+    }
+
+    /// Adds `record` to the next announcement.
+    pub(super) fn announce_authority_record(
+        &mut self,
+        source: Option<LinkId>,
+        record: &VerifiedAuthority,
+    ) {
+        let push = &mut self.authority.push;
+        let id = shorten_id(&record.id());
+        let mut holders = push
+            .requests
+            .remove(&id)
+            .map(|(_, links)| links)
+            .unwrap_or_default();
+        holders.extend(source);
+        if push.unannounced.len() < MAX_BATCH_COUNT {
+            push.unannounced.insert(id, holders);
+        } else {
+            push.has_overflowed = true;
+        }
+        let delay = push.next_announcement_at - self.now;
+        self.advance_timer(Timer::Authority(AuthorityTimer::Announce), delay);
+    }
+
+    /// Sends a summary with the next announcement, in place of the ids.
+    pub(super) fn announce_role_summary(&mut self) {
+        self.authority.push.has_overflowed = true;
+        self.advance_timer(
+            Timer::Authority(AuthorityTimer::Announce),
+            ANNOUNCE_INTERVAL,
+        );
+    }
+
+    pub(super) fn send_authority_announcements(&mut self) {
+        let push = &mut self.authority.push;
+        push.next_announcement_at = self.now + ANNOUNCE_INTERVAL;
+        let unannounced = std::mem::take(&mut push.unannounced);
+        let has_overflowed = std::mem::take(&mut push.has_overflowed);
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            let unknown_records = unannounced
+                .iter()
+                .filter(|(_, holders)| !holders.contains(&link));
+            let ids: Vec<_> = unknown_records.map(|(id, _)| *id).collect();
+            if has_overflowed {
+                self.send_role_summary(link);
+            } else if !ids.is_empty() {
+                self.send(link, Channel::Control, AuthorityMessage::Announce(ids));
+            }
+        }
+    }
+
+    pub(super) fn handle_authority_announcement(&mut self, link: LinkId, ids: Vec<ShortId>) {
+        let mut requested_ids = Vec::new();
+        for id in ids {
+            let is_stored = IdRange::from_short_id(id)
+                .list_records(&self.roles)
+                .next()
+                .is_some();
+            let push = &mut self.authority.push;
+            let is_full = push.requests.len() >= MAX_REQUEST_COUNT;
+            let holders = match push.requests.get_mut(&id) {
+                _ if is_stored => push.unannounced.get_mut(&id),
+                request => request.map(|(_, links)| links),
+            };
+            match holders {
+                Some(holders) if !holders.contains(&link) => holders.push(link),
+                Some(_) => {}
+                None if is_stored => {}
+                None if is_full => self.request_role_reconciliation(link),
+                None => {
+                    push.requests.insert(id, (self.now, vec![link]));
+                    requested_ids.push(id);
+                }
+            }
+        }
+        if !requested_ids.is_empty() {
+            self.send(
+                link,
+                Channel::Control,
+                AuthorityMessage::Request(requested_ids),
+            );
+            self.advance_timer(
+                Timer::Authority(AuthorityTimer::RequestTimeout),
+                REQUEST_TIMEOUT,
+            );
+        }
+    }
+
+    pub(super) fn handle_authority_request(&mut self, link: LinkId, ids: &[ShortId]) {
+        let records = ids
+            .iter()
+            .filter_map(|id| IdRange::from_short_id(*id).list_records(&self.roles).next());
+        let records = records.cloned().collect();
+        self.serve_authority_records(link, records, AuthorityMessage::Records);
+    }
+
+    pub(super) fn expire_authority_requests(&mut self) {
+        let now = self.now;
+        let requests = &mut self.authority.push.requests;
+        let expired_requests: Vec<_> = requests
+            .extract_if(.., |_, (requested_at, _)| {
+                now - *requested_at >= REQUEST_TIMEOUT
+            })
+            .collect();
+        if !requests.is_empty() {
+            self.set_timer(
+                Timer::Authority(AuthorityTimer::RequestTimeout),
+                REQUEST_TIMEOUT / 2,
+            );
+        }
+        for link in expired_requests
+            .into_iter()
+            .flat_map(|(_, (_, links))| links)
+        {
+            self.request_role_reconciliation(link);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The detection of members that exceed the rate of their grant.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{BlockTarget, EndorsementKind, PeerId, Rate, VerifiedEdit};
+
+use crate::{Instant, Peer};
+
+/// A moderator's peer blocks a signer whose backlog exceeds this multiple of its burst. An honest
+/// peer's restart resets its own count, and delays in the network compress its traffic.
+const OVERRUN_FACTOR: u32 = 3;
+/// The least backlog that counts as an overrun, whatever the grant's burst.
+const MIN_OVERRUN_COUNT: u32 = 100;
+/// The number of tracked signers above which those without a backlog are dropped.
+const MIN_PRUNE_COUNT: usize = 16;
+
+/// For each signer, the time at which its rate has paid for all that it sent.
+#[derive(Default)]
+pub(super) struct RateState {
+    paid_until: BTreeMap<PeerId, Instant>,
+    prune_count: usize,
+}
+
+/// Returns the time in which `rate` pays for `count` records.
+fn compute_cost(rate: Rate, count: u32) -> Duration {
+    Duration::from_secs(60 * u64::from(count)) / rate.per_minute.max(1)
+}
+
+impl Peer {
+    /// Counts `edit`, a new winner that a neighbor pushed, against the guest allowance and the rate
+    /// of its sponsor. Returns false if the sponsor is over its rate, and should be served last.
+    pub(crate) fn charge_grant_rate(&mut self, edit: &VerifiedEdit) -> bool {
+        let sponsor = edit.sponsor();
+        if sponsor == self.peer_id() {
+            return true;
+        }
+        self.record_allowance_use(edit);
+        self.record_republication(edit);
+        if edit
+            .endorsement
+            .as_ref()
+            .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay)
+        {
+            return true;
+        }
+        let Some((rate, backlog)) = self.charge_rate(sponsor) else {
+            return true;
+        };
+        let overrun_count = rate
+            .burst
+            .saturating_mul(OVERRUN_FACTOR)
+            .max(MIN_OVERRUN_COUNT);
+        if backlog > compute_cost(rate, overrun_count) && self.roles.is_moderator(&self.peer_id()) {
+            let reason = format!(
+                "exceeded its rate of {} a minute by over {overrun_count} records",
+                rate.per_minute
+            );
+            if self
+                .block_target(BlockTarget::Key(sponsor), &reason)
+                .is_ok()
+            {
+                self.moderation.rates.paid_until.remove(&sponsor);
+            }
+        }
+        backlog <= compute_cost(rate, rate.burst)
+    }
+
+    /// Adds one record to the backlog of `signer`, and returns its rate and that backlog.
+    fn charge_rate(&mut self, signer: PeerId) -> Option<(Rate, Duration)> {
+        let (rate, now) = (self.get_rate(&signer)?, self.now);
+        let state = &mut self.moderation.rates;
+        if state.paid_until.len() >= state.prune_count {
+            state.paid_until.retain(|_, time| *time > now);
+            state.prune_count = (2 * state.paid_until.len()).max(MIN_PRUNE_COUNT);
+        }
+        let paid_until = state.paid_until.entry(signer).or_default();
+        *paid_until = now.max(*paid_until) + compute_cost(rate, 1);
+        Some((rate, *paid_until - now))
+    }
+
+    fn get_rate(&self, signer: &PeerId) -> Option<Rate> {
+        let grant = self
+            .roles
+            .get_grant(signer)
+            .filter(|_| !self.roles.is_moderator(signer));
+        grant.map(|grant| grant.rate)
+    }
+}

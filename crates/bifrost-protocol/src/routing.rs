@@ -1,0 +1,396 @@
+//! Messages to a peer that is not a neighbor and whose address is unknown.
+//!
+//! A *search* spreads as a random tree with a fixed budget of peers, each of which checks its own
+//! neighbors for the target. The target answers with a signature, and the link ids that the answer
+//! collects on its way form a source route. Intermediate peers keep no state but rate limits.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bifrost_record::{Payload, PeerId, RecordKind, Signed, encode};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::admission::EndorsementMessage;
+use crate::authority::InviteMessage;
+use crate::message::Violation;
+use crate::moderation::ModerationMessage;
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// Limit on the intermediate peers of a route.
+const MAX_HOP_COUNT: usize = 8;
+/// Limit on the keys that one search looks for.
+pub(crate) const MAX_SEARCH_KEYS: usize = 16;
+/// The neighbors among which each peer divides the remaining budget.
+const SEARCH_FAN_OUT: usize = 6;
+/// The budget of a first search: it covers a community of a few hundred online peers.
+const MIN_SEARCH_BUDGET: usize = 32;
+/// With about 25 neighbors checked per visited peer, this covers 16,000 online peers.
+const MAX_SEARCH_BUDGET: usize = 1024;
+/// The IP bytes that a search costs for each peer that it visits.
+const SEARCH_BYTES_PER_PEER: f64 = 100.0;
+/// The bytes per second that a neighbor may cause in the network, without and with trust.
+const RELAY_BYTES_PER_SECOND: [f64; 2] = [200.0, 20_000.0];
+const RELAY_BURST_BYTES: f64 = 100_000.0;
+/// Limit on the searches, own or answered, and on the routes that a peer remembers.
+const MAX_REMEMBERED_COUNT: usize = 64;
+/// A route of four hops breaks after about 10 minutes, because each peer on it can leave.
+const ROUTE_LIFETIME: Duration = Duration::from_secs(300);
+
+/// The messages that find and use routes. In a path, the next link id comes last.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RoutingMessage {
+    Search {
+        nonce: [u8; 8],
+        target: SearchTarget,
+        /// The number of peers that the search may visit after the receiver.
+        budget: u16,
+        return_path: Vec<u64>,
+    },
+    /// With an empty `path`, the receiver is the destination.
+    Forward {
+        path: Vec<u64>,
+        return_path: Vec<u64>,
+        content: RoutedContent,
+    },
+}
+
+/// The peers that answer a search.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SearchTarget {
+    KeyPrefixes(Vec<[u8; 4]>),
+    Moderators,
+}
+
+/// What a route carries.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RoutedContent {
+    Found(Signed<Presence>),
+    Invite(InviteMessage),
+    Endorsement(EndorsementMessage),
+    Moderation(ModerationMessage),
+}
+
+/// The answer to a search.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Presence {
+    pub peer: PeerId,
+    pub nonce: [u8; 8],
+}
+
+/// A way to reach one peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub link: LinkId,
+    path: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct RoutingState {
+    own_searches: VecDeque<([u8; 8], SearchTarget)>,
+    answered_nonces: VecDeque<[u8; 8]>,
+    routes: VecDeque<(PeerId, Route, Instant)>,
+    relay_limits: BTreeMap<(LinkId, bool), TokenBucket>,
+}
+
+impl Payload for Presence {
+    const KIND: RecordKind = RecordKind::Presence;
+    const NAME: &'static str = "presence";
+
+    fn get_signer(&self) -> PeerId {
+        self.peer
+    }
+}
+
+impl Route {
+    /// Returns the route to the neighbor on `link`.
+    pub fn from_link(link: LinkId) -> Self {
+        Self {
+            link,
+            path: Vec::new(),
+        }
+    }
+
+    /// Returns whether the other end is the neighbor itself.
+    pub fn is_direct(&self) -> bool {
+        self.path.is_empty()
+    }
+}
+
+impl SearchTarget {
+    /// Returns the target that matches the first [`MAX_SEARCH_KEYS`] of `keys`.
+    pub(crate) fn from_keys(keys: &[PeerId]) -> Self {
+        let get_prefix = |key: &PeerId| std::array::from_fn(|index| key.0[index]);
+        Self::KeyPrefixes(keys.iter().take(MAX_SEARCH_KEYS).map(get_prefix).collect())
+    }
+}
+
+/// Appends `item`, and drops the oldest one if `queue` already has `limit` items.
+pub(crate) fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, limit: usize) {
+    if queue.len() >= limit {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+impl Peer {
+    /// Returns the link to `peer`, or else the route that a recent search found.
+    pub(crate) fn find_route(&self, peer: &PeerId) -> Option<Route> {
+        let link = self
+            .find_link(peer)
+            .filter(|link| self.links[link].is_responsive);
+        link.map(Route::from_link).or_else(|| {
+            let routes = &self.routing.routes;
+            let (_, route, found_at) = routes.iter().find(|(key, ..)| key == peer)?;
+            (self.now - *found_at < ROUTE_LIFETIME).then(|| route.clone())
+        })
+    }
+
+    /// Drops the route to `peer`, which did not answer.
+    pub(crate) fn remove_route(&mut self, peer: &PeerId) {
+        self.routing.routes.retain(|(key, ..)| key != peer);
+    }
+
+    /// Starts a search, whose budget doubles with `failure_count`. Each answer adds a route.
+    pub(crate) fn start_search(&mut self, target: SearchTarget, failure_count: u32) {
+        let initial_budget = (self.roles.get_grant_count() / 64).max(MIN_SEARCH_BUDGET);
+        let budget = (initial_budget << failure_count.min(2)).min(MAX_SEARCH_BUDGET);
+        let nonce = self.rng.random();
+        push_bounded(
+            &mut self.routing.answered_nonces,
+            nonce,
+            MAX_REMEMBERED_COUNT,
+        );
+        push_bounded(
+            &mut self.routing.own_searches,
+            (nonce, target.clone()),
+            MAX_REMEMBERED_COUNT,
+        );
+        self.metrics.add("searches", "started", 1);
+        self.spread_search(None, nonce, &target, budget, &[]);
+    }
+
+    /// Sends `content` along `route`, without acknowledgement.
+    pub(crate) fn send_routed(&mut self, route: &Route, content: RoutedContent) {
+        let message = RoutingMessage::Forward {
+            path: route.path.clone(),
+            return_path: Vec::new(),
+            content,
+        };
+        self.send(route.link, Channel::Datagram, message);
+    }
+
+    pub(crate) fn handle_routing_message(
+        &mut self,
+        link: LinkId,
+        message: RoutingMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            RoutingMessage::Search {
+                nonce,
+                target,
+                budget,
+                return_path,
+            } => {
+                if matches!(&target, SearchTarget::KeyPrefixes(keys) if keys.len() > MAX_SEARCH_KEYS)
+                {
+                    return Err(Violation(format!(
+                        "a search has over {MAX_SEARCH_KEYS} keys"
+                    )));
+                }
+                check_path_length(return_path.len())?;
+                self.handle_search(link, nonce, &target, budget.into(), return_path);
+                Ok(())
+            }
+            RoutingMessage::Forward {
+                mut path,
+                mut return_path,
+                content,
+            } => {
+                check_path_length(path.len() + return_path.len())?;
+                let Some(next_link) = path.pop() else {
+                    let route = Route {
+                        link,
+                        path: return_path,
+                    };
+                    // A neighbor that only relayed the content is not responsible for it.
+                    return self
+                        .handle_routed_content(&route, content)
+                        .or_else(|violation| {
+                            if route.is_direct() {
+                                Err(violation)
+                            } else {
+                                Ok(())
+                            }
+                        });
+                };
+                return_path.push(link.0);
+                let message = RoutingMessage::Forward {
+                    path,
+                    return_path,
+                    content,
+                };
+                let cost_bytes = encode(&message).len() as f64 + SEARCH_BYTES_PER_PEER;
+                let now = self.now;
+                if self.get_relay_limit(link).try_take(now, cost_bytes) {
+                    self.send(LinkId(next_link), Channel::Datagram, message);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    pub(crate) fn remove_routing_link(&mut self, link: LinkId) {
+        self.routing.relay_limits.retain(|(id, _), _| *id != link);
+        self.routing
+            .routes
+            .retain(|(_, route, _)| route.link != link);
+    }
+
+    fn handle_routed_content(
+        &mut self,
+        route: &Route,
+        content: RoutedContent,
+    ) -> Result<(), Violation> {
+        match content {
+            RoutedContent::Found(presence) => self.handle_presence(route, presence),
+            RoutedContent::Invite(message) => self.handle_invite_message(route, message),
+            RoutedContent::Endorsement(message) => self.handle_endorsement_message(route, message),
+            RoutedContent::Moderation(message) => self.handle_moderation_message(route, message),
+        }
+    }
+
+    fn handle_search(
+        &mut self,
+        link: LinkId,
+        nonce: [u8; 8],
+        target: &SearchTarget,
+        budget: usize,
+        mut return_path: Vec<u64>,
+    ) {
+        let now = self.now;
+        let limit = self.get_relay_limit(link);
+        let affordable_budget = (limit.get_tokens(now) / SEARCH_BYTES_PER_PEER / 2.0) as usize;
+        let budget = budget.min(affordable_budget);
+        if !limit.try_take(now, (budget + 1) as f64 * SEARCH_BYTES_PER_PEER) {
+            return;
+        }
+        let peer = self.peer_id();
+        let is_target = self.is_search_target(target, &peer);
+        if is_target && !self.routing.answered_nonces.contains(&nonce) {
+            push_bounded(
+                &mut self.routing.answered_nonces,
+                nonce,
+                MAX_REMEMBERED_COUNT,
+            );
+            if let Ok(presence) = self
+                .identity
+                .sign(&self.community, Presence { peer, nonce })
+            {
+                let route = Route {
+                    link,
+                    path: return_path.clone(),
+                };
+                self.send_routed(&route, RoutedContent::Found(presence.into_signed()));
+            }
+        }
+        if return_path.len() < MAX_HOP_COUNT && (budget > 0 || !is_target) {
+            return_path.push(link.0);
+            self.spread_search(Some(link), nonce, target, budget, &return_path);
+        }
+    }
+
+    /// Sends a search to each neighbor that it looks for, and divides `budget` among some others.
+    fn spread_search(
+        &mut self,
+        source: Option<LinkId>,
+        nonce: [u8; 8],
+        target: &SearchTarget,
+        budget: usize,
+        return_path: &[u64],
+    ) {
+        let (matching_links, mut other_links): (Vec<_>, Vec<_>) = self
+            .links
+            .iter()
+            .filter(|(id, link)| Some(**id) != source && link.is_responsive)
+            .map(|(id, link)| (*id, link.peer))
+            .partition(|(_, peer)| self.is_search_target(target, peer));
+        other_links.shuffle(&mut self.rng);
+        // Fake identities could discard the search, so members get it first.
+        other_links.sort_by_cached_key(|(_, peer)| !self.roles.is_member(peer));
+        other_links.truncate(SEARCH_FAN_OUT.min(budget));
+        let share = (budget / other_links.len().max(1)).saturating_sub(1);
+        let matching_links = matching_links.into_iter().map(|(link, _)| (link, 0));
+        let other_links = other_links.into_iter().map(|(link, _)| (link, share));
+        for (link, budget) in matching_links.chain(other_links) {
+            let message = RoutingMessage::Search {
+                nonce,
+                target: target.clone(),
+                budget: u16::try_from(budget).unwrap_or(u16::MAX),
+                return_path: return_path.to_vec(),
+            };
+            self.send(link, Channel::Datagram, message);
+        }
+    }
+
+    fn handle_presence(
+        &mut self,
+        route: &Route,
+        presence: Signed<Presence>,
+    ) -> Result<(), Violation> {
+        let Presence { peer, nonce } = presence.payload;
+        let was_requested =
+            self.routing.own_searches.iter().any(|(own_nonce, target)| {
+                *own_nonce == nonce && self.is_search_target(target, &peer)
+            });
+        if !was_requested || self.find_route(&peer).is_some() {
+            return Ok(());
+        }
+        presence.verify(&self.community)?;
+        self.remove_route(&peer);
+        push_bounded(
+            &mut self.routing.routes,
+            (peer, route.clone(), self.now),
+            MAX_REMEMBERED_COUNT,
+        );
+        self.notify_peer_reachable(&peer);
+        Ok(())
+    }
+
+    /// Tells the modules that [`Self::find_route`] now finds `peer`.
+    pub(crate) fn notify_peer_reachable(&mut self, peer: &PeerId) {
+        self.redeem_invite_at(peer);
+        self.send_endorsement_requests();
+        self.offer_review_items_to(peer);
+    }
+
+    fn is_search_target(&self, target: &SearchTarget, peer: &PeerId) -> bool {
+        match target {
+            SearchTarget::KeyPrefixes(prefixes) => {
+                prefixes.iter().any(|prefix| peer.0.starts_with(prefix))
+            }
+            SearchTarget::Moderators => self.roles.is_moderator(peer),
+        }
+    }
+
+    fn get_relay_limit(&mut self, link: LinkId) -> &mut TokenBucket {
+        let is_trusted = self
+            .links
+            .get(&link)
+            .is_some_and(|link| self.is_trusted(&link.peer));
+        let rate = RELAY_BYTES_PER_SECOND[usize::from(is_trusted)];
+        let limit = self.routing.relay_limits.entry((link, is_trusted));
+        limit.or_insert_with(|| TokenBucket::new(rate, RELAY_BURST_BYTES))
+    }
+}
+
+fn check_path_length(hop_count: usize) -> Result<(), Violation> {
+    if hop_count > MAX_HOP_COUNT {
+        return Err(Violation(format!(
+            "a route has {hop_count} hops; the limit is {MAX_HOP_COUNT}"
+        )));
+    }
+    Ok(())
+}
