@@ -1,48 +1,176 @@
 //! Anti-entropy, catch-up and the `syncing` state.
-#![allow(dead_code, unused_imports)] // Not implemented yet.
+//!
+//! A peer only ever pulls: it asks, and the neighbor answers without keeping state. A pull is due
+//! on each new link, when a neighbor becomes ready or advertises winners that it did not push, and
+//! periodically with a random neighbor. `docs/catch-up.md` describes the protocol.
 
-use bifrost_record::*;
-use serde::{Deserialize, Serialize};
+mod fetch;
+mod lookup;
+pub mod message;
+pub mod prefix;
+mod pull;
+mod readiness;
+mod requests;
+mod schedule;
+mod serve;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bifrost_record::{PeerId, VerifiedEdit};
+
+pub use message::SyncMessage;
+pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
 
 use crate::message::Violation;
+use crate::peer::Timer;
 use crate::store::StoreError;
-use crate::{LinkId, Peer};
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum SyncMessage {}
+use crate::{Instant, LinkId, Peer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum SyncTimer {}
+pub(crate) enum SyncTimer {
+    /// Evaluates readiness and starts the pulls that are due.
+    Schedule,
+    AntiEntropy,
+    Advertise,
+    StoreRetry,
+    /// The oldest request on this link has timed out.
+    Response(LinkId),
+}
 
 #[derive(Default)]
-pub(crate) struct SyncState {}
+pub(crate) struct SyncState {
+    links: BTreeMap<LinkId, SyncLink>,
+    pulls: BTreeMap<pull::PullId, pull::Pull>,
+    /// Pulls started since the start.
+    pull_count: u64,
+    /// Winners fetched since the start.
+    fetched_count: u64,
+    /// The earliest time for the next pull from former neighbors that wasted many bytes.
+    backoffs: BTreeMap<PeerId, Instant>,
+    readiness: readiness::Readiness,
+    serving: serve::ServeQueue,
+    lookups: lookup::Lookups,
+}
+
+/// The sync module's state for one link.
+struct SyncLink {
+    peer: PeerId,
+    was_ready: bool,
+    is_pull_due: bool,
+    /// The earliest time for the next pull.
+    not_before: Instant,
+    /// Consecutive pulls that failed or were wasteful.
+    failure_count: u32,
+    /// Some of the edits that the last pull refused.
+    refused_samples: Vec<VerifiedEdit>,
+    next_request_id: u32,
+    requests: VecDeque<requests::OutstandingRequest>,
+}
 
 impl Peer {
     pub(crate) fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.sync.readiness.resume_search(self.now);
+        self.update_readiness();
         Ok(())
     }
+
+    pub(crate) fn stop_sync(&mut self) {}
+
     pub(crate) fn handle_sync_message(
         &mut self,
-        _link: LinkId,
+        link: LinkId,
         message: SyncMessage,
     ) -> Result<(), Violation> {
-        match message {}
-    }
-    pub(crate) fn handle_sync_timer(&mut self, timer: SyncTimer) {
-        match timer {}
+        match message {
+            SyncMessage::Request { id, request } => self.enqueue_request(link, id, request)?,
+            SyncMessage::Response { id, payload } => self.handle_sync_response(link, id, payload),
+            SyncMessage::Advertise => self.request_pull(link),
+        }
+        Ok(())
     }
 
-    /// Returns whether the peer has left the `syncing` state.
-    pub fn is_ready(&self) -> bool {
-        true
+    pub(crate) fn handle_sync_timer(&mut self, timer: SyncTimer) {
+        match timer {
+            SyncTimer::Schedule => {
+                self.update_readiness();
+                self.schedule_pulls();
+                self.pin_pull_links();
+            }
+            SyncTimer::AntiEntropy => self.run_anti_entropy(),
+            SyncTimer::Advertise => self.send_advertisements(),
+            SyncTimer::StoreRetry => {
+                for id in self.sync.pulls.keys().copied().collect::<Vec<_>>() {
+                    self.advance_pull(id);
+                }
+            }
+            SyncTimer::Response(link) => self.abandon_sync_requests(link),
+        }
     }
-    pub(crate) fn stop_sync(&mut self) {}
-    pub(crate) fn add_sync_link(&mut self, _link: LinkId) {}
-    pub(crate) fn update_sync_link(&mut self, _link: LinkId) {}
-    pub(crate) fn remove_sync_link(&mut self, _link: LinkId) {}
-    pub(crate) fn apply_roles_to_sync(&mut self) {}
-    /// This peer has winners that it did not push (an import, or pushes dropped under overload): neighbors should pull.
-    pub(crate) fn advertise_unpushed_winners(&mut self) {}
-    /// The neighbor on `link` has winners that this peer could not take by push.
-    pub(crate) fn request_pull(&mut self, _link: LinkId) {}
+
+    pub(crate) fn add_sync_link(&mut self, link: LinkId) {
+        let Some(peer) = self.links.get(&link).map(|state| state.peer) else {
+            return;
+        };
+        // A syncing peer needs every partner that it can get.
+        let backoff = self.sync.backoffs.remove(&peer).filter(|_| self.is_ready());
+        let state = SyncLink {
+            peer,
+            was_ready: false,
+            is_pull_due: true,
+            not_before: backoff.unwrap_or_default(),
+            failure_count: 0,
+            refused_samples: Vec::new(),
+            next_request_id: 0,
+            requests: VecDeque::new(),
+        };
+        self.sync.links.insert(link, state);
+    }
+
+    pub(crate) fn update_sync_link(&mut self, link: LinkId) {
+        let (Some(neighbor), Some(state)) = (self.links.get(&link), self.sync.links.get_mut(&link))
+        else {
+            return;
+        };
+        if neighbor.is_ready() && !state.was_ready {
+            state.was_ready = true;
+            state.is_pull_due = true;
+        }
+        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+    }
+
+    pub(crate) fn remove_sync_link(&mut self, link: LinkId) {
+        self.drop_queued_requests(link);
+        let Some(state) = self.sync.links.remove(&link) else {
+            return;
+        };
+        let was_needed = state.is_pull_due || self.is_pulling_from(link);
+        if was_needed && state.was_ready && self.is_trusted(&state.peer) {
+            self.sync.readiness.resume_search(self.now);
+        }
+        self.remember_backoff(&state);
+        self.fail_sync_requests(link, state.requests);
+    }
+
+    pub(crate) fn apply_roles_to_sync(&mut self) {
+        for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
+            self.retry_refused_edits(link);
+        }
+        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+    }
+
+    fn abandon_sync_requests(&mut self, link: LinkId) {
+        if let Some(state) = self.sync.links.get_mut(&link) {
+            let requests = std::mem::take(&mut state.requests);
+            self.fail_sync_requests(link, requests);
+        }
+    }
+
+    /// Keeps the overlay from replacing the neighbors of a syncing peer's pulls.
+    fn pin_pull_links(&mut self) {
+        let links: Vec<_> = self.sync.pulls.keys().map(|id| id.link).collect();
+        for link in links {
+            self.pin_link(link, Duration::from_secs(2));
+        }
+    }
 }

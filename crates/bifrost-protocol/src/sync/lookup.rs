@@ -1,0 +1,196 @@
+//! Fetches one video or one old version on demand.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use bifrost_record::{Edit, EditId, Validity, VerifiedEdit, VideoKey, decode};
+
+use super::REQUIRED_PARTNER_COUNT;
+use super::message::{RangePage, Request};
+use super::requests::RequestError;
+use crate::message::Violation;
+use crate::store::{StoreError, WinnerSummary};
+use crate::{Acceptance, LinkId, Peer};
+
+/// Limit on the lookups in progress. Further ones fail at once.
+const MAX_LOOKUP_COUNT: usize = 16;
+/// Limit on the neighbors asked for one old version.
+const MAX_VERSION_SOURCE_COUNT: usize = 12;
+
+/// The lookups in progress.
+#[derive(Default)]
+pub(super) struct Lookups {
+    count: usize,
+    repairing_keys: BTreeSet<VideoKey>,
+}
+
+type Callback<T> = Box<dyn FnOnce(&mut Peer, T) + Send>;
+
+impl Peer {
+    /// Makes the local winner of one video current while the peer is `syncing`.
+    ///
+    /// `finish` receives true once the neighbors that the `syncing` rule requires have answered and
+    /// their highest version is on disk; the video may then be shown. It may run within this call.
+    pub fn fetch_video(
+        &mut self,
+        key: VideoKey,
+        finish: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let mut sources = self.list_lookup_sources();
+        sources.retain(|link| self.rank_partner(*link) == (true, true));
+        sources.truncate(REQUIRED_PARTNER_COUNT);
+        let has_enough = sources.len() == REQUIRED_PARTNER_COUNT
+            || (!sources.is_empty() && self.is_grace_period_over());
+        if !has_enough || self.sync.lookups.count >= MAX_LOOKUP_COUNT {
+            return finish(self, false);
+        }
+        self.sync.lookups.count += 1;
+        let store_winner = move |peer: &mut Self, result: Option<Option<VerifiedEdit>>| {
+            peer.sync.lookups.count -= 1;
+            let is_current = result.is_some_and(|winner| {
+                winner.is_none_or(|winner| {
+                    let acceptance = peer.accept_edit(&winner);
+                    if matches!(acceptance, Acceptance::Won { .. }) {
+                        peer.note_pulled_winner();
+                    }
+                    !matches!(
+                        acceptance,
+                        Acceptance::StoreBusy | Acceptance::StoreFailed(_)
+                    )
+                })
+            });
+            peer.run_when_durable(move |peer| finish(peer, is_current));
+        };
+        self.find_highest_version(key, sources, None, Box::new(store_winner));
+    }
+
+    /// Asks neighbors for the edit `id`, archive peers first. The result is authentic, but not
+    /// necessarily valid, and is not stored. `finish` may run within this call.
+    pub fn fetch_version(
+        &mut self,
+        id: EditId,
+        finish: impl FnOnce(&mut Self, Option<VerifiedEdit>) + Send + 'static,
+    ) {
+        if self.sync.lookups.count >= MAX_LOOKUP_COUNT {
+            return finish(self, None);
+        }
+        self.sync.lookups.count += 1;
+        let mut sources = self.list_lookup_sources();
+        sources.sort_by_key(|link| {
+            !self.links[link]
+                .status
+                .is_some_and(|status| status.is_archive)
+        });
+        sources.truncate(MAX_VERSION_SOURCE_COUNT);
+        sources.reverse();
+        let finish = move |peer: &mut Self, edit| {
+            peer.sync.lookups.count -= 1;
+            finish(peer, edit);
+        };
+        self.find_version(id, sources, Box::new(finish));
+    }
+
+    /// Replaces the winner of `key`, which failed its checksum, with the neighbors' copy.
+    ///
+    /// The stored version is unknown, so a different one is taken only as a peer with a wiped disk
+    /// would take it: as the highest of those that ready, trusted neighbors hold.
+    pub fn refetch_corrupt_winner(&mut self, key: VideoKey) {
+        let mut sources = self.list_lookup_sources();
+        let has_preferred = sources
+            .first()
+            .is_some_and(|link| self.rank_partner(*link) == (true, true));
+        sources.truncate(REQUIRED_PARTNER_COUNT);
+        let repairing_keys = &mut self.sync.lookups.repairing_keys;
+        if repairing_keys.len() >= MAX_LOOKUP_COUNT || !repairing_keys.insert(key) {
+            return;
+        }
+        let store_winner = move |peer: &mut Self, result: Option<Option<VerifiedEdit>>| {
+            peer.sync.lookups.repairing_keys.remove(&key);
+            let Some(edit) = result.flatten() else { return };
+            let is_same_version =
+                peer.reader.list_winners(key..=key, 1) == Ok(vec![WinnerSummary::from_edit(&edit)]);
+            let is_corrupt = matches!(peer.reader.get_winner(key), Err(StoreError::Corrupt(_)));
+            if is_corrupt && (is_same_version || has_preferred) {
+                peer.metrics.add("winners", "repaired", 1);
+                peer.stage_winner(&edit);
+            }
+        };
+        self.find_highest_version(key, sources, None, Box::new(store_winner));
+    }
+
+    /// Lists the usable neighbors, the best source first.
+    fn list_lookup_sources(&self) -> Vec<LinkId> {
+        let mut sources: Vec<_> = self.sync.links.keys().copied().collect();
+        sources.retain(|link| self.is_usable_partner(*link));
+        sources.sort_by_cached_key(|link| {
+            let failure_count = self.sync.links[link].failure_count;
+            let round_trip = self.links[link].round_trip;
+            (Reverse(self.rank_partner(*link)), failure_count, round_trip)
+        });
+        sources
+    }
+
+    /// Gives the highest valid winner of `key` at `sources`, or `None` if one does not answer.
+    fn find_highest_version(
+        &mut self,
+        key: VideoKey,
+        mut sources: Vec<LinkId>,
+        highest: Option<VerifiedEdit>,
+        finish: Callback<Option<Option<VerifiedEdit>>>,
+    ) {
+        let Some(link) = sources.pop() else {
+            return finish(self, Some(highest));
+        };
+        self.send_sync_request(link, Request::Range(key..=key), move |peer, response| {
+            let edit = response.map(|payload| Ok(decode::<RangePage>(&payload)?.edits.pop()));
+            let Some(edit) = peer.verify_lookup(link, edit, |edit| edit.key() == key) else {
+                return finish(peer, None);
+            };
+            let edit = edit.filter(|edit| peer.roles.check_edit(edit) == Validity::Valid);
+            let candidates = highest.into_iter().chain(edit);
+            let highest = candidates.max_by_key(|edit| *edit.version());
+            peer.find_highest_version(key, sources, highest, finish);
+        });
+    }
+
+    /// Asks `sources` from the last to the first, until one has the edit `id`.
+    fn find_version(
+        &mut self,
+        id: EditId,
+        mut sources: Vec<LinkId>,
+        finish: Callback<Option<VerifiedEdit>>,
+    ) {
+        let Some(link) = sources.pop() else {
+            return finish(self, None);
+        };
+        self.send_sync_request(link, Request::Version(id), move |peer, response| {
+            let edit = response.map(|payload| Ok(decode(&payload)?));
+            match peer.verify_lookup(link, edit, |edit| edit.id() == id) {
+                Some(Some(edit)) => finish(peer, Some(edit)),
+                _ => peer.find_version(id, sources, finish),
+            }
+        });
+    }
+
+    /// Gives the neighbor's answer, or `None` if it gave none or was banned for a false one.
+    fn verify_lookup(
+        &mut self,
+        link: LinkId,
+        response: Result<Result<Option<Edit>, Violation>, RequestError>,
+        is_requested: impl FnOnce(&VerifiedEdit) -> bool,
+    ) -> Option<Option<VerifiedEdit>> {
+        let result = response.ok()?.and_then(|edit| {
+            let edit = edit.map(|edit| edit.verify(&self.community)).transpose()?;
+            if edit.as_ref().is_none_or(is_requested) {
+                Ok(edit)
+            } else {
+                Err(Violation(
+                    "the response has another edit than the requested one".into(),
+                ))
+            }
+        });
+        result
+            .inspect_err(|violation| self.ban_neighbor(link, violation))
+            .ok()
+    }
+}

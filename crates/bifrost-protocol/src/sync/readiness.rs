@@ -1,0 +1,200 @@
+//! The rule by which a peer leaves the `syncing` state.
+//!
+//! A peer cannot tell an intact disk from a restored backup, so after every start it completes a
+//! pull from three ready, trusted neighbors. Other neighbors count only after a grace period in
+//! which such neighbors could have been found.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::PeerId;
+
+use super::{SyncTimer, Timer};
+use crate::link::Link;
+use crate::{Instant, LinkId, Peer};
+
+/// The number of partners that a peer reconciles with, if it can reach that many.
+pub const REQUIRED_PARTNER_COUNT: usize = 3;
+/// The wait after every known address has been tried, for addresses that neighbors supply.
+const GRACE_PERIOD: Duration = Duration::from_millis(1500);
+/// The wait if addresses remain untried, which holds for long in a large community.
+const MAX_GRACE_PERIOD: Duration = Duration::from_secs(15);
+/// How long a ready, trusted neighbor that makes no progress can delay readiness, if no other such
+/// neighbor has been reconciled with.
+const SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for any other neighbor.
+const PARTNER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How often a syncing peer evaluates the conditions that depend on time and on the overlay.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Limit on the remembered partners.
+const MAX_PARTNER_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Reconciling,
+    /// The fetched winners are being written to disk.
+    Flushing,
+    Ready,
+}
+
+/// Progress towards the `ready` state.
+#[derive(Default)]
+pub(super) struct Readiness {
+    phase: Phase,
+    /// The neighbors of completed pulls, and whether each was ready.
+    partners: BTreeMap<PeerId, bool>,
+    /// When the search for neighbors began or last had to resume.
+    searching_since: Instant,
+    all_addresses_tried_at: Option<Instant>,
+    /// When a pull last fetched a winner.
+    progress_at: Instant,
+    progress_count: u64,
+    /// Since when neighbors of every kind count as partners.
+    grace_ended_at: Option<Instant>,
+}
+
+/// The state of the catch-up after a start, as users see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SyncProgress {
+    pub is_ready: bool,
+    /// Neighbors reconciled with, up to [`REQUIRED_PARTNER_COUNT`].
+    pub partner_count: usize,
+    /// Winners fetched by pulls since the start.
+    pub fetched_count: u64,
+    /// An estimate of the winners that the running pulls have yet to fetch.
+    pub remaining_count: u64,
+}
+
+impl Readiness {
+    /// Discards the completed pull from `peer`, which turned out to be incomplete.
+    pub fn forget_partner(&mut self, peer: &PeerId) {
+        if self.phase == Phase::Reconciling {
+            self.partners.remove(peer);
+        }
+    }
+
+    /// Restarts the grace period.
+    pub fn resume_search(&mut self, now: Instant) {
+        self.searching_since = now;
+        self.all_addresses_tried_at = None;
+        self.grace_ended_at = None;
+    }
+}
+
+impl Peer {
+    /// Returns whether the peer has left the `syncing` state.
+    pub fn is_ready(&self) -> bool {
+        self.sync.readiness.phase == Phase::Ready
+    }
+
+    /// Returns the state of the catch-up.
+    pub fn get_sync_progress(&self) -> SyncProgress {
+        let video_count = self.reader.get_fingerprint(0, 0).count;
+        let remaining_counts = self.sync.pulls.values().map(|pull| {
+            let absent_count = pull.remote_video_count.saturating_sub(video_count);
+            absent_count.max(pull.missing.len() as u64)
+        });
+        let partner_count = self.sync.readiness.partners.len();
+        SyncProgress {
+            is_ready: self.is_ready(),
+            partner_count: partner_count.min(REQUIRED_PARTNER_COUNT),
+            fetched_count: self.sync.fetched_count,
+            remaining_count: remaining_counts.max().unwrap_or(0),
+        }
+    }
+
+    pub(super) fn is_grace_period_over(&self) -> bool {
+        self.sync.readiness.grace_ended_at.is_some()
+    }
+
+    /// Returns whether this peer is known to be stale and about to be current. It then serves
+    /// nobody, so that no neighbor counts it as a partner too early.
+    pub(super) fn is_awaiting_ready_partner(&self) -> bool {
+        let readiness = &self.sync.readiness;
+        readiness.phase == Phase::Reconciling
+            && !readiness.partners.values().any(|was_ready| *was_ready)
+            && self.sync.pulls.values().any(|pull| pull.was_partner_ready)
+    }
+
+    pub(super) fn note_reconciled_partner(&mut self, link: LinkId, was_ready: bool) {
+        let readiness = &mut self.sync.readiness;
+        if let Some(state) = self.links.get(&link)
+            && readiness.phase == Phase::Reconciling
+            && (was_ready || readiness.partners.len() < MAX_PARTNER_COUNT)
+        {
+            readiness.partners.insert(state.peer, was_ready);
+        }
+    }
+
+    /// Leaves the `syncing` state if the rule allows it, and otherwise checks again later.
+    pub(super) fn update_readiness(&mut self) {
+        if self.sync.readiness.phase != Phase::Reconciling {
+            return;
+        }
+        self.update_grace_period();
+        if self.has_known_peers() && !self.has_reconciled_enough() {
+            return self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
+        }
+        self.sync.readiness.phase = Phase::Flushing;
+        self.run_when_durable(|peer| {
+            peer.sync.readiness.phase = Phase::Ready;
+            peer.on_ready();
+            peer.set_anti_entropy_timer();
+            peer.schedule_pulls();
+        });
+    }
+
+    fn update_grace_period(&mut self) {
+        let has_tried_all_addresses = self.has_tried_all_addresses();
+        let (readiness, now) = (&mut self.sync.readiness, self.now);
+        if readiness.progress_count != self.sync.fetched_count {
+            readiness.progress_count = self.sync.fetched_count;
+            readiness.progress_at = now;
+        }
+        // The first neighbor after a time alone may know of better ones.
+        if self.links.is_empty() {
+            readiness.resume_search(now);
+        } else if has_tried_all_addresses {
+            readiness.all_addresses_tried_at.get_or_insert(now);
+        }
+        let tried_at = readiness.all_addresses_tried_at;
+        if tried_at.is_some_and(|tried_at| now - tried_at >= GRACE_PERIOD)
+            || now - readiness.searching_since >= MAX_GRACE_PERIOD
+        {
+            readiness.grace_ended_at.get_or_insert(now);
+        }
+    }
+
+    fn has_reconciled_enough(&self) -> bool {
+        let readiness = &self.sync.readiness;
+        let partners = readiness.partners.iter();
+        let preferred_count = partners
+            .filter(|(peer, was_ready)| **was_ready && self.is_trusted(peer))
+            .count();
+        if preferred_count >= REQUIRED_PARTNER_COUNT {
+            return true;
+        }
+        let Some(grace_ended_at) = readiness.grace_ended_at else {
+            return false;
+        };
+        let idle_duration = self.now - grace_ended_at.max(readiness.progress_at);
+        let is_awaited = |link: &Link| {
+            let partner = readiness.partners.get(&link.peer);
+            let is_trusted = self.is_trusted(&link.peer);
+            let is_preferred = is_trusted && (link.is_ready() || link.status.is_none());
+            if preferred_count > 0 {
+                let has_enough = readiness.partners.len() >= REQUIRED_PARTNER_COUNT;
+                partner.is_none()
+                    && (is_preferred || !has_enough)
+                    && idle_duration < PARTNER_TIMEOUT
+            } else if is_preferred {
+                // It may have fetched more between the earlier pull and becoming ready.
+                idle_duration < SOLE_SOURCE_TIMEOUT
+            } else {
+                partner.is_none() && idle_duration < PARTNER_TIMEOUT
+            }
+        };
+        !readiness.partners.is_empty() && !self.links.values().any(is_awaited)
+    }
+}

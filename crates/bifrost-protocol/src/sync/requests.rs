@@ -1,0 +1,94 @@
+//! Matches responses to outstanding requests, and applies the response timeout.
+
+use std::time::Duration;
+
+use bifrost_record::encode;
+use bytes::Bytes;
+
+use super::message::{Request, SyncMessage};
+use super::{SyncTimer, Timer};
+use crate::message::Message;
+use crate::{Channel, LinkId, Peer};
+
+/// Limit on the wait for a link's oldest request: a full response from each of four neighbors
+/// that share 1 Mbit/s.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The reason why a request has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RequestError {
+    /// The neighbor asks for a later retry.
+    Busy,
+    /// The timeout expired, or the link closed or stopped responding.
+    Unanswered,
+}
+
+type ResponseHandler = Box<dyn FnOnce(&mut Peer, Result<Bytes, RequestError>) + Send>;
+
+/// A request that was sent and not yet answered.
+pub(super) struct OutstandingRequest {
+    id: u32,
+    kind: &'static str,
+    handler: ResponseHandler,
+}
+
+impl Peer {
+    /// Sends `request`, and calls `handler` exactly once; within this call if `link` is closed.
+    pub(super) fn send_sync_request(
+        &mut self,
+        link: LinkId,
+        request: Request,
+        handler: impl FnOnce(&mut Self, Result<Bytes, RequestError>) + Send + 'static,
+    ) {
+        let Some(state) = self.sync.links.get_mut(&link) else {
+            return handler(self, Err(RequestError::Unanswered));
+        };
+        let (id, kind) = (state.next_request_id, request.get_kind());
+        state.next_request_id = id.wrapping_add(1);
+        state.requests.push_back(OutstandingRequest {
+            id,
+            kind,
+            handler: Box::new(handler),
+        });
+        if state.requests.len() == 1 {
+            self.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT);
+        }
+        let message = Message::from(SyncMessage::Request { id, request });
+        let bytes = encode(&message);
+        self.metrics.add("sync_request_bytes", kind, bytes.len());
+        self.send_encoded(link, Channel::Control, message.get_kind(), &bytes);
+    }
+
+    /// An unknown `id` is ignored: its request has timed out.
+    pub(super) fn handle_sync_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
+        let Some(state) = self.sync.links.get_mut(&link) else {
+            return;
+        };
+        let index = state.requests.iter().position(|request| request.id == id);
+        let Some(request) = index.and_then(|index| state.requests.remove(index)) else {
+            return;
+        };
+        let timer = Timer::Sync(SyncTimer::Response(link));
+        if state.requests.is_empty() {
+            self.cancel_timer(timer);
+        } else if index == Some(0) {
+            self.set_timer(timer, RESPONSE_TIMEOUT);
+        }
+        let byte_count = payload.as_ref().map_or(0, Bytes::len);
+        self.metrics
+            .add("sync_response_bytes", request.kind, byte_count);
+        (request.handler)(self, payload.ok_or(RequestError::Busy));
+    }
+
+    /// Ends `requests`, which the caller has removed from `link`, as unanswered.
+    pub(super) fn fail_sync_requests(
+        &mut self,
+        link: LinkId,
+        requests: impl IntoIterator<Item = OutstandingRequest>,
+    ) {
+        self.cancel_timer(Timer::Sync(SyncTimer::Response(link)));
+        for request in requests {
+            (request.handler)(self, Err(RequestError::Unanswered));
+        }
+    }
+}
