@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bifrost_record::{Edit, VerifiedEdit, VideoKey, encode};
+use bifrost_record::{Edit, RoleTable, Validity, VerifiedEdit, VideoKey, encode};
 use bytes::Bytes;
 
 use super::message::{
@@ -34,9 +34,16 @@ pub(super) struct ServeQueue {
     job_count: usize,
 }
 
+/// What is served in place of winners that are no longer valid.
+type Replacements = BTreeMap<VideoKey, VerifiedEdit>;
+
 /// What a job needs in order to answer one request.
 struct Responder {
     reader: Arc<dyn StoreReader>,
+    roles: Arc<RoleTable>,
+    /// `None` on the first attempt, which is repeated if it finds `invalid_winners`.
+    replacements: Option<Replacements>,
+    invalid_winners: Vec<VerifiedEdit>,
     /// Winners that failed their checksum while the request was answered.
     corrupt_keys: Vec<VideoKey>,
 }
@@ -74,25 +81,47 @@ impl Peer {
 
     fn start_serving_jobs(&mut self) {
         while let Some((link, id, request)) = self.sync.serving.start_next() {
-            let mut responder = Responder {
-                reader: self.reader.clone(),
-                corrupt_keys: Vec::new(),
-            };
-            self.run_job(
-                move || (responder.answer_request(request), responder.corrupt_keys),
-                move |peer, (result, corrupt_keys)| {
-                    peer.sync.serving.job_count -= 1;
-                    let payload = result
-                        .inspect_err(|error| tracing::warn!(%error, "cannot answer a sync request"))
-                        .ok();
-                    peer.send_response(link, id, payload.map(Bytes::from));
-                    for key in corrupt_keys {
-                        peer.refetch_corrupt_winner(key);
-                    }
-                    peer.start_serving_jobs();
-                },
-            );
+            self.run_serving_job(link, id, request, None);
         }
+    }
+
+    fn run_serving_job(
+        &mut self,
+        link: LinkId,
+        id: u32,
+        request: Request,
+        replacements: Option<Replacements>,
+    ) {
+        let mut responder = Responder {
+            reader: self.reader.clone(),
+            roles: self.roles.clone(),
+            replacements,
+            invalid_winners: Vec::new(),
+            corrupt_keys: Vec::new(),
+        };
+        let compute = move || (responder.answer_request(&request), request, responder);
+        self.run_job(compute, move |peer, (result, request, responder)| {
+            if !responder.invalid_winners.is_empty() {
+                let replacements = (responder.invalid_winners.iter())
+                    .filter_map(|winner| Some((winner.key(), peer.replace_invalid_winner(winner)?)))
+                    .collect();
+                return peer.run_serving_job(link, id, request, Some(replacements));
+            }
+            peer.sync.serving.job_count -= 1;
+            let payload = result
+                .inspect_err(|error| tracing::warn!(%error, "cannot answer a sync request"))
+                .ok();
+            peer.send_response(link, id, payload.map(Bytes::from));
+            for key in responder.corrupt_keys {
+                peer.refetch_corrupt_winner(key);
+            }
+            peer.start_serving_jobs();
+        });
+    }
+
+    /// Returns what to serve in place of a winner that is no longer valid under the current roles.
+    fn replace_invalid_winner(&mut self, winner: &VerifiedEdit) -> Option<VerifiedEdit> {
+        Some(winner.clone())
     }
 
     fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
@@ -123,17 +152,17 @@ impl ServeQueue {
 }
 
 impl Responder {
-    fn answer_request(&mut self, request: Request) -> Result<Vec<u8>, StoreError> {
+    fn answer_request(&mut self, request: &Request) -> Result<Vec<u8>, StoreError> {
         Ok(match request {
             Request::Fingerprints { salt, parents } => {
-                encode(&self.list_fingerprints(salt, &parents))
+                encode(&self.list_fingerprints(*salt, parents))
             }
             Request::References { salt, prefixes } => {
-                encode(&self.list_references(salt, &prefixes)?)
+                encode(&self.list_references(*salt, prefixes)?)
             }
-            Request::Edits { salt, items } => encode(&self.list_edits(salt, &items)?),
-            Request::Range(keys) => encode(&self.list_range(keys)?),
-            Request::Version(id) => encode(&self.reader.get_edit(&id)?.as_deref()),
+            Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
+            Request::Range(keys) => encode(&self.list_range(keys.clone())?),
+            Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
         })
     }
 
@@ -220,6 +249,13 @@ impl Responder {
             Err(StoreError::Corrupt(_)) => {
                 self.corrupt_keys.push(key);
                 Ok(None)
+            }
+            Ok(Some(winner)) if self.roles.check_edit(&winner) != Validity::Valid => {
+                let Some(replacements) = &self.replacements else {
+                    self.invalid_winners.push(winner.clone());
+                    return Ok(Some(winner));
+                };
+                Ok(replacements.get(&key).cloned())
             }
             result => result,
         }

@@ -1,0 +1,88 @@
+//! When a peer leaves the `syncing` state.
+
+use bifrost_protocol::message::Message;
+use bifrost_protocol::sync::SyncMessage;
+
+use super::*;
+
+#[test]
+fn small_communities_become_ready_after_restarting_together() {
+    for peer_count in [1, 2, 4] {
+        let mut simulation = start_community(Blueprint::with_members(1, peer_count));
+        (0..peer_count).for_each(|index| simulation.stop(index));
+        let edits = sign_successors(&simulation, 0, 0, 0..50);
+        write_winners(&simulation, peer_count - 1, &edits);
+        (0..peer_count).for_each(|index| simulation.start(index));
+        assert_current_when_ready(&mut simulation, 0, seconds(5), &edits);
+        simulation.wait_until(seconds(2), "convergence", Simulation::is_converged);
+    }
+}
+
+#[test]
+fn peer_that_reaches_no_known_neighbor_stays_syncing() {
+    let mut simulation = start_community(Blueprint::with_members(2, 2));
+    simulation.stop(0);
+    simulation.stop(1);
+    simulation.start(1);
+    simulation.run_for(seconds(120));
+    assert!(!simulation.is_ready(1));
+    simulation.start(0);
+    simulation.wait_until(seconds(10), "convergence", Simulation::is_converged);
+}
+
+#[test]
+fn restored_peers_do_not_confirm_each_other_while_a_current_peer_is_reachable() {
+    for seed in 0..10 {
+        let mut simulation = start_community(Blueprint::with_members(seed, 7).with_catalog(300));
+        (1..7).for_each(|index| simulation.stop(index));
+        let edits = edit_on_active_peers(&simulation, 0..400);
+        simulation.set_bandwidth(0, 200_000);
+        (1..7).for_each(|index| simulation.start(index));
+        simulation.wait_until(seconds(120), "readiness", |simulation| {
+            for index in (1..7).filter(|index| simulation.is_ready(*index)) {
+                assert!(edits.iter().all(|edit| simulation.is_showing(index, edit)));
+            }
+            simulation.is_converged()
+        });
+    }
+}
+
+#[test]
+fn stale_guests_do_not_confirm_a_wiped_peer_while_a_member_is_reachable() {
+    let mut simulation = start_community(Blueprint::with_roles(3, 1, 1, 6));
+    simulation.wipe(1);
+    // The guests stay stale, because only the wiped peer can pull from the owner.
+    simulation.set_filter(|envelope, message| {
+        envelope.source != 0 || envelope.destination == 1 || !matches!(message, Message::Sync(_))
+    });
+    let edits = sign_successors(&simulation, 0, 0, 0..500);
+    write_winners(&simulation, 0, &edits);
+    simulation.set_bandwidth(0, 100_000);
+    simulation.start(1);
+    assert_current_when_ready(&mut simulation, 1, seconds(60), &edits);
+}
+
+#[test]
+fn neighbors_that_withhold_responses_delay_readiness_briefly() {
+    let mut simulation = start_community(Blueprint::with_members(4, 6).with_catalog(100));
+    simulation.stop(5);
+    let edits = edit_on_active_peers(&simulation, 0..200);
+    simulation.set_filter(|envelope, message| {
+        envelope.source > 1 || !matches!(message, Message::Sync(SyncMessage::Response { .. }))
+    });
+    simulation.start(5);
+    assert_current_when_ready(&mut simulation, 5, seconds(6), &edits);
+}
+
+#[test]
+fn peer_with_a_full_disk_stays_syncing_until_the_fetched_winners_are_durable() {
+    let mut simulation = start_community(Blueprint::with_members(5, 5));
+    simulation.stop(4);
+    let edits = edit_on_active_peers(&simulation, 0..3000);
+    simulation.set_disk_full(4, true);
+    simulation.start(4);
+    simulation.run_for(seconds(60));
+    assert!(!simulation.is_ready(4));
+    simulation.set_disk_full(4, false);
+    assert_current_when_ready(&mut simulation, 4, seconds(20), &edits);
+}
