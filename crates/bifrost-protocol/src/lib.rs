@@ -24,6 +24,7 @@ pub mod message;
 mod metrics;
 pub mod moderation;
 pub mod overlay;
+pub mod packing;
 mod peer;
 pub mod routing;
 pub mod store;
