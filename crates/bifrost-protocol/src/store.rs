@@ -9,7 +9,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
 
 /// The longest key prefix for which [`StoreReader::get_fingerprint`] answers.
 pub const MAX_FINGERPRINT_PREFIX_BITS: u32 = 16;
@@ -30,7 +30,8 @@ pub enum Write {
     /// Keeps `edit` for good, whether or not it is valid, so that `get_edit` always finds it.
     /// It does not by itself become a version of its video.
     Retain { edit: VerifiedEdit },
-    /// Sets, or with `None` deletes, one value that belongs to a protocol module.
+    /// Sets, or with `None` deletes, one value that belongs to a protocol module. `key` must be
+    /// shorter than 64 KiB.
     Metadata {
         table: Table,
         key: Vec<u8>,
@@ -104,6 +105,22 @@ pub trait StoreReader: Send + Sync {
     /// Returns the winner of the video with this key.
     fn get_winner(&self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError>;
 
+    /// Starts to read the winners of `keys` from disk in parallel, so that later calls of
+    /// [`Self::get_winner`] find them cached. It can block, so call it from a job.
+    fn prefetch_winners(&self, _keys: &[VideoKey]) {}
+
+    /// Returns [`truncate_version`] of a winner's version, even if its record is corrupt.
+    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Version>, StoreError> {
+        let winner = self.get_winner(key)?;
+        Ok(winner.map(|winner| truncate_version(winner.version())))
+    }
+
+    /// Lists a bounded number of the winners that a read found corrupt, and that have not been
+    /// written again since.
+    fn list_corrupt_winners(&self) -> Vec<VideoKey> {
+        Vec::new()
+    }
+
     /// Returns a winner, a version in the history, or a retained edit.
     fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError>;
 
@@ -154,6 +171,16 @@ pub trait Store: Send {
     /// Returns false while the staged writes exceed their memory budget. The protocol then takes
     /// no new edits.
     fn is_accepting_writes(&self) -> bool;
+}
+
+/// Returns `version` with the last 16 bytes of its ids set to zero, which keeps the order.
+pub fn truncate_version(version: &Version) -> Version {
+    let mut version = *version;
+    version.id.0[16..].fill(0);
+    if let Some(anchor) = &mut version.anchor {
+        anchor.id.0[16..].fill(0);
+    }
+    version
 }
 
 impl WinnerSummary {
