@@ -23,6 +23,7 @@ mod fixtures;
 mod network;
 mod node;
 mod observation;
+pub mod replay;
 mod scheduler;
 mod simulation;
 pub mod store;

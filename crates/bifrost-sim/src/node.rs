@@ -281,7 +281,7 @@ impl Node {
         };
         process.peer.set_clock(self.read_clock());
         process.transport.handle_timeouts(self.now);
-        for input in process.transport.inputs.drain(..) {
+        for input in process.transport.take_inputs() {
             process.peer.handle_input(input);
         }
         process.peer.handle_timeouts();
@@ -346,7 +346,7 @@ impl Node {
     ) {
         match output {
             Output::Dial { address } => transport.dial(self.now, address),
-            Output::Close { link, .. } => transport.close(link),
+            Output::Close { link, .. } => transport.close(self.now, link),
             Output::Send {
                 link,
                 channel,
@@ -403,13 +403,12 @@ impl Node {
                 return;
             }
         }
-        transport.send(self.now, link, channel, payload);
+        transport.send(link, channel, payload);
     }
 
     fn record_event(&mut self, event: Event, effects: &mut Effects) {
         let catch_up = matches!(event, Event::Ready).then(|| ObservationKind::CaughtUp {
             winners: self.store.list_durable_winners(self.reported_log_length),
-            received_bytes: self.traffic.received_bytes,
         });
         if matches!(event, Event::Ready | Event::Shown(_)) {
             self.reported_log_length = self.store.get_durable_log_length();

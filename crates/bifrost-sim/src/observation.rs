@@ -21,9 +21,5 @@ pub enum ObservationKind {
     Event(Event),
     /// Follows [`Event::Ready`]: the durable winners that are not in the seed catalog and were not
     /// reported since the disk was last replaced. The peer shows them from now on.
-    CaughtUp {
-        winners: Vec<VerifiedEdit>,
-        /// The peer's total of received IP bytes at this moment.
-        received_bytes: u64,
-    },
+    CaughtUp { winners: Vec<VerifiedEdit> },
 }

@@ -210,10 +210,10 @@ impl Simulation {
         channel: Channel,
         payload: Vec<u8>,
     ) -> bool {
-        let (now, address) = (self.scheduler.now, self.get_address(destination));
+        let address = self.get_address(destination);
         let result = self.scheduler.update_node(source, |node, _, _| {
             let transport = &mut node.process.as_mut()?.transport;
-            transport.send(now, transport.find_link(address)?, channel, payload.into());
+            transport.send(transport.find_link(address)?, channel, payload.into());
             Some(())
         });
         result.is_some()

@@ -91,6 +91,12 @@ impl State {
                 }
                 None => self.seed.get_winner(key),
             };
+            assert!(
+                previous_winner.is_none_or(|previous| previous.version() <= edit.version()),
+                "Write::Winner lowers the version of video {} to {}",
+                edit.video(),
+                edit.version()
+            );
             (self.fingerprint)
                 .replace_winner(previous_winner.map(get_short_id), get_short_id(&edit));
         }

@@ -17,9 +17,9 @@ use crate::Traffic;
 use stream::{StreamPacket, Streams};
 
 /// IP, UDP and transport headers and the authentication tag of a datagram.
-const DATAGRAM_OVERHEAD_BYTES: usize = 47;
+const DATAGRAM_OVERHEAD_BYTES: usize = 38;
 /// IP, UDP and QUIC headers and the authentication tag.
-const QUIC_OVERHEAD_BYTES: usize = 54;
+const QUIC_OVERHEAD_BYTES: usize = 50;
 const STREAM_FRAME_BYTES: usize = 6;
 const ACKNOWLEDGEMENT_FRAME_BYTES: usize = 8;
 const CLOSE_FRAME_BYTES: usize = 4;
@@ -29,8 +29,10 @@ const ACCEPT_BYTES: usize = 1400;
 const FINISH_BYTES: usize = 1400;
 const CONFIRM_BYTES: usize = 272;
 /// The first retransmission of a handshake flight; it doubles each time.
-const HANDSHAKE_RETRANSMISSION_DELAY: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const HANDSHAKE_RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest time for which a closed link still delivers its control stream.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The content of a packet. `link` is the receiver's id of the connection.
 pub(crate) enum PacketBody {
@@ -58,6 +60,10 @@ pub(crate) enum PacketBody {
     Close {
         link: LinkId,
     },
+    /// The answer to a packet of an unknown connection, which has the id `link` at the sender.
+    Reset {
+        link: LinkId,
+    },
     Probe(Bytes),
 }
 
@@ -67,6 +73,8 @@ struct Connection {
     remote_link: Option<LinkId>,
     state: ConnectionState,
     deadline: Option<Instant>,
+    /// Set once the protocol has closed the link.
+    linger_deadline: Option<Instant>,
 }
 
 enum ConnectionState {
@@ -106,7 +114,7 @@ impl PacketBody {
                     + data.map_or(0, |(_, segment)| STREAM_FRAME_BYTES + segment.size_bytes)
                     + packet.acknowledged_numbers.len().min(1) * ACKNOWLEDGEMENT_FRAME_BYTES
             }
-            Self::Close { .. } => QUIC_OVERHEAD_BYTES + CLOSE_FRAME_BYTES,
+            Self::Close { .. } | Self::Reset { .. } => QUIC_OVERHEAD_BYTES + CLOSE_FRAME_BYTES,
             Self::Probe(payload) => IP_UDP_HEADER_BYTES + 1 + payload.len(),
         }
     }
@@ -145,7 +153,7 @@ impl Transport {
         self.start_handshake(now, address, None);
     }
 
-    pub fn send(&mut self, now: Instant, link: LinkId, channel: Channel, payload: Bytes) {
+    pub fn send(&mut self, link: LinkId, channel: Channel, payload: Bytes) {
         let Some(Connection {
             address,
             remote_link: Some(remote_link),
@@ -160,13 +168,20 @@ impl Transport {
             self.packets
                 .push((*address, PacketBody::Datagram { link, payload }));
         } else {
-            streams.enqueue(now, channel == Channel::Bulk, payload);
+            streams.enqueue(channel == Channel::Bulk, payload);
             self.links_to_flush.push(link);
         }
     }
 
-    /// Closes `link` at once. As in QUIC, stream data that is not yet sent is discarded.
-    pub fn close(&mut self, link: LinkId) {
+    /// Closes `link` once its control stream is delivered.
+    pub fn close(&mut self, now: Instant, link: LinkId) {
+        if let Some(connection) = self.connections.get_mut(&link) {
+            connection.linger_deadline = Some(now + LINGER_TIMEOUT);
+            self.links_to_flush.push(link);
+        }
+    }
+
+    fn send_close(&mut self, link: LinkId) {
         if let Some(connection) = self.remove_connection(link)
             && let Some(link) = connection.remote_link
         {
@@ -177,8 +192,17 @@ impl Transport {
 
     pub fn close_all(&mut self) {
         while let Some((&link, _)) = self.connections.first_key_value() {
-            self.close(link);
+            self.send_close(link);
         }
+    }
+
+    /// Removes the inputs for the protocol, without those of links that it has closed.
+    pub fn take_inputs(&mut self) -> impl Iterator<Item = Input> {
+        self.inputs.drain(..).filter(|input| match input {
+            Input::Received { link, .. } => (self.connections.get(link))
+                .is_none_or(|connection| connection.linger_deadline.is_none()),
+            _ => true,
+        })
     }
 
     pub fn get_address(&self, link: LinkId) -> Option<SocketAddr> {
@@ -188,7 +212,9 @@ impl Transport {
     /// Returns the newest open link to `address`.
     pub fn find_link(&self, address: SocketAddr) -> Option<LinkId> {
         let (link, _) = self.connections.iter().rfind(|(_, connection)| {
-            connection.address == address && matches!(connection.state, ConnectionState::Open(_))
+            connection.address == address
+                && connection.linger_deadline.is_none()
+                && matches!(connection.state, ConnectionState::Open(_))
         })?;
         Some(*link)
     }
@@ -225,6 +251,19 @@ impl Transport {
                 }
             }
             PacketBody::Confirm => {}
+            PacketBody::Datagram { link, .. } | PacketBody::Stream { link, .. }
+                if self.find_connection(link, source).is_none() =>
+            {
+                self.packets.push((source, PacketBody::Reset { link }));
+            }
+            PacketBody::Reset { link: remote_link } => {
+                let connection = self.connections.iter().find(|(_, connection)| {
+                    connection.address == source && connection.remote_link == Some(remote_link)
+                });
+                if let Some((&link, _)) = connection {
+                    self.fail_connection(link);
+                }
+            }
             PacketBody::Datagram { link, payload } => {
                 if self.find_streams(link, source).is_some() {
                     self.inputs.push(Input::Received { link, payload });
@@ -253,7 +292,10 @@ impl Transport {
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
+        match self.inputs.is_empty() {
+            true => self.deadlines.first().map(|(deadline, _)| *deadline),
+            false => Some(Instant(0)),
+        }
     }
 
     pub fn handle_timeouts(&mut self, now: Instant) {
@@ -267,7 +309,7 @@ impl Transport {
                 {
                     self.send_handshake_flight(now, link);
                 }
-                ConnectionState::Open(streams) if !streams.has_timed_out(now) => {
+                ConnectionState::Open(_) => {
                     self.links_to_flush.push(link);
                 }
                 _ => self.fail_connection(link),
@@ -282,6 +324,7 @@ impl Transport {
                 address,
                 remote_link: Some(remote_link),
                 state: ConnectionState::Open(streams),
+                linger_deadline,
                 ..
             }) = self.connections.get_mut(&link)
             else {
@@ -294,8 +337,21 @@ impl Transport {
                 };
                 self.packets.push((*address, body));
             }
-            let deadline = streams.get_next_deadline();
-            self.set_deadline(link, deadline);
+            if streams.is_overflowing() {
+                self.inputs.push(Input::LinkClosed { link });
+                self.send_close(link);
+            } else if linger_deadline
+                .is_some_and(|deadline| deadline <= now || streams.is_control_delivered())
+            {
+                self.send_close(link);
+            } else {
+                let deadline = streams
+                    .get_next_deadline()
+                    .into_iter()
+                    .chain(*linger_deadline)
+                    .min();
+                self.set_deadline(link, deadline);
+            }
         }
     }
 
@@ -310,6 +366,7 @@ impl Transport {
                 sent_at: now,
             },
             deadline: None,
+            linger_deadline: None,
         };
         self.connections.insert(link, connection);
         self.send_handshake_flight(now, link);
@@ -338,6 +395,11 @@ impl Transport {
                 peer: self.local_peer,
             },
         };
+        // A retransmitted first flight is two packets, as QUIC sends two loss probes.
+        if remote_link.is_none() && now > *started_at {
+            self.packets
+                .push((*address, PacketBody::Initial { dialer_link: link }));
+        }
         self.packets.push((*address, flight));
         let retransmission_time = now + (now - *started_at) + HANDSHAKE_RETRANSMISSION_DELAY;
         let deadline = retransmission_time.min(*started_at + HANDSHAKE_TIMEOUT);
@@ -366,12 +428,14 @@ impl Transport {
             address,
             remote_link,
             state,
+            linger_deadline,
             ..
         }) = self.remove_connection(link)
         else {
             return;
         };
         match (state, remote_link) {
+            _ if linger_deadline.is_some() => {}
             (ConnectionState::Open(_), _) => self.inputs.push(Input::LinkClosed { link }),
             (_, None) => self.inputs.push(Input::DialFailed { address }),
             (_, Some(_)) => {}

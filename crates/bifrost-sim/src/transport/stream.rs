@@ -8,22 +8,22 @@ use bifrost_protocol::Instant;
 use bytes::Bytes;
 
 /// Stream bytes in one packet.
-const MAX_SEGMENT_BYTES: usize = 1370;
+const MAX_SEGMENT_BYTES: usize = 1330;
 /// The length prefix of a frame.
 const FRAME_PREFIX_BYTES: usize = 4;
-/// The congestion window at the start and its lower limit, in packets (RFC 9002).
-const INITIAL_WINDOW: f64 = 10.0;
+/// The congestion window at the start and its lower limit, in packets.
+const INITIAL_WINDOW: f64 = 64.0;
 const MIN_WINDOW: f64 = 2.0;
-/// The window's upper limit, in packets: quinn's default stream receive window of 1.25 MB.
-const MAX_WINDOW: f64 = 900.0;
+/// The window's upper limit, in packets: the stream receive window of 4 MiB.
+const MAX_WINDOW: f64 = 3100.0;
 /// The factor of the window after a loss (CUBIC).
 const WINDOW_REDUCTION: f64 = 0.7;
 /// A packet is lost once a packet with a number this much higher is acknowledged.
 const REORDERING_THRESHOLD: u64 = 3;
 /// The longest delay of an acknowledgement; every second packet is acknowledged at once.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(25);
-/// The connection fails when data stays unacknowledged for this long.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(60);
+/// The connection fails when more frame bytes than this wait to be sent.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
 
 /// The stream data of one packet.
 #[derive(Clone)]
@@ -63,7 +63,7 @@ pub(super) struct Streams {
     smoothed_round_trip: Duration,
     timeout_count: u32,
     last_sent_at: Instant,
-    last_progress_at: Instant,
+    queued_bytes: usize,
     unacknowledged_numbers: Vec<u64>,
     acknowledgement_deadline: Option<Instant>,
 }
@@ -81,17 +81,15 @@ impl Streams {
             smoothed_round_trip: round_trip,
             timeout_count: 0,
             last_sent_at: Instant(0),
-            last_progress_at: Instant(0),
+            queued_bytes: 0,
             unacknowledged_numbers: Vec::new(),
             acknowledgement_deadline: None,
         }
     }
 
-    pub fn enqueue(&mut self, now: Instant, is_bulk: bool, frame: Bytes) {
-        if self.in_flight.is_empty() {
-            self.last_progress_at = now;
-        }
+    pub fn enqueue(&mut self, is_bulk: bool, frame: Bytes) {
         let size_bytes = FRAME_PREFIX_BYTES + frame.len();
+        self.queued_bytes += size_bytes;
         (self.streams[usize::from(is_bulk)].send_queue).push_back((frame, size_bytes));
     }
 
@@ -161,8 +159,16 @@ impl Streams {
             .min()
     }
 
-    pub fn has_timed_out(&self, now: Instant) -> bool {
-        !self.in_flight.is_empty() && now - self.last_progress_at >= UNACKNOWLEDGED_TIMEOUT
+    pub fn is_overflowing(&self) -> bool {
+        self.queued_bytes > MAX_QUEUED_BYTES
+    }
+
+    /// Returns whether the other side has acknowledged all of the control stream.
+    pub fn is_control_delivered(&self) -> bool {
+        self.streams[0].send_queue.is_empty()
+            && (self.in_flight.values().map(|(_, segment)| segment))
+                .chain(&self.lost_segments)
+                .all(|segment| segment.stream != 0)
     }
 
     fn get_probe_deadline(&self) -> Option<Instant> {
@@ -192,6 +198,7 @@ impl Streams {
                 .frames
                 .extend(stream.send_queue.pop_front().map(|(frame, _)| frame));
         }
+        self.queued_bytes -= segment.size_bytes;
         Some(segment)
     }
 
@@ -215,7 +222,7 @@ impl Streams {
                 self.window = MAX_WINDOW.min(self.window + increment);
             }
         }
-        (self.timeout_count, self.last_progress_at) = (0, now);
+        self.timeout_count = 0;
         while let Some(oldest) = self.in_flight.first_entry()
             && *oldest.key() < highest_number
             && (*oldest.key() + REORDERING_THRESHOLD <= highest_number

@@ -1,0 +1,104 @@
+//! The simulator's command line.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use bifrost_sim::replay::{ReplayOptions, apply_setting, replay_trace};
+use bifrost_trace::workload::{WorkloadOptions, generate_trace};
+use bifrost_trace::{Trace, read_trace_file};
+use clap::{Args, Parser};
+use tracing_subscriber::EnvFilter;
+
+/// Peers allocate on one thread and free on another, which glibc's allocator serializes.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// With fewer peers for each thread, synchronization costs more than the thread gains.
+const MIN_PEERS_PER_THREAD: usize = 250;
+
+/// Runs the bifrost protocol on a simulated clock, network and disk.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Replay a trace, and print its measurements as one JSON object
+    Replay {
+        /// A JSON Lines trace, as `bifrost-testbed generate` writes it
+        trace: PathBuf,
+        #[command(flatten)]
+        settings: ReplayArguments,
+    },
+    /// Generate the public workload in memory, and replay it
+    Run {
+        #[command(flatten)]
+        workload: WorkloadOptions,
+        #[command(flatten)]
+        settings: ReplayArguments,
+    },
+}
+
+#[derive(Args)]
+struct ReplayArguments {
+    /// Set a field of the overlay's or the broadcast's configuration; may be repeated
+    #[arg(long = "set", value_name = "NAME=VALUE")]
+    settings: Vec<String>,
+    /// Seed of the simulator's own random choices [default: the trace's seed]
+    #[arg(long)]
+    simulation_seed: Option<u64>,
+    /// Seconds for which the online peers run before the trace starts
+    #[arg(long, default_value_t = ReplayOptions::default().warm_up.as_secs())]
+    warm_up_s: u64,
+    /// Cap on every access link, in each direction; 0 means none
+    #[arg(long, default_value_t = 0)]
+    bits_per_second: u64,
+    /// Number of threads, which does not affect the result [default: by the number of peers]
+    #[arg(long = "threads")]
+    thread_count: Option<usize>,
+}
+
+fn main() -> ExitCode {
+    let filter = EnvFilter::try_from_default_env();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("bifrost_sim::replay=info")))
+        .with_writer(std::io::stderr)
+        .with_ansi(false)
+        .init();
+    match run_command(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Returns whether all promises held.
+fn run_command(command: Command) -> anyhow::Result<bool> {
+    match command {
+        Command::Replay { trace, settings } => run_replay(read_trace_file(&trace)?, settings),
+        Command::Run { workload, settings } => run_replay(generate_trace(&workload)?, settings),
+    }
+}
+
+fn run_replay(trace: Trace, arguments: ReplayArguments) -> anyhow::Result<bool> {
+    let useful_thread_count = trace.header.peers.len() / MIN_PEERS_PER_THREAD;
+    let core_count = std::thread::available_parallelism()?.get();
+    let mut options = ReplayOptions {
+        seed: arguments.simulation_seed,
+        warm_up: Duration::from_secs(arguments.warm_up_s),
+        bits_per_second: arguments.bits_per_second,
+        thread_count: arguments
+            .thread_count
+            .unwrap_or(useful_thread_count.min(core_count)),
+        ..ReplayOptions::default()
+    };
+    for setting in &arguments.settings {
+        apply_setting(&mut options.config, setting)?;
+    }
+    let start_time = Instant::now();
+    let report = replay_trace(trace, &options)?;
+    eprintln!("simulated in {:.1?}", start_time.elapsed());
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(report.violations.is_empty())
+}

@@ -1,0 +1,95 @@
+//! Replays a workload trace, and computes the same measurements as the testbed.
+
+mod accounting;
+mod driver;
+mod setup;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Context;
+use bifrost_protocol::Config;
+use bifrost_trace::Trace;
+use bifrost_trace::measure::{LatencySummary, Measurements};
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::Timing;
+pub use accounting::{CounterTotals, Counters};
+
+/// What a trace does not determine.
+#[derive(Clone, Debug)]
+pub struct ReplayOptions {
+    pub config: Config,
+    pub timing: Timing,
+    /// Replaces the seed of the trace's header, for the simulator's own random choices.
+    pub seed: Option<u64>,
+    /// The time for which the online peers run before the trace starts.
+    pub warm_up: Duration,
+    /// A cap on every access link, until the trace changes it; 0 means none.
+    pub bits_per_second: u64,
+    pub thread_count: usize,
+}
+
+/// The result of a replay. All times are simulated.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Broken promises. A replay checks convergence only.
+    pub violations: Vec<String>,
+    #[serde(flatten)]
+    pub measurements: Measurements,
+    /// From an honest edit's submission until its author has 3 acknowledgements.
+    pub time_to_saved: LatencySummary,
+    /// From the end of the trace, where all network and disk faults end, until convergence.
+    pub convergence_ms: Option<u64>,
+    /// `received_bytes_per_edit`, divided among message kinds and packet overhead.
+    pub received_bytes_per_edit_by_kind: Counters<f64>,
+    /// Edits of the trace that their author's peer refused, by role and cause.
+    pub refused_edit_counts: BTreeMap<String, u64>,
+    /// Links per online honest peer at the end of the trace.
+    pub mean_link_count: f64,
+    pub max_link_count: usize,
+    pub counters: CounterTotals,
+}
+
+impl Default for ReplayOptions {
+    fn default() -> Self {
+        Self {
+            config: Config::default(),
+            timing: Timing::default(),
+            seed: None,
+            warm_up: Duration::from_secs(60),
+            bits_per_second: 0,
+            thread_count: 1,
+        }
+    }
+}
+
+/// Runs `trace`, and then until the online peers converge.
+pub fn replay_trace(trace: Trace, options: &ReplayOptions) -> anyhow::Result<Report> {
+    let Trace {
+        header,
+        seeds,
+        events,
+    } = trace;
+    let mut simulation = setup::prepare_simulation(&header, seeds, &events, options)?;
+    for index in 0..simulation.count_peers() {
+        simulation.set_bandwidth(index, options.bits_per_second);
+    }
+    driver::Driver::new(simulation, header).run(events)
+}
+
+/// Applies `name=value` to the field of that name in `config.overlay` or `config.broadcast`.
+pub fn apply_setting(config: &mut Config, setting: &str) -> anyhow::Result<()> {
+    let (name, text) = (setting.split_once('='))
+        .with_context(|| format!("setting {setting:?} does not have the form name=value"))?;
+    let mut sections = serde_json::to_value((&config.overlay, &config.broadcast))?;
+    let known_fields = sections.to_string();
+    let field = (sections.as_array_mut().into_iter().flatten())
+        .find_map(|section| section.get_mut(name))
+        .with_context(|| format!("unknown setting {name:?}; the settings are {known_fields}"))?;
+    *field = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
+    (config.overlay, config.broadcast) =
+        serde_json::from_value(sections).with_context(|| format!("setting {setting:?}"))?;
+    Ok(())
+}
