@@ -43,8 +43,8 @@ pub struct Traffic {
     pub received_handshake_bytes: u64,
     /// The part of `received_bytes` that acknowledged stream data.
     pub received_acknowledgement_bytes: u64,
-    /// The part of `received_bytes` in probes.
-    pub received_probe_bytes: u64,
+    /// The part of `received_bytes` in the headers of probes.
+    pub received_probe_header_bytes: u64,
     /// The part of `received_bytes` in the headers of datagrams.
     pub received_datagram_header_bytes: u64,
 }

@@ -9,6 +9,7 @@ use crate::{Simulation, Traffic};
 /// Values by counter name, then by kind.
 pub type Counters<T> = BTreeMap<&'static str, BTreeMap<&'static str, T>>;
 
+type TrafficField = fn(&Traffic) -> u64;
 type CounterList = Vec<(&'static str, &'static str, u64)>;
 
 /// The protocol's counter of message bytes, which the packet overhead completes to IP bytes.
@@ -71,12 +72,14 @@ impl Accounting {
                 unexplained_bytes = unexplained_bytes.saturating_sub(increase);
             }
         }
-        let overheads: [(_, fn(&Traffic) -> u64); 4] = [
+        let overheads: [(_, TrafficField); 4] = [
             ("datagram_headers", |traffic| {
                 traffic.received_datagram_header_bytes
             }),
             ("handshakes", |traffic| traffic.received_handshake_bytes),
-            ("probes", |traffic| traffic.received_probe_bytes),
+            ("probe_headers", |traffic| {
+                traffic.received_probe_header_bytes
+            }),
             ("stream_acknowledgements", |traffic| {
                 traffic.received_acknowledgement_bytes
             }),

@@ -72,7 +72,7 @@ impl Driver {
         self.advance_to(self.header.duration_ms * 1000);
         let mut link_counts = Vec::new();
         for index in 0..self.header.peers.len() {
-            self.collect_counters(index, self.simulation.is_ready(index));
+            self.collect_running_counters(index);
             if self.is_honest(index) && self.simulation.is_active(index) {
                 link_counts.push(self.simulation.list_neighbors(index).len());
             }
@@ -283,9 +283,7 @@ impl Driver {
     }
 
     fn stop_peer(&mut self, index: usize, mode: StopMode) {
-        if self.simulation.is_running(index) {
-            self.collect_counters(index, self.simulation.get_peer(index).is_ready());
-        }
+        self.collect_running_counters(index);
         self.meter.record_departure(self.get_time_us(), index);
         self.accounting.reset_counters(index);
         match mode {
@@ -337,6 +335,12 @@ impl Driver {
                 .record_edit(now_us, index, edit.key(), *edit.version(), role.into());
         if role == Role::Guest {
             self.recent_guest_edits.push_back((now_us, handle));
+        }
+    }
+
+    fn collect_running_counters(&mut self, index: usize) {
+        if self.simulation.is_running(index) {
+            self.collect_counters(index, self.simulation.get_peer(index).is_ready());
         }
     }
 

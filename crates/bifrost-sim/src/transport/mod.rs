@@ -130,7 +130,9 @@ impl PacketBody {
             }
             Self::Stream { packet, .. } if packet.data.is_some() => {}
             Self::Stream { .. } => traffic.received_acknowledgement_bytes += size_bytes,
-            Self::Probe(_) => traffic.received_probe_bytes += size_bytes,
+            Self::Probe(payload) => {
+                traffic.received_probe_header_bytes += size_bytes - payload.len() as u64
+            }
             _ => traffic.received_handshake_bytes += size_bytes,
         }
     }
