@@ -103,7 +103,7 @@ impl Peer {
         self.run_job(compute, move |peer, (result, request, responder)| {
             if !responder.invalid_winners.is_empty() {
                 let replacements = (responder.invalid_winners.iter())
-                    .filter_map(|winner| Some((winner.key(), peer.replace_invalid_winner(winner)?)))
+                    .filter_map(|winner| Some((winner.key(), peer.repair_winner(winner)?)))
                     .collect();
                 return peer.run_serving_job(link, id, request, Some(replacements));
             }
@@ -117,11 +117,6 @@ impl Peer {
             }
             peer.start_serving_jobs();
         });
-    }
-
-    /// Returns what to serve in place of a winner that is no longer valid under the current roles.
-    fn replace_invalid_winner(&mut self, winner: &VerifiedEdit) -> Option<VerifiedEdit> {
-        Some(winner.clone())
     }
 
     fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
