@@ -363,7 +363,7 @@ impl Peer {
     pub(crate) fn notify_peer_reachable(&mut self, peer: &PeerId) {
         self.redeem_invite_at(peer);
         self.send_endorsement_requests();
-        self.offer_review_items_to(peer);
+        self.send_moderation_backlog(peer);
     }
 
     fn is_search_target(&self, target: &SearchTarget, peer: &PeerId) -> bool {

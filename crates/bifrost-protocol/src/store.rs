@@ -127,6 +127,11 @@ pub trait StoreReader: Send + Sync {
     /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError>;
 
+    /// Returns the `unix_ms` with which the edit `id` was written, if the store keeps that.
+    fn get_stored_time(&self, _id: &EditId) -> Result<Option<u64>, StoreError> {
+        Ok(None)
+    }
+
     /// Lists the first `limit` winners in `keys`, in key order.
     fn list_winners(
         &self,

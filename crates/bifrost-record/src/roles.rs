@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuthorityRecord, BlockTarget, Grant, InviteId, PeerId, Policy, RecordId, Roster,
+    AuthorityRecord, BlockTarget, Grant, InviteId, PeerId, Policy, RecordId, Roster, Signed,
     VerifiedAuthority, VerifiedEdit,
 };
 
@@ -53,8 +53,8 @@ pub struct RoleTable {
     /// Records of removed moderators. A later roster or survivor list can reinstate them.
     suspended: BTreeMap<RecordId, VerifiedAuthority>,
     roster: Option<(RecordId, Roster)>,
-    /// The owner, and the moderators of every roster.
-    all_moderators: BTreeSet<PeerId>,
+    /// The highest term in which each key was a moderator.
+    last_terms: BTreeMap<PeerId, u64>,
     survivors: BTreeSet<RecordId>,
     revoked: BTreeSet<RecordId>,
     grants: BTreeSet<(PeerId, RecordId)>,
@@ -73,7 +73,7 @@ impl RoleTable {
             records: BTreeMap::new(),
             suspended: BTreeMap::new(),
             roster: None,
-            all_moderators: BTreeSet::from([owner]),
+            last_terms: BTreeMap::from([(owner, u64::MAX)]),
             survivors: BTreeSet::new(),
             revoked: BTreeSet::new(),
             grants: BTreeSet::new(),
@@ -291,14 +291,22 @@ impl RoleTable {
             .map(|(_, id)| *id)
     }
 
-    /// Returns whether any roster, current or not, names `peer`.
-    pub fn was_ever_moderator(&self, peer: &PeerId) -> bool {
-        self.all_moderators.contains(peer)
+    /// Returns the highest term of a roster that names `peer`; `u64::MAX` for the owner.
+    pub fn get_last_moderator_term(&self, peer: &PeerId) -> Option<u64> {
+        self.last_terms.get(peer).copied()
+    }
+
+    /// Returns a grant of `peer` that lost its force when its issuer was removed.
+    pub fn find_suspended_grant(&self, peer: &PeerId) -> Option<&Signed<Grant>> {
+        self.suspended.values().find_map(|record| match &**record {
+            AuthorityRecord::Grant(grant) if grant.payload.member == *peer => Some(grant),
+            _ => None,
+        })
     }
 
     /// Returns whether a grant or a roster, in force or not, names `peer`.
     pub fn was_ever_member(&self, peer: &PeerId) -> bool {
-        self.was_ever_moderator(peer) || self.list_all_grant_ids(peer).next().is_some()
+        self.last_terms.contains_key(peer) || self.list_all_grant_ids(peer).next().is_some()
     }
 
     fn list_unrevoked<'a, K: Ord + Copy>(
@@ -319,7 +327,10 @@ impl RoleTable {
         }
         match &*record {
             AuthorityRecord::Roster(roster) => {
-                self.all_moderators.extend(&roster.payload.moderators);
+                for moderator in &roster.payload.moderators {
+                    let last_term = self.last_terms.entry(*moderator).or_default();
+                    *last_term = roster.payload.term.max(*last_term);
+                }
                 let current_rank = self.roster.as_ref().map(|(id, roster)| (roster.term, *id));
                 if Some((roster.payload.term, id)) > current_rank {
                     self.roster = Some((id, roster.payload.clone()));

@@ -327,7 +327,8 @@ impl Peer {
         }
     }
 
-    fn choose_random_endorser_link(&mut self) -> Option<LinkId> {
+    /// Returns a ready, responsive neighbor that is a member.
+    pub(crate) fn choose_random_endorser_link(&mut self) -> Option<LinkId> {
         let links: Vec<_> = self.list_endorser_links().collect();
         links.into_iter().choose(&mut self.rng)
     }

@@ -212,6 +212,11 @@ impl Peer {
             },
             1,
         );
+        if kind == EndorsementKind::Paid {
+            // A crash must not forget the payment for an endorsement that has left this peer.
+            self.run_when_durable(move |peer| drop(peer.publish_edit(&edit)));
+            return Ok(Answer::Published);
+        }
         Ok(self.publish_for_author(&edit))
     }
 
@@ -404,7 +409,7 @@ impl Peer {
         self.admission.endorser.links.remove(&link);
     }
 
-    pub(super) fn is_member_link(&self, link: LinkId) -> bool {
+    pub(crate) fn is_member_link(&self, link: LinkId) -> bool {
         self.links
             .get(&link)
             .is_some_and(|link| self.roles.is_member(&link.peer))
@@ -430,7 +435,7 @@ impl Peer {
 }
 
 /// Returns whether `version` outranks `winner` without a jump in `edit_number`.
-fn is_plausible_successor(version: &Version, winner: Option<&Version>) -> bool {
+pub(crate) fn is_plausible_successor(version: &Version, winner: Option<&Version>) -> bool {
     let same_anchor_winner = winner.filter(|winner| winner.anchor == version.anchor);
     let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
     Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)

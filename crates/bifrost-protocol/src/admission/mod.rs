@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub use allowance::AllowanceUsage;
 pub use endorser::AllowanceStatus;
+pub(crate) use endorser::is_plausible_successor;
 
 use crate::authority::ShortId;
 use crate::message::Violation;

@@ -9,6 +9,7 @@ use bifrost_record::{
     VerifiedAuthority,
 };
 
+use super::survivors::SurvivorScan;
 use crate::Peer;
 use crate::store::StoreError;
 
@@ -40,20 +41,46 @@ pub enum CommandError {
 impl Peer {
     /// Gives `peer` the role `role`, and lifts the blocks that prevent it.
     ///
-    /// Removing a moderator keeps its grants, blocks and revocations in force. To keep its fixes
-    /// too, use [`Self::set_role_with_survivors`].
+    /// Removing a moderator keeps its records and its fixes in force. That reads the whole catalog
+    /// within this call; [`Self::set_role_in_background`] reads it in a job.
     pub fn set_role(&mut self, peer: PeerId, role: Role) -> Result<(), CommandError> {
-        self.set_role_with_survivors(peer, role, "", Vec::new())
+        self.apply_role(peer, role, "", SurvivorScan::new(peer, role))
     }
 
-    /// Like [`Self::set_role`]. A block states `reason`. If `peer` stops being a moderator,
-    /// `surviving_edits` stay valid; [`crate::moderation::list_surviving_edits`] finds them.
-    pub fn set_role_with_survivors(
+    /// Like [`Self::set_role`]. A block states `reason`. `finish` runs once the change is on disk,
+    /// or with the error, possibly within this call.
+    pub fn set_role_in_background(
+        &mut self,
+        peer: PeerId,
+        role: Role,
+        reason: String,
+        finish: impl FnOnce(Result<(), CommandError>) + Send + 'static,
+    ) {
+        let removes_moderator = role < Role::Moderator
+            && self.roles.get_moderators().contains(&peer)
+            && self.get_own_key_as_owner().is_ok();
+        let reader = self.reader.clone();
+        let scan_catalog = move || {
+            let mut scan = SurvivorScan::new(peer, role);
+            if removes_moderator {
+                scan.read_changes(&*reader)?;
+            }
+            Ok(scan)
+        };
+        self.run_job(scan_catalog, move |this, scan| {
+            match scan.and_then(|scan| this.apply_role(peer, role, &reason, scan)) {
+                Ok(()) => this.run_when_durable(|_| finish(Ok(()))),
+                Err(error) => finish(Err(error)),
+            }
+        });
+    }
+
+    fn apply_role(
         &mut self,
         peer: PeerId,
         role: Role,
         reason: &str,
-        surviving_edits: Vec<RecordId>,
+        mut scan: SurvivorScan,
     ) -> Result<(), CommandError> {
         self.check_moderator()?;
         if role == Role::Owner || peer == self.roles.get_owner() {
@@ -70,7 +97,9 @@ impl Peer {
         if was_moderator != (role == Role::Moderator) {
             moderators.retain(|moderator| *moderator != peer);
             if was_moderator {
-                records.extend(self.sign_survivor_lists(&peer, surviving_edits)?);
+                self.get_own_key_as_owner()?;
+                scan.read_changes(&*self.reader)?;
+                records.extend(self.sign_survivor_lists(&peer, scan.ids)?);
             } else {
                 moderators.push(peer);
             }
@@ -278,7 +307,7 @@ impl Peer {
         Ok(self.identity.sign(&self.community, roster)?.into())
     }
 
-    /// Signs the lists that keep `edit_ids` and the authority records of `moderator` in force.
+    /// Signs the lists that keep the edits `ids` and the authority records of `moderator` in force.
     fn sign_survivor_lists(
         &self,
         moderator: &PeerId,

@@ -7,6 +7,7 @@ mod commands;
 mod invite;
 mod push;
 mod reconciliation;
+mod survivors;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use crate::{LinkId, Peer};
 /// Limit on the records or ids in one message. Verifying that many takes about 8 ms.
 const MAX_BATCH_COUNT: usize = 512;
 /// The entries that one read of a metadata table returns.
-const PAGE_ENTRY_COUNT: usize = 1024;
+pub(crate) const PAGE_ENTRY_COUNT: usize = 1024;
 
 /// The first 8 bytes of a record id.
 pub type ShortId = [u8; 8];
@@ -184,7 +185,7 @@ impl Peer {
             .insert(link, reconciliation::LinkState::default());
         self.send_role_summary(link);
         if let Some(peer) = self.links.get(&link).map(|link| link.peer) {
-            self.redeem_invite_at(&peer);
+            self.notify_peer_reachable(&peer);
         }
     }
 

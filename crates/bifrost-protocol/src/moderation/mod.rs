@@ -1,53 +1,156 @@
 //! What moderators do to descriptions, and what keeps the catalog convergent after a block.
+//!
+//! All durable state is in [`Table::Review`](crate::store::Table::Review), under these prefixes:
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `0`, edit id | an edit in the review queue, and the time of its arrival |
+//! | `1`, edit id | the signed decision on that edit |
+//! | `2`, sequence number | an entry of this peer's moderation log |
+//! | `3`, rollback id | a rollback and its progress |
 
+mod decision;
+mod log;
 mod rate;
+mod repair;
+mod review;
+mod rollback;
+mod rollback_plan;
+mod submission;
 
-use bifrost_record::{EndorsementKind, PeerId, Validity, VerifiedEdit};
+use bifrost_record::{Edit, Endorsement, Signed, VerifiedEdit, VideoKey};
 use serde::{Deserialize, Serialize};
 
+pub use decision::ReviewDecision;
+pub use log::{LogAction, LogEntry};
+pub use repair::WinnerReport;
+pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
+pub use rollback::{Rollback, RollbackRequest};
+pub use rollback_plan::{PlannedRevert, RollbackPreview};
+
 use crate::Peer;
+use crate::authority::ShortId;
 use crate::message::Violation;
-use crate::routing::Route;
+use crate::routing::{Route, RoutedContent};
 use crate::store::StoreError;
 
+const QUEUE_PREFIX: u8 = 0;
+const DECISION_PREFIX: u8 = 1;
+const LOG_PREFIX: u8 = 2;
+const ROLLBACK_PREFIX: u8 = 3;
+/// Limit on the ids in one message, which then fits a datagram.
+const MAX_OFFER_COUNT: usize = 64;
+
+/// The messages of this module. All travel along routes, and their senders repeat them.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum ModerationMessage {}
+pub enum ModerationMessage {
+    /// Edits that await review, each with whether its author is a member.
+    Offer(Vec<(ShortId, bool)>),
+    /// A moderator asks for offered edits.
+    Request(Vec<ShortId>),
+    Submit(Box<Edit>),
+    Decision(Box<Signed<ReviewDecision>>),
+    /// The sender shows a winner that it cannot pass on.
+    Report(Box<WinnerReport>),
+    /// The sender, a member, shows the reported winner too.
+    Confirmation(VideoKey, Box<Signed<Endorsement>>),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum ModerationTimer {}
+pub(crate) enum ModerationTimer {
+    OfferRound,
+    Report,
+    Rollback,
+}
 
 #[derive(Default)]
 pub(crate) struct ModerationState {
     rates: rate::RateState,
+    repair: repair::RepairState,
+    queue: review::ReviewQueue,
+    submissions: submission::SubmissionState,
+    decisions: decision::DecisionState,
+    rollbacks: rollback::RollbackState,
+}
+
+fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
+    [&[prefix], suffix].concat()
 }
 
 impl Peer {
     pub(crate) fn start_moderation(&mut self) -> Result<(), StoreError> {
-        Ok(())
+        self.load_review_queue()?;
+        self.load_rollbacks()
     }
+
     pub(crate) fn handle_moderation_message(
         &mut self,
-        _route: &Route,
+        route: &Route,
         message: ModerationMessage,
     ) -> Result<(), Violation> {
-        match message {}
+        let check_count = |count: usize| match count {
+            ..=MAX_OFFER_COUNT => Ok(()),
+            _ => Err(Violation(format!(
+                "a review message has {count} ids; the limit is {MAX_OFFER_COUNT}"
+            ))),
+        };
+        match message {
+            ModerationMessage::Offer(items) => {
+                check_count(items.len()).map(|()| self.handle_review_offer(route, &items))
+            }
+            ModerationMessage::Request(ids) => {
+                check_count(ids.len()).map(|()| self.handle_review_request(route, &ids))
+            }
+            ModerationMessage::Submit(edit) => self.handle_review_submission(*edit),
+            ModerationMessage::Decision(decision) => self.handle_review_decision(*decision),
+            ModerationMessage::Report(report) => self.handle_winner_report(route, *report),
+            ModerationMessage::Confirmation(key, endorsement) => {
+                self.handle_winner_confirmation(key, *endorsement)
+            }
+        }
     }
-    pub(crate) fn handle_moderation_timer(&mut self, timer: ModerationTimer) {
-        match timer {}
-    }
-    pub(crate) fn resume_moderation(&mut self) {}
-    pub(crate) fn note_winner_for_moderation(&mut self, _edit: &VerifiedEdit) {}
-    pub(crate) fn submit_for_review(&mut self, _edit: &VerifiedEdit) {}
-    pub(crate) fn offer_review_items_to(&mut self, _peer: &PeerId) {}
-    fn record_republication(&mut self, _edit: &VerifiedEdit) {}
 
-    /// Returns a valid form of `winner`, which is no longer valid under the current roles.
-    pub(crate) fn repair_winner(&mut self, winner: &VerifiedEdit) -> Option<VerifiedEdit> {
-        (self.roles.check_edit(winner) == Validity::Pending
-            && self.roles.is_member(&self.peer_id()))
-        .then(|| {
-            self.identity
-                .endorse_edit(&self.community, winner, EndorsementKind::Relay)
-        })
+    pub(crate) fn handle_moderation_timer(&mut self, timer: ModerationTimer) {
+        match timer {
+            ModerationTimer::OfferRound => self.run_offer_round(),
+            ModerationTimer::Report => self.send_winner_reports(),
+            ModerationTimer::Rollback => self.advance_rollbacks(),
+        }
+    }
+
+    pub(crate) fn resume_moderation(&mut self) {
+        self.schedule_rollbacks();
+    }
+
+    pub(crate) fn note_winner_for_moderation(&mut self, winner: &VerifiedEdit) {
+        self.remove_from_review_queue(&winner.id());
+        self.schedule_rollbacks();
+    }
+
+    /// Sends what awaits `peer`, which just became reachable.
+    pub(crate) fn send_moderation_backlog(&mut self, peer: &bifrost_record::PeerId) {
+        self.send_recent_decisions(peer);
+        if self.roles.is_moderator(peer) {
+            self.send_review_offer(peer);
+            self.send_escalated_reports(peer);
+        }
+    }
+
+    fn send_moderation_message(&mut self, route: &Route, message: ModerationMessage) {
+        self.send_routed(route, RoutedContent::Moderation(message));
+    }
+
+    /// Calls [`Self::send_moderation_backlog`] for each moderator that is a neighbor, and for each
+    /// that a new search finds.
+    fn contact_moderators(&mut self, failure_count: u32) {
+        let mut moderators = self.roles.get_moderators().to_vec();
+        moderators.push(self.roles.get_owner());
+        for moderator in moderators {
+            self.remove_route(&moderator);
+            if self.find_route(&moderator).is_some() {
+                self.send_moderation_backlog(&moderator);
+            }
+        }
+        self.start_search(crate::routing::SearchTarget::Moderators, failure_count);
     }
 }

@@ -1,0 +1,314 @@
+//! A moderator's bounded queue of pending edits and proposals.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{Edit, EditId, PeerId, Role, Validity, VerifiedEdit, VideoId, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{ModerationMessage, QUEUE_PREFIX, make_key};
+use crate::Peer;
+use crate::authority::{CommandError, ShortId, shorten_id, visit_metadata};
+use crate::message::Violation;
+use crate::routing::Route;
+use crate::store::{StoreError, Table};
+use crate::token_bucket::TokenBucket;
+
+/// Limit on the edits in the queue: about 4 MB on disk.
+const MAX_QUEUE_LENGTH: usize = 2000;
+/// Limit on one author's edits in the queue, by [`AuthorClass`].
+const MAX_COUNT_PER_AUTHOR: [usize; 3] = [20, 100, 200];
+/// The edits per second that a moderator requests, from guests and from members.
+const REQUESTS_PER_SECOND: [f64; 2] = [0.5, 10.0];
+const REQUEST_BURST: f64 = 200.0;
+/// The time before new edits are offered to the other moderators, by whether a member wrote them.
+const SHARING_DELAYS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
+
+/// The standing of an edit's author. A full queue drops edits of the lowest class first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuthorClass {
+    Guest,
+    /// A guest whose credit at this peer is at least the price of an endorsement.
+    CreditedGuest,
+    Member,
+}
+
+/// Selects edits of the queue. The default selects all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReviewFilter {
+    pub is_proposal: Option<bool>,
+    pub author: Option<PeerId>,
+    pub video: Option<VideoId>,
+    pub author_class: Option<AuthorClass>,
+}
+
+/// An edit that awaits review.
+#[derive(Clone, Debug)]
+pub struct ReviewItem {
+    pub edit: VerifiedEdit,
+    pub is_proposal: bool,
+    pub author_class: AuthorClass,
+    pub credit_bytes: u64,
+    pub received_at_ms: u64,
+}
+
+/// A part of the queue.
+#[derive(Clone, Debug)]
+pub struct ReviewPage {
+    pub items: Vec<ReviewItem>,
+    /// The number of edits that match the filter.
+    pub total_count: usize,
+}
+
+pub(super) struct ReviewQueue {
+    entries: BTreeMap<ShortId, Entry>,
+    request_limits: [TokenBucket; 2],
+}
+
+struct Entry {
+    id: EditId,
+    author: PeerId,
+    video: VideoId,
+    is_proposal: bool,
+    author_class: AuthorClass,
+    received_at_ms: u64,
+}
+
+impl Default for ReviewQueue {
+    fn default() -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            request_limits: REQUESTS_PER_SECOND.map(|rate| TokenBucket::new(rate, REQUEST_BURST)),
+        }
+    }
+}
+
+impl ReviewQueue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn list_offers(&self) -> impl Iterator<Item = (ShortId, bool)> {
+        self.entries
+            .iter()
+            .map(|(id, entry)| (*id, entry.author_class == AuthorClass::Member))
+    }
+
+    /// Returns the oldest edit of the most prolific author in the lowest class, if the queue is
+    /// over its limit.
+    fn choose_eviction(&self) -> Option<EditId> {
+        if self.entries.len() <= MAX_QUEUE_LENGTH {
+            return None;
+        }
+        let mut author_counts = BTreeMap::<PeerId, usize>::new();
+        for entry in self.entries.values() {
+            *author_counts.entry(entry.author).or_default() += 1;
+        }
+        let get_rank = |entry: &&Entry| {
+            (
+                entry.author_class,
+                Reverse(author_counts[&entry.author]),
+                entry.received_at_ms,
+            )
+        };
+        self.entries
+            .values()
+            .min_by_key(get_rank)
+            .map(|entry| entry.id)
+    }
+}
+
+impl Peer {
+    /// Lists `limit` edits of the queue from `offset`: the highest class first, then the oldest.
+    pub fn list_review_queue(
+        &self,
+        filter: ReviewFilter,
+        offset: usize,
+        limit: usize,
+    ) -> Result<ReviewPage, CommandError> {
+        if !self.roles.is_moderator(&self.peer_id()) {
+            return Err(CommandError::NotModerator);
+        }
+        let is_selected = |entry: &&Entry| {
+            filter
+                .is_proposal
+                .is_none_or(|is_proposal| is_proposal == entry.is_proposal)
+                && filter.author.is_none_or(|author| author == entry.author)
+                && filter.video.is_none_or(|video| video == entry.video)
+                && filter
+                    .author_class
+                    .is_none_or(|class| class == entry.author_class)
+                && self.roles.get_role(&entry.author) != Role::Blocked
+        };
+        let mut entries: Vec<_> = self
+            .moderation
+            .queue
+            .entries
+            .values()
+            .filter(is_selected)
+            .collect();
+        entries.sort_by_key(|entry| (Reverse(entry.author_class), entry.received_at_ms));
+        let mut items = Vec::new();
+        for entry in entries.iter().skip(offset).take(limit) {
+            items.extend(
+                self.read_queued_edit(&shorten_id(&entry.id))?
+                    .map(|edit| ReviewItem {
+                        edit,
+                        is_proposal: entry.is_proposal,
+                        author_class: entry.author_class,
+                        credit_bytes: self.get_credit(&entry.author),
+                        received_at_ms: entry.received_at_ms,
+                    }),
+            );
+        }
+        Ok(ReviewPage {
+            items,
+            total_count: entries.len(),
+        })
+    }
+
+    pub(super) fn load_review_queue(&mut self) -> Result<(), StoreError> {
+        let reader = self.reader.clone();
+        visit_metadata(&*reader, Table::Review, &[QUEUE_PREFIX], |(_, value)| {
+            if let Some((edit, author_class, received_at_ms)) = self.decode_queued_edit(&value) {
+                self.index_queued_edit(&edit, author_class, received_at_ms);
+            }
+        })?;
+        if !self.moderation.queue.is_empty() {
+            self.restart_offer_rounds(SHARING_DELAYS[1]);
+        }
+        Ok(())
+    }
+
+    pub(super) fn read_queued_edit(
+        &self,
+        id: &ShortId,
+    ) -> Result<Option<VerifiedEdit>, StoreError> {
+        let Some(entry) = self.moderation.queue.entries.get(id) else {
+            return Ok(None);
+        };
+        let value = self
+            .reader
+            .get_metadata(Table::Review, &make_key(QUEUE_PREFIX, &entry.id.0))?;
+        Ok(value
+            .and_then(|value| self.decode_queued_edit(&value))
+            .map(|(edit, ..)| edit))
+    }
+
+    pub(super) fn handle_review_offer(&mut self, route: &Route, items: &[(ShortId, bool)]) {
+        if !self.roles.is_moderator(&self.peer_id()) {
+            return;
+        }
+        let mut requested_ids = Vec::new();
+        for (id, has_member_author) in items {
+            if self.moderation.queue.entries.contains_key(id)
+                || self.answer_with_decision(route, id)
+            {
+                continue;
+            }
+            if self.moderation.queue.request_limits[usize::from(*has_member_author)]
+                .try_take(self.now, 1.0)
+            {
+                requested_ids.push(*id);
+            }
+        }
+        if !requested_ids.is_empty() {
+            self.send_moderation_message(route, ModerationMessage::Request(requested_ids));
+        }
+    }
+
+    pub(super) fn handle_review_submission(&mut self, edit: Edit) -> Result<(), Violation> {
+        let id = edit.compute_version(&self.community)?.id;
+        if self.roles.is_moderator(&self.peer_id())
+            && self.has_review_capacity(&id, &edit.header.payload.author)
+        {
+            let edit = edit.verify(&self.community)?;
+            self.add_to_review_queue(&edit);
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_to_review_queue(&mut self, edit: &VerifiedEdit) {
+        let id = edit.id();
+        let is_new = self.has_review_capacity(&id, &edit.author())
+            && matches!(
+                self.roles.check_edit(edit),
+                Validity::Pending | Validity::Proposal
+            )
+            && self.get_review_decision(&id) == Ok(None)
+            && self.reader.get_winner(edit.key()).is_ok_and(|winner| {
+                // An outranked pending edit may have been endorsed. A proposal cannot have been.
+                winner.is_none_or(|winner| winner.version() < edit.version() || edit.is_protected())
+            });
+        if !is_new {
+            return;
+        }
+        let author_class = self.classify_author(&edit.author());
+        let value = encode(&(&**edit, author_class, self.unix_ms));
+        self.write_metadata(Table::Review, &make_key(QUEUE_PREFIX, &id.0), Some(value));
+        self.index_queued_edit(edit, author_class, self.unix_ms);
+        if let Some(id) = self.moderation.queue.choose_eviction() {
+            self.remove_from_review_queue(&id);
+        }
+        self.restart_offer_rounds(SHARING_DELAYS[usize::from(author_class == AuthorClass::Member)]);
+    }
+
+    pub(super) fn remove_from_review_queue(&mut self, id: &EditId) {
+        if let Some(entry) = self.moderation.queue.entries.remove(&shorten_id(id)) {
+            self.write_metadata(Table::Review, &make_key(QUEUE_PREFIX, &entry.id.0), None);
+        }
+    }
+
+    fn has_review_capacity(&self, id: &EditId, author: &PeerId) -> bool {
+        let entries = &self.moderation.queue.entries;
+        let author_count = entries
+            .values()
+            .filter(|entry| entry.author == *author)
+            .count();
+        !entries.contains_key(&shorten_id(id))
+            && self.store.is_accepting_writes()
+            && self.roles.get_role(author) != Role::Blocked
+            && author_count < MAX_COUNT_PER_AUTHOR[self.classify_author(author) as usize]
+    }
+
+    fn classify_author(&self, author: &PeerId) -> AuthorClass {
+        if self.roles.is_member(author) {
+            AuthorClass::Member
+        } else if self.get_credit(author) >= self.roles.get_policy().endorsement_price_bytes {
+            AuthorClass::CreditedGuest
+        } else {
+            AuthorClass::Guest
+        }
+    }
+
+    fn index_queued_edit(
+        &mut self,
+        edit: &VerifiedEdit,
+        author_class: AuthorClass,
+        received_at_ms: u64,
+    ) {
+        let entry = Entry {
+            id: edit.id(),
+            author: edit.author(),
+            video: edit.video(),
+            is_proposal: edit.is_protected(),
+            author_class,
+            received_at_ms,
+        };
+        self.moderation
+            .queue
+            .entries
+            .insert(shorten_id(&entry.id), entry);
+    }
+
+    fn decode_queued_edit(&self, value: &[u8]) -> Option<(VerifiedEdit, AuthorClass, u64)> {
+        let (edit, author_class, received_at_ms): (Edit, _, _) = decode(value).ok()?;
+        Some((
+            edit.restore_from_storage(&self.community).ok()?,
+            author_class,
+            received_at_ms,
+        ))
+    }
+}

@@ -1,0 +1,173 @@
+//! Offering pending edits and proposals to the moderators.
+//!
+//! Authors, custodians and moderators all offer what they hold, in rounds at growing intervals. A
+//! moderator answers an offer with a request or with its decision, so the same rounds fill every
+//! moderator's queue and bring decisions to an author that was offline.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bifrost_record::{Edit, EditId, PeerId, Validity, VerifiedEdit, Version, VideoKey};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::{MAX_OFFER_COUNT, ModerationMessage, ModerationTimer};
+use crate::Peer;
+use crate::authority::{ShortId, shorten_id};
+use crate::peer::Timer;
+use crate::routing::{Route, push_bounded};
+use crate::token_bucket::TokenBucket;
+
+/// Limit on the offered edits. Older ones stay saved, and are offered again after a restart.
+const MAX_SUBMISSION_COUNT: usize = 256;
+/// The time before the first round. Most pending edits are endorsed within it.
+const PENDING_DELAY: Duration = Duration::from_secs(5);
+const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
+/// The interval between rounds triples from the first value to the second.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(600);
+/// The offered edits that this peer sends per second, whoever asks for them.
+const SENT_EDITS_PER_SECOND: f64 = 2.0;
+
+pub(super) struct SubmissionState {
+    submissions: VecDeque<Submission>,
+    round_count: u32,
+    /// The consecutive rounds that reached no moderator.
+    failure_count: u32,
+    sent_edits: TokenBucket,
+}
+
+struct Submission {
+    key: VideoKey,
+    version: Version,
+    has_member_author: bool,
+}
+
+impl Default for SubmissionState {
+    fn default() -> Self {
+        Self {
+            submissions: VecDeque::new(),
+            round_count: 0,
+            failure_count: 0,
+            sent_edits: TokenBucket::new(SENT_EDITS_PER_SECOND, MAX_SUBMISSION_COUNT as f64),
+        }
+    }
+}
+
+impl Peer {
+    /// Offers `edit`, which this peer retains, for review until it is decided or outranked.
+    pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
+        let validity = self.roles.check_edit(edit);
+        if !matches!(validity, Validity::Pending | Validity::Proposal)
+            || self.is_submitted(&edit.id())
+            || self
+                .get_review_decision(&edit.id())
+                .is_ok_and(|decision| decision.is_some())
+        {
+            return;
+        }
+        if self.roles.is_moderator(&self.peer_id()) {
+            return self.add_to_review_queue(edit);
+        }
+        let submission = Submission {
+            key: edit.key(),
+            version: *edit.version(),
+            has_member_author: self.roles.is_member(&edit.author()),
+        };
+        // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
+        let is_urgent =
+            submission.has_member_author || self.moderation.submissions.submissions.is_empty();
+        push_bounded(
+            &mut self.moderation.submissions.submissions,
+            submission,
+            MAX_SUBMISSION_COUNT,
+        );
+        if is_urgent {
+            self.restart_offer_rounds(if validity == Validity::Proposal {
+                PROPOSAL_DELAY
+            } else {
+                PENDING_DELAY
+            });
+        }
+    }
+
+    pub(super) fn restart_offer_rounds(&mut self, delay: Duration) {
+        self.moderation.submissions.round_count = 0;
+        self.advance_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+    }
+
+    pub(super) fn is_submitted(&self, id: &EditId) -> bool {
+        self.moderation
+            .submissions
+            .submissions
+            .iter()
+            .any(|submission| submission.version.id == *id)
+    }
+
+    pub(super) fn remove_submission(&mut self, id: &EditId) {
+        self.moderation
+            .submissions
+            .submissions
+            .retain(|submission| submission.version.id != *id);
+    }
+
+    pub(super) fn run_offer_round(&mut self) {
+        let state = &mut self.moderation.submissions;
+        state.submissions.retain(|submission| {
+            let winner = self.reader.get_winner(submission.key).ok().flatten();
+            winner.is_none_or(|winner| *winner.version() < submission.version)
+        });
+        if state.submissions.is_empty() && self.moderation.queue.is_empty() {
+            return;
+        }
+        let interval =
+            (MIN_ROUND_INTERVAL * 3u32.pow(state.round_count.min(6))).min(MAX_ROUND_INTERVAL);
+        let failure_count = state.failure_count;
+        state.round_count = state.round_count.saturating_add(1);
+        state.failure_count = failure_count.saturating_add(1);
+        let delay = interval.mul_f64(self.rng.random_range(0.75..1.25));
+        self.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+        self.contact_moderators(failure_count);
+    }
+
+    pub(super) fn send_review_offer(&mut self, moderator: &PeerId) {
+        let state = &mut self.moderation.submissions;
+        state.failure_count = 0;
+        let submissions = state.submissions.iter();
+        let items = submissions.map(|submission| {
+            (
+                shorten_id(&submission.version.id),
+                submission.has_member_author,
+            )
+        });
+        let items = items
+            .chain(self.moderation.queue.list_offers())
+            .sample(&mut self.rng, MAX_OFFER_COUNT);
+        if let Some(route) = self.find_route(moderator).filter(|_| !items.is_empty()) {
+            self.send_moderation_message(&route, ModerationMessage::Offer(items));
+        }
+    }
+
+    pub(super) fn handle_review_request(&mut self, route: &Route, ids: &[ShortId]) {
+        for id in ids {
+            let state = &mut self.moderation.submissions;
+            if !state.sent_edits.try_take(self.now, 1.0) {
+                return;
+            }
+            let submission = state
+                .submissions
+                .iter()
+                .find(|submission| shorten_id(&submission.version.id) == *id);
+            let edit = match submission {
+                Some(submission) => self.reader.get_edit(&submission.version.id),
+                None => self.read_queued_edit(id),
+            };
+            if let Ok(Some(edit)) = edit {
+                self.send_moderation_message(
+                    route,
+                    ModerationMessage::Submit(Box::new(Edit::clone(&edit))),
+                );
+            }
+        }
+    }
+}
