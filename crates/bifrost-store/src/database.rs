@@ -222,6 +222,11 @@ impl Database {
         Ok(edits.pop().map(|stored| stored.edit))
     }
 
+    pub fn get_stored_time(&self, id: &EditId) -> Result<Option<u64>, StoreError> {
+        let mut edits = self.query_edits("id = ?", [id.0])?;
+        Ok(edits.pop().map(|stored| stored.stored_at_ms))
+    }
+
     pub fn list_versions(
         &self,
         key: VideoKey,

@@ -29,6 +29,16 @@ impl StoreReader for Shared {
         self.database.get_edit(id)
     }
 
+    fn get_stored_time(&self, id: &EditId) -> Result<Option<u64>, StoreError> {
+        let staged_time = (self.state.lock().queue.iter()).find_map(|staged| match &staged.write {
+            Write::Winner { edit, unix_ms } | Write::History { edit, unix_ms } => {
+                (edit.id() == *id).then_some(*unix_ms)
+            }
+            _ => None,
+        });
+        Ok(self.database.get_stored_time(id)?.or(staged_time))
+    }
+
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError> {
         let mut versions: Vec<_> = (self.state.lock().queue.iter().rev())
             .filter_map(|staged| match &staged.write {

@@ -14,6 +14,7 @@ use rand::seq::IteratorRandom;
 use super::{AdmissionMessage, AdmissionTimer, Answer, EndorsementMessage, Wait};
 use crate::authority::{ShortId, shorten_id};
 use crate::message::Violation;
+use crate::packing::AddressedEdit;
 use crate::peer::Timer;
 use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
 use crate::store::Table;
@@ -62,6 +63,8 @@ struct Application {
     edit: VerifiedEdit,
     refused_at: Option<Instant>,
     is_from_attack: bool,
+    /// Whether a member could not unpack the delta, so that requests carry the whole edit.
+    is_base_missing: bool,
     asked_members: Vec<PeerId>,
     /// The member whose answer is outstanding.
     request: Option<(PeerId, Route)>,
@@ -104,6 +107,7 @@ impl Peer {
                         .map(|age| Instant(self.now.0.saturating_sub(age.as_micros() as u64))),
                     // The cause of a refusal before a restart is not known.
                     is_from_attack: refusal_age.is_some(),
+                    is_base_missing: false,
                     asked_members: Vec::new(),
                     request: None,
                     deadline: self.now,
@@ -243,9 +247,19 @@ impl Peer {
         {
             application.asked_members.push(member);
         }
+        let Application {
+            is_from_attack,
+            is_base_missing,
+            ..
+        } = *application;
+        let edit = application.edit.clone();
         let message = EndorsementMessage::Request {
-            edit: Box::new((*application.edit).clone()),
-            is_from_attack: application.is_from_attack,
+            id: shorten_id(&edit.id()),
+            edit: Box::new(match is_base_missing {
+                true => AddressedEdit::pack_whole(&edit),
+                false => self.pack_edit(&edit),
+            }),
+            is_from_attack,
         };
         self.send_endorsement_message(&route, message);
     }
@@ -447,12 +461,16 @@ impl Peer {
                 state.next_search_at = self.now;
                 self.record_refusal(index);
             }
-            Answer::Declined if is_waiting => {
+            Answer::Unresolved if !application.is_base_missing => {
+                application.is_base_missing = true;
+                self.send_endorsement_request(index, member, route.clone());
+            }
+            Answer::Declined | Answer::Unresolved if is_waiting => {
                 application.deadline = self.now + LONG_TIMEOUT;
                 self.remove_route(&member);
                 self.record_refusal(index);
             }
-            Answer::Declined => {}
+            Answer::Declined | Answer::Unresolved => {}
         }
         self.send_endorsement_requests();
         Ok(())

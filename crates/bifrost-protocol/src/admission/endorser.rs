@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bifrost_record::{
-    BlockTarget, Edit, EndorsementKind, PeerId, Role, Validity, VerifiedEdit, Version,
-};
+use bifrost_record::{BlockTarget, EndorsementKind, PeerId, Role, Validity, VerifiedEdit, Version};
 use rand::RngExt;
 
 use super::allowance::{AllowanceMeter, Applicant};
 use super::{AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, Wait};
-use crate::authority::shorten_id;
+use crate::authority::ShortId;
 use crate::message::Violation;
+use crate::packing::{AddressedEdit, UnpackError};
 use crate::routing::{Route, push_bounded};
 use crate::token_bucket::TokenBucket;
 use crate::{Acceptance, Channel, Instant, LinkId, Peer};
@@ -25,7 +24,7 @@ const MAX_COUNTER_STEP: u64 = 4;
 const LINK_REQUESTS_PER_SECOND: f64 = 4.0;
 const LINK_REQUEST_BURST: f64 = 10.0;
 /// The refused requests after which a neighbor that ignores its waits is disconnected.
-const REFUSALS_PER_SECOND: f64 = 0.5;
+const REFUSALS_PER_SECOND: f64 = 4.0;
 const REFUSAL_BURST: f64 = 40.0;
 /// The time in which an endorsement reaches nearly all members.
 const BROADCAST_SECONDS: f64 = 0.1;
@@ -104,12 +103,13 @@ impl Peer {
     pub(super) fn handle_endorsement_request(
         &mut self,
         route: &Route,
-        edit: Edit,
+        id: ShortId,
+        edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<(), Violation> {
-        let version = edit.compute_version(&self.community)?;
-        let answer = self.decide_endorsement(route, edit, &version, is_from_attack)?;
+        let answer = self.decide_endorsement(route, edit, is_from_attack)?;
         if route.is_direct() && matches!(answer, Answer::Wait(_)) {
+            self.metrics.add("endorsement_refusals", "allowance", 1);
             self.record_refused_demand(route.link);
             let now = self.now;
             if !self.get_guest_link(route.link).refusals.try_take(now, 1.0) {
@@ -118,10 +118,7 @@ impl Peer {
                 ));
             }
         }
-        self.send_endorsement_message(
-            route,
-            EndorsementMessage::Answer(shorten_id(&version.id), answer),
-        );
+        self.send_endorsement_message(route, EndorsementMessage::Answer(id, answer));
         Ok(())
     }
 
@@ -129,95 +126,94 @@ impl Peer {
     fn decide_endorsement(
         &mut self,
         route: &Route,
-        edit: Edit,
-        version: &Version,
+        edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<Answer, Violation> {
-        let author = edit.header.payload.author;
-        let can_endorse = self.is_ready()
-            && self.store.is_accepting_writes()
-            && self.roles.is_member(&self.peer_id())
-            && self.roles.get_role(&author) != Role::Blocked;
         let now = self.now;
         let is_over_rate = self
             .get_signing_bucket()
             .is_some_and(|bucket| bucket.get_tokens(now) < 1.0);
-        if !can_endorse || is_over_rate {
+        if is_over_rate
+            || !self.is_ready()
+            || !self.store.is_accepting_writes()
+            || !self.roles.is_member(&self.peer_id())
+        {
             return Ok(Answer::Declined);
         }
-        let Ok(winner) = self
-            .reader
-            .get_winner(edit.header.payload.video.compute_key())
-        else {
-            return Ok(Answer::Declined);
+        let neighbor = self
+            .links
+            .get(&route.link)
+            .filter(|_| route.is_direct())
+            .map(|link| link.peer);
+        let mut refusal = None;
+        if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
+            refusal = self.check_allowance(route.link, is_from_attack).err();
+            if let Some(answer) = refusal.take_if(|_| self.get_credit(&neighbor) == 0) {
+                return Ok(answer);
+            }
+        }
+        let edit = match self.unpack_edit(edit) {
+            Ok(edit) => edit,
+            Err(UnpackError::Unresolved) => return Ok(Answer::Unresolved),
+            Err(UnpackError::Violation(violation)) => return Err(violation),
         };
-        if let Some(winner) = winner.as_ref().filter(|winner| winner.id() == version.id) {
-            return Ok(winner
+        if neighbor != Some(edit.author()) {
+            refusal = Some(Answer::Unpaid);
+        }
+        Ok(self.endorse_verified_edit(route.link, &edit, refusal))
+    }
+
+    /// `refusal` is the answer if the author cannot pay; with `None` the allowance does.
+    fn endorse_verified_edit(
+        &mut self,
+        link: LinkId,
+        edit: &VerifiedEdit,
+        refusal: Option<Answer>,
+    ) -> Answer {
+        let Ok(winner) = self.reader.get_winner(edit.key()) else {
+            return Answer::Declined;
+        };
+        if let Some(winner) = winner.as_ref().filter(|winner| winner.id() == edit.id()) {
+            return winner
                 .endorsement
                 .clone()
                 .map_or(Answer::Declined, |signed| {
                     Answer::AlreadyEndorsed(Box::new(signed))
-                }));
+                });
         }
-        if !is_plausible_successor(version, winner.as_ref().map(VerifiedEdit::version)) {
+        if !is_plausible_successor(edit.version(), winner.as_ref().map(VerifiedEdit::version)) {
             self.metrics.add("endorsement_refusals", "counter", 1);
-            return Ok(Answer::Declined);
+            return Answer::Declined;
         }
-
-        let price_bytes = self.roles.get_policy().endorsement_price_bytes;
-        let is_from_author = route.is_direct()
-            && self
-                .links
-                .get(&route.link)
-                .is_some_and(|link| link.peer == author);
-        let refusal = match is_from_author {
-            true => self.check_allowance(route.link, is_from_attack).err(),
-            false => Some(Answer::Unpaid),
-        };
-        let is_member = self.roles.is_member(&author);
-        let refusal = match refusal {
-            Some(answer) if !is_member && self.get_credit(&author) == 0 => {
-                self.metrics.add("endorsement_refusals", "allowance", 1);
-                return Ok(answer);
-            }
-            refusal => refusal,
-        };
-
-        let edit = edit.verify(&self.community)?;
-        let kind = match self.roles.check_edit(&edit) {
+        match (
+            self.roles.check_edit(edit),
+            self.roles.get_role(&edit.author()),
+        ) {
             // The author does not yet know that it is a member.
-            Validity::Valid if is_member => return Ok(self.publish_for_author(&edit)),
-            Validity::Pending if self.try_spend_received_bytes(&author, price_bytes) => {
-                EndorsementKind::Paid
+            (Validity::Valid, Role::Member) => return self.publish_for_author(edit),
+            (Validity::Pending, Role::Guest) => {}
+            _ => return Answer::Declined,
+        }
+        let price_bytes = self.roles.get_policy().endorsement_price_bytes;
+        let (kind, label) = match refusal {
+            _ if self.try_spend_received_bytes(&edit.author(), price_bytes) => {
+                (EndorsementKind::Paid, "paid")
             }
-            Validity::Pending => match refusal {
-                Some(answer) => return Ok(answer),
-                None => EndorsementKind::Allowance,
-            },
-            _ => return Ok(Answer::Declined),
+            Some(answer) => return answer,
+            None => (EndorsementKind::Allowance, "allowance"),
         };
         if self.take_signing_tokens(1).is_err() {
-            return Ok(Answer::Declined);
+            return Answer::Declined;
         }
-        let edit = self.identity.endorse_edit(&self.community, &edit, kind);
-        if kind == EndorsementKind::Allowance {
-            self.record_own_allowance_use(route.link, &edit);
-        }
-        self.metrics.add(
-            "endorsements",
-            if kind == EndorsementKind::Paid {
-                "paid"
-            } else {
-                "allowance"
-            },
-            1,
-        );
+        self.metrics.add("endorsements", label, 1);
+        let edit = self.identity.endorse_edit(&self.community, edit, kind);
         if kind == EndorsementKind::Paid {
             // A crash must not forget the payment for an endorsement that has left this peer.
             self.run_when_durable(move |peer| drop(peer.publish_edit(&edit)));
-            return Ok(Answer::Published);
+            return Answer::Published;
         }
-        Ok(self.publish_for_author(&edit))
+        self.record_own_allowance_use(link, &edit);
+        self.publish_for_author(&edit)
     }
 
     fn publish_for_author(&mut self, edit: &VerifiedEdit) -> Answer {

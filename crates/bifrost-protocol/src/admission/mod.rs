@@ -5,7 +5,7 @@ mod allowance;
 mod applicant;
 mod endorser;
 
-use bifrost_record::{Edit, Endorsement, Signed};
+use bifrost_record::{Endorsement, Signed};
 use serde::{Deserialize, Serialize};
 
 pub use allowance::AllowanceUsage;
@@ -14,6 +14,7 @@ pub(crate) use endorser::is_plausible_successor;
 
 use crate::authority::ShortId;
 use crate::message::Violation;
+use crate::packing::AddressedEdit;
 use crate::routing::{Route, RoutedContent};
 use crate::{Channel, LinkId, Peer};
 
@@ -42,7 +43,8 @@ pub enum AdmissionMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EndorsementMessage {
     Request {
-        edit: Box<Edit>,
+        id: ShortId,
+        edit: Box<AddressedEdit>,
         /// Whether the edit was first refused during an attack. It then competes only for the
         /// reduced allowance, so that the backlog of an attack is not admitted afterwards.
         is_from_attack: bool,
@@ -63,6 +65,8 @@ pub enum Answer {
     Unpaid,
     /// The member is syncing or busy, or does not find the edit acceptable. Another one may.
     Declined,
+    /// The member lacks the version that the edit was packed against.
+    Unresolved,
 }
 
 /// The time before which the guest should not ask for the allowance again.
@@ -116,9 +120,10 @@ impl Peer {
     ) -> Result<(), Violation> {
         match message {
             EndorsementMessage::Request {
+                id,
                 edit,
                 is_from_attack,
-            } => self.handle_endorsement_request(route, *edit, is_from_attack),
+            } => self.handle_endorsement_request(route, id, &edit, is_from_attack),
             EndorsementMessage::Answer(id, answer) => {
                 self.handle_endorsement_answer(route, id, answer)
             }
