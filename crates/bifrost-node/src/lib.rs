@@ -11,6 +11,7 @@ mod handle;
 mod local_address;
 mod node;
 mod panic;
+mod port_mapping;
 mod worker_pool;
 
 pub use bifrost_transport::{MIN_UPLOAD_BYTES_PER_SECOND, Metrics as TransportMetrics, Traffic};

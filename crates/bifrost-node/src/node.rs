@@ -18,6 +18,7 @@ use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
 use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
 use crate::local_address::resolve_wildcard;
 use crate::panic::AbortOnUnwind;
+use crate::port_mapping::{self, PortMapper};
 use crate::worker_pool::WorkerPool;
 use crate::{Membership, NodeError, NodeHandle, load};
 
@@ -39,7 +40,8 @@ pub struct NodeConfig {
     pub listen_address: SocketAddr,
     /// Cap on sent IP bytes, at least [`crate::MIN_UPLOAD_BYTES_PER_SECOND`].
     pub upload_bytes_per_second: Option<u64>,
-    /// Whether to ask the router to forward the port. Ignored on a loopback or public address.
+    /// Whether to ask the router to forward the port. That happens only with a wildcard
+    /// `listen_address` in a private network, and without an advertised address.
     pub enable_port_mapping: bool,
     /// The node fills in `local_address`.
     pub protocol: bifrost_protocol::Config,
@@ -63,6 +65,7 @@ impl NodeConfig {
 /// A running peer. Dropping it shuts it down.
 pub struct Node {
     handle: NodeHandle,
+    port_mapper: Option<PortMapper>,
     /// `None` once the node has stopped.
     resources: Option<(JoinHandle<Peer>, StoreHandle)>,
 }
@@ -106,7 +109,11 @@ impl Node {
             .register(poll.registry(), SOCKET_TOKEN)
             .map_err(NodeError::System)?;
         let local_address = transport.get_local_address();
-        config.protocol.local_address = Some(resolve_wildcard(local_address));
+        let interface_address = resolve_wildcard(local_address);
+        config.protocol.local_address = Some(interface_address);
+        let needs_port_mapping = config.enable_port_mapping
+            && config.protocol.advertised_address.is_none()
+            && port_mapping::is_applicable(local_address, interface_address);
 
         let peer = Peer::new(PeerSetup {
             config: config.protocol,
@@ -146,10 +153,16 @@ impl Node {
                 event_loop.run()
             })
             .map_err(NodeError::System)?;
-        Ok(Self {
+        let mut node = Self {
             handle,
+            port_mapper: None,
             resources: Some((thread, store.handle)),
-        })
+        };
+        if needs_port_mapping {
+            node.port_mapper =
+                Some(PortMapper::start(node.get_handle()).map_err(NodeError::System)?);
+        }
+        Ok(node)
     }
 
     /// Returns a handle for other threads.
@@ -168,6 +181,7 @@ impl Node {
             return Ok(());
         };
         self.handle.commands.send(Command::ShutDown);
+        self.port_mapper = None;
         // The thread cannot have panicked, because that aborts the process.
         drop(thread.join());
         store

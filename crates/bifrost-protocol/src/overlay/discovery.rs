@@ -52,7 +52,7 @@ pub(super) struct DiscoveryState {
     /// When an unsolicited packet last arrived.
     pub reached_at: Option<Instant>,
     contacted_at: BTreeMap<SocketAddr, Instant>,
-    observed_address: Option<SocketAddr>,
+    pub observed_address: Option<SocketAddr>,
     /// The link whose sample is awaited. Unsolicited samples are ignored.
     sampled_link: Option<LinkId>,
 }
@@ -66,8 +66,9 @@ impl Peer {
     /// Lists addresses for a new ticket: this peer's own, then those of its neighbors.
     pub fn list_ticket_addresses(&self) -> Vec<SocketAddr> {
         let own_addresses = match self.config.advertised_address {
-            Some(address) => [Some(address), None],
+            Some(address) => [Some(address), None, None],
             None => [
+                self.overlay.nat.mapped_address,
                 self.config.local_address,
                 self.overlay.discovery.observed_address,
             ],
@@ -99,6 +100,7 @@ impl Peer {
         [
             self.config.local_address,
             self.config.advertised_address,
+            self.overlay.nat.mapped_address,
             self.overlay.discovery.observed_address,
         ]
         .contains(&Some(address))
@@ -192,6 +194,7 @@ impl Peer {
                 self.record_inbound_packet(address);
                 let load = self.compute_own_load();
                 self.send_probe(address, &Probe::Pong { nonce, load });
+                self.complete_hole_punch(address);
             }
             Ok(Probe::Pong { nonce, load }) => {
                 self.handle_pong_probe(address, u32::from_le_bytes(nonce), load)
@@ -250,6 +253,7 @@ impl Peer {
         };
         if !state.is_inbound && is_plausible_address(address, state.address) {
             self.overlay.discovery.observed_address = Some(address);
+            self.announce_forwarded_port(link);
         }
     }
 
@@ -344,6 +348,7 @@ impl Peer {
         for address in addresses {
             if is_plausible_address(address, source) && !self.is_own_address(address) {
                 self.overlay.book.add_hearsay(address, &mut self.rng);
+                self.consider_hole_punch(link, address);
                 self.consider_sampled_address(address);
             }
         }
@@ -401,7 +406,7 @@ impl Peer {
         }
     }
 
-    fn try_take_probe_token(&mut self, link: LinkId) -> bool {
+    pub(super) fn try_take_probe_token(&mut self, link: LinkId) -> bool {
         self.links
             .get_mut(&link)
             .is_some_and(|state| state.probe_budget.try_take(self.now, 1.0))

@@ -8,6 +8,7 @@ mod address_book;
 mod discovery;
 mod lifecycle;
 mod liveness;
+mod nat;
 mod selection;
 
 use std::collections::BTreeMap;
@@ -82,6 +83,10 @@ pub enum OverlayMessage {
     Suspicion([u8; 4]),
     /// The sender closes this link soon; routes should move off it.
     Closing,
+    /// Asks the receiver to have its neighbor at this address probe the sender.
+    PunchRequest(SocketAddr),
+    /// The sender accepts links on this port of the IP address that the receiver sees.
+    ForwardedPort(u16),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +104,7 @@ pub(crate) struct OverlayState {
     dials: BTreeMap<SocketAddr, selection::Dial>,
     banned_until: BTreeMap<PeerId, Instant>,
     discovery: discovery::DiscoveryState,
+    nat: nat::NatState,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,
@@ -171,6 +177,8 @@ impl Peer {
             OverlayMessage::ProbeRequest(address) => self.handle_probe_request(link, address),
             OverlayMessage::Suspicion(key_prefix) => self.handle_suspicion(link, key_prefix),
             OverlayMessage::Closing => self.mark_closing(link),
+            OverlayMessage::PunchRequest(address) => self.handle_punch_request(link, address),
+            OverlayMessage::ForwardedPort(port) => self.handle_forwarded_port(link, port),
         }
         Ok(())
     }

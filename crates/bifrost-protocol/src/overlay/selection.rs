@@ -171,7 +171,7 @@ impl Peer {
         }
     }
 
-    fn is_connected(&self, address: SocketAddr) -> bool {
+    pub(super) fn is_connected(&self, address: SocketAddr) -> bool {
         self.overlay.dials.contains_key(&address)
             || self
                 .links
@@ -217,7 +217,7 @@ impl Peer {
         )
     }
 
-    fn count_missing_links(&self) -> usize {
+    pub(super) fn count_missing_links(&self) -> usize {
         self.count_vacancies(LinkPurpose::Near).1 + self.count_vacancies(LinkPurpose::Random).1
     }
 

@@ -1,0 +1,87 @@
+//! Starting, running and stopping nodes on loopback.
+
+mod common;
+
+use bifrost_node::{Node, NodeConfig, NodeError, NodeStopped};
+use bifrost_protocol::Event;
+use common::{TestNode, block_on, wait_until};
+use tokio::sync::broadcast::error::TryRecvError;
+
+const LOOPBACK: &str = "127.0.0.1:0";
+
+#[test]
+fn edit_reaches_the_disk_and_the_subscribers_of_every_node() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let ticket = owner.create_ticket();
+    let guests: Vec<_> = (0..4)
+        .map(|_| TestNode::create(Some(&ticket), LOOPBACK, |_| {}))
+        .collect();
+    wait_until("all guests are ready", || {
+        guests
+            .iter()
+            .all(|guest| guest.call(|peer| peer.is_ready() && !peer.list_neighbors().is_empty()))
+    });
+    let subscriptions: Vec<_> = guests
+        .iter()
+        .map(|guest| guest.handle.subscribe())
+        .collect();
+    let edit = owner.submit_edit(1);
+    for (guest, mut events) in guests.iter().zip(subscriptions) {
+        wait_until(
+            "the edit is shown",
+            || matches!(events.try_recv(), Ok(Event::Shown(shown)) if shown.id() == edit.id()),
+        );
+        assert!(guest.has_edit(&edit));
+    }
+}
+
+#[test]
+fn shutdown_flushes_closes_links_and_releases_the_port_and_the_lock() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
+    wait_until("the link is open", || owner.find_neighbor(&guest).is_some());
+    let edit = owner.submit_edit(1);
+    let TestNode {
+        node,
+        handle,
+        directory,
+    } = owner;
+    node.shut_down().unwrap();
+    assert_eq!(block_on(handle.call(|_| ())), Err(NodeStopped));
+    assert!(matches!(
+        handle.subscribe().try_recv(),
+        Err(TryRecvError::Closed)
+    ));
+    wait_until("the link is closed", || {
+        guest.call(|peer| peer.list_neighbors().is_empty())
+    });
+
+    let owner = TestNode::start(directory, handle.get_local_address(), |_| {});
+    assert!(owner.has_edit(&edit));
+    wait_until("the link is open again", || {
+        guest.find_neighbor(&owner).is_some()
+    });
+}
+
+#[test]
+fn locked_directory_busy_port_and_low_cap_are_errors() {
+    let running = TestNode::create(None, LOOPBACK, |_| {});
+    let busy_address = running.handle.get_local_address();
+    let result = Node::start(NodeConfig::new(running.directory.path(), busy_address));
+    assert!(matches!(result, Err(NodeError::OpenStore(_))));
+
+    let directory = tempfile::tempdir().unwrap();
+    bifrost_node::init(directory.path(), "Test").unwrap();
+    let error = Node::start(NodeConfig::new(directory.path(), busy_address))
+        .err()
+        .unwrap();
+    assert!(
+        error.to_string().contains(&busy_address.to_string()),
+        "{error}"
+    );
+
+    let mut config = NodeConfig::new(directory.path(), LOOPBACK.parse().unwrap());
+    config.upload_bytes_per_second = Some(10);
+    let error = Node::start(config).err().unwrap();
+    assert!(error.to_string().contains("below the minimum"), "{error}");
+}

@@ -1,0 +1,126 @@
+//! Links to peers behind NAT: hole punching, and ports that a router forwards.
+//!
+//! A peer that lacks neighbors, and learns from a sample of an address that does not answer, probes
+//! it and asks the sample's sender to have that peer probe back. Each probe opens its sender's NAT
+//! for the other. The address then answers like any other candidate, and the link is direct.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::{OverlayMessage, OverlayTimer};
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// How long the other peer's probe is awaited. A later sample starts the next attempt.
+const PUNCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the bytes that are wasted on NATs that choose a new port for every destination.
+const MAX_PUNCH_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct NatState {
+    /// The start of each hole punch in progress.
+    punches: BTreeMap<SocketAddr, Instant>,
+    /// The public address that the router has agreed to forward to this peer.
+    pub mapped_address: Option<SocketAddr>,
+}
+
+impl Peer {
+    /// Sets the public address that the router forwards to this peer, or clears it.
+    pub fn set_mapped_address(&mut self, address: Option<SocketAddr>) {
+        self.overlay.nat.mapped_address = address;
+        for link in self.list_link_ids() {
+            self.announce_forwarded_port(link);
+        }
+        self.advance_overlay_timer(OverlayTimer::Reachability, Duration::from_secs(1));
+    }
+
+    /// Names the forwarded port to a neighbor that this peer dialed, because the NAT may have given
+    /// the link another one. A forwarded port on another IP address is of no use to that neighbor.
+    pub(super) fn announce_forwarded_port(&mut self, link: LinkId) {
+        let forwarded_address = self
+            .config
+            .advertised_address
+            .or(self.overlay.nat.mapped_address);
+        if let Some((forwarded, observed)) =
+            forwarded_address.zip(self.overlay.discovery.observed_address)
+            && forwarded.ip() == observed.ip()
+            && self.links.get(&link).is_some_and(|state| !state.is_inbound)
+        {
+            self.send(
+                link,
+                Channel::Control,
+                OverlayMessage::ForwardedPort(forwarded.port()),
+            );
+        }
+    }
+
+    /// Samples and reachability tests use the new address. The transport keeps the link's own.
+    pub(super) fn handle_forwarded_port(&mut self, link: LinkId, port: u16) {
+        if let Some(state) = self
+            .links
+            .get_mut(&link)
+            .filter(|state| state.is_inbound && port != 0)
+        {
+            state.address.set_port(port);
+        }
+    }
+
+    /// The neighbor on `link` listed `address` in a sample. Starts a hole punch if an earlier probe
+    /// went unanswered, and this peer lacks neighbors.
+    pub(super) fn consider_hole_punch(&mut self, link: LinkId, address: SocketAddr) {
+        let now = self.now;
+        self.overlay
+            .nat
+            .punches
+            .retain(|_, started_at| now - *started_at < PUNCH_TIMEOUT);
+        let is_silent = self
+            .overlay
+            .book
+            .entries
+            .get(&address)
+            .is_some_and(|entry| entry.failure_count > 0);
+        let punches = &self.overlay.nat.punches;
+        if is_silent
+            && punches.len() < MAX_PUNCH_COUNT
+            && !punches.contains_key(&address)
+            && self.count_missing_links() > 0
+            && !self.is_connected(address)
+        {
+            self.overlay.nat.punches.insert(address, now);
+            self.metrics.add("hole_punches", "started", 1);
+            self.send_ping_probe(address);
+            self.send(
+                link,
+                Channel::Datagram,
+                OverlayMessage::PunchRequest(address),
+            );
+        }
+    }
+
+    /// Names only the requester's own address to the target, so a request cannot aim probes at a
+    /// third host.
+    pub(super) fn handle_punch_request(&mut self, link: LinkId, address: SocketAddr) {
+        let target = self
+            .links
+            .iter()
+            .find(|(id, state)| **id != link && state.address == address);
+        if let Some((&target, _)) = target
+            && self.try_take_probe_token(link)
+        {
+            let requester_address = self.links[&link].address;
+            self.send(
+                target,
+                Channel::Datagram,
+                OverlayMessage::ProbeRequest(requester_address),
+            );
+        }
+    }
+
+    /// A probe arrived from `address`. If that completes a hole punch, a new probe now gets through.
+    pub(super) fn complete_hole_punch(&mut self, address: SocketAddr) {
+        if self.overlay.nat.punches.remove(&address).is_some() {
+            self.metrics.add("hole_punches", "completed", 1);
+            self.send_ping_probe(address);
+        }
+    }
+}
