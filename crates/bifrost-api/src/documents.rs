@@ -1,0 +1,82 @@
+//! The JSON forms of a version and of an edit's status.
+
+use bifrost_protocol::custody::{CustodyStatus, SaveState, Visibility};
+use bifrost_record::{EditId, PeerId, VerifiedEdit};
+use serde::Serialize;
+
+use crate::problem::ApiResult;
+use crate::state::ApiState;
+
+/// One version of a description.
+#[derive(Serialize)]
+pub(crate) struct VersionDocument {
+    video_id: String,
+    title: String,
+    tags: Vec<String>,
+    synopsis: String,
+    edit_id: EditId,
+    author: PeerId,
+    version: String,
+    protected: bool,
+    fix: bool,
+    deleted: bool,
+    summary: String,
+    parent: Option<EditId>,
+    endorser: Option<PeerId>,
+    timestamp_ms: u64,
+}
+
+/// A version, with its durability and its visibility.
+#[derive(Serialize)]
+pub(crate) struct EditStatusDocument {
+    #[serde(flatten)]
+    version: VersionDocument,
+    pub state: SaveState,
+    acknowledged_by: Vec<PeerId>,
+    pub visibility: Visibility,
+}
+
+impl From<&VerifiedEdit> for VersionDocument {
+    fn from(edit: &VerifiedEdit) -> Self {
+        Self {
+            video_id: edit.video().to_string(),
+            title: edit.body.title.clone(),
+            tags: edit.body.tags.clone(),
+            synopsis: edit.body.synopsis.clone(),
+            edit_id: edit.id(),
+            author: edit.author(),
+            version: edit.version().to_string(),
+            protected: edit.is_protected(),
+            fix: edit.is_fix(),
+            deleted: edit.body.deleted,
+            summary: edit.body.summary.clone(),
+            parent: edit.parent(),
+            endorser: (edit.endorsement.as_ref()).map(|signed| signed.payload.endorser),
+            timestamp_ms: edit.header.payload.timestamp_ms,
+        }
+    }
+}
+
+impl EditStatusDocument {
+    /// Returns the status of `edit`. Its visibility follows from the durable winner.
+    pub async fn load(state: &ApiState, edit: &VerifiedEdit) -> ApiResult<Self> {
+        let id = edit.id();
+        let (custody, roles) = state
+            .call(move |peer| (peer.get_custody_status(&id), peer.get_roles().clone()))
+            .await?;
+        let CustodyStatus {
+            state: save_state,
+            acknowledged_by,
+        } = custody?;
+        let winner = state.get_reader().get_winner(&edit.video())?;
+        let winner = winner.map(|stored| stored.edit);
+        // The winner may carry an endorsement that the caller's copy lacks.
+        let edit = (winner.as_ref().filter(|winner| winner.id() == id)).unwrap_or(edit);
+        Ok(Self {
+            version: edit.into(),
+            state: save_state,
+            acknowledged_by,
+            visibility: Visibility::compute(edit, winner.as_ref(), &roles),
+        })
+    }
+}

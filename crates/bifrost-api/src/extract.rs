@@ -1,0 +1,66 @@
+//! Extractors that handlers share.
+
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use bifrost_record::VideoId;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::parse_video_id;
+use crate::problem::Problem;
+use crate::state::ApiState;
+
+/// A JSON body, whatever the `Content-Type`. An empty body counts as `{}`.
+pub(crate) struct JsonBody<T>(pub T);
+
+/// The path's only parameter, as a video id in any spelling.
+pub(crate) struct VideoPath(pub VideoId);
+
+/// Proof that the peer is ready, or that the caller chose `?local=true`. Every handler that shows
+/// descriptions takes it; while the peer is `syncing` it waits briefly, then answers 503.
+pub(crate) struct Readable {
+    pub is_local: bool,
+}
+
+#[derive(Deserialize)]
+struct LocalQuery {
+    #[serde(default)]
+    local: bool,
+}
+
+impl<T: DeserializeOwned> FromRequest<ApiState> for JsonBody<T> {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, state: &ApiState) -> Result<Self, Response> {
+        let bytes = Bytes::from_request(request, state).await;
+        let bytes = bytes.map_err(IntoResponse::into_response)?;
+        let axum::Json(value) = axum::Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes })
+            .map_err(IntoResponse::into_response)?;
+        Ok(Self(value))
+    }
+}
+
+impl FromRequestParts<ApiState> for VideoPath {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, Problem> {
+        let path = Path::<String>::from_request_parts(parts, state).await;
+        Ok(Self(parse_video_id(&path.map_err(Problem::bad_request)?)?))
+    }
+}
+
+impl FromRequestParts<ApiState> for Readable {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, Problem> {
+        let query = Query::<LocalQuery>::try_from_uri(&parts.uri).map_err(Problem::bad_request)?;
+        if !query.local {
+            state.wait_until_ready().await?;
+        }
+        Ok(Self {
+            is_local: query.local,
+        })
+    }
+}

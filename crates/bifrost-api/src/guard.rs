@@ -1,0 +1,94 @@
+//! The checks that every request passes: `Host`, then `Origin`, then the token.
+
+use std::net::IpAddr;
+
+use axum::extract::{Request, State};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use subtle::ConstantTimeEq;
+
+use crate::problem::Problem;
+use crate::state::ApiState;
+
+/// Refuses a request from a foreign site or without the token.
+pub(crate) async fn check_request(
+    State(state): State<ApiState>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let headers = request.headers();
+    let verdict = check_site(headers).and_then(|()| check_token(headers, state.get_token()));
+    let mut response = match verdict {
+        Ok(()) => next.run(request).await,
+        Err(problem) => problem.into_response(),
+    };
+    let headers = response.headers_mut();
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    headers.insert(
+        header::X_CONTENT_TYPE_OPTIONS,
+        HeaderValue::from_static("nosniff"),
+    );
+    response
+}
+
+/// The `Host` check stops DNS rebinding, and the `Origin` check stops other sites' scripts.
+fn check_site(headers: &HeaderMap) -> Result<(), Problem> {
+    let host = (headers.get(header::HOST))
+        .and_then(|value| value.to_str().ok())
+        .filter(|host| is_loopback_host(host))
+        .ok_or_else(|| {
+            let detail = "the Host header must be localhost or a loopback address";
+            Problem::new(StatusCode::FORBIDDEN, "foreign_host", detail)
+        })?;
+    match headers.get(header::ORIGIN) {
+        Some(origin) if *origin != format!("http://{host}") => Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "foreign_origin",
+            "the Origin header names another site",
+        )),
+        _ => Ok(()),
+    }
+}
+
+fn is_loopback_host(host: &str) -> bool {
+    let is_loopback_name = |name: &str| {
+        let address = name.trim_matches(['[', ']']).parse::<IpAddr>();
+        name.eq_ignore_ascii_case("localhost") || address.is_ok_and(|ip| ip.is_loopback())
+    };
+    !host.contains('@')
+        && (host.parse::<Authority>()).is_ok_and(|authority| is_loopback_name(authority.host()))
+}
+
+fn check_token(headers: &HeaderMap, expected_token: &str) -> Result<(), Problem> {
+    let is_authorized = (headers.get(header::AUTHORIZATION))
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .is_some_and(|(_, token)| token.trim().as_bytes().ct_eq(expected_token.as_bytes()).into());
+    if is_authorized {
+        return Ok(());
+    }
+    Err(Problem::new(
+        StatusCode::UNAUTHORIZED,
+        "unauthorized",
+        "send the header `Authorization: Bearer TOKEN`, with the token from api.json in the data \
+         directory; it changes at every start",
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_loopback_host;
+
+    #[test]
+    fn only_loopback_hosts_are_accepted() {
+        for host in ["127.0.0.1:80", "127.3.2.1", "[::1]:9", "LocalHost:1"] {
+            assert!(is_loopback_host(host), "{host}");
+        }
+        let foreign_hosts = ["", "example.org", "127.0.0.1.example.org", "a@localhost"];
+        for host in foreign_hosts {
+            assert!(!is_loopback_host(host), "{host}");
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! The HTTP API of a peer.
+//!
+//! It listens on loopback only, and every request needs the token from `api.json`. Descriptions
+//! are read from durable state alone, so no reply shows a version that a crash could take back.
+
+mod documents;
+mod extract;
+mod guard;
+mod problem;
+mod routes;
+mod server;
+mod state;
+mod video_id;
+
+pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint};
+pub use video_id::{InvalidVideoId, parse_video_id};

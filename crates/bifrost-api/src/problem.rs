@@ -1,0 +1,184 @@
+//! Errors as RFC 9457 problem documents.
+
+use std::time::Duration;
+
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bifrost_node::NodeStopped;
+use bifrost_protocol::custody::SubmitError;
+use bifrost_protocol::store::StoreError;
+use bifrost_record::RecordError;
+use serde::Serialize;
+use serde_json::{Map, Value, json};
+
+use crate::InvalidVideoId;
+
+const CONTENT_TYPE: &str = "application/problem+json";
+/// Limit on the text that is copied from a framework's error reply.
+const MAX_PLAIN_ERROR_BYTES: usize = 4096;
+
+/// The result of a handler.
+pub(crate) type ApiResult<T> = Result<T, Problem>;
+
+/// An error reply. Besides the standard members it has `code`, a stable name for programs.
+#[derive(Debug)]
+pub(crate) struct Problem {
+    status: StatusCode,
+    code: &'static str,
+    detail: String,
+    retry_after: Option<Duration>,
+    extensions: Map<String, Value>,
+}
+
+impl Problem {
+    pub fn new(status: StatusCode, code: &'static str, detail: impl ToString) -> Self {
+        Self {
+            status,
+            code,
+            detail: detail.to_string(),
+            retry_after: None,
+            extensions: Map::new(),
+        }
+    }
+
+    /// Returns a 400 problem.
+    pub fn bad_request(detail: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", detail)
+    }
+
+    /// Returns a 403 problem: this peer's role does not permit the action.
+    pub fn forbidden(detail: impl ToString) -> Self {
+        Self::new(StatusCode::FORBIDDEN, "forbidden", detail)
+    }
+
+    /// Returns a 404 problem.
+    pub fn not_found(detail: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", detail)
+    }
+
+    /// Returns a 500 problem.
+    pub fn internal(detail: impl ToString) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal_error", detail)
+    }
+
+    /// Adds a `Retry-After` header.
+    pub fn with_retry_after(mut self, delay: Duration) -> Self {
+        self.retry_after = Some(delay);
+        self
+    }
+
+    /// Adds the members of `extensions`, which must serialize as an object.
+    pub fn with_extensions(mut self, extensions: impl Serialize) -> Self {
+        if let Value::Object(members) = json!(extensions) {
+            self.extensions.extend(members);
+        }
+        self
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut document = json!({
+            "type": "about:blank",
+            "title": self.status.canonical_reason(),
+            "status": self.status.as_u16(),
+            "code": self.code,
+            "detail": self.detail,
+        });
+        for (name, value) in self.extensions {
+            document[name] = value;
+        }
+        let content_type = [(header::CONTENT_TYPE, CONTENT_TYPE)];
+        let mut response = (self.status, content_type, document.to_string()).into_response();
+        let headers = response.headers_mut();
+        if let Some(delay) = self.retry_after {
+            headers.insert(header::RETRY_AFTER, (delay.as_secs_f64().ceil() as u64).into());
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+/// Turns the plain-text errors of the router and of its extractors into problem documents.
+pub(crate) async fn convert_plain_error(response: Response) -> Response {
+    let is_problem = (response.headers().get(header::CONTENT_TYPE)).is_some_and(|value| value == CONTENT_TYPE);
+    let status = response.status();
+    if status.as_u16() < 400 || is_problem {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, MAX_PLAIN_ERROR_BYTES).await;
+    let text = String::from_utf8_lossy(&text.unwrap_or_default()).into_owned();
+    let problem = match status {
+        StatusCode::NOT_FOUND => Problem::new(status, "unknown_path", "the API has no such path"),
+        StatusCode::METHOD_NOT_ALLOWED => Problem::new(
+            status,
+            "method_not_allowed",
+            "the Allow header lists the methods of this path",
+        ),
+        StatusCode::PAYLOAD_TOO_LARGE => Problem::new(status, "too_large", text),
+        _ => Problem::new(status, "bad_request", text),
+    };
+    parts.headers.remove(header::CONTENT_LENGTH);
+    parts.headers.remove(header::CONTENT_TYPE);
+    (parts.headers, problem).into_response()
+}
+
+impl From<NodeStopped> for Problem {
+    fn from(error: NodeStopped) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", error)
+    }
+}
+
+impl From<StoreError> for Problem {
+    fn from(error: StoreError) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "store_failed", error)
+    }
+}
+
+impl From<InvalidVideoId> for Problem {
+    fn from(error: InvalidVideoId) -> Self {
+        Self::bad_request(error)
+    }
+}
+
+impl From<RecordError> for Problem {
+    fn from(error: RecordError) -> Self {
+        match error {
+            RecordError::InvalidId { .. } => Self::bad_request(error),
+            _ => Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_record", error),
+        }
+    }
+}
+
+impl From<SubmitError> for Problem {
+    fn from(error: SubmitError) -> Self {
+        let create_unavailable = |code| {
+            Self::new(StatusCode::SERVICE_UNAVAILABLE, code, &error)
+                .with_retry_after(Duration::from_secs(1))
+        };
+        match error {
+            SubmitError::Syncing => create_unavailable("syncing"),
+            SubmitError::StoreBusy => create_unavailable("store_busy"),
+            SubmitError::Blocked | SubmitError::NotModerator | SubmitError::NotMember => {
+                Self::forbidden(error)
+            }
+            SubmitError::NotFound(_) => Self::not_found(error),
+            SubmitError::ParentConflict { winner, .. } => {
+                Self::new(StatusCode::CONFLICT, "parent_conflict", error)
+                    .with_extensions(json!({ "winner": winner }))
+            }
+            SubmitError::RateLimited(delay) => {
+                Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", error)
+                    .with_retry_after(delay)
+            }
+            SubmitError::Invalid(_) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_record", error)
+            }
+            SubmitError::Record(error) => error.into(),
+            SubmitError::Store(error) => error.into(),
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The handlers, one file per resource. Each file has a `create_router` function.
+
+use axum::Router;
+
+use crate::state::ApiState;
+
+macro_rules! merge_routers {
+    ($($module:ident,)*) => {
+        pub(crate) fn create_router() -> Router<ApiState> {
+            Router::new()$(.merge($module::create_router()))*
+        }
+    };
+}
+
+mod edits;
+mod events;
+mod metrics;
+mod records;
+mod status;
+mod videos;
+
+merge_routers! {
+    edits,
+    events,
+    metrics,
+    records,
+    status,
+    videos,
+}

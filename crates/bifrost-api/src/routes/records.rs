@@ -1,0 +1,29 @@
+//! Submission of a signed record, under the same validation as gossip.
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use bifrost_record::Record;
+use serde_json::{Value, json};
+
+use crate::documents::EditStatusDocument;
+use crate::problem::{ApiResult, Problem};
+use crate::state::ApiState;
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new().route("/v1/records", post(submit_record))
+}
+
+async fn submit_record(State(state): State<ApiState>, bytes: Bytes) -> ApiResult<Json<Value>> {
+    let record = Record::from_bytes(&bytes)?;
+    state.wait_until_ready().await?;
+    match record {
+        Record::Edit(edit) => {
+            let edit = state.call(|peer| peer.submit_foreign_edit(*edit)).await??;
+            state.wait_until_durable().await?;
+            Ok(Json(json!(EditStatusDocument::load(&state, &edit).await?)))
+        }
+        Record::Authority(_) => Err(Problem::bad_request("the record is not an edit")),
+    }
+}

@@ -1,0 +1,61 @@
+//! The peer's state and its neighbors.
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use bifrost_record::Role;
+use data_encoding::HEXLOWER;
+use serde_json::{Value, json};
+
+use crate::problem::ApiResult;
+use crate::state::ApiState;
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new()
+        .route("/v1/status", get(get_status))
+        .route("/v1/neighbors", get(list_neighbors))
+}
+
+async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+    let mut status = state
+        .call(|peer| {
+            let role = peer.get_roles().get_role(&peer.peer_id());
+            json!({
+                "peer_id": peer.peer_id(),
+                "role": role.min(Role::Moderator),
+                "is_owner": role == Role::Owner,
+                "state": if peer.is_ready() { "ready" } else { "syncing" },
+                "community_id": peer.get_charter().community_id(),
+                "community_name": peer.get_charter().name,
+                "neighbor_count": peer.list_neighbors().len(),
+                "transfer_pair_count": 0,
+                "has_queued_edits": peer.has_queued_edits(),
+                "is_archive": peer.is_archive(),
+                "release": env!("CARGO_PKG_VERSION"),
+            })
+        })
+        .await?;
+    // Read after `state`, so that a `ready` status never has the digest of an earlier moment.
+    let summary = state.get_reader().get_summary();
+    status["video_count"] = summary.video_count.into();
+    status["catalog_digest"] = HEXLOWER.encode(&summary.catalog_digest).into();
+    status["listen_address"] = json!(state.get_node().get_local_address());
+    status["write_error"] = json!(state.get_reader().get_metrics().write_error);
+    Ok(Json(status))
+}
+
+async fn list_neighbors(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+    let neighbors = state.call(|peer| peer.list_neighbors()).await?;
+    let documents = neighbors.iter().map(|neighbor| {
+        json!({
+            "peer_id": neighbor.peer,
+            "role": neighbor.role.min(Role::Moderator),
+            "state": if neighbor.is_ready { "ready" } else { "syncing" },
+            "address": neighbor.address,
+            "is_inbound": neighbor.is_inbound,
+            "round_trip_ms": neighbor.round_trip.as_micros() as f64 / 1000.0,
+            "age_ms": neighbor.age.as_millis(),
+        })
+    });
+    Ok(Json(json!({ "neighbors": documents.collect::<Vec<_>>() })))
+}

@@ -1,0 +1,273 @@
+//! Reading and editing descriptions.
+
+use std::time::Duration;
+
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use bifrost_protocol::Event;
+use bifrost_protocol::custody::{Change, EditRequest, SaveState, SubmitError};
+use bifrost_record::{EditId, VerifiedEdit, VideoId};
+use bifrost_store::StoredEdit;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::documents::{EditStatusDocument, VersionDocument};
+use crate::extract::{JsonBody, Readable, VideoPath};
+use crate::problem::{ApiResult, Problem};
+use crate::state::{ApiState, wait_for_event};
+
+const DEFAULT_SAVE_TIMEOUT_MS: u64 = 10_000;
+const MAX_SAVE_TIMEOUT_MS: u64 = 3_600_000;
+const DEFAULT_PAGE_LENGTH: usize = 50;
+const MAX_PAGE_LENGTH: usize = 1000;
+/// The pause before an edit is submitted again to a store that is catching up.
+const STORE_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Members of a `GET` reply that a client may send back unchanged. They have no effect.
+const READ_ONLY_FIELDS: [&str; 9] = [
+    "video_id",
+    "edit_id",
+    "author",
+    "version",
+    "protected",
+    "fix",
+    "deleted",
+    "endorser",
+    "timestamp_ms",
+];
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new()
+        .route(
+            "/v1/videos/{video_id}",
+            get(get_video)
+                .put(put_video)
+                .patch(patch_video)
+                .delete(delete_video),
+        )
+        .route("/v1/videos/{video_id}/history", get(list_history))
+        .route("/v1/changes", get(list_changes))
+}
+
+#[derive(Deserialize)]
+struct EditBody {
+    title: Option<String>,
+    tags: Option<Vec<String>>,
+    synopsis: Option<String>,
+    summary: Option<String>,
+    parent: Option<EditId>,
+    protect: Option<bool>,
+    #[serde(flatten)]
+    other_fields: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
+struct SaveQuery {
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct PageQuery {
+    limit: Option<usize>,
+    before: Option<u64>,
+}
+
+/// A version, and when this peer stored it.
+#[derive(Serialize)]
+struct StoredDocument {
+    #[serde(flatten)]
+    version: VersionDocument,
+    stored_at_ms: u64,
+}
+
+type EditReply = ApiResult<(StatusCode, Json<EditStatusDocument>)>;
+
+impl EditBody {
+    /// Refuses a misspelled field, which would otherwise erase or keep the wrong text.
+    fn into_request(self, video: VideoId, change: Change) -> ApiResult<EditRequest> {
+        let mut names = self.other_fields.keys();
+        if let Some(name) = names.find(|name| !READ_ONLY_FIELDS.contains(&name.as_str())) {
+            return Err(Problem::bad_request(format!(
+                "unknown field {name:?}; expected title, tags, synopsis, summary, parent or protect"
+            )));
+        }
+        Ok(EditRequest {
+            summary: self.summary.unwrap_or_default(),
+            parent: self.parent,
+            protect: self.protect,
+            ..EditRequest::new(video, change)
+        })
+    }
+}
+
+impl PageQuery {
+    fn get_limit(&self) -> usize {
+        (self.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).clamp(1, MAX_PAGE_LENGTH)
+    }
+}
+
+impl From<&StoredEdit> for StoredDocument {
+    fn from(stored: &StoredEdit) -> Self {
+        Self {
+            version: (&stored.edit).into(),
+            stored_at_ms: stored.stored_at_ms,
+        }
+    }
+}
+
+async fn get_video(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    _: Readable,
+) -> ApiResult<Json<VersionDocument>> {
+    match state.get_reader().get_winner(&video)? {
+        None => Err(SubmitError::NotFound(video).into()),
+        Some(StoredEdit { edit, .. }) if edit.body.deleted => Err(Problem::not_found(format!(
+            "the description of video {video} was deleted"
+        ))
+        .with_extensions(json!({ "edit_id": edit.id(), "version": edit.version().to_string() }))),
+        Some(stored) => Ok(Json((&stored.edit).into())),
+    }
+}
+
+async fn put_video(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    Query(query): Query<SaveQuery>,
+    readable: Readable,
+    JsonBody(mut body): JsonBody<EditBody>,
+) -> EditReply {
+    let change = Change::Replace {
+        title: (body.title.take()).ok_or_else(|| Problem::bad_request("missing field \"title\""))?,
+        tags: body.tags.take().unwrap_or_default(),
+        synopsis: body.synopsis.take().unwrap_or_default(),
+    };
+    save_edit(&state, body.into_request(video, change)?, query, readable).await
+}
+
+async fn patch_video(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    Query(query): Query<SaveQuery>,
+    readable: Readable,
+    JsonBody(mut body): JsonBody<EditBody>,
+) -> EditReply {
+    let is_empty = body.title.is_none()
+        && body.tags.is_none()
+        && body.synopsis.is_none()
+        && body.protect.is_none();
+    let change = Change::Patch {
+        title: body.title.take(),
+        tags: body.tags.take(),
+        synopsis: body.synopsis.take(),
+    };
+    let request = body.into_request(video, change)?;
+    if is_empty {
+        return Err(Problem::bad_request(
+            "nothing to change; expected title, tags, synopsis or protect",
+        ));
+    }
+    save_edit(&state, request, query, readable).await
+}
+
+async fn delete_video(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    Query(query): Query<SaveQuery>,
+    readable: Readable,
+    JsonBody(body): JsonBody<EditBody>,
+) -> EditReply {
+    let request = body.into_request(video, Change::Delete)?;
+    save_edit(&state, request, query, readable).await
+}
+
+/// Submits `request`, and waits until it is saved or the timeout ends. Even with no timeout, the
+/// reply waits until the edit is on this peer's disk.
+async fn save_edit(
+    state: &ApiState,
+    mut request: EditRequest,
+    query: SaveQuery,
+    readable: Readable,
+) -> EditReply {
+    let timeout_ms = (query.timeout_ms.unwrap_or(DEFAULT_SAVE_TIMEOUT_MS)).min(MAX_SAVE_TIMEOUT_MS);
+    let deadline = Instant::now() + Duration::from_millis(timeout_ms);
+    request.allow_while_syncing = readable.is_local;
+    let edit = submit_with_retries(state, request, deadline).await?;
+    let id = edit.id();
+    let mut events = state.get_node().subscribe();
+    let wait_until_saved = async {
+        while state.call(move |peer| peer.get_custody_status(&id)).await??.state != SaveState::Saved {
+            let is_relevant = |event: &Event| matches!(event, Event::EditStatusChanged(changed_id) if *changed_id == id);
+            wait_for_event(&mut events, is_relevant).await?;
+        }
+        ApiResult::Ok(())
+    };
+    match timeout_at(deadline, wait_until_saved).await {
+        Ok(result) => result?,
+        Err(_) => (state.wait_until_durable().await)
+            .map_err(|problem| problem.with_extensions(json!({ "edit_id": id })))?,
+    }
+    let status = EditStatusDocument::load(state, &edit).await?;
+    let status_code = match status.state {
+        SaveState::Saved => StatusCode::CREATED,
+        SaveState::Queued => StatusCode::ACCEPTED,
+    };
+    Ok((status_code, Json(status)))
+}
+
+/// Waits for the grant's rate and for the store, as long as `deadline` permits.
+async fn submit_with_retries(
+    state: &ApiState,
+    request: EditRequest,
+    deadline: Instant,
+) -> ApiResult<VerifiedEdit> {
+    loop {
+        let attempt = request.clone();
+        let error = match state.call(|peer| peer.submit_edit(attempt)).await? {
+            Ok(edit) => return Ok(edit),
+            Err(error) => error,
+        };
+        let delay = match error {
+            SubmitError::RateLimited(delay) => delay,
+            SubmitError::StoreBusy => STORE_RETRY_DELAY,
+            _ => return Err(error.into()),
+        };
+        if delay > deadline.saturating_duration_since(Instant::now()) {
+            return Err(error.into());
+        }
+        sleep(delay).await;
+    }
+}
+
+async fn list_history(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    Query(query): Query<PageQuery>,
+    _: Readable,
+) -> ApiResult<Json<Value>> {
+    let mut versions = state
+        .read_blocking(move |reader| reader.list_versions(&video, query.get_limit()))
+        .await?;
+    if versions.is_empty() {
+        return Err(SubmitError::NotFound(video).into());
+    }
+    versions.sort_by(|left, right| right.edit.version().cmp(left.edit.version()));
+    let documents: Vec<StoredDocument> = versions.iter().map(Into::into).collect();
+    Ok(Json(json!({ "versions": documents })))
+}
+
+async fn list_changes(
+    State(state): State<ApiState>,
+    Query(query): Query<PageQuery>,
+    _: Readable,
+) -> ApiResult<Json<Value>> {
+    let limit = query.get_limit();
+    let changes = state
+        .read_blocking(move |reader| reader.list_recent_changes(query.before, limit))
+        .await?;
+    let next_before = changes.get(limit - 1).map(|stored| stored.position);
+    let documents: Vec<StoredDocument> = changes.iter().map(Into::into).collect();
+    Ok(Json(json!({ "changes": documents, "next_before": next_before })))
+}

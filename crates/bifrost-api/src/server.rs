@@ -1,0 +1,111 @@
+//! The listening socket, and the file through which clients find it.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+
+use axum::extract::DefaultBodyLimit;
+use axum::middleware;
+use axum::serve::ListenerExt;
+use bifrost_node::{NodeError, NodeHandle};
+use data_encoding::HEXLOWER;
+use serde::{Deserialize, Serialize};
+
+use crate::state::ApiState;
+use crate::{guard, problem, routes};
+
+/// The file, in the data directory, that holds the [`Endpoint`] of the running peer.
+pub const ENDPOINT_FILE_NAME: &str = "api.json";
+
+/// Limit on a buffered request body. The largest description, fully escaped, takes 140 KB.
+const MAX_BODY_BYTES: usize = 1 << 20;
+
+/// Where the API listens, and the bearer token that it requires.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Endpoint {
+    pub url: String,
+    pub token: String,
+}
+
+/// Why the API could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum ApiError {
+    #[error(
+        "the API address {0} is not a loopback address; the API has no encryption, so reach it \
+         from another machine through an SSH tunnel"
+    )]
+    NotLoopback(SocketAddr),
+    #[error("cannot listen on the API address {address}: {cause}")]
+    Listen {
+        address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error("cannot generate the API token: {0}")]
+    Token(getrandom::Error),
+    #[error(transparent)]
+    EndpointFile(#[from] NodeError),
+}
+
+/// A bound API socket with a new token.
+pub struct ApiListener {
+    listener: tokio::net::TcpListener,
+    endpoint: Endpoint,
+}
+
+impl ApiListener {
+    /// Binds `address`, which must be on loopback. Call it inside a Tokio runtime.
+    pub fn bind(address: SocketAddr) -> Result<Self, ApiError> {
+        if !address.ip().is_loopback() {
+            return Err(ApiError::NotLoopback(address));
+        }
+        let bind_socket = || {
+            let listener = TcpListener::bind(address)?;
+            listener.set_nonblocking(true)?;
+            let url = format!("http://{}", listener.local_addr()?);
+            Ok((tokio::net::TcpListener::from_std(listener)?, url))
+        };
+        let (listener, url) = bind_socket().map_err(|cause| ApiError::Listen { address, cause })?;
+        let mut token_bytes = [0; 32];
+        getrandom::fill(&mut token_bytes).map_err(ApiError::Token)?;
+        let token = HEXLOWER.encode(&token_bytes);
+        Ok(Self {
+            listener,
+            endpoint: Endpoint { url, token },
+        })
+    }
+
+    /// Returns the URL and the token.
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Atomically writes [`ENDPOINT_FILE_NAME`] with mode 0600.
+    pub fn write_endpoint_file(&self, data_directory: &Path) -> Result<(), ApiError> {
+        let contents = format!("{}\n", serde_json::json!(self.endpoint));
+        let path = data_directory.join(ENDPOINT_FILE_NAME);
+        Ok(bifrost_node::write_private_file(&path, contents.as_bytes())?)
+    }
+
+    /// Answers requests until the returned future is dropped.
+    pub async fn serve(self, node: NodeHandle) -> io::Result<()> {
+        let state = ApiState::new(node, self.endpoint.token);
+        let router = routes::create_router()
+            .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .layer(middleware::from_fn_with_state(
+                state.clone(),
+                guard::check_request,
+            ))
+            .with_state(state);
+        // This layer wraps the router, so it also sees the router's own 404 and 405 replies.
+        let service = axum::Router::new()
+            .fallback_service(router)
+            .layer(middleware::map_response(problem::convert_plain_error));
+        let listener = self.listener.tap_io(|stream| {
+            // With Nagle's algorithm, an event could wait 40 ms for a delayed acknowledgement.
+            if let Err(error) = stream.set_nodelay(true) {
+                tracing::debug!(%error, "cannot set TCP_NODELAY");
+            }
+        });
+        axum::serve(listener, service.into_make_service()).await
+    }
+}

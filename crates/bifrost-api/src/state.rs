@@ -1,0 +1,114 @@
+//! What handlers share, and the ways in which they wait for the peer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bifrost_node::{NodeHandle, NodeStopped};
+use bifrost_protocol::custody::SubmitError;
+use bifrost_protocol::{Event, Peer};
+use bifrost_store::CatalogReader;
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::problem::{ApiResult, Problem};
+
+/// How long a call waits for the end of `syncing`. It covers an ordinary restart.
+const READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a call waits for the disk before it reports that the disk is slow or full.
+const DURABILITY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The state of all handlers. Cloning is cheap.
+#[derive(Clone)]
+pub(crate) struct ApiState(Arc<SharedState>);
+
+struct SharedState {
+    node: NodeHandle,
+    token: String,
+    /// Caches a true `Peer::is_ready`, so that lookups need no turn of the event loop.
+    is_ready: AtomicBool,
+}
+
+impl ApiState {
+    pub fn new(node: NodeHandle, token: String) -> Self {
+        Self(Arc::new(SharedState {
+            node,
+            token,
+            is_ready: AtomicBool::new(false),
+        }))
+    }
+
+    pub fn get_node(&self) -> &NodeHandle {
+        &self.0.node
+    }
+
+    pub fn get_token(&self) -> &str {
+        &self.0.token
+    }
+
+    /// Returns the durable state, for point lookups. Scans go through [`Self::read_blocking`].
+    pub fn get_reader(&self) -> &CatalogReader {
+        self.0.node.get_reader()
+    }
+
+    /// Runs `function` on the peer's thread. Gossip waits meanwhile, so it must be quick.
+    pub async fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Peer) -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        Ok(self.0.node.call(function).await?)
+    }
+
+    /// Runs `function` on a thread that may block, so that events are not delayed.
+    pub async fn read_blocking<T: Send + 'static, E: Into<Problem> + Send + 'static>(
+        &self,
+        function: impl FnOnce(&CatalogReader) -> Result<T, E> + Send + 'static,
+    ) -> ApiResult<T> {
+        let reader = self.get_reader().clone();
+        let task = tokio::task::spawn_blocking(move || function(&reader));
+        task.await.map_err(Problem::internal)?.map_err(Into::into)
+    }
+
+    /// Waits briefly for the end of `syncing`, then fails with 503.
+    pub async fn wait_until_ready(&self) -> ApiResult<()> {
+        if self.0.is_ready.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let mut events = self.0.node.subscribe();
+        let wait = async {
+            while !self.call(|peer| peer.is_ready()).await? {
+                wait_for_event(&mut events, |event| matches!(event, Event::Ready)).await?;
+            }
+            self.0.is_ready.store(true, Ordering::Release);
+            Ok(())
+        };
+        (timeout(READY_TIMEOUT, wait).await).unwrap_or_else(|_| Err(SubmitError::Syncing.into()))
+    }
+
+    /// Waits until all that the peer has staged is on disk, or fails with 503.
+    pub async fn wait_until_durable(&self) -> ApiResult<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.call(|peer| peer.run_when_durable(|_| sender.send(()).unwrap_or(())))
+            .await?;
+        let result = timeout(DURABILITY_TIMEOUT, receiver).await;
+        Ok(result
+            .map_err(|_| SubmitError::StoreBusy)?
+            .map_err(|_| NodeStopped)?)
+    }
+}
+
+/// Returns after an event that satisfies `predicate`, or after missing events that might have.
+pub(crate) async fn wait_for_event(
+    events: &mut Receiver<Event>,
+    predicate: impl Fn(&Event) -> bool,
+) -> ApiResult<()> {
+    loop {
+        match events.recv().await {
+            Ok(event) if !predicate(&event) => {}
+            Ok(_) | Err(RecvError::Lagged(_)) => return Ok(()),
+            Err(RecvError::Closed) => return Err(NodeStopped.into()),
+        }
+    }
+}

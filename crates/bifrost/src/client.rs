@@ -1,0 +1,124 @@
+//! A blocking client of a peer's HTTP API.
+
+use std::io::{BufReader, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use bifrost_api::{ENDPOINT_FILE_NAME, Endpoint};
+use serde_json::{Value, json};
+use ureq::http::Request;
+use ureq::{Agent, AsSendBody, Body};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a reply may take to start, unless a call sets its own limit.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why a call gave no result.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error("no peer is running in {0}; start one with `bifrost run`, or pass --data-dir")]
+    NotRunning(PathBuf),
+    #[error("the connection to the peer failed: {0}")]
+    Transport(ureq::Error),
+    #[error("{}", .document["detail"].as_str().unwrap_or("the peer refused the request"))]
+    Problem { status: u16, document: Value },
+}
+
+/// A client of one peer.
+#[derive(Clone)]
+pub struct Client {
+    agent: Agent,
+    endpoint: Endpoint,
+    data_directory: PathBuf,
+}
+
+impl Client {
+    /// Reads the address and the token of the peer that runs in `data_directory`.
+    pub fn from_data_directory(data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(ENDPOINT_FILE_NAME);
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(ClientError::NotRunning(data_directory.to_owned()).into());
+            }
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        Ok(Self {
+            agent: create_agent(Some(REPLY_TIMEOUT)),
+            endpoint: serde_json::from_slice(&bytes)
+                .with_context(|| format!("{} is damaged; restart the peer", path.display()))?,
+            data_directory: data_directory.to_owned(),
+        })
+    }
+
+    /// Returns this client with another limit on the time until a reply starts.
+    pub fn with_reply_timeout(mut self, timeout: Option<Duration>) -> Self {
+        self.agent = create_agent(timeout);
+        self
+    }
+
+    /// Returns the URL and the token.
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Sends `GET path`, and returns the JSON reply.
+    pub fn get(&self, path: &str) -> anyhow::Result<Value> {
+        read_json(self.send("GET", path, ())?)
+    }
+
+    /// Sends `body` as JSON, and returns the JSON reply.
+    pub fn send_json(&self, method: &str, path: &str, body: &Value) -> anyhow::Result<Value> {
+        read_json(self.send(method, path, body.to_string())?)
+    }
+
+    /// Sends any body, and returns the body of a 2xx reply as a stream.
+    pub fn send(&self, method: &str, path: &str, body: impl AsSendBody) -> anyhow::Result<Body> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.endpoint.url))
+            .header("Authorization", format!("Bearer {}", self.endpoint.token))
+            .header("Content-Type", "application/json")
+            .body(body)?;
+        let response = self.agent.run(request).map_err(|error| match error {
+            ureq::Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                ClientError::NotRunning(self.data_directory.clone())
+            }
+            error => ClientError::Transport(error),
+        })?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.into_body());
+        }
+        let document = read_json(response.into_body())
+            .unwrap_or_else(|_| json!({ "detail": format!("the peer answered {status}") }));
+        let status = status.as_u16();
+        Err(ClientError::Problem { status, document }.into())
+    }
+}
+
+/// Parses a reply. An empty one gives `null`.
+pub fn read_json(body: Body) -> anyhow::Result<Value> {
+    let parser = serde_json::Deserializer::from_reader(BufReader::new(body.into_reader()));
+    (parser.into_iter().next().unwrap_or(Ok(Value::Null))).context("the peer's reply is not JSON")
+}
+
+/// Returns the status of a problem reply, or `None` for any other error.
+pub fn get_problem_status(error: &anyhow::Error) -> Option<u16> {
+    match error.downcast_ref() {
+        Some(ClientError::Problem { status, .. }) => Some(*status),
+        _ => None,
+    }
+}
+
+fn create_agent(reply_timeout: Option<Duration>) -> Agent {
+    Agent::config_builder()
+        // A proxy from the environment must never see the token.
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_connect(Some(CONNECT_TIMEOUT))
+        .timeout_recv_response(reply_timeout)
+        .build()
+        .into()
+}

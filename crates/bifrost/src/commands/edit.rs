@@ -1,0 +1,222 @@
+//! Changing a description.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context as _;
+use bifrost_record::{EditId, VideoId};
+use serde_json::{Value, json};
+
+use crate::Context;
+use crate::client::{Client, get_problem_status};
+use crate::exit_code::Failure;
+use crate::output::{format_value, list_items};
+use crate::video_argument::parse_video_argument;
+
+/// How long a guest's command waits for an endorsement before it reports `pending`.
+const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+const ENDORSEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The time that the peer gets for its reply, beyond `--timeout`.
+const REPLY_MARGIN: Duration = Duration::from_secs(30);
+
+/// Create a description, or change the given fields of one
+#[derive(clap::Args)]
+pub struct Edit {
+    #[command(flatten)]
+    target: EditTarget,
+    #[command(flatten)]
+    fields: Fields,
+}
+
+/// As a moderator, change a description and protect it from ordinary edits
+#[derive(clap::Args)]
+pub struct Fix {
+    #[command(flatten)]
+    target: EditTarget,
+    #[command(flatten)]
+    fields: Fields,
+    /// Leave the description open to ordinary edits
+    #[arg(long = "no-protect")]
+    is_unprotected: bool,
+}
+
+/// Remove a description; its history stays
+#[derive(clap::Args)]
+pub struct Delete {
+    #[command(flatten)]
+    target: EditTarget,
+}
+
+#[derive(clap::Args)]
+struct EditTarget {
+    /// An infohash, a magnet link or a .torrent file
+    #[arg(value_parser = parse_video_argument)]
+    video: VideoId,
+    /// The reason for the change
+    #[arg(long, short = 'm', allow_hyphen_values = true)]
+    summary: Option<String>,
+    /// Fail unless this edit is the winning version
+    #[arg(long, value_name = "EDIT_ID")]
+    parent: Option<EditId>,
+    /// Edit on top of --parent even while the peer is syncing
+    #[arg(long = "local", requires = "parent")]
+    is_local: bool,
+    /// How long to wait for 3 acknowledgements
+    #[arg(long = "timeout", default_value_t = 10, value_name = "SECONDS")]
+    timeout_seconds: u16,
+}
+
+#[derive(clap::Args)]
+struct Fields {
+    /// The new title; a new description needs one
+    #[arg(long, allow_hyphen_values = true)]
+    title: Option<String>,
+    /// Replace all tags with this comma-separated list
+    #[arg(long, value_delimiter = ',')]
+    tags: Option<Vec<String>>,
+    /// Add one tag; may be repeated
+    #[arg(long = "add-tag", value_name = "TAG")]
+    added_tags: Vec<String>,
+    /// Remove one tag; may be repeated
+    #[arg(long = "remove-tag", value_name = "TAG")]
+    removed_tags: Vec<String>,
+    /// The new synopsis
+    #[arg(long, allow_hyphen_values = true)]
+    synopsis: Option<String>,
+    /// Read the new synopsis from a UTF-8 file
+    #[arg(long, value_name = "FILE", conflicts_with = "synopsis")]
+    synopsis_file: Option<PathBuf>,
+}
+
+impl Edit {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        self.target.change_fields(context, self.fields, None)
+    }
+}
+
+impl Fix {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        if context.connect()?.get("/v1/status")?["role"] != "moderator" {
+            let message = "only a moderator can publish a fix; use `bifrost edit`";
+            return Err(Failure::Forbidden.with_message(message));
+        }
+        (self.target).change_fields(context, self.fields, Some(!self.is_unprotected))
+    }
+}
+
+impl Delete {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        self.target.submit(context, "DELETE", json!({}))
+    }
+}
+
+impl EditTarget {
+    fn change_fields(
+        mut self,
+        context: &Context,
+        fields: Fields,
+        protect: Option<bool>,
+    ) -> anyhow::Result<()> {
+        let path = format!("/v1/videos/{}?local={}", self.video, self.is_local);
+        let current = match context.connect()?.get(&path) {
+            Err(error) if get_problem_status(&error) == Some(404) => None,
+            result => Some(result?),
+        };
+        if current.is_none() && fields.title.is_none() {
+            let message = format!("video {} has no description; pass --title", self.video);
+            return Err(Failure::NotFound.with_message(message));
+        }
+        let synopsis = match &fields.synopsis_file {
+            Some(path) => Some(
+                std::fs::read_to_string(path)
+                    .with_context(|| format!("cannot read {}", path.display()))?,
+            ),
+            None => fields.synopsis.clone(),
+        };
+        let tags = fields.compute_tags(current.as_ref());
+        // Tags that derive from the current list must not undo a change made meanwhile.
+        if let Some(current) = current.as_ref().filter(|_| tags.is_some() && fields.tags.is_none()) {
+            self.parent = self.parent.or(format_value(&current["edit_id"]).parse().ok());
+        }
+        let body = json!({
+            "title": fields.title,
+            "tags": tags,
+            "synopsis": synopsis,
+            "protect": protect,
+        });
+        self.submit(context, if current.is_some() { "PATCH" } else { "PUT" }, body)
+    }
+
+    fn submit(self, context: &Context, method: &str, mut body: Value) -> anyhow::Result<()> {
+        body["summary"] = json!(self.summary);
+        body["parent"] = json!(self.parent);
+        let timeout = Duration::from_secs(self.timeout_seconds.into());
+        let client = context.connect()?.with_reply_timeout(Some(timeout + REPLY_MARGIN));
+        let path = format!(
+            "/v1/videos/{}?local={}&timeout_ms={}",
+            self.video,
+            self.is_local,
+            timeout.as_millis()
+        );
+        let status = client.send_json(method, &path, &body)?;
+        let status = wait_for_endorsement(&client, status, timeout.min(ENDORSEMENT_TIMEOUT));
+        context.print(&status, format_edit_status)?;
+        if status["state"] != "saved" {
+            return Err(Failure::Queued.with_message(
+                "the edit is not saved yet; the peer keeps asking for acknowledgements, so do not \
+                 submit it again",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Fields {
+    /// Returns the new tag list, or `None` if no option changes it.
+    fn compute_tags(&self, current: Option<&Value>) -> Option<Vec<String>> {
+        let mut tags: Vec<&str> = match &self.tags {
+            Some(tags) => (tags.iter().map(|tag| tag.trim()))
+                .filter(|tag| !tag.is_empty())
+                .collect(),
+            None if self.added_tags.is_empty() && self.removed_tags.is_empty() => return None,
+            None => (current.into_iter())
+                .flat_map(|version| list_items(&version["tags"]))
+                .filter_map(Value::as_str)
+                .collect(),
+        };
+        tags.retain(|tag| !self.removed_tags.iter().any(|removed| removed == tag));
+        for tag in &self.added_tags {
+            if !tags.contains(&tag.as_str()) {
+                tags.push(tag);
+            }
+        }
+        Some(tags.into_iter().map(str::to_owned).collect())
+    }
+}
+
+fn wait_for_endorsement(client: &Client, mut status: Value, timeout: Duration) -> Value {
+    let deadline = Instant::now() + timeout;
+    let path = format!("/v1/edits/{}?local=true", format_value(&status["edit_id"]));
+    while status["visibility"] == "pending" && Instant::now() < deadline {
+        std::thread::sleep(ENDORSEMENT_POLL_INTERVAL);
+        status = client.get(&path).unwrap_or(status);
+    }
+    status
+}
+
+/// Returns the progress of an edit, with the reason if it is not shown.
+pub fn format_edit_status(status: &Value) -> String {
+    let visibility = format_value(&status["visibility"]);
+    let explanation = match visibility.as_str() {
+        "superseded" => ": a higher version is shown; edit again to reapply the change",
+        "pending" => ": a guest's edit is shown once a member's peer endorses it",
+        "proposal" => ": the description is protected, so a moderator must accept the change",
+        _ => "",
+    };
+    format!(
+        "Edit id     {}\nState       {}, {} of 3 acknowledgements\nVisibility  {visibility}{explanation}",
+        format_value(&status["edit_id"]),
+        format_value(&status["state"]),
+        list_items(&status["acknowledged_by"]).len(),
+    )
+}

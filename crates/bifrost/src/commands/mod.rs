@@ -1,0 +1,39 @@
+//! The subcommands. Each is a `clap::Args` type with a `run` method, and its doc comment is its help.
+
+mod edit;
+mod run;
+mod setup;
+mod show;
+mod status;
+
+use crate::Context;
+
+macro_rules! define_commands {
+    ($($variant:ident($arguments:path),)*) => {
+        #[derive(clap::Subcommand)]
+        pub enum Command {
+            $($variant($arguments),)*
+        }
+
+        impl Command {
+            pub fn run(self, context: &Context) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$variant(arguments) => arguments.run(context),)*
+                }
+            }
+        }
+    };
+}
+
+define_commands! {
+    Init(setup::Init),
+    Join(setup::Join),
+    Run(run::Run),
+    Status(status::Status),
+    Invite(setup::Invite),
+    Show(show::Show),
+    History(show::History),
+    Edit(edit::Edit),
+    Fix(edit::Fix),
+    Delete(edit::Delete),
+}

@@ -1,0 +1,81 @@
+//! Founding a community, joining one, and inviting others.
+
+use bifrost_node::Membership;
+use bifrost_record::Ticket;
+use serde_json::json;
+
+use crate::Context;
+use crate::exit_code::Failure;
+use crate::output::{format_fields, format_value};
+
+/// Create an identity and a community; this peer is its owner and first moderator
+#[derive(clap::Args)]
+pub struct Init {
+    /// The community's name
+    #[arg(long)]
+    name: String,
+}
+
+/// Record a ticket, and create an identity unless there is one; needs no network
+#[derive(clap::Args)]
+pub struct Join {
+    /// The output of `bifrost invite`, or `-` to read it from standard input
+    ticket: String,
+}
+
+/// Print a ticket with which others can join
+#[derive(clap::Args)]
+pub struct Invite {
+    /// The role of those who join; `member` needs a moderator
+    #[arg(long, default_value = "member", value_parser = ["member", "guest"])]
+    role: String,
+    /// How many peers can become members with this ticket
+    #[arg(long = "uses", default_value_t = 1, value_name = "COUNT")]
+    use_count: u32,
+}
+
+impl Init {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let membership = bifrost_node::init(&context.get_data_directory()?, &self.name)?;
+        print_membership(context, &membership)
+    }
+}
+
+impl Join {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let text = match self.ticket.as_str() {
+            "-" => std::io::read_to_string(std::io::stdin())?,
+            _ => self.ticket,
+        };
+        let ticket: Ticket = (text.parse()).map_err(|error| Failure::InvalidInput.with_message(error))?;
+        let membership = bifrost_node::join(&context.get_data_directory()?, &ticket)?;
+        print_membership(context, &membership)
+    }
+}
+
+impl Invite {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let request = json!({ "role": self.role, "uses": self.use_count });
+        let invite = context.connect()?.send_json("POST", "/v1/invites", &request)?;
+        context.print(&invite, |invite| format_value(&invite["ticket"]))
+    }
+}
+
+fn print_membership(context: &Context, membership: &Membership) -> anyhow::Result<()> {
+    let charter = &membership.ticket.charter;
+    let document = json!({
+        "community_name": charter.name,
+        "community_id": charter.community_id(),
+        "peer_id": membership.identity.peer_id(),
+        "data_directory": context.get_data_directory()?.to_string_lossy(),
+    });
+    context.print(&document, |document| {
+        let fields = [
+            ("Community", "community_name"),
+            ("Peer id", "peer_id"),
+            ("Data directory", "data_directory"),
+        ];
+        format_fields(document, &fields)
+            + "\nStart the peer with `bifrost run`. Save its key with `bifrost key backup FILE`."
+    })
+}

@@ -1,0 +1,102 @@
+//! Reading a description and its history.
+
+use bifrost_record::{EditId, VideoId};
+use serde_json::Value;
+
+use crate::Context;
+use crate::exit_code::Failure;
+use crate::output::{format_fields, format_short_id, format_time, format_value, list_items};
+use crate::video_argument::parse_video_argument;
+
+/// Print a video's description
+#[derive(clap::Args)]
+pub struct Show {
+    #[command(flatten)]
+    target: ReadTarget,
+    /// Print this version instead of the winner
+    #[arg(long = "edit", value_name = "EDIT_ID")]
+    edit_id: Option<EditId>,
+}
+
+/// List the versions of a description that this peer has, highest first
+#[derive(clap::Args)]
+pub struct History {
+    #[command(flatten)]
+    target: ReadTarget,
+    /// The greatest number of versions to list
+    #[arg(long, default_value_t = 50, value_name = "COUNT")]
+    limit: usize,
+}
+
+#[derive(clap::Args)]
+struct ReadTarget {
+    /// An infohash, a magnet link or a .torrent file
+    #[arg(value_parser = parse_video_argument)]
+    video: VideoId,
+    /// Read the local copy even while the peer is syncing; it may be outdated
+    #[arg(long = "local")]
+    is_local: bool,
+}
+
+impl Show {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let ReadTarget { video, is_local } = self.target;
+        let path = match self.edit_id {
+            Some(id) => format!("/v1/edits/{id}?local={is_local}"),
+            None => format!("/v1/videos/{video}?local={is_local}"),
+        };
+        let version = context.connect()?.get(&path)?;
+        if version["video_id"] != video.to_string().as_str() {
+            let message = format!("the edit belongs to video {}", version["video_id"]);
+            return Err(Failure::NotFound.with_message(message));
+        }
+        context.print(&version, format_description)
+    }
+}
+
+impl History {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let (ReadTarget { video, is_local }, limit) = (self.target, self.limit);
+        let path = format!("/v1/videos/{video}/history?local={is_local}&limit={limit}");
+        context.print(&context.connect()?.get(&path)?, |history| {
+            let versions = list_items(&history["versions"]);
+            versions.iter().map(format_history_entry).collect()
+        })
+    }
+}
+
+fn format_description(version: &Value) -> String {
+    let fields = [
+        ("Title", "title"),
+        ("Tags", "tags"),
+        ("Video id", "video_id"),
+        ("Edit id", "edit_id"),
+        ("Author", "author"),
+        ("Protected", "protected"),
+        ("Visibility", "visibility"),
+    ];
+    let synopsis = version["synopsis"].as_str().unwrap_or_default();
+    let indented_lines = synopsis.lines().map(|line| format!("\n    {line}"));
+    format_fields(version, &fields) + &indented_lines.collect::<String>()
+}
+
+fn format_history_entry(version: &Value) -> String {
+    let is_set = |name| version[name] == true;
+    let kind = match (is_set("deleted"), is_set("fix"), is_set("protected")) {
+        (true, ..) => "deletion",
+        (_, true, true) => "protected fix",
+        (_, true, false) => "fix",
+        _ => "edit",
+    };
+    let mut text = format!(
+        "{}\n    {}, {kind} by {}\n    {}\n",
+        format_value(&version["edit_id"]),
+        format_time(&version["timestamp_ms"]),
+        format_short_id(&version["author"]),
+        format_value(&version["title"]),
+    );
+    if version["summary"] != "" {
+        text += &format!("    Summary: {}\n", format_value(&version["summary"]));
+    }
+    text
+}

@@ -1,0 +1,59 @@
+//! The `bifrost` command: runs a peer, or calls the API of a running one.
+
+mod client;
+mod commands;
+mod exit_code;
+mod output;
+mod settings;
+mod video_argument;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context as _;
+use clap::Parser;
+
+use crate::client::Client;
+
+/// A serverless gossip network for video descriptions and uploader reputation.
+#[derive(Parser)]
+#[command(name = "bifrost", version)]
+struct CommandLine {
+    #[command(flatten)]
+    context: Context,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+/// The options that all commands share.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Global options")]
+struct Context {
+    /// The peer's data directory [default: ~/.local/share/bifrost]
+    #[arg(long = "data-dir", global = true, env = "BIFROST_DATA_DIR", value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// Print JSON instead of text
+    #[arg(long = "json", global = true)]
+    is_json: bool,
+}
+
+impl Context {
+    fn get_data_directory(&self) -> anyhow::Result<PathBuf> {
+        let get_default = || Some(std::env::home_dir()?.join(".local/share/bifrost"));
+        (self.data_directory.clone().or_else(get_default))
+            .context("there is no home directory; pass --data-dir")
+    }
+
+    /// Returns a client of the peer that runs in the data directory.
+    fn connect(&self) -> anyhow::Result<Client> {
+        Client::from_data_directory(&self.get_data_directory()?)
+    }
+}
+
+fn main() -> ExitCode {
+    let CommandLine { context, command } = CommandLine::parse();
+    match command.run(&context) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit_code::report_error(&error, context.is_json),
+    }
+}

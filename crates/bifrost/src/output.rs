@@ -1,0 +1,110 @@
+//! Printing. Text from other peers passes through here, so that it cannot control the terminal.
+
+use std::fmt::Write as _;
+use std::io::{self, Write};
+
+use serde_json::Value;
+
+use crate::Context;
+
+impl Context {
+    /// Prints `document` with `--json`, and otherwise the result of `format_text`. Control
+    /// characters other than line feeds and tabs are escaped in either case.
+    pub fn print(
+        &self,
+        document: &Value,
+        format_text: impl FnOnce(&Value) -> String,
+    ) -> anyhow::Result<()> {
+        let text = match self.is_json {
+            true => escape_json(document),
+            false => escape_text(format_text(document).trim_end()),
+        };
+        Ok(writeln!(io::stdout(), "{text}")?)
+    }
+}
+
+/// Returns whether a terminal could act on `character`, or reorder text because of it.
+fn is_unsafe_character(character: char) -> bool {
+    character.is_control() && !matches!(character, '\n' | '\t')
+        || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Replaces unsafe characters by `\uXXXX`, and keeps line feeds and tabs.
+pub fn escape_text(text: &str) -> String {
+    let mut escaped_text = String::with_capacity(text.len());
+    for character in text.chars() {
+        if is_unsafe_character(character) {
+            let _ = write!(escaped_text, "\\u{:04x}", u32::from(character));
+        } else {
+            escaped_text.push(character);
+        }
+    }
+    escaped_text
+}
+
+/// Returns `document` on one line. JSON itself escapes only the C0 control characters.
+pub fn escape_json(document: &Value) -> String {
+    escape_text(&document.to_string())
+}
+
+/// Returns a JSON value as one line of text, so that it cannot imitate other lines of a report.
+pub fn format_value(value: &Value) -> String {
+    match value {
+        Value::Null => "-".to_owned(),
+        Value::Bool(flag) => (if *flag { "yes" } else { "no" }).to_owned(),
+        Value::String(text) => text.replace('\n', "\\n"),
+        Value::Array(items) => items.iter().map(format_value).collect::<Vec<_>>().join(", "),
+        _ => value.to_string(),
+    }
+}
+
+/// Returns one aligned line per `(label, member name)` whose member is in `document`.
+pub fn format_fields(document: &Value, fields: &[(&str, &str)]) -> String {
+    let label_width = fields.iter().map(|(label, _)| label.len()).max();
+    let label_width = label_width.unwrap_or(0) + 2;
+    fields
+        .iter()
+        .filter(|(_, name)| !document[name].is_null() && document[name] != "")
+        .map(|(label, name)| format!("{label:label_width$}{}\n", format_value(&document[name])))
+        .collect()
+}
+
+/// Returns the first 12 digits of an id.
+pub fn format_short_id(id: &Value) -> String {
+    format_value(id).chars().take(12).collect()
+}
+
+/// Returns Unix milliseconds as a UTC time.
+pub fn format_time(unix_ms: &Value) -> String {
+    (unix_ms.as_i64())
+        .and_then(|unix_ms| jiff::Timestamp::from_millisecond(unix_ms).ok())
+        .map_or_else(|| "invalid time".to_owned(), |time| format!("{time:.0}"))
+}
+
+/// Returns the items of a JSON array, or none for any other value.
+pub fn list_items(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const HOSTILE_TEXT: &str = "a\u{1b}[2J\u{9b}31m\r\u{7f}\u{202e}é";
+
+    #[test]
+    fn control_characters_become_text() {
+        let expected_text = "a\\u001b[2J\\u009b31m\\u000d\\u007f\\u202eé";
+        assert_eq!(escape_text(HOSTILE_TEXT), expected_text);
+    }
+
+    #[test]
+    fn escaped_json_has_the_same_value() {
+        let document = json!({ "title": HOSTILE_TEXT });
+        let text = escape_json(&document);
+        assert!(!text.contains(is_unsafe_character));
+        assert_eq!(serde_json::from_str::<Value>(&text).unwrap(), document);
+    }
+}

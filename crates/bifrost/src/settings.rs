@@ -1,0 +1,122 @@
+//! The settings of `bifrost run`. Each is an option, and a key in `config.toml`.
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::Context as _;
+use bifrost_node::{MIN_UPLOAD_BYTES_PER_SECOND, NodeConfig};
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+use crate::exit_code::Failure;
+
+/// The optional settings file in the data directory.
+const CONFIG_FILE_NAME: &str = "config.toml";
+const DEFAULT_LISTEN_PORT: u16 = 7420;
+
+/// The settings that were given. `None` means the default.
+#[derive(Debug, Default, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The UDP address of all peer traffic; port 0 picks a free port [default: 0.0.0.0:7420]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// The loopback address of the HTTP API [default: 127.0.0.1:0]
+    #[arg(long, value_name = "IP:PORT")]
+    pub api: Option<SocketAddr>,
+    /// The address at which other peers reach this one, if it is not the --listen address
+    #[arg(long, value_name = "IP:PORT")]
+    pub advertise: Option<SocketAddr>,
+    /// Cap on the bytes sent per second, such as 200KB [default: none]
+    #[arg(long, value_name = "SIZE")]
+    pub upload_limit: Option<ByteSize>,
+    /// Cap on the disk space of superseded versions, unless this peer is an archive [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub history_limit: Option<ByteSize>,
+    /// Keep all superseded versions [default: true for a moderator without --history-limit]
+    #[arg(long, value_name = "BOOL")]
+    pub archive: Option<bool>,
+    /// Ask the home router to forward the port; never done on loopback [default: true]
+    #[arg(long, value_name = "BOOL")]
+    pub port_mapping: Option<bool>,
+    /// The format of the log on standard error [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+    /// A level, or a list such as `info,bifrost_protocol=debug` [default: info]
+    #[arg(long, value_name = "FILTER", env = "BIFROST_LOG")]
+    pub log_filter: Option<String>,
+}
+
+/// How log records are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Settings {
+    /// Fills the settings that were not given as options from the data directory's file.
+    pub fn merge_config_file(self, data_directory: &Path) -> anyhow::Result<Self> {
+        let path = data_directory.join(CONFIG_FILE_NAME);
+        let text = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(self),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let file: Self = toml::from_str(&text).map_err(|error| {
+            Failure::InvalidInput.with_message(format!("{}: {error}", path.display()))
+        })?;
+        Ok(Self {
+            listen: self.listen.or(file.listen),
+            api: self.api.or(file.api),
+            advertise: self.advertise.or(file.advertise),
+            upload_limit: self.upload_limit.or(file.upload_limit),
+            history_limit: self.history_limit.or(file.history_limit),
+            archive: self.archive.or(file.archive),
+            port_mapping: self.port_mapping.or(file.port_mapping),
+            log_format: self.log_format.or(file.log_format),
+            log_filter: self.log_filter.or(file.log_filter),
+        })
+    }
+
+    pub fn get_api_address(&self) -> SocketAddr {
+        self.api.unwrap_or((Ipv4Addr::LOCALHOST, 0).into())
+    }
+
+    pub fn create_node_config(&self, data_directory: &Path) -> anyhow::Result<NodeConfig> {
+        self.check_values()
+            .map_err(|message| Failure::InvalidInput.with_message(message))?;
+        let default_address = (Ipv4Addr::UNSPECIFIED, DEFAULT_LISTEN_PORT).into();
+        let mut config = NodeConfig::new(data_directory, self.listen.unwrap_or(default_address));
+        config.upload_bytes_per_second = self.upload_limit.map(|size| size.as_u64());
+        config.enable_port_mapping = self.port_mapping.unwrap_or(config.enable_port_mapping);
+        config.protocol.advertised_address = self.advertise;
+        config.protocol.archive = self.archive;
+        if let Some(size) = self.history_limit {
+            config.store.history_budget_bytes = size.as_u64();
+            config.protocol.archive = Some(false);
+        }
+        Ok(config)
+    }
+
+    fn check_values(&self) -> Result<(), String> {
+        if let Some(size) = self.upload_limit
+            && size.as_u64() < MIN_UPLOAD_BYTES_PER_SECOND
+        {
+            return Err(format!(
+                "upload_limit is {} bytes per second; the minimum is {MIN_UPLOAD_BYTES_PER_SECOND}",
+                size.as_u64()
+            ));
+        }
+        if let Some(address) = self.advertise
+            && (address.ip().is_unspecified() || address.port() == 0)
+        {
+            return Err(format!("advertise is {address}, which no peer can dial"));
+        }
+        if self.archive == Some(true) && self.history_limit.is_some() {
+            return Err("archive keeps all history, so it excludes history_limit".to_owned());
+        }
+        Ok(())
+    }
+}
