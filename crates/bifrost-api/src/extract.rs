@@ -36,8 +36,9 @@ impl<T: DeserializeOwned> FromRequest<ApiState> for JsonBody<T> {
     async fn from_request(request: Request, state: &ApiState) -> Result<Self, Response> {
         let bytes = Bytes::from_request(request, state).await;
         let bytes = bytes.map_err(IntoResponse::into_response)?;
-        let axum::Json(value) = axum::Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes })
-            .map_err(IntoResponse::into_response)?;
+        let axum::Json(value) =
+            axum::Json::from_bytes(if bytes.is_empty() { b"{}" } else { &bytes })
+                .map_err(IntoResponse::into_response)?;
         Ok(Self(value))
     }
 }

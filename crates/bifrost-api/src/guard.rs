@@ -65,7 +65,13 @@ fn check_token(headers: &HeaderMap, expected_token: &str) -> Result<(), Problem>
     let is_authorized = (headers.get(header::AUTHORIZATION))
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .is_some_and(|(_, token)| token.trim().as_bytes().ct_eq(expected_token.as_bytes()).into());
+        .is_some_and(|(_, token)| {
+            token
+                .trim()
+                .as_bytes()
+                .ct_eq(expected_token.as_bytes())
+                .into()
+        });
     if is_authorized {
         return Ok(());
     }

@@ -92,7 +92,10 @@ impl IntoResponse for Problem {
         let mut response = (self.status, content_type, document.to_string()).into_response();
         let headers = response.headers_mut();
         if let Some(delay) = self.retry_after {
-            headers.insert(header::RETRY_AFTER, (delay.as_secs_f64().ceil() as u64).into());
+            headers.insert(
+                header::RETRY_AFTER,
+                (delay.as_secs_f64().ceil() as u64).into(),
+            );
         }
         if self.status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
@@ -103,7 +106,8 @@ impl IntoResponse for Problem {
 
 /// Turns the plain-text errors of the router and of its extractors into problem documents.
 pub(crate) async fn convert_plain_error(response: Response) -> Response {
-    let is_problem = (response.headers().get(header::CONTENT_TYPE)).is_some_and(|value| value == CONTENT_TYPE);
+    let is_problem =
+        (response.headers().get(header::CONTENT_TYPE)).is_some_and(|value| value == CONTENT_TYPE);
     let status = response.status();
     if status.as_u16() < 400 || is_problem {
         return response;

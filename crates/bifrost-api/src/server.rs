@@ -83,7 +83,10 @@ impl ApiListener {
     pub fn write_endpoint_file(&self, data_directory: &Path) -> Result<(), ApiError> {
         let contents = format!("{}\n", serde_json::json!(self.endpoint));
         let path = data_directory.join(ENDPOINT_FILE_NAME);
-        Ok(bifrost_node::write_private_file(&path, contents.as_bytes())?)
+        Ok(bifrost_node::write_private_file(
+            &path,
+            contents.as_bytes(),
+        )?)
     }
 
     /// Answers requests until the returned future is dropped.

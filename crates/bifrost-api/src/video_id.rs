@@ -31,7 +31,9 @@ fn parse_magnet_query(query: &str) -> Option<VideoId> {
     // A link that was copied from HTML source has `&amp;` between its parameters.
     let query = query.replace("&amp;", "&");
     let mut videos: Vec<VideoId> = form_urlencoded::parse(query.as_bytes())
-        .filter(|(key, value)| (key == "xt" || key.starts_with("xt.")) && value.starts_with("urn:bt"))
+        .filter(|(key, value)| {
+            (key == "xt" || key.starts_with("xt.")) && value.starts_with("urn:bt")
+        })
         .map(|(_, value)| parse_infohash(&value.to_ascii_lowercase()))
         .collect::<Option<_>>()?;
     videos.sort();
@@ -44,7 +46,9 @@ fn parse_magnet_query(query: &str) -> Option<VideoId> {
 
 fn parse_infohash(text: &str) -> Option<VideoId> {
     let text = text.strip_prefix("urn:").unwrap_or(text);
-    let digits = ["btih:", "btmh:", "0x"].iter().find_map(|prefix| text.strip_prefix(prefix));
+    let digits = ["btih:", "btmh:", "0x"]
+        .iter()
+        .find_map(|prefix| text.strip_prefix(prefix));
     let digits = digits.unwrap_or(text).replace([' ', ':', '-'], "");
     match digits.len() {
         32 => {

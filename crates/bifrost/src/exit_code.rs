@@ -62,7 +62,9 @@ impl Failure {
 /// Prints `error` to standard error, and returns its exit code.
 pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     // The reader of the output, such as `head`, has all that it needs.
-    if (error.downcast_ref::<io::Error>()).is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+    if (error.downcast_ref::<io::Error>())
+        .is_some_and(|error| error.kind() == ErrorKind::BrokenPipe)
+    {
         return ExitCode::SUCCESS;
     }
     let message = match (is_json, error.downcast_ref::<ClientError>()) {

@@ -30,7 +30,12 @@ struct CommandLine {
 #[command(next_help_heading = "Global options")]
 struct Context {
     /// The peer's data directory [default: ~/.local/share/bifrost]
-    #[arg(long = "data-dir", global = true, env = "BIFROST_DATA_DIR", value_name = "DIRECTORY")]
+    #[arg(
+        long = "data-dir",
+        global = true,
+        env = "BIFROST_DATA_DIR",
+        value_name = "DIRECTORY"
+    )]
     data_directory: Option<PathBuf>,
     /// Print JSON instead of text
     #[arg(long = "json", global = true)]

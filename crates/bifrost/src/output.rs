@@ -53,7 +53,11 @@ pub fn format_value(value: &Value) -> String {
         Value::Null => "-".to_owned(),
         Value::Bool(flag) => (if *flag { "yes" } else { "no" }).to_owned(),
         Value::String(text) => text.replace('\n', "\\n"),
-        Value::Array(items) => items.iter().map(format_value).collect::<Vec<_>>().join(", "),
+        Value::Array(items) => items
+            .iter()
+            .map(format_value)
+            .collect::<Vec<_>>()
+            .join(", "),
         _ => value.to_string(),
     }
 }

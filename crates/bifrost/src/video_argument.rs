@@ -84,7 +84,10 @@ mod tests {
             (hybrid_info, VideoId::V1(Sha1::digest(hybrid_info).into())),
         ];
         for (info, expected_id) in cases {
-            assert_eq!(compute_infohash(&create_torrent(info)).unwrap(), expected_id);
+            assert_eq!(
+                compute_infohash(&create_torrent(info)).unwrap(),
+                expected_id
+            );
         }
     }
 

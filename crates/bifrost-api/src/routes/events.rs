@@ -22,7 +22,9 @@ async fn stream_events(State(state): State<ApiState>) -> impl IntoResponse {
     let events = stream::unfold(state.get_node().subscribe(), |mut receiver| async {
         let event = match receiver.recv().await {
             Ok(event) => convert_event(&event),
-            Err(RecvError::Lagged(count)) => create_event("lagged", json!({ "missed_count": count })),
+            Err(RecvError::Lagged(count)) => {
+                create_event("lagged", json!({ "missed_count": count }))
+            }
             Err(RecvError::Closed) => return None,
         };
         Some((event, receiver))

@@ -55,10 +55,22 @@ impl Samples {
             self.add("received_bytes_total", kind, traffic.received_bytes);
             self.add("received_packets_total", kind, traffic.received_packets);
         }
-        self.add("dropped_packets_total", "send_failed", metrics.send_failures);
+        self.add(
+            "dropped_packets_total",
+            "send_failed",
+            metrics.send_failures,
+        );
         self.add("dropped_packets_total", "capped", metrics.capped_packets);
-        self.add("dropped_packets_total", "rejected", metrics.rejected_datagrams);
-        self.add("handshakes_total", "completed", metrics.completed_handshakes);
+        self.add(
+            "dropped_packets_total",
+            "rejected",
+            metrics.rejected_datagrams,
+        );
+        self.add(
+            "handshakes_total",
+            "completed",
+            metrics.completed_handshakes,
+        );
         self.add("handshakes_total", "failed", metrics.failed_handshakes);
         self.add("transport_links", "", metrics.link_count);
         self.add("transport_buffered_bytes", "", metrics.buffered_bytes);

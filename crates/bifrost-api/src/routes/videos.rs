@@ -140,7 +140,8 @@ async fn put_video(
     JsonBody(mut body): JsonBody<EditBody>,
 ) -> EditReply {
     let change = Change::Replace {
-        title: (body.title.take()).ok_or_else(|| Problem::bad_request("missing field \"title\""))?,
+        title: (body.title.take())
+            .ok_or_else(|| Problem::bad_request("missing field \"title\""))?,
         tags: body.tags.take().unwrap_or_default(),
         synopsis: body.synopsis.take().unwrap_or_default(),
     };
@@ -198,7 +199,12 @@ async fn save_edit(
     let id = edit.id();
     let mut events = state.get_node().subscribe();
     let wait_until_saved = async {
-        while state.call(move |peer| peer.get_custody_status(&id)).await??.state != SaveState::Saved {
+        while state
+            .call(move |peer| peer.get_custody_status(&id))
+            .await??
+            .state
+            != SaveState::Saved
+        {
             let is_relevant = |event: &Event| matches!(event, Event::EditStatusChanged(changed_id) if *changed_id == id);
             wait_for_event(&mut events, is_relevant).await?;
         }
@@ -269,5 +275,7 @@ async fn list_changes(
         .await?;
     let next_before = changes.get(limit - 1).map(|stored| stored.position);
     let documents: Vec<StoredDocument> = changes.iter().map(Into::into).collect();
-    Ok(Json(json!({ "changes": documents, "next_before": next_before })))
+    Ok(Json(
+        json!({ "changes": documents, "next_before": next_before }),
+    ))
 }

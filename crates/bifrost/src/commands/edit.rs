@@ -135,8 +135,13 @@ impl EditTarget {
         };
         let tags = fields.compute_tags(current.as_ref());
         // Tags that derive from the current list must not undo a change made meanwhile.
-        if let Some(current) = current.as_ref().filter(|_| tags.is_some() && fields.tags.is_none()) {
-            self.parent = self.parent.or(format_value(&current["edit_id"]).parse().ok());
+        if let Some(current) = current
+            .as_ref()
+            .filter(|_| tags.is_some() && fields.tags.is_none())
+        {
+            self.parent = self
+                .parent
+                .or(format_value(&current["edit_id"]).parse().ok());
         }
         let body = json!({
             "title": fields.title,
@@ -144,14 +149,20 @@ impl EditTarget {
             "synopsis": synopsis,
             "protect": protect,
         });
-        self.submit(context, if current.is_some() { "PATCH" } else { "PUT" }, body)
+        self.submit(
+            context,
+            if current.is_some() { "PATCH" } else { "PUT" },
+            body,
+        )
     }
 
     fn submit(self, context: &Context, method: &str, mut body: Value) -> anyhow::Result<()> {
         body["summary"] = json!(self.summary);
         body["parent"] = json!(self.parent);
         let timeout = Duration::from_secs(self.timeout_seconds.into());
-        let client = context.connect()?.with_reply_timeout(Some(timeout + REPLY_MARGIN));
+        let client = context
+            .connect()?
+            .with_reply_timeout(Some(timeout + REPLY_MARGIN));
         let path = format!(
             "/v1/videos/{}?local={}&timeout_ms={}",
             self.video,

@@ -39,7 +39,11 @@ impl Run {
             .enable_all()
             .max_blocking_threads(MAX_BLOCKING_THREADS)
             .build()?;
-        let result = runtime.block_on(run_peer(&data_directory, &settings, self.should_watch_stdin));
+        let result = runtime.block_on(run_peer(
+            &data_directory,
+            &settings,
+            self.should_watch_stdin,
+        ));
         runtime.shutdown_background();
         result
     }
@@ -100,5 +104,8 @@ fn install_logger(settings: &Settings, is_json: bool) -> anyhow::Result<()> {
         true => layer.json().flatten_event(true).boxed(),
         false => layer.boxed(),
     };
-    Ok(tracing_subscriber::registry().with(layer).with(filter).try_init()?)
+    Ok(tracing_subscriber::registry()
+        .with(layer)
+        .with(filter)
+        .try_init()?)
 }

@@ -47,7 +47,8 @@ impl Join {
             "-" => std::io::read_to_string(std::io::stdin())?,
             _ => self.ticket,
         };
-        let ticket: Ticket = (text.parse()).map_err(|error| Failure::InvalidInput.with_message(error))?;
+        let ticket: Ticket =
+            (text.parse()).map_err(|error| Failure::InvalidInput.with_message(error))?;
         let membership = bifrost_node::join(&context.get_data_directory()?, &ticket)?;
         print_membership(context, &membership)
     }
@@ -56,7 +57,9 @@ impl Join {
 impl Invite {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         let request = json!({ "role": self.role, "uses": self.use_count });
-        let invite = context.connect()?.send_json("POST", "/v1/invites", &request)?;
+        let invite = context
+            .connect()?
+            .send_json("POST", "/v1/invites", &request)?;
         context.print(&invite, |invite| format_value(&invite["ticket"]))
     }
 }
