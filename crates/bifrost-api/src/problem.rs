@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bifrost_node::NodeStopped;
+use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::store::StoreError;
 use bifrost_record::RecordError;
@@ -183,6 +184,24 @@ impl From<SubmitError> for Problem {
             }
             SubmitError::Record(error) => error.into(),
             SubmitError::Store(error) => error.into(),
+        }
+    }
+}
+
+impl From<CommandError> for Problem {
+    fn from(error: CommandError) -> Self {
+        match error {
+            CommandError::NotModerator | CommandError::NotOwner => Self::forbidden(error),
+            CommandError::UnauthorizedSigner(_) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_record", error)
+            }
+            CommandError::Syncing => SubmitError::Syncing.into(),
+            CommandError::StoreBusy => SubmitError::StoreBusy.into(),
+            CommandError::InvalidArgument(_) => Self::bad_request(error),
+            CommandError::NotFound(_) => Self::not_found(error),
+            CommandError::Conflict(_) => Self::new(StatusCode::CONFLICT, "conflict", error),
+            CommandError::Record(error) => error.into(),
+            CommandError::Store(error) => error.into(),
         }
     }
 }

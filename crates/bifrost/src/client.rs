@@ -57,11 +57,6 @@ impl Client {
         self
     }
 
-    /// Returns the URL and the token.
-    pub fn get_endpoint(&self) -> &Endpoint {
-        &self.endpoint
-    }
-
     /// Sends `GET path`, and returns the JSON reply.
     pub fn get(&self, path: &str) -> anyhow::Result<Value> {
         read_json(self.send("GET", path, ())?)

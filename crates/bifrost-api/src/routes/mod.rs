@@ -14,6 +14,7 @@ macro_rules! merge_routers {
 
 mod edits;
 mod events;
+mod invites;
 mod metrics;
 mod records;
 mod status;
@@ -22,6 +23,7 @@ mod videos;
 merge_routers! {
     edits,
     events,
+    invites,
     metrics,
     records,
     status,

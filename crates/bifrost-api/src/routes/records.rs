@@ -8,7 +8,7 @@ use bifrost_record::Record;
 use serde_json::{Value, json};
 
 use crate::documents::EditStatusDocument;
-use crate::problem::{ApiResult, Problem};
+use crate::problem::ApiResult;
 use crate::state::ApiState;
 
 pub(super) fn create_router() -> Router<ApiState> {
@@ -24,6 +24,12 @@ async fn submit_record(State(state): State<ApiState>, bytes: Bytes) -> ApiResult
             state.wait_until_durable().await?;
             Ok(Json(json!(EditStatusDocument::load(&state, &edit).await?)))
         }
-        Record::Authority(_) => Err(Problem::bad_request("the record is not an edit")),
+        Record::Authority(record) => {
+            let id = state
+                .call(|peer| peer.submit_authority_record(record))
+                .await??;
+            state.wait_until_durable().await?;
+            Ok(Json(json!({ "record_id": id })))
+        }
     }
 }

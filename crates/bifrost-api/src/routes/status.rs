@@ -20,6 +20,7 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     let mut status = state
         .call(|peer| {
             let role = peer.get_roles().get_role(&peer.peer_id());
+            let progress = peer.get_sync_progress();
             json!({
                 "peer_id": peer.peer_id(),
                 "role": role.min(Role::Moderator),
@@ -28,7 +29,14 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
                 "community_id": peer.get_charter().community_id(),
                 "community_name": peer.get_charter().name,
                 "neighbor_count": peer.list_neighbors().len(),
-                "transfer_pair_count": 0,
+                "transfer_pair_count": peer.get_reputation().get_pair_count(),
+                "sync": {
+                    "partner_count": progress.partner_count,
+                    "fetched_count": progress.fetched_count,
+                    "remaining_count": progress.remaining_count,
+                },
+                "has_unredeemed_invite": peer.get_unredeemed_invite().is_some(),
+                "invite_refusal": peer.get_invite_refusal().map(|refusal| refusal.to_string()),
                 "has_queued_edits": peer.has_queued_edits(),
                 "is_archive": peer.is_archive(),
                 "release": env!("CARGO_PKG_VERSION"),

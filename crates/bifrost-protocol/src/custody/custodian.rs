@@ -10,6 +10,7 @@ use super::{
     compute_batch_digest, list_ids,
 };
 use crate::message::Violation;
+use crate::packing::UnpackError;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, LinkId, Peer};
@@ -62,6 +63,7 @@ impl Peer {
         let edit_count = match &content {
             BatchContent::Whole(edits) => edits.len(),
             BatchContent::Ids(ids) => ids.len(),
+            BatchContent::Packed(_) => 1,
         };
         check_batch_length(edit_count)?;
         if let Err(pause) = self.check_custody_capacity(link, edit_count) {
@@ -69,16 +71,22 @@ impl Peer {
             return Ok(());
         }
         let (community, reader) = (self.community, self.reader.clone());
-        let resolve = move || -> ResolvedBatch {
-            match content {
-                BatchContent::Whole(edits) => {
-                    let edits: Result<_, _> = verify_edits(&community, edits).into_iter().collect();
-                    edits.map(Some)
-                }
-                BatchContent::Ids(ids) => Ok(read_edits(&*reader, &ids)),
+        let resolve: Box<dyn FnOnce() -> ResolvedBatch + Send> = match content {
+            BatchContent::Whole(edits) => Box::new(move || {
+                let edits: Result<_, _> = verify_edits(&community, edits).into_iter().collect();
+                Ok(Some(edits?))
+            }),
+            BatchContent::Ids(ids) => Box::new(move || Ok(read_edits(&*reader, &ids))),
+            // One signature check costs less than two thread switches.
+            BatchContent::Packed(addressed) => {
+                let resolved = match self.unpack_edit(&addressed) {
+                    Ok(edit) => Some(vec![edit]),
+                    Err(UnpackError::Unresolved) => None,
+                    Err(UnpackError::Violation(violation)) => return Err(violation),
+                };
+                return self.take_custody(link, batch, Ok(resolved));
             }
         };
-        // One signature check costs less than two thread switches.
         if edit_count == 1 {
             return self.take_custody(link, batch, resolve());
         }

@@ -23,6 +23,7 @@ pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
 pub use submit::{Change, EditRequest, SubmitError};
 
 use crate::message::Violation;
+use crate::packing::AddressedEdit;
 use crate::store::StoreError;
 use crate::{LinkId, Peer};
 
@@ -70,6 +71,8 @@ pub enum BatchContent {
     Whole(Vec<Edit>),
     /// For edits that the receiver probably has from anti-entropy.
     Ids(Vec<EditId>),
+    /// One edit, as a delta against its parent.
+    Packed(Box<AddressedEdit>),
 }
 
 /// A custodian's statement that it has a batch on disk, and keeps it for good.

@@ -20,6 +20,7 @@ use super::{
     REQUIRED_ACKNOWLEDGEMENTS, SaveState, compute_batch_digest, list_ids,
 };
 use crate::message::Violation;
+use crate::packing::AddressedEdit;
 use crate::peer::Timer;
 use crate::store::{StoreError, Table};
 use crate::{Channel, Event, Instant, LinkId, Peer};
@@ -373,6 +374,7 @@ impl Peer {
         candidates: &mut [Candidate],
         new_edits: Option<&[VerifiedEdit]>,
     ) {
+        let mut packed_edit = None;
         while let Some(index) = self.choose_custodian(number, candidates) {
             let candidate = &mut candidates[index];
             let outbox = &mut self.custody.outbox;
@@ -396,16 +398,29 @@ impl Peer {
                 peer: candidate.peer,
                 sent_at: self.now,
                 deadline: Some(self.now + timeout),
-                is_abbreviated: new_edits.is_none(),
+                is_abbreviated: batch.ids.len() == 1 || new_edits.is_none(),
             });
-            let (channel, content) = match new_edits {
-                Some(edits) => (select_channel(batch.priority), copy_whole_edits(edits)),
-                None => (Channel::Control, BatchContent::Ids(batch.ids.clone())),
+            let (channel, content) = match (&batch.ids[..], new_edits) {
+                (&[id], _) => (Channel::Datagram, self.pack_own_edit(id, &mut packed_edit)),
+                (_, Some(edits)) => (Channel::Bulk, copy_whole_edits(edits)),
+                (ids, None) => (Channel::Control, BatchContent::Ids(ids.to_vec())),
             };
             self.send_custody_request(link, channel, number, content);
             self.metrics.add("custody_requests", "sent", 1);
             self.pin_link(link, timeout);
             self.advance_timer(Timer::Custody(CustodyTimer::Dispatch), timeout);
+        }
+    }
+
+    /// Returns the edit as a delta. `cache` saves packing it again for the next custodian.
+    fn pack_own_edit(&self, id: EditId, cache: &mut Option<AddressedEdit>) -> BatchContent {
+        if cache.is_none() {
+            let edit = self.reader.get_edit(&id).ok().flatten();
+            *cache = edit.map(|edit| self.pack_edit(&edit));
+        }
+        match cache {
+            Some(addressed) => BatchContent::Packed(Box::new(addressed.clone())),
+            None => BatchContent::Ids(vec![id]),
         }
     }
 
@@ -472,7 +487,7 @@ impl Peer {
 
 fn select_channel(priority: Priority) -> Channel {
     match priority {
-        Priority::Interactive => Channel::Datagram,
+        Priority::Interactive => Channel::Control,
         Priority::Bulk => Channel::Bulk,
     }
 }

@@ -81,7 +81,7 @@ impl Peer {
         let default_state = CandidateState::default();
         self.links
             .iter()
-            .filter(|(_, link)| link.is_responsive && link.status.is_some())
+            .filter(|(_, link)| link.is_usable() && link.status.is_some())
             .filter(|(_, link)| self.roles.get_role(&link.peer) != Role::Blocked)
             .map(|(id, link)| {
                 let state =

@@ -193,7 +193,7 @@ impl Peer {
         )?;
         self.take_signing_tokens(1)
             .map_err(SubmitError::RateLimited)?;
-        self.submit_signed_edit(&edit, winner.as_ref());
+        self.submit_signed_edit(&edit);
         Ok(edit)
     }
 
@@ -214,14 +214,9 @@ impl Peer {
         }
     }
 
-    /// Publishes and saves `edit`, which this peer has just signed on top of `parent`.
+    /// Publishes and saves `edit`, which this peer has just signed.
     /// It takes no signing token.
-    pub(crate) fn submit_signed_edit(
-        &mut self,
-        edit: &VerifiedEdit,
-        parent: Option<&VerifiedEdit>,
-    ) {
-        let _ = parent;
+    pub(crate) fn submit_signed_edit(&mut self, edit: &VerifiedEdit) {
         let is_valid = self.roles.check_edit(edit) == Validity::Valid;
         let is_in_catalog = is_valid && super::retained::is_in_catalog(&self.publish_edit(edit));
         self.retain_edits(std::slice::from_ref(edit), &[is_in_catalog]);

@@ -31,6 +31,7 @@ impl Status {
                 ("Catalog digest", "catalog_digest"),
                 ("Queued edits", "has_queued_edits"),
                 ("Transfer pairs", "transfer_pair_count"),
+                ("Invite refused", "invite_refusal"),
                 ("Write error", "write_error"),
             ];
             let is_alone = status["state"] == "syncing" && status["neighbor_count"] == 0;
