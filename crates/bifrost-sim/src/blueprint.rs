@@ -32,6 +32,8 @@ pub struct Blueprint {
     /// The settings of every peer, apart from `local_address`.
     pub config: Config,
     pub timing: Timing,
+    /// Whether every ticket has the owner's address, which in a large community overloads it.
+    pub lists_owner_in_tickets: bool,
     /// Above 1, peers run in parallel. The result is the same.
     pub thread_count: usize,
 }
@@ -97,6 +99,7 @@ impl Blueprint {
             policy: Policy::default(),
             config: Config::default(),
             timing: Timing::default(),
+            lists_owner_in_tickets: false,
             thread_count: 1,
         }
     }

@@ -25,6 +25,7 @@ mod node;
 mod observation;
 pub mod replay;
 mod scheduler;
+pub mod search;
 mod simulation;
 pub mod store;
 mod transport;

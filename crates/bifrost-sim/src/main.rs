@@ -1,13 +1,17 @@
 //! The simulator's command line.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use bifrost_sim::replay::{ReplayOptions, apply_setting, replay_trace};
+use bifrost_sim::search::{Coverage, FaultKind, run_seed};
 use bifrost_trace::workload::{WorkloadOptions, generate_trace};
 use bifrost_trace::{Trace, read_trace_file};
 use clap::{Args, Parser};
+use rayon::prelude::*;
 use tracing_subscriber::EnvFilter;
 
 /// Peers allocate on one thread and free on another, which glibc's allocator serializes.
@@ -35,6 +39,15 @@ enum Command {
         #[command(flatten)]
         settings: ReplayArguments,
     },
+    /// Run random faults on small communities, and list the seeds that break a promise
+    Search {
+        /// One seed, which logs every step, or a range A..B without B
+        #[arg(long, value_parser = parse_seeds)]
+        seeds: Range<u64>,
+        /// Fault kinds to leave out
+        #[arg(long, value_delimiter = ',')]
+        without: Vec<FaultKind>,
+    },
 }
 
 #[derive(Args)]
@@ -57,13 +70,19 @@ struct ReplayArguments {
 }
 
 fn main() -> ExitCode {
+    let command = Command::parse();
+    let default_filter = match &command {
+        Command::Search { seeds, .. } if seeds.end - seeds.start == 1 => "bifrost_sim=info",
+        _ => "bifrost_sim::replay=info",
+    };
     let filter = EnvFilter::try_from_default_env();
     tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("bifrost_sim::replay=info")))
+        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new(default_filter)))
         .with_writer(std::io::stderr)
         .with_ansi(false)
+        .with_target(false)
         .init();
-    match run_command(Command::parse()) {
+    match run_command(command) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,
         Err(error) => {
@@ -78,7 +97,42 @@ fn run_command(command: Command) -> anyhow::Result<bool> {
     match command {
         Command::Replay { trace, settings } => run_replay(read_trace_file(&trace)?, settings),
         Command::Run { workload, settings } => run_replay(generate_trace(&workload)?, settings),
+        Command::Search { seeds, without } => Ok(run_search(seeds, &without)),
     }
+}
+
+fn run_search(seeds: Range<u64>, excluded_kinds: &[FaultKind]) -> bool {
+    let results: Vec<_> = (seeds.into_par_iter())
+        .map(|seed| {
+            let result = run_seed(seed, excluded_kinds);
+            result.map_err(|violation| {
+                eprintln!("seed {seed}: {violation}");
+                (violation.promise, seed)
+            })
+        })
+        .collect();
+    let mut failed_seeds = BTreeMap::<_, Vec<_>>::new();
+    for (promise, seed) in results.iter().filter_map(|result| result.err()) {
+        failed_seeds.entry(promise).or_default().push(seed);
+    }
+    let coverages = results.iter().flatten().copied();
+    let report = serde_json::json!({
+        "seed_count": results.len(),
+        "passed_count": coverages.clone().count(),
+        "failed_seeds": failed_seeds,
+        "coverage": coverages.fold(Coverage::default(), Coverage::merge),
+    });
+    println!("{report}");
+    failed_seeds.is_empty()
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => start.parse()?..end.parse()?,
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
+    };
+    anyhow::ensure!(!seeds.is_empty(), "the range {seeds:?} is empty");
+    Ok(seeds)
 }
 
 fn run_replay(trace: Trace, arguments: ReplayArguments) -> anyhow::Result<bool> {

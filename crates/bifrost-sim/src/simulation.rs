@@ -46,7 +46,7 @@ impl Simulation {
         let (first_store, mut public_addresses) = (MemoryStore::default(), Vec::new());
         let mut nodes = Vec::new();
         for (index, identity) in genesis.identities.into_iter().enumerate() {
-            let ticket = Ticket {
+            let mut ticket = Ticket {
                 charter: genesis.charter.clone(),
                 addresses: public_addresses
                     .sample(&mut rng, TICKET_ADDRESS_COUNT)
@@ -54,6 +54,13 @@ impl Simulation {
                     .collect(),
                 invite: None,
             };
+            let owner_address = make_address(0, 0);
+            if blueprint.lists_owner_in_tickets
+                && index > 0
+                && !ticket.addresses.contains(&owner_address)
+            {
+                ticket.addresses.push(owner_address);
+            }
             let store = first_store.create_sibling(genesis.catalog.clone());
             let seed = derive_seed(blueprint.seed, "node", index);
             let mut node = Node::new(

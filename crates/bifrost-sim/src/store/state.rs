@@ -22,6 +22,8 @@ pub(super) enum EntryKind {
     Superseded,
     History,
     Retained,
+    /// Lost in a crash. The entry remains so that its position is not reused.
+    Lost,
 }
 
 #[derive(Clone)]
@@ -77,6 +79,19 @@ impl State {
 
     pub fn append(&mut self, edit: VerifiedEdit, kind: EntryKind, unix_ms: u64) {
         let (index, key) = (self.log.len() as u32, edit.key());
+        let unix_seconds = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
+        let previous_seconds = self.log.last().map_or(0, |entry| entry.max_unix_seconds);
+        let max_unix_seconds = unix_seconds.max(previous_seconds);
+        self.staged_writes.push_back(Undo::Append);
+        if kind == EntryKind::Lost {
+            let previous_index = NO_ENTRY;
+            return self.log.push(Entry {
+                edit,
+                previous_index,
+                max_unix_seconds,
+                kind,
+            });
+        }
         let video = self.videos.entry(key).or_insert(VideoEntries {
             winner_index: NO_ENTRY,
             newest_index: NO_ENTRY,
@@ -100,13 +115,11 @@ impl State {
             (self.fingerprint)
                 .replace_winner(previous_winner.map(get_short_id), get_short_id(&edit));
         }
-        let unix_seconds = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
-        let previous_seconds = self.log.last().map_or(0, |entry| entry.max_unix_seconds);
         let id = edit.id();
         self.log.push(Entry {
             edit,
             previous_index,
-            max_unix_seconds: unix_seconds.max(previous_seconds),
+            max_unix_seconds,
             kind,
         });
         let get_id = |index: &u32| self.log[*index as usize].edit.id();
@@ -116,7 +129,6 @@ impl State {
             |index| get_id(index).get_prefix(),
         );
         slot.insert(index);
-        self.staged_writes.push_back(Undo::Append);
     }
 
     pub fn set_metadata(&mut self, table: Table, key: Vec<u8>, value: Option<Vec<u8>>) {
@@ -169,8 +181,9 @@ impl State {
         if self.log.len() > self.durable_log_length {
             let old = std::mem::replace(self, Self::new(self.seed.clone()));
             self.metadata = old.metadata;
-            for entry in old.log.into_iter().take(old.durable_log_length) {
+            for (index, entry) in old.log.into_iter().enumerate() {
                 let kind = match entry.kind {
+                    _ if index >= old.durable_log_length => EntryKind::Lost,
                     EntryKind::Superseded => EntryKind::Winner,
                     kind => kind,
                 };

@@ -1,0 +1,53 @@
+//! Searches for seeds that break a promise.
+//!
+//! A seed determines a small community, a subset of the fault kinds, and a random sequence of
+//! edits and faults. A quiet phase follows, in which all peers run and must converge.
+
+mod checker;
+mod scenario;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use serde::Serialize;
+
+pub use checker::{Checker, Promise, Violation};
+pub use scenario::FaultKind;
+
+/// What one seed exercised, as evidence that passing means something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Coverage {
+    pub fault_count: u64,
+    pub edit_count: u64,
+    pub saved_edit_count: u64,
+    pub shown_version_count: u64,
+    pub simulated_seconds: u64,
+    /// The longest time from the start of a quiet phase until convergence.
+    pub max_convergence_ms: u64,
+}
+
+impl Coverage {
+    /// Returns the coverage of both runs together.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            fault_count: self.fault_count + other.fault_count,
+            edit_count: self.edit_count + other.edit_count,
+            saved_edit_count: self.saved_edit_count + other.saved_edit_count,
+            shown_version_count: self.shown_version_count + other.shown_version_count,
+            simulated_seconds: self.simulated_seconds + other.simulated_seconds,
+            max_convergence_ms: self.max_convergence_ms.max(other.max_convergence_ms),
+        }
+    }
+}
+
+/// Runs `seed` without the faults in `excluded_kinds`. A panic of a peer counts as a violation.
+pub fn run_seed(seed: u64, excluded_kinds: &[FaultKind]) -> Result<Coverage, Violation> {
+    let run = || scenario::Scenario::new(seed, excluded_kinds).run();
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
+        let message = (payload.downcast_ref::<String>().map(String::as_str))
+            .or(payload.downcast_ref::<&str>().copied());
+        Err(Violation {
+            promise: Promise::NoPanic,
+            detail: message.unwrap_or("no message").to_owned(),
+        })
+    })
+}
