@@ -174,7 +174,7 @@ impl Peer {
             body,
             self.unix_ms,
         )?;
-        self.submit_signed_edit(&fix, winner.as_ref());
+        self.submit_signed_edit(&fix);
         Ok(fix.id())
     }
 

@@ -351,7 +351,7 @@ impl Peer {
         match self.sign_republication(video, superseded, winner, kind, body) {
             Ok(edit) => {
                 self.metrics.add("winners", "republished", 1);
-                self.submit_signed_edit(&edit, winner);
+                self.submit_signed_edit(&edit);
             }
             Err(error) => {
                 tracing::warn!(%video, %error, "cannot supersede a version that lost its authority")

@@ -384,7 +384,7 @@ impl Peer {
             body,
             self.unix_ms,
         )?;
-        self.submit_signed_edit(&fix, Some(winner));
+        self.submit_signed_edit(&fix);
         self.metrics.add("winners", "rolled_back", 1);
         Ok(true)
     }
