@@ -104,3 +104,16 @@ fn catch_up_ends_at_the_last_winner_that_online_peers_showed() {
     assert_eq!(measurements.traffic.catch_up_bytes_per_missed_winner, 350.0);
     assert_eq!(measurements.received_bytes_per_edit, 100.0);
 }
+
+#[test]
+fn convergence_after_heal_ends_when_the_last_peer_catches_up() {
+    let mut meter = create_meter();
+    meter.record_edit(0, 0, "video", 1, EditClass::Member);
+    meter.record_shown(1000, 0, &"video", &1);
+    meter.record_heal(SECOND_US);
+    meter.record_shown(2 * SECOND_US, 1, &"video", &1);
+    meter.record_shown(3 * SECOND_US, 2, &"video", &1);
+    let convergence = meter.finish(4 * SECOND_US).convergence_after_heal;
+    assert_eq!(convergence.count, 3);
+    assert_close(convergence.max_ms, 2000.0);
+}

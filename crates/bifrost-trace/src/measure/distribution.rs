@@ -1,7 +1,7 @@
 //! Latency percentiles in which a miss counts as infinite.
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// A latency histogram with a relative error below 1%, and a count of misses.
 #[derive(Clone, Debug)]
@@ -12,7 +12,7 @@ pub struct Distribution {
 
 /// Percentiles in milliseconds. They are 0 if `count` is 0, and infinite (`null` in JSON) if they
 /// fall on a miss.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LatencySummary {
     /// Number of samples, misses included.
     pub count: u64,

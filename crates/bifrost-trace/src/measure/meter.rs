@@ -75,6 +75,8 @@ struct Session {
     ready_us: Option<u64>,
     /// The edits that the peer must still cover to catch up; `None` once it has caught up.
     missing_edits: Option<Vec<usize>>,
+    /// The time of the last heal, and the edits that the peer must still cover since then.
+    healing: Option<(u64, Vec<usize>)>,
 }
 
 /// Computes [`Measurements`] from calls made in time order. `K` identifies a video, and `V` is a
@@ -93,6 +95,7 @@ pub struct Meter<K, V> {
     peer_edit_count: u64,
     catch_up: Distribution,
     catch_up_after_resume: Distribution,
+    convergence_after_heal: Distribution,
     interrupted_catch_up_count: u64,
     traffic: Traffic,
 }
@@ -111,6 +114,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
                         started_us: 0,
                         ready_us: Some(0),
                         missing_edits: None,
+                        healing: None,
                     }
                 })
             })
@@ -130,6 +134,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
             peer_edit_count: 0,
             catch_up: Distribution::default(),
             catch_up_after_resume: Distribution::default(),
+            convergence_after_heal: Distribution::default(),
             interrupted_catch_up_count: 0,
             traffic: Traffic {
                 peers: vec![PeerTraffic::default(); peer_count],
@@ -144,17 +149,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
             return;
         }
         self.record_departure(t_us, peer);
-        let missing_edits: Vec<_> = (self.videos.values())
-            .filter_map(|video| {
-                let mut newest_first = video.shown.iter().rev().copied();
-                newest_first.find(|&edit| {
-                    !self.edits[edit]
-                        .covered_peers
-                        .is_disjoint(&self.ready_peers)
-                })
-            })
-            .filter(|&edit| !self.edits[edit].covered_peers.contains(peer))
-            .collect();
+        let missing_edits = self.list_missing_edits(peer, &self.list_online_winners());
         if t_us <= self.duration_us {
             self.traffic.return_count += 1;
             self.traffic.missed_winner_count += missing_edits.len() as u64;
@@ -164,6 +159,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
             started_us: t_us,
             ready_us: None,
             missing_edits: Some(missing_edits),
+            healing: None,
         });
     }
 
@@ -183,6 +179,25 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
         self.advance_catch_up(t_us, peer);
     }
 
+    /// Records that a partition ends. Each ready peer must now catch up with all the others.
+    pub fn record_heal(&mut self, t_us: u64) {
+        let winners = self.list_online_winners();
+        for peer in self.ready_peers.clone().ones() {
+            let missing_edits = self.list_missing_edits(peer, &winners);
+            if let Some(session) = &mut self.sessions[peer] {
+                session.healing = Some((t_us, missing_edits));
+            }
+            self.advance_catch_up(t_us, peer);
+        }
+    }
+
+    /// Records that a partition begins, which interrupts convergence after the previous heal.
+    pub fn record_partition(&mut self) {
+        for session in self.sessions.iter_mut().flatten() {
+            session.healing = None;
+        }
+    }
+
     /// Records a stop, a crash or a pause. Ignored if `peer` is offline.
     pub fn record_departure(&mut self, t_us: u64, peer: usize) {
         let Some(session) = self.sessions[peer].take() else {
@@ -197,6 +212,12 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
                 true => self.get_catch_up(session.arrival).record_miss(),
                 false => self.interrupted_catch_up_count += 1,
             }
+        }
+        if session
+            .healing
+            .is_some_and(|(healed_us, _)| healed_us + CATCH_UP_GRACE_US <= t_us)
+        {
+            self.convergence_after_heal.record_miss();
         }
         let Some(ready_us) = session.ready_us else {
             return;
@@ -411,24 +432,49 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
             spam_shown_count,
             catch_up,
             catch_up_after_resume: self.catch_up_after_resume.summarize(),
+            convergence_after_heal: self.convergence_after_heal.summarize(),
             interrupted_catch_up_count: self.interrupted_catch_up_count,
             traffic: self.traffic.summarize(self.duration_us, honest_edit_count),
         }
+    }
+
+    /// Returns the newest edit of each video that some ready peer shows.
+    fn list_online_winners(&self) -> Vec<usize> {
+        let is_online = |edit: &usize| {
+            !self.edits[*edit]
+                .covered_peers
+                .is_disjoint(&self.ready_peers)
+        };
+        self.videos
+            .values()
+            .filter_map(|video| video.shown.iter().copied().rfind(is_online))
+            .collect()
+    }
+
+    fn list_missing_edits(&self, peer: usize, winners: &[usize]) -> Vec<usize> {
+        winners
+            .iter()
+            .copied()
+            .filter(|&edit| !self.edits[edit].covered_peers.contains(peer))
+            .collect()
     }
 
     fn advance_catch_up(&mut self, t_us: u64, peer: usize) {
         let Some(session) = &mut self.sessions[peer] else {
             return;
         };
-        let Some(missing_edits) = &mut session.missing_edits else {
-            return;
+        let has_covered_all = |missing_edits: &mut Vec<usize>| {
+            while missing_edits
+                .pop_if(|edit| self.edits[*edit].covered_peers.contains(peer))
+                .is_some()
+            {}
+            missing_edits.is_empty()
         };
-        while missing_edits
-            .pop_if(|edit| self.edits[*edit].covered_peers.contains(peer))
-            .is_some()
-        {}
-        if missing_edits.is_empty() && session.ready_us.is_some() {
-            session.missing_edits = None;
+        if let Some((healed_us, _)) = session.healing.take_if(|(_, edits)| has_covered_all(edits)) {
+            self.convergence_after_heal
+                .record_latency(t_us.saturating_sub(healed_us));
+        }
+        if session.ready_us.is_some() && session.missing_edits.take_if(has_covered_all).is_some() {
             let (arrival, latency_us) = (session.arrival, t_us.saturating_sub(session.started_us));
             self.get_catch_up(arrival).record_latency(latency_us);
         }

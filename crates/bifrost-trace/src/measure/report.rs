@@ -28,6 +28,8 @@ pub struct Measurements {
     pub catch_up: LatencySummary,
     /// The same, from the resumption of a paused process.
     pub catch_up_after_resume: LatencySummary,
+    /// The same for each ready peer, from the end of a partition.
+    pub convergence_after_heal: LatencySummary,
     /// Peers that left before catching up, too early to count as a miss.
     pub interrupted_catch_up_count: u64,
     pub traffic: TrafficSummary,

@@ -1,0 +1,50 @@
+//! Operations on the data directory of a stopped peer.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+/// The one file that a peer needs, besides a ticket, to rebuild itself.
+pub(crate) const IDENTITY_FILE: &str = "identity.key";
+
+/// Replaces `destination` with a copy of `source`, permissions included.
+pub(crate) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        fs::remove_dir_all(destination)?;
+    }
+    for entry in walkdir::WalkDir::new(source) {
+        let entry = entry?;
+        let target = destination.join(entry.path().strip_prefix(source)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(&target)?;
+            fs::set_permissions(&target, entry.metadata()?.permissions())?;
+        } else {
+            fs::copy(entry.path(), &target)
+                .with_context(|| format!("cannot copy {}", entry.path().display()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Deletes everything in `directory` but the identity.
+pub(crate) fn wipe_directory(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())?;
+        } else if entry.file_name() != IDENTITY_FILE {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns true if `directory` is absent, or holds nothing but the identity.
+pub(super) fn is_wiped(directory: &Path) -> bool {
+    fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .all(|entry| entry.file_name() == IDENTITY_FILE)
+}

@@ -1,0 +1,17 @@
+//! Black-box testing of the `bifrost` binary on real processes.
+//!
+//! - [`cluster`] starts a community of peer processes behind the link [`emulator`], and injects
+//!   faults. Integration tests use it directly.
+//! - [`replay`] runs a trace on a cluster and records a [`history`].
+//! - [`check`] tests a history against the five promises, and [`report`] measures it.
+//!
+//! Everything goes through the binary's command line and HTTP API. No code of the implementation
+//! is linked, so an ordering or validation bug there cannot hide itself here.
+
+pub mod check;
+pub mod client;
+pub mod cluster;
+pub mod emulator;
+pub mod history;
+pub mod replay;
+pub mod report;

@@ -1,0 +1,260 @@
+//! The `bifrost-testbed` command.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, BufWriter};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use bifrost_testbed::cluster::ClusterOptions;
+use bifrost_testbed::history::History;
+use bifrost_testbed::replay::shard::{ShardOptions, prepare_plan, replay_shard};
+use bifrost_testbed::replay::{ReplayOptions, replay_trace};
+use bifrost_testbed::report::build_report;
+use bifrost_trace::workload::{Workload, WorkloadOptions};
+use bifrost_trace::{Trace, read_trace_file};
+use clap::{Args, Parser};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Shards cannot end a final phase early, so their default is far below the promised 600 s.
+const DEFAULT_SHARD_SETTLE_S: u64 = 30;
+/// The clients need few threads, and more would compete with the peers.
+const MAX_WORKER_THREAD_COUNT: usize = 8;
+
+/// Replays workloads on real bifrost processes and checks the system's promises.
+///
+/// Exit status: 0 without violations, 1 with violations, 2 if the run itself failed.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Generate a trace of the public workload
+    Generate {
+        #[command(flatten)]
+        workload: WorkloadOptions,
+        /// Trace file to write [default: stdout]
+        #[arg(short, long)]
+        output: Option<PathBuf>,
+    },
+    /// Run a trace on real processes, check it, and print one JSON object
+    Replay(ReplayArguments),
+    /// Check and measure a recorded history, or the histories of all shards of one run
+    Check {
+        #[arg(required = true)]
+        histories: Vec<PathBuf>,
+    },
+    /// Create the identities and the plan for a replay on several machines
+    Prepare {
+        trace: PathBuf,
+        /// UDP address of each shard, as HOST:PORT
+        #[arg(long, required = true, value_delimiter = ',', value_parser = resolve_host)]
+        hosts: Vec<SocketAddr>,
+        /// Plan directory to create
+        #[arg(short, long)]
+        output: PathBuf,
+        /// Leave the sybil identities to `replay --hostile-command`
+        #[arg(long)]
+        external_sybils: bool,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+}
+
+#[derive(Args)]
+struct ClusterArguments {
+    /// The bifrost executable [default: `bifrost` next to this program]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Keep data directories and logs here [default: a temporary directory that is deleted]
+    #[arg(long)]
+    work_directory: Option<PathBuf>,
+    /// An extra argument of `bifrost run`; repeatable
+    #[arg(long = "run-argument", allow_hyphen_values = true)]
+    run_arguments: Vec<OsString>,
+    /// Longest wait for each step of the setup, in seconds
+    #[arg(long, default_value_t = 600)]
+    setup_timeout_s: u64,
+}
+
+#[derive(Args)]
+struct ReplayArguments {
+    /// A trace file; with --shard, a plan directory
+    trace: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+    /// History file to write [default: history.jsonl in the work directory]
+    #[arg(long)]
+    history: Option<PathBuf>,
+    /// Seconds between the end of the setup and time 0
+    #[arg(long, default_value_t = 20, conflicts_with = "shard")]
+    warm_up_s: u64,
+    /// Longest wait for convergence, in seconds [default: 600; with --shard, always 30]
+    #[arg(long)]
+    settle_s: Option<u64>,
+    /// Multiply delays and trace times, and divide reported latencies, to relieve a busy machine
+    #[arg(long, default_value_t = 1.0)]
+    time_scale: f64,
+    /// Program and arguments, separated by spaces, that run the sybil identities
+    #[arg(long)]
+    hostile_command: Option<String>,
+    /// Run only shard INDEX/COUNT of a plan; the same command continues an interrupted run
+    #[arg(long, value_parser = parse_shard, requires_all = ["start_at", "work_directory"])]
+    shard: Option<(usize, usize)>,
+    /// Time 0 of the trace in Unix seconds, equal for all shards
+    #[arg(long, requires = "shard")]
+    start_at: Option<u32>,
+    /// Add no delay between shards, because the real network has the model's
+    #[arg(long, requires = "shard")]
+    real_delays: bool,
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let result = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.min(MAX_WORKER_THREAD_COUNT))
+        .enable_all()
+        .build()
+        .map_err(anyhow::Error::from)
+        .and_then(|runtime| runtime.block_on(run_command(command)));
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+async fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Generate { workload, output } => {
+            let workload = Workload::generate(&workload)?;
+            match output {
+                Some(path) => {
+                    let file = File::create(&path)
+                        .with_context(|| format!("cannot create {}", path.display()))?;
+                    workload.write_trace(BufWriter::new(file))?;
+                }
+                None => workload.write_trace(BufWriter::new(io::stdout()))?,
+            }
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Replay(arguments) => run_until_signal(run_replay(arguments)).await,
+        Command::Check { histories } => print_report(&History::read_files(&histories)?),
+        Command::Prepare {
+            trace,
+            hosts,
+            output,
+            external_sybils,
+            cluster,
+        } => {
+            let options = ClusterOptions {
+                has_external_sybils: external_sybils,
+                ..cluster.build_options()?
+            };
+            run_until_signal(prepare_plan(&load_trace(&trace)?, hosts, options, &output)).await?;
+            Ok(ExitCode::SUCCESS)
+        }
+    }
+}
+
+async fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
+    let time_scale = arguments.time_scale;
+    ensure!(
+        (0.01..=1000.0).contains(&time_scale),
+        "--time-scale is {time_scale}, expected 0.01 to 1000"
+    );
+    let cluster = ClusterOptions {
+        time_scale,
+        ..arguments.cluster.build_options()?
+    };
+    let defaults = ReplayOptions::new(&cluster.binary);
+    let settle_s = arguments
+        .settle_s
+        .or(arguments.shard.map(|_| DEFAULT_SHARD_SETTLE_S));
+    let options = ReplayOptions {
+        cluster,
+        history_path: arguments.history,
+        warm_up: Duration::from_secs(arguments.warm_up_s),
+        settle_timeout: settle_s.map_or(defaults.settle_timeout, Duration::from_secs),
+        hostile_command: arguments
+            .hostile_command
+            .unwrap_or_default()
+            .split_whitespace()
+            .map(Into::into)
+            .collect(),
+    };
+    match arguments.shard.zip(arguments.start_at) {
+        Some(((index, count), start_at)) => {
+            let start_at = UNIX_EPOCH + Duration::from_secs(start_at.into());
+            let shard = ShardOptions {
+                index,
+                count,
+                start_at,
+                adds_model_delay: !arguments.real_delays,
+            };
+            replay_shard(&arguments.trace, shard, options).await?;
+            Ok(ExitCode::SUCCESS)
+        }
+        None => print_report(&replay_trace(load_trace(&arguments.trace)?, options).await?),
+    }
+}
+
+/// On SIGINT or SIGTERM, drops `task`, which ends its processes and deletes its temporary files.
+async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    tokio::select! {
+        result = task => result,
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}
+
+fn print_report(history: &History) -> Result<ExitCode> {
+    let report = build_report(history);
+    for violation in &report.verdict.violations {
+        eprintln!(
+            "violation of {} at {} ms: {}",
+            violation.rule,
+            violation.t_ms,
+            violation.detail.escape_debug()
+        );
+    }
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(ExitCode::from(u8::from(
+        !report.verdict.violations.is_empty(),
+    )))
+}
+
+fn load_trace(path: &Path) -> Result<Trace> {
+    read_trace_file(path).with_context(|| format!("cannot read the trace {}", path.display()))
+}
+
+impl ClusterArguments {
+    fn build_options(self) -> Result<ClusterOptions> {
+        let binary = match self.binary {
+            Some(binary) => std::path::absolute(binary)?,
+            None => std::env::current_exe()?.with_file_name("bifrost"),
+        };
+        Ok(ClusterOptions {
+            work_directory: self.work_directory,
+            run_arguments: self.run_arguments,
+            setup_timeout: Duration::from_secs(self.setup_timeout_s),
+            ..ClusterOptions::new(binary)
+        })
+    }
+}
+
+fn resolve_host(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?
+        .find(SocketAddr::is_ipv4)
+        .context("the host has no IPv4 address")
+}
+
+fn parse_shard(text: &str) -> Result<(usize, usize)> {
+    let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
+    Ok((index.parse()?, count.parse()?))
+}

@@ -1,0 +1,307 @@
+//! One replay on several machines, with no control channel between them.
+//!
+//! [`prepare_plan`] creates the community once. Each machine then gets a copy of the plan
+//! directory, and runs [`replay_shard`] by its own clock. The shards exchange nothing but the
+//! peers' packets, and their histories are merged afterwards.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use bifrost_trace::{Action, StopMode, Trace};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{Replay, ReplayOptions, Submission};
+use crate::cluster::setup::SETUP_CONCURRENCY;
+use crate::cluster::{Cluster, ClusterOptions, disk};
+use crate::emulator::{AddressPlan, ShardLayout};
+use crate::history::{Entry, HistoryWriter, Record, salvage_entries};
+
+const PLAN_FILE: &str = "plan.json";
+const TRACE_FILE: &str = "trace.jsonl";
+/// Exists in a shard's work directory once its setup is complete and on disk.
+const SETUP_MARKER_FILE: &str = "setup-complete";
+/// A finished shard keeps running this long, so that its peers do not vanish under a slower one.
+const LINGER_TIME: Duration = Duration::from_secs(3);
+
+/// The contents of `plan.json`.
+#[derive(Serialize, Deserialize)]
+struct Plan {
+    hosts: Vec<SocketAddr>,
+    addresses: AddressPlan,
+    cluster_id: u64,
+    peer_ids: Vec<String>,
+    guest_ticket: String,
+    catalog_digest: String,
+    /// Per shard, the one peer whose whole data directory is in the plan. The others have only
+    /// their identity, and download the catalog; that keeps the plan small.
+    bootstrap_peers: Vec<usize>,
+}
+
+/// Which shard to run, and when.
+#[derive(Clone, Copy, Debug)]
+pub struct ShardOptions {
+    pub index: usize,
+    pub count: usize,
+    /// Time 0 of the trace, the same for all shards.
+    pub start_at: SystemTime,
+    /// If false, packets between shards get no emulated delay.
+    pub adds_model_delay: bool,
+}
+
+/// Creates the community of `trace` on this machine, and writes what the shards need to the new
+/// directory `plan_directory`. `hosts` are the shards' tunnel addresses. The plan holds private keys.
+pub async fn prepare_plan(
+    trace: &Trace,
+    hosts: Vec<SocketAddr>,
+    options: ClusterOptions,
+    plan_directory: &Path,
+) -> Result<()> {
+    let specs = &trace.header.peers;
+    let honest_count = specs
+        .iter()
+        .take_while(|spec| spec.role.is_honest())
+        .count();
+    ensure!(
+        (1..=honest_count).contains(&hosts.len()),
+        "expected 1 to {honest_count} hosts, found {}",
+        hosts.len()
+    );
+    ensure!(
+        !plan_directory.exists(),
+        "the plan directory {} already exists",
+        plan_directory.display()
+    );
+    let cluster = Cluster::launch(options, specs, &trace.seeds).await?;
+    let find_bootstrap_peer = |shard| {
+        (shard..honest_count)
+            .step_by(hosts.len())
+            .find(|&peer| specs[peer].inbound)
+            .unwrap_or(shard)
+    };
+    let plan = Plan {
+        addresses: cluster.get_emulator().get_addresses(),
+        cluster_id: rand::random(),
+        peer_ids: (0..specs.len())
+            .map(|peer| cluster.get_peer_id(peer).to_owned())
+            .collect(),
+        guest_ticket: cluster
+            .get_client(0)?
+            .create_invite("guest", specs.len())
+            .await?,
+        catalog_digest: cluster.get_client(0)?.get_status().await?.catalog_digest,
+        bootstrap_peers: (0..hosts.len()).map(find_bootstrap_peer).collect(),
+        hosts,
+    };
+    let peers = cluster.list_managed_peers();
+    cluster.stop_peers(&peers, StopMode::Term).await?;
+    for peer in peers {
+        let data_directory = cluster.get_data_directory(peer);
+        if !plan.bootstrap_peers.contains(&peer) {
+            disk::wipe_directory(&data_directory)?;
+        }
+        disk::copy_directory(
+            &data_directory,
+            &plan_directory.join(format!("peers/{peer}")),
+        )?;
+    }
+    bifrost_trace::write_trace(
+        std::io::BufWriter::new(File::create(plan_directory.join(TRACE_FILE))?),
+        trace,
+    )?;
+    Ok(fs::write(
+        plan_directory.join(PLAN_FILE),
+        serde_json::to_vec_pretty(&plan)?,
+    )?)
+}
+
+/// Runs one shard of the plan in `plan_directory`. If its work directory shows that the same run
+/// was interrupted, it restarts the peers on their disks and continues at the current time.
+pub async fn replay_shard(
+    plan_directory: &Path,
+    shard: ShardOptions,
+    options: ReplayOptions,
+) -> Result<()> {
+    let plan_path = plan_directory.join(PLAN_FILE);
+    let plan = fs::read(&plan_path)
+        .with_context(|| format!("cannot read the plan {}", plan_path.display()))?;
+    let plan: Plan = serde_json::from_slice(&plan)?;
+    ensure!(
+        shard.count == plan.hosts.len(),
+        "the shard count is {}, but the plan has {} hosts",
+        shard.count,
+        plan.hosts.len()
+    );
+    ensure!(
+        shard.index < shard.count,
+        "the shard index {} is not below {}",
+        shard.index,
+        shard.count
+    );
+    ensure!(
+        options.cluster.work_directory.is_some(),
+        "a shard needs a work directory"
+    );
+    let trace = bifrost_trace::read_trace_file(&plan_directory.join(TRACE_FILE))?;
+    let layout = ShardLayout {
+        index: shard.index,
+        hosts: plan.hosts.clone(),
+        cluster_id: plan.cluster_id,
+        adds_model_delay: shard.adds_model_delay,
+    };
+    let cluster = Cluster::create(
+        options.get_cluster_options(),
+        &trace.header.peers,
+        Some((plan.addresses, layout)),
+    )?;
+    cluster.set_guest_ticket(plan.guest_ticket.clone());
+    for (peer, peer_id) in plan
+        .peer_ids
+        .iter()
+        .enumerate()
+        .filter(|(_, peer_id)| !peer_id.is_empty())
+    {
+        cluster.set_peer_id(peer, peer_id)?;
+    }
+    let origin = match shard.start_at.duration_since(SystemTime::now()) {
+        Ok(remaining) => Instant::now() + remaining,
+        Err(error) => Instant::now()
+            .checked_sub(error.duration())
+            .context("the start time is too long ago")?,
+    };
+    let marker_path = cluster.get_work_directory().join(SETUP_MARKER_FILE);
+    let marker = format!("{} {:?}", plan.cluster_id, shard.start_at);
+    let is_restart = fs::read_to_string(&marker_path).is_ok_and(|found| found == marker);
+    let history_path = options.get_history_path(&cluster);
+    let earlier_entries = if is_restart {
+        salvage_entries(&history_path)
+    } else {
+        Vec::new()
+    };
+    let history = HistoryWriter::open(&history_path, is_restart)?;
+    let replay = Replay::create(cluster, trace, options, history, (shard.index, shard.count));
+    let _abort_on_drop = replay.guard_tasks();
+    if is_restart {
+        replay
+            .continue_after_interruption(origin, earlier_entries)
+            .await?;
+    } else {
+        replay.rebuild_peers(&plan, plan_directory).await?;
+        replay.prepare_initial_state().await?;
+        fs::write(&marker_path, marker)?;
+        rustix::fs::syncfs(File::open(&marker_path)?)?;
+        let now = Instant::now();
+        ensure!(
+            now < origin,
+            "the setup ended {:.1?} after the start time",
+            now - origin
+        );
+        eprintln!("setup complete; the trace starts in {:.1?}", origin - now);
+        replay.run_from_start(origin).await?;
+    }
+    tokio::time::sleep(LINGER_TIME).await;
+    Ok(())
+}
+
+impl Replay {
+    async fn rebuild_peers(&self, plan: &Plan, plan_directory: &Path) -> Result<()> {
+        let mut peers = self.cluster.list_managed_peers();
+        for &peer in &peers {
+            let source = plan_directory.join(format!("peers/{peer}"));
+            disk::copy_directory(&source, &self.cluster.get_data_directory(peer))?;
+        }
+        let bootstrap_peer = plan.bootstrap_peers[self.shard_index];
+        let client = self.cluster.start_peer(bootstrap_peer).await?;
+        // It stays `syncing` until it has reached another peer, which is one of those below.
+        if let Ok(ticket) = client.create_invite("guest", plan.peer_ids.len()).await {
+            self.cluster.set_guest_ticket(ticket);
+        }
+        peers.retain(|&peer| peer != bootstrap_peer);
+        self.cluster
+            .join_peers(&peers, &plan.catalog_digest, false)
+            .await?;
+        self.cluster
+            .wait_for_roles(&self.cluster.list_managed_peers())
+            .await
+    }
+
+    /// Skips the edits and transfers that fell into the outage, and restores the faults and the
+    /// set of online peers that the trace has by now.
+    async fn continue_after_interruption(
+        self: &Arc<Self>,
+        origin: Instant,
+        earlier_entries: Vec<Entry>,
+    ) -> Result<()> {
+        self.begin_history(origin);
+        for entry in earlier_entries {
+            match entry.record {
+                Record::Version { key, id } => {
+                    self.observations.lock().insert_version(key, &id);
+                }
+                Record::Start { peer } => self.sessions[peer].lock().arrived_at = Some(origin),
+                Record::Reply { request, status } => {
+                    let author = self
+                        .trace
+                        .events
+                        .get(request)
+                        .and_then(|event| event.action.get_peer());
+                    let author = author.context("the history is of another trace")?;
+                    if self.trace.header.peers[author].role.is_honest() {
+                        self.submissions.lock().push(Submission {
+                            request,
+                            author,
+                            status: *status,
+                        });
+                    }
+                }
+                _ => {}
+            }
+        }
+        let now = Instant::now();
+        let first_request = self
+            .trace
+            .events
+            .partition_point(|event| origin + self.scale_time(event.t_ms) < now);
+        eprintln!("continuing an interrupted run at event {first_request}");
+        let mut is_online: Vec<_> = self
+            .trace
+            .header
+            .peers
+            .iter()
+            .map(|spec| spec.online)
+            .collect();
+        let mut partition = None;
+        for event in &self.trace.events[..first_request] {
+            self.note_edited_video(&event.action);
+            match event.action {
+                Action::Start { peer } | Action::Resume { peer } => is_online[peer] = true,
+                Action::Stop { peer, .. } | Action::Pause { peer } => is_online[peer] = false,
+                Action::ClockSkew { peer, offset_ms } => {
+                    self.cluster.set_clock_offset(peer, offset_ms)
+                }
+                Action::Partition { .. } => partition = Some(&event.action),
+                Action::Heal => partition = None,
+                _ => drop(self.apply_network_action(&event.action)),
+            }
+        }
+        if let Some(partition) = partition {
+            self.apply_network_action(partition);
+        }
+        let peers = self
+            .cluster
+            .list_managed_peers()
+            .into_iter()
+            .filter(|&peer| is_online[peer]);
+        let starts = stream::iter(peers).map(|peer| self.bring_online(peer));
+        starts
+            .buffer_unordered(SETUP_CONCURRENCY)
+            .try_collect::<()>()
+            .await?;
+        self.run_events(first_request, true).await
+    }
+}

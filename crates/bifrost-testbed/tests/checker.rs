@@ -1,0 +1,346 @@
+//! The checker accepts a correct history, and reports each violation that is planted in it.
+
+use bifrost_testbed::check::{Promise, check_history};
+use bifrost_testbed::history::{Entry, History};
+use bifrost_testbed::report::build_report;
+use serde_json::{Value, json};
+
+const SYBIL: usize = 5;
+const SEED_FINGERPRINT: u64 = 10;
+const EDIT_FINGERPRINT: u64 = 20;
+
+fn build_entry(t_ms: i64, op: &str, mut fields: Value) -> Value {
+    fields["t_us"] = (t_ms * 1000).into();
+    fields["op"] = op.into();
+    fields
+}
+
+/// Version `key` has the edit id `e{key}` and the version string `v{key}`.
+fn define_version(t_ms: i64, key: u64) -> Value {
+    let id =
+        json!({"video_id": "video", "edit_id": format!("e{key}"), "version": format!("v{key}")});
+    build_entry(t_ms, "version", json!({"key": key, "id": id}))
+}
+
+/// Key 1 is the seed, by peer 0; any other key has the text of peer 1's edit.
+fn build_read(t_ms: i64, peer: usize, key: u64, purpose: &str) -> Value {
+    let (fingerprint, author) = if key == 1 {
+        (SEED_FINGERPRINT, 0)
+    } else {
+        (EDIT_FINGERPRINT, 1)
+    };
+    let result = json!({"key": key, "fingerprint": fingerprint, "author": author});
+    let sent_us = (t_ms - 5) * 1000;
+    build_entry(
+        t_ms,
+        "read",
+        json!({"peer": peer, "video": "video", "sent_us": sent_us, "purpose": purpose, "result": result}),
+    )
+}
+
+fn build_reply(t_ms: i64, request: usize, key: u64) -> Value {
+    let status = json!({
+        "edit_id": format!("e{key}"), "version": format!("v{key}"), "state": "saved",
+        "acknowledged_by": ["p2", "p3", "p4"], "visibility": "shown",
+    });
+    build_entry(t_ms, "reply", json!({"request": request, "status": status}))
+}
+
+/// Peer 1 edits a seed at 1 s; it is saved at peers 2 to 4, and everyone shows it 50 ms later.
+/// Peer 0 trades with peer 1, which received 1,000 bytes from the ring.
+fn build_correct_history() -> Vec<Value> {
+    let peers = ["moderator", "member", "member", "member", "member", "sybil"]
+        .map(|role| json!({"role": role}));
+    let run = json!({
+        "header": {"duration_ms": 60_000, "peers": peers}, "peer_ids": ["p0", "p1", "p2", "p3", "p4", "p5"],
+        "time_scale": 1.0, "shard_index": 0, "shard_count": 1,
+    });
+    let mut entries = vec![
+        build_entry(-10, "run", run),
+        build_entry(
+            -10,
+            "seed",
+            json!({"video": "video", "fingerprint": SEED_FINGERPRINT}),
+        ),
+        build_entry(
+            -10,
+            "transfer",
+            json!({"peer": 1, "partner": SYBIL, "downloaded_bytes": 1000}),
+        ),
+        build_entry(
+            -10,
+            "transfer",
+            json!({"peer": 0, "partner": 1, "downloaded_bytes": 5000}),
+        ),
+        define_version(0, 1),
+        define_version(0, 2),
+        build_read(500, 2, 1, "sample"),
+        build_entry(
+            1000,
+            "submit",
+            json!({"peer": 1, "request": 0, "video": "video", "fingerprint": EDIT_FINGERPRINT}),
+        ),
+        build_reply(1100, 0, 2),
+        build_entry(
+            2000,
+            "probe",
+            json!({"peer": 0, "edit_id": "e2", "alteration": "flipped", "status": 400}),
+        ),
+        build_entry(
+            2000,
+            "ring_credit",
+            json!({"peer": 0, "credit_bytes": 1000}),
+        ),
+        build_entry(70_000, "measurement_end", json!({})),
+    ];
+    entries.extend((0..5).map(|peer| build_entry(1050, "shown", json!({"peer": peer, "key": 2}))));
+    for (t_ms, phase) in [(61_000, "quiet"), (71_000, "returned")] {
+        let fields =
+            json!({"phase": phase, "round": t_ms, "peers_by_digest": {"aa": [0, 1, 2, 3, 4]}});
+        entries.push(build_entry(t_ms, "digests", fields));
+    }
+    entries.extend([0, 3].map(|peer| build_read(72_000, peer, 2, "audit")));
+    entries.extend((1..5).map(|peer| {
+        build_entry(
+            73_000,
+            "holding",
+            json!({"peer": peer, "edit_id": "e2", "is_stored": true}),
+        )
+    }));
+    entries
+}
+
+fn parse_history(entries: Vec<Value>) -> History {
+    let entries = entries
+        .into_iter()
+        .chain([build_entry(700_000, "end", json!({}))]);
+    let entries: Vec<Entry> = entries
+        .map(|entry| serde_json::from_value(entry).unwrap())
+        .collect();
+    History::merge_shards(vec![entries]).unwrap()
+}
+
+fn find_entry<'a>(entries: &'a mut [Value], op: &str) -> &'a mut Value {
+    entries.iter_mut().rfind(|entry| entry["op"] == op).unwrap()
+}
+
+#[track_caller]
+fn assert_violations(expected: &[(Promise, &str)], modify: impl FnOnce(&mut Vec<Value>)) {
+    let mut entries = build_correct_history();
+    modify(&mut entries);
+    let violations = check_history(&parse_history(entries)).violations;
+    let actual: Vec<_> = violations
+        .iter()
+        .map(|violation| (violation.promise, violation.rule))
+        .collect();
+    assert_eq!(actual, expected, "{violations:#?}");
+}
+
+/// Restarts peer 4 at 21 s; it then shows the seed again.
+fn add_regression_after_restart(entries: &mut Vec<Value>, loses_disk: bool) {
+    entries.push(build_entry(20_000, "stop", json!({"peer": 4})));
+    if loses_disk {
+        entries.push(build_entry(20_001, "disk_loss", json!({"peer": 4})));
+    }
+    entries.push(build_entry(21_000, "start", json!({"peer": 4})));
+    entries.push(build_entry(21_500, "ready", json!({"peer": 4})));
+    entries.push(build_read(22_000, 4, 1, "scan"));
+}
+
+#[test]
+fn correct_history_passes_every_check_and_is_measured() {
+    let report = build_report(&parse_history(build_correct_history()));
+    assert!(
+        report.verdict.violations.is_empty(),
+        "{:#?}",
+        report.verdict.violations
+    );
+    for check in [
+        "saved_edits",
+        "holdings",
+        "altered_records",
+        "ring_views_with_credit",
+        "audited_videos",
+    ] {
+        assert!(report.verdict.check_counts[check] > 0, "{check}");
+    }
+    assert_eq!(report.measurements.staleness.count, 4);
+    assert_eq!(report.measurements.staleness_p99_ms.floor(), 50.0);
+    assert_eq!(report.time_until_saved.p99_ms.floor(), 100.0);
+    assert_eq!(report.verdict.final_convergence_ms, Some(1000));
+}
+
+#[test]
+fn saved_without_three_distinct_other_custodians_is_reported() {
+    for custodians in [["p2", "p3", "p3"], ["p1", "p2", "p3"]] {
+        assert_violations(
+            &[(Promise::Durability, "too_few_acknowledgements")],
+            |entries| {
+                find_entry(entries, "reply")["status"]["acknowledged_by"] = json!(custodians);
+            },
+        );
+    }
+}
+
+#[test]
+fn acknowledgement_before_the_write_is_reported_unless_the_disk_was_lost() {
+    let lose_edit =
+        |entries: &mut Vec<Value>| find_entry(entries, "holding")["is_stored"] = false.into();
+    assert_violations(
+        &[(Promise::Durability, "holder_lacks_saved_edit")],
+        lose_edit,
+    );
+    assert_violations(&[], |entries| {
+        lose_edit(entries);
+        entries.push(build_entry(5000, "disk_loss", json!({"peer": 4})));
+    });
+}
+
+#[test]
+fn saved_edit_that_no_peer_shows_at_the_end_is_reported() {
+    assert_violations(&[(Promise::Durability, "saved_edit_lost")], |entries| {
+        entries.push(build_entry(
+            3000,
+            "submit",
+            json!({"peer": 1, "request": 1, "video": "video", "fingerprint": 30}),
+        ));
+        entries.push(build_reply(3100, 1, 3));
+    });
+}
+
+#[test]
+fn showing_before_the_write_is_reported() {
+    assert_violations(&[(Promise::Convergence, "version_decreased")], |entries| {
+        add_regression_after_restart(entries, false)
+    });
+}
+
+#[test]
+fn regression_after_a_wipe_is_excused_only_without_current_partners() {
+    assert_violations(
+        &[(Promise::Convergence, "version_decreased_after_disk_loss")],
+        |entries| {
+            add_regression_after_restart(entries, true);
+        },
+    );
+    assert_violations(&[], |entries| {
+        add_regression_after_restart(entries, true);
+        entries.push(build_entry(19_000, "partition", json!({})));
+    });
+}
+
+#[test]
+fn events_out_of_version_order_are_reported() {
+    assert_violations(&[(Promise::Convergence, "version_decreased")], |entries| {
+        entries.push(build_entry(1051, "shown", json!({"peer": 2, "key": 1})));
+    });
+}
+
+#[test]
+fn concurrent_read_and_lagging_event_are_not_regressions() {
+    assert_violations(&[], |entries| {
+        entries.push(build_read(1052, 3, 1, "sample"));
+        entries.push(build_read(1030, 4, 2, "sample"));
+        entries.push(build_entry(1040, "shown", json!({"peer": 4, "key": 1})));
+    });
+}
+
+#[test]
+fn partition_that_never_heals_is_reported() {
+    for groups in [
+        json!({"aa": [0, 1], "bb": [2, 3, 4]}),
+        json!({"aa": [0, 1, 2, 3], "": [4]}),
+    ] {
+        assert_violations(&[(Promise::Convergence, "not_converged")], |entries| {
+            find_entry(entries, "digests")["peers_by_digest"] = groups;
+        });
+    }
+}
+
+#[test]
+fn convergence_after_ten_minutes_is_reported() {
+    assert_violations(&[(Promise::Convergence, "not_converged")], |entries| {
+        entries
+            .iter_mut()
+            .find(|entry| entry["phase"] == "quiet")
+            .unwrap()["t_us"] = 661_000_000.into();
+    });
+}
+
+#[test]
+fn equal_digests_with_different_winners_are_reported() {
+    assert_violations(&[(Promise::Convergence, "winners_differ")], |entries| {
+        entries.extend([define_version(72_000, 3), build_read(72_001, 2, 3, "audit")]);
+    });
+}
+
+#[test]
+fn skipped_signature_check_is_reported() {
+    assert_violations(
+        &[(Promise::Authenticity, "altered_record_accepted")],
+        |entries| {
+            find_entry(entries, "probe")["status"] = 200.into();
+        },
+    );
+}
+
+#[test]
+fn edit_that_its_author_never_submitted_is_reported() {
+    assert_violations(
+        &[(Promise::Authenticity, "unsubmitted_edit_shown")],
+        |entries| {
+            let mut read = build_read(3000, 2, 3, "sample");
+            read["result"]["author"] = 0.into();
+            entries.extend([define_version(2999, 3), read]);
+        },
+    );
+}
+
+#[test]
+fn per_identity_credit_is_reported() {
+    for (viewer, credit_bytes) in [(0, 1001), (2, 1)] {
+        assert_violations(
+            &[(Promise::RingBound, "ring_credit_exceeds_uploads")],
+            |entries| {
+                entries.push(build_entry(
+                    3000,
+                    "ring_credit",
+                    json!({"peer": viewer, "credit_bytes": credit_bytes}),
+                ));
+            },
+        );
+    }
+}
+
+#[test]
+fn corrupt_or_missing_description_is_reported() {
+    assert_violations(&[(Promise::Integrity, "edit_changed")], |entries| {
+        find_entry(entries, "read")["result"]["fingerprint"] = 99.into();
+    });
+    assert_violations(&[(Promise::Integrity, "description_missing")], |entries| {
+        let mut read = build_read(400, 3, 1, "sample");
+        read["result"] = Value::Null;
+        entries.push(read);
+    });
+}
+
+#[test]
+fn edit_shown_above_a_protected_fix_is_reported() {
+    assert_violations(&[(Promise::Integrity, "fix_displaced")], |entries| {
+        entries.push(build_entry(
+            100,
+            "submit",
+            json!({"peer": 0, "request": 1, "video": "video", "fingerprint": SEED_FINGERPRINT}),
+        ));
+        entries.push(build_reply(200, 1, 1));
+    });
+}
+
+#[test]
+fn unfinished_history_is_an_error() {
+    let entries = build_correct_history()
+        .into_iter()
+        .map(|entry| serde_json::from_value(entry).unwrap());
+    let error = History::merge_shards(vec![entries.collect()]).unwrap_err();
+    assert!(error.to_string().contains("incomplete"), "{error}");
+}
