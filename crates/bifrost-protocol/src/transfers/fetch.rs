@@ -8,7 +8,7 @@ use bifrost_reputation::{ReportDelta, ReportVersion, TransferReport};
 
 use super::storage::{PreparedReport, read_report};
 use super::subscription::SEARCH_LIFETIME;
-use super::{ReporterKey, SharedBudget, TransfersMessage, TransfersTimer};
+use super::{Offer, ReporterKey, SharedBudget, TransfersMessage, TransfersTimer};
 use crate::peer::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
@@ -16,6 +16,9 @@ use crate::{Channel, Instant, LinkId, Peer};
 
 /// After this, the next neighbor that offered the report is asked.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Limit on the peers between a holder and a viewer. The widest search is 3 links deep.
+const MAX_RELAY_COUNT: u8 = 2;
 
 /// Limit on the reports with open offers, other than those that this peer needs itself.
 const MAX_ROUTE_COUNT: usize = 1024;
@@ -43,18 +46,24 @@ pub(super) enum Answer {
 /// Who can supply one report, and who waits for it.
 #[derive(Default)]
 struct Route {
-    /// The offers, oldest first. Asking in that order keeps a neighbor that offers the highest
-    /// version and withholds it from displacing the others.
-    sources: Vec<(LinkId, ReportVersion)>,
+    /// Each neighbor's last offer that has not been tried, oldest first.
+    sources: Vec<(LinkId, Offer)>,
+    /// Neighbors that were tried. They go last, so one that offers and withholds delays one fetch.
+    tried_links: Vec<LinkId>,
     /// The neighbors whose fetch waits for this peer's, each with the version that it holds.
     waiters: Vec<(LinkId, ReportVersion)>,
     /// The link to the reporter, if that asked this peer to keep a replica.
     replication_link: Option<LinkId>,
-    /// Whether the first source has been asked.
-    is_fetching: bool,
-    /// Whether its answer is being verified.
-    is_verifying: bool,
+    progress: Progress,
     offered_at: Instant,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Progress {
+    #[default]
+    Idle,
+    Fetching(LinkId, Offer),
+    Verifying,
 }
 
 pub(super) struct FetchState {
@@ -75,45 +84,60 @@ impl Default for FetchState {
     }
 }
 
+impl Route {
+    fn is_waiting_for(&self, link: LinkId) -> bool {
+        matches!(self.progress, Progress::Fetching(source, _) if source == link)
+    }
+
+    /// Lists the offers that this peer can make to `link` on behalf of its other neighbors.
+    fn list_relayed_offers(&self, link: LinkId) -> impl Iterator<Item = Offer> {
+        let current_source = match self.progress {
+            Progress::Fetching(source, offer) => Some((source, offer)),
+            _ => None,
+        };
+        let sources = self.sources.iter().copied().chain(current_source);
+        sources
+            .filter(move |(source, _)| *source != link)
+            .filter_map(|(_, offer)| extend_offer(offer))
+    }
+}
+
+/// Returns `offer` as this peer would pass it on, if it may.
+fn extend_offer(offer: Offer) -> Option<Offer> {
+    (offer.relay_count < MAX_RELAY_COUNT).then(|| Offer {
+        relay_count: offer.relay_count + 1,
+        ..offer
+    })
+}
+
 impl Peer {
-    /// Returns the highest version of `key` that a neighbor other than `excluded_link` offers.
-    pub(super) fn get_offered_version(
-        &self,
-        key: ReporterKey,
-        excluded_link: LinkId,
-    ) -> ReportVersion {
-        let sources = self
+    /// Returns the offer of the highest version of `key` that this peer can relay to `link`.
+    pub(super) fn find_relayed_offer(&self, key: ReporterKey, link: LinkId) -> Option<Offer> {
+        let offers = self
             .transfers
             .fetch
             .routes
-            .get(&key)
-            .into_iter()
-            .flat_map(|route| &route.sources);
-        let versions = sources
-            .filter(|(link, _)| *link != excluded_link)
-            .map(|(_, version)| *version);
-        versions.max().unwrap_or_default()
+            .get(&key)?
+            .list_relayed_offers(link);
+        offers.max_by_key(|offer| (offer.version, MAX_RELAY_COUNT - offer.relay_count))
     }
 
-    pub(super) fn handle_report_offer(
-        &mut self,
-        link: LinkId,
-        key: ReporterKey,
-        version: ReportVersion,
-    ) {
-        self.note_neighbor_version(link, key, version);
-        let is_relayed = self.has_subscriber_below(key, version)
+    pub(super) fn handle_report_offer(&mut self, link: LinkId, key: ReporterKey, offer: Offer) {
+        self.note_neighbor_offer(link, key, offer);
+        if self.is_report_needed(key) {
+            // The subscribers get an offer once the report is stored here.
+            self.add_report_source(link, key, offer);
+            self.advance_report_fetch(key);
+        } else if let Some(relayed_offer) = extend_offer(offer)
+            && self.has_subscriber_below(key, offer.version)
             && self.transfers.fetch.routes.len() < MAX_ROUTE_COUNT
             && self
                 .transfers
                 .forward_budget
-                .is_available(self.now, self.is_neighbor_trusted(link));
-        if (is_relayed || self.is_report_needed(key)) && self.add_report_source(link, key, version)
+                .is_available(self.now, self.is_neighbor_trusted(link))
+            && self.add_report_source(link, key, offer)
         {
-            if is_relayed {
-                self.offer_report(key, version, false);
-            }
-            self.advance_report_fetch(key);
+            self.offer_report(key, relayed_offer);
         }
     }
 
@@ -125,8 +149,12 @@ impl Peer {
         else {
             return;
         };
-        self.note_neighbor_version(link, key, version);
-        if self.add_report_source(link, key, version) {
+        let offer = Offer {
+            version,
+            relay_count: 0,
+        };
+        self.note_neighbor_offer(link, key, offer);
+        if self.add_report_source(link, key, offer) {
             self.transfers
                 .fetch
                 .routes
@@ -137,16 +165,29 @@ impl Peer {
         }
     }
 
+    /// A fetch waits here only for a source that is closer to a holder, so waits form no cycle.
     pub(super) fn handle_report_fetch(
         &mut self,
         link: LinkId,
         key: ReporterKey,
         held_version: ReportVersion,
+        offer: Offer,
     ) {
-        let route = self.transfers.fetch.routes.entry(key).or_default();
-        route.waiters.retain(|(waiter, _)| *waiter != link);
-        route.waiters.push((link, held_version));
-        self.advance_report_fetch(key);
+        let is_stored = self.get_stored_version(key) >= offer.version;
+        let route = self.transfers.fetch.routes.get_mut(&key).filter(|route| {
+            route.progress == Progress::Verifying
+                || route
+                    .list_relayed_offers(link)
+                    .any(|relayed| relayed.relay_count <= offer.relay_count)
+        });
+        match route {
+            Some(route) if !is_stored => {
+                route.waiters.retain(|(waiter, _)| *waiter != link);
+                route.waiters.push((link, held_version));
+                self.advance_report_fetch(key);
+            }
+            _ => self.answer_report_fetch(link, key, held_version),
+        }
     }
 
     /// Verifies and stores `answer`, if this peer asked `link` for it.
@@ -157,10 +198,14 @@ impl Peer {
         let Some(route) = state.routes.get_mut(&key) else {
             return;
         };
-        if !route.is_fetching || route.is_verifying || route.sources[0].0 != link {
+        // A late answer is still of use: a large report can take longer than the timeout.
+        if route.progress == Progress::Verifying || !route.tried_links.contains(&link) {
             return;
         }
-        route.is_verifying = true;
+        if !route.is_waiting_for(link) {
+            route.tried_links.retain(|tried_link| *tried_link != link);
+        }
+        route.progress = Progress::Verifying;
         let cost = FETCH_OVERHEAD_BYTES
             + match &answer {
                 Answer::Report(report) => encode(report).len(),
@@ -181,45 +226,51 @@ impl Peer {
                     Ok(None) => {}
                     Err(error) => peer.ban_neighbor(link, &error.into()),
                 }
-                if let Some(route) = peer.transfers.fetch.routes.get_mut(&key) {
-                    route.is_verifying = false;
-                }
                 peer.retry_report_fetch(key);
             },
         );
     }
 
-    /// Gives up the source that was asked, and asks the next one if the report is still wanted.
+    pub(super) fn handle_unavailable_report(&mut self, link: LinkId, key: ReporterKey) {
+        if self
+            .transfers
+            .fetch
+            .routes
+            .get(&key)
+            .is_some_and(|route| route.is_waiting_for(link))
+        {
+            self.retry_report_fetch(key);
+        }
+    }
+
+    /// Ends the current attempt, and asks the next source if a newer report is still wanted.
     pub(super) fn retry_report_fetch(&mut self, key: ReporterKey) {
-        let Some(route) = self.transfers.fetch.routes.get_mut(&key) else {
-            return;
-        };
-        if route.is_verifying {
-            return;
+        self.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
+        if let Some(route) = self.transfers.fetch.routes.get_mut(&key) {
+            route.progress = Progress::Idle;
+            self.advance_report_fetch(key);
         }
-        if std::mem::take(&mut route.is_fetching) {
-            route.sources.remove(0);
-        }
-        self.advance_report_fetch(key);
     }
 
     pub(super) fn abandon_fetches_on_link(&mut self, link: LinkId) {
-        let routes = self.transfers.fetch.routes.iter();
-        let asked_routes =
-            routes.filter(|(_, route)| route.is_fetching && route.sources[0].0 == link);
-        for key in asked_routes.map(|(key, _)| *key).collect::<Vec<_>>() {
-            self.retry_report_fetch(key);
-        }
-        for route in self.transfers.fetch.routes.values_mut() {
-            route.remove_offer(link);
+        let mut interrupted_keys = Vec::new();
+        for (&key, route) in &mut self.transfers.fetch.routes {
+            route.sources.retain(|(source, _)| *source != link);
             route.waiters.retain(|(waiter, _)| *waiter != link);
+            route.tried_links.retain(|tried_link| *tried_link != link);
+            interrupted_keys.extend(route.is_waiting_for(link).then_some(key));
         }
+        interrupted_keys
+            .into_iter()
+            .for_each(|key| self.retry_report_fetch(key));
     }
 
     pub(super) fn remove_expired_offers(&mut self) {
-        let routes = &mut self.transfers.fetch.routes;
-        routes
-            .retain(|_, route| route.is_fetching || self.now - route.offered_at < SEARCH_LIFETIME);
+        self.transfers.fetch.routes.retain(|key, route| {
+            route.progress != Progress::Idle
+                || self.now - route.offered_at < SEARCH_LIFETIME
+                || self.transfers.uploaders.contains_key(key) && !route.sources.is_empty()
+        });
     }
 
     /// Returns whether the report of `key` affects this peer's own view or log.
@@ -227,63 +278,68 @@ impl Peer {
         self.transfers.uploaders.contains_key(&key) || key == self.get_own_reporter_key()
     }
 
-    /// Returns whether `version` is one that this peer lacks.
-    fn add_report_source(
-        &mut self,
-        link: LinkId,
-        key: ReporterKey,
-        version: ReportVersion,
-    ) -> bool {
-        let is_lacking =
-            version > self.get_requested_version(key) && version != self.get_stored_version(key);
+    /// Answers the waiters from what is stored now.
+    pub(super) fn answer_report_waiters(&mut self, key: ReporterKey) {
+        let waiters = self
+            .transfers
+            .fetch
+            .routes
+            .get_mut(&key)
+            .map(|route| std::mem::take(&mut route.waiters));
+        for (link, held_version) in waiters.into_iter().flatten() {
+            self.answer_report_fetch(link, key, held_version);
+        }
+    }
+
+    /// Records `offer` and returns true, if its version is one that this peer lacks.
+    fn add_report_source(&mut self, link: LinkId, key: ReporterKey, offer: Offer) -> bool {
+        let is_lacking = offer.version > self.get_requested_version(key)
+            && offer.version != self.get_stored_version(key);
         if is_lacking {
             let route = self.transfers.fetch.routes.entry(key).or_default();
-            route.remove_offer(link);
-            route.sources.push((link, version));
+            route.sources.retain(|(source, _)| *source != link);
+            route.sources.push((link, offer));
             route.offered_at = self.now;
         }
         is_lacking
     }
 
-    /// Starts a fetch of the report of `key`, if one is due and none is in progress. If there is
-    /// nothing newer to wait for, the waiters get the stored version.
+    /// Starts a fetch of the report of `key`, if one is due and none is in progress.
     fn advance_report_fetch(&mut self, key: ReporterKey) {
         let held_version = self.get_requested_version(key);
-        let Some(route) = self
-            .transfers
-            .fetch
-            .routes
+        let routes = &mut self.transfers.fetch.routes;
+        let Some(route) = routes
             .get_mut(&key)
-            .filter(|route| !route.is_fetching)
+            .filter(|route| route.progress == Progress::Idle)
         else {
             return;
         };
-        route.sources.retain(|&(link, version)| {
-            version > held_version
-                && self.links.contains_key(&link)
-                && !route.waiters.iter().any(|(waiter, _)| *waiter == link)
-        });
-        match route.sources.first().map(|(link, _)| *link) {
-            Some(source) if self.admit_report_fetch(key) => {
-                self.transfers
-                    .fetch
-                    .routes
-                    .entry(key)
-                    .or_default()
-                    .is_fetching = true;
-                self.send(
-                    source,
-                    Channel::Control,
-                    TransfersMessage::Fetch { key, held_version },
-                );
-                self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
-            }
-            Some(_) => self.serve_report_waiters(key),
-            None => {
-                self.serve_report_waiters(key);
-                self.transfers.fetch.routes.remove(&key);
-            }
-        }
+        route
+            .sources
+            .retain(|(_, offer)| offer.version > held_version);
+        let rank_source = |&index: &usize| {
+            let (link, offer) = route.sources[index];
+            (route.tried_links.contains(&link), offer.relay_count)
+        };
+        let best_index = (0..route.sources.len()).min_by_key(rank_source);
+        let Some(index) = best_index.filter(|_| self.admit_report_fetch(key)) else {
+            return self.answer_report_waiters(key);
+        };
+        let route = self.transfers.fetch.routes.entry(key).or_default();
+        let (link, offer) = route.sources.remove(index);
+        route.progress = Progress::Fetching(link, offer);
+        route.tried_links.retain(|tried_link| *tried_link != link);
+        route.tried_links.push(link);
+        self.send(
+            link,
+            Channel::Control,
+            TransfersMessage::Fetch {
+                key,
+                held_version,
+                offer,
+            },
+        );
+        self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
     }
 
     /// Returns whether anyone wants the report of `key` and its budget allows a fetch. If this peer
@@ -316,9 +372,19 @@ impl Peer {
 
     fn accept_fetched_report(&mut self, link: LinkId, key: ReporterKey, prepared: PreparedReport) {
         let (reporter, version) = (prepared.report.reporter, prepared.report.get_version());
+        if ReporterKey::from(&reporter) != key {
+            return;
+        }
         self.note_neighbor_version(link, key, version);
         if version > self.get_requested_version(key) {
             self.finish_report_search(&reporter, version);
+            self.transfers
+                .fetch
+                .routes
+                .entry(key)
+                .or_default()
+                .tried_links
+                .retain(|tried_link| *tried_link != link);
         }
         if reporter == self.peer_id() {
             self.recover_transfer_log(&prepared.report);
@@ -326,36 +392,17 @@ impl Peer {
         self.store_report(prepared);
     }
 
-    /// Sends the stored report to the waiters that lack it.
-    pub(super) fn serve_report_waiters(&mut self, key: ReporterKey) {
-        let version = self.get_stored_version(key);
-        let Some(route) = self.transfers.fetch.routes.get_mut(&key) else {
-            return;
-        };
-        let waiters: Vec<_> = route
-            .waiters
-            .extract_if(.., |(_, held_version)| *held_version < version)
-            .collect();
-        for (link, held_version) in waiters {
-            self.serve_report(link, key, held_version);
-        }
-    }
-
-    /// Sends the stored report of `key`, as a delta if it has one from `held_version`.
-    fn serve_report(&mut self, link: LinkId, key: ReporterKey, held_version: ReportVersion) {
+    /// Sends the stored report of `key` if it is newer than `held_version`, as a delta if possible.
+    fn answer_report_fetch(&mut self, link: LinkId, key: ReporterKey, held_version: ReportVersion) {
         let is_affordable = self
             .transfers
             .fetch
             .serve_budget
             .is_available(self.now, self.is_neighbor_trusted(link));
-        let Some(stored) = self
-            .transfers
-            .storage
-            .reports
-            .get(&key)
-            .filter(|_| is_affordable)
+        let stored = self.transfers.storage.reports.get(&key);
+        let Some(stored) = stored.filter(|stored| is_affordable && stored.version > held_version)
         else {
-            return;
+            return self.retract_offer(link, key);
         };
         let (reporter, version) = (stored.reporter, stored.version);
         let delta = stored
@@ -383,16 +430,6 @@ impl Peer {
                 None => peer.forget_unreadable_report(key, version),
             },
         );
-    }
-}
-
-impl Route {
-    /// Removes the offer of `link`, unless it is the one being fetched.
-    fn remove_offer(&mut self, link: LinkId) {
-        let first_index = usize::from(self.is_fetching);
-        self.sources
-            .extract_if(first_index.., |(source, _)| *source == link)
-            .for_each(drop);
     }
 }
 

@@ -41,6 +41,9 @@ use crate::{LinkId, Peer};
 /// How long an urgent message waits for other traffic to share a packet with.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
 
+/// A `Subscribe` outlasts any link. The finite value keeps subscriptions ordered by age.
+const STANDING_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
+
 /// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReporterKey([u8; 8]);
@@ -51,6 +54,26 @@ impl From<&PeerId> for ReporterKey {
     }
 }
 
+/// A version of a report that the sender can supply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub version: ReportVersion,
+    /// The peers through which the report would be relayed, the sender included. Zero if stored.
+    pub relay_count: u8,
+}
+
+/// Asks `reach` peers, the receiver included, for offers during the next minutes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReportSearch {
+    pub key: ReporterKey,
+    pub held_version: ReportVersion,
+    pub reach: u8,
+    /// If false, the search is forwarded only in packets that are sent anyway.
+    pub is_urgent: bool,
+    /// Whether the asking peer is the reporter.
+    pub is_recovery: bool,
+}
+
 /// In each message, `held_version` is the version that the asking peer has, or zero.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum TransfersMessage {
@@ -59,25 +82,20 @@ pub enum TransfersMessage {
         key: ReporterKey,
         held_version: ReportVersion,
     },
-    /// Asks `reach` peers, the receiver included, for offers during the next minutes. Unless it
-    /// `is_urgent`, it is forwarded only in packets that are sent anyway.
-    Search {
-        key: ReporterKey,
-        held_version: ReportVersion,
-        reach: u8,
-        is_urgent: bool,
-    },
-    /// The sender holds this version, or can fetch it.
+    Search(ReportSearch),
     Offer {
         key: ReporterKey,
-        version: ReportVersion,
+        offer: Offer,
     },
     /// Asks the receiver to fetch and keep this version of the sender's own report.
-    Replicate { version: ReportVersion },
-    /// Asks for an offered report.
+    Replicate {
+        version: ReportVersion,
+    },
+    /// Takes up `offer`.
     Fetch {
         key: ReporterKey,
         held_version: ReportVersion,
+        offer: Offer,
     },
     /// Answers a `Fetch`.
     Report(Box<Signed<TransferReport>>),
@@ -85,6 +103,10 @@ pub enum TransfersMessage {
     Delta {
         key: ReporterKey,
         delta: Box<ReportDelta>,
+    },
+    /// Answers a `Fetch` whose offer the sender can no longer honor.
+    Unavailable {
+        key: ReporterKey,
     },
 }
 
@@ -192,29 +214,23 @@ impl Peer {
     ) -> Result<(), Violation> {
         match message {
             TransfersMessage::Subscribe { key, held_version } => {
-                self.add_subscription(link, key, held_version, true);
+                self.add_subscription(link, key, held_version, STANDING_LIFETIME);
             }
-            TransfersMessage::Search {
-                key,
-                held_version,
-                reach,
-                is_urgent,
-            } => {
-                self.handle_report_search(link, key, held_version, reach, is_urgent);
-            }
-            TransfersMessage::Offer { key, version } => {
-                self.handle_report_offer(link, key, version)
-            }
+            TransfersMessage::Search(search) => self.handle_report_search(link, search),
+            TransfersMessage::Offer { key, offer } => self.handle_report_offer(link, key, offer),
             TransfersMessage::Replicate { version } => {
                 self.handle_replication_request(link, version)
             }
-            TransfersMessage::Fetch { key, held_version } => {
-                self.handle_report_fetch(link, key, held_version)
-            }
+            TransfersMessage::Fetch {
+                key,
+                held_version,
+                offer,
+            } => self.handle_report_fetch(link, key, held_version, offer),
             TransfersMessage::Report(report) => {
                 let key = ReporterKey::from(&report.payload.reporter);
                 self.handle_fetched_report(link, key, fetch::Answer::Report(report));
             }
+            TransfersMessage::Unavailable { key } => self.handle_unavailable_report(link, key),
             TransfersMessage::Delta { key, delta } => {
                 self.handle_fetched_report(link, key, fetch::Answer::Delta(delta));
             }

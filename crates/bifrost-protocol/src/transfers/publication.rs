@@ -113,24 +113,32 @@ impl Peer {
         }
     }
 
-    /// Prefers the previous replicas: they need only a delta, and subscriptions lead to them.
+    /// Prefers the previous replicas: they need only a delta, and subscriptions lead to them. Next
+    /// come peers that accept inbound links, which have more neighbors and so meet more searches.
     fn place_all_replicas(&mut self) {
         let previous_links = std::mem::take(&mut self.transfers.publication.replica_links);
         self.transfers.publication.trusted_replica_count = 0;
         let mut links: Vec<_> = self
             .links
             .iter()
-            .map(|(&link, state)| (link, state.is_responsive))
+            .map(|(&link, state)| {
+                (
+                    link,
+                    state.is_responsive,
+                    state.status.is_some_and(|status| status.accepts_inbound),
+                )
+            })
             .collect();
         links.shuffle(&mut self.rng);
-        links.sort_by_key(|&(link, is_responsive)| {
+        links.sort_by_key(|&(link, is_responsive, accepts_inbound)| {
             (
                 !is_responsive,
                 !self.is_neighbor_trusted(link),
                 !previous_links.contains(&link),
+                !accepts_inbound,
             )
         });
-        for (link, _) in links {
+        for (link, ..) in links {
             self.place_replica(link);
         }
     }

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::subscription::SEARCH_LIFETIME;
-use super::{ReporterKey, TransfersMessage, TransfersTimer};
+use super::{ReportSearch, ReporterKey, TransfersMessage, TransfersTimer};
 use crate::message::Message;
 use crate::peer::Timer;
 use crate::token_bucket::TokenBucket;
@@ -257,10 +257,21 @@ impl Peer {
                 TransfersMessage::Subscribe { key, held_version },
                 false,
             ),
-            (Round::Near, None) => {
-                _ = self.spread_report_search(None, key, held_version, NEAR_REACH, true)
+            (_, None) => {
+                let is_urgent = round == Round::Near;
+                let reach = if is_urgent { NEAR_REACH } else { WIDE_REACH };
+                let is_recovery = reporter == self.peer_id();
+                self.spread_report_search(
+                    None,
+                    ReportSearch {
+                        key,
+                        held_version,
+                        reach,
+                        is_urgent,
+                        is_recovery,
+                    },
+                );
             }
-            (_, None) => _ = self.spread_report_search(None, key, held_version, WIDE_REACH, false),
         }
         ROUND_INTERVAL
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bifrost_record::{PeerId, Signed, Verified, decode, encode};
 use bifrost_reputation::{ReportDelta, ReportVersion, TransferReport};
 
-use super::ReporterKey;
+use super::{Offer, ReporterKey};
 use crate::Peer;
 use crate::store::{StoreReader, Table};
 
@@ -153,9 +153,15 @@ impl Peer {
             return false;
         }
         self.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
-        self.serve_report_waiters(key);
+        self.answer_report_waiters(key);
         if get_traded_bytes(self) != old_traded_bytes {
-            self.offer_report(key, report.get_version(), true);
+            self.offer_report(
+                key,
+                Offer {
+                    version: report.get_version(),
+                    relay_count: 0,
+                },
+            );
         }
         self.evict_reports(self.is_report_needed(key));
         true

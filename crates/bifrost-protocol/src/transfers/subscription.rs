@@ -5,13 +5,17 @@ use std::time::Duration;
 use bifrost_reputation::ReportVersion;
 use rand::seq::SliceRandom;
 
-use super::{ReporterKey, SharedBudget, TransfersMessage};
-use crate::{Instant, LinkId, Peer};
+use super::{Offer, ReportSearch, ReporterKey, SharedBudget, TransfersMessage};
+use crate::{Channel, Instant, LinkId, Peer};
 
 /// How long a peer that a search visited offers new versions back along its path.
 pub(super) const SEARCH_LIFETIME: Duration = Duration::from_secs(600);
 
-/// Past this, a new subscription replaces the link's oldest.
+/// The same for a search for the asking peer's own report, which has no use for new versions. It
+/// covers the heartbeats on which a search that is not urgent travels.
+const RECOVERY_SEARCH_LIFETIME: Duration = Duration::from_secs(15);
+
+/// Past this, a new subscription replaces the one of the link's that expires first.
 const MAX_SUBSCRIPTIONS_PER_LINK: usize = 256;
 
 /// The searches and offers that this peer sends on behalf of others: a few times the honest mean.
@@ -23,72 +27,78 @@ pub(super) fn create_forward_budget() -> SharedBudget {
 pub(super) struct Subscription {
     /// The newest version that the neighbor is known to hold.
     held_version: ReportVersion,
-    /// The last version offered to the neighbor.
-    offered_version: ReportVersion,
-    renewed_at: Instant,
-    /// Whether it lasts as long as the link, instead of [`SEARCH_LIFETIME`].
-    is_standing: bool,
+    /// The best offer made to the neighbor, or by it.
+    known_offer: Offer,
+    expires_at: Instant,
+}
+
+impl Subscription {
+    /// Returns whether the neighbor gains from `offer`. A relayed offer may be false, or its source
+    /// may leave, so it never keeps a stored version from being offered.
+    fn is_improved_by(&self, offer: Offer) -> bool {
+        let is_first_stored_offer = offer.relay_count == 0 && offer != self.known_offer;
+        offer.version > self.held_version
+            && (offer.version > self.known_offer.version || is_first_stored_offer)
+    }
 }
 
 impl Peer {
-    /// Records a subscription, and returns whether it was answered with an offer.
+    /// Records a subscription, and answers it if a newer version is stored or on offer.
     pub(super) fn add_subscription(
         &mut self,
         link: LinkId,
         key: ReporterKey,
         held_version: ReportVersion,
-        is_standing: bool,
-    ) -> bool {
-        let available_version = self
-            .get_stored_version(key)
-            .max(self.get_offered_version(key, link));
+        lifetime: Duration,
+    ) {
+        let stored_offer = Offer {
+            version: self.get_stored_version(key),
+            relay_count: 0,
+        };
+        let relayed_offer = self
+            .find_relayed_offer(key, link)
+            .filter(|offer| offer.version > stored_offer.version);
+        let offer = relayed_offer.unwrap_or(stored_offer);
         let Some(state) = self.transfers.links.get_mut(&link) else {
-            return false;
+            return;
         };
         let subscriptions = &mut state.subscriptions;
-        let was_standing = subscriptions
+        let old_expiry = subscriptions
             .remove(&key)
-            .is_some_and(|old| old.is_standing);
+            .map(|old| old.expires_at)
+            .unwrap_or_default();
         if subscriptions.len() >= MAX_SUBSCRIPTIONS_PER_LINK
-            && let Some((&oldest_key, _)) = subscriptions
-                .iter()
-                .min_by_key(|(_, old)| (old.is_standing, old.renewed_at))
+            && let Some((&evicted_key, _)) =
+                subscriptions.iter().min_by_key(|(_, old)| old.expires_at)
         {
-            subscriptions.remove(&oldest_key);
+            subscriptions.remove(&evicted_key);
         }
-        let subscription = Subscription {
-            held_version,
-            offered_version: available_version,
-            renewed_at: self.now,
-            is_standing: is_standing || was_standing,
-        };
-        subscriptions.insert(key, subscription);
-        let has_newer_version = available_version > held_version;
-        if has_newer_version {
-            self.send_batched(
-                link,
-                TransfersMessage::Offer {
-                    key,
-                    version: available_version,
-                },
-                true,
-            );
+        let expires_at = old_expiry.max(self.now + lifetime);
+        subscriptions.insert(
+            key,
+            Subscription {
+                held_version,
+                known_offer: offer,
+                expires_at,
+            },
+        );
+        if offer.version > held_version {
+            self.send_batched(link, TransfersMessage::Offer { key, offer }, true);
         }
-        has_newer_version
     }
 
-    pub(super) fn handle_report_search(
-        &mut self,
-        link: LinkId,
-        key: ReporterKey,
-        held_version: ReportVersion,
-        reach: u8,
-        is_urgent: bool,
-    ) {
-        let is_answered = self.add_subscription(link, key, held_version, false);
+    pub(super) fn handle_report_search(&mut self, link: LinkId, search: ReportSearch) {
+        let lifetime = if search.is_recovery {
+            RECOVERY_SEARCH_LIFETIME
+        } else {
+            SEARCH_LIFETIME
+        };
+        self.add_subscription(link, search.key, search.held_version, lifetime);
+        // A relayed offer does not end the search, because its source may have left.
+        let is_answered = self.get_stored_version(search.key) > search.held_version;
         let is_trusted = self.is_neighbor_trusted(link);
         if is_answered
-            || reach <= 1
+            || search.reach <= 1
             || !self
                 .transfers
                 .forward_budget
@@ -96,115 +106,135 @@ impl Peer {
         {
             return;
         }
-        let message_count =
-            self.spread_report_search(Some(link), key, held_version, reach - 1, is_urgent);
+        let message_count = self.spread_report_search(
+            Some(link),
+            ReportSearch {
+                reach: search.reach - 1,
+                ..search
+            },
+        );
         // The next peers see a trusted sender, so an untrusted one pays here for their work too.
         let cost = if is_trusted {
             message_count
         } else {
-            reach.into()
+            search.reach.into()
         };
         self.transfers.forward_budget.charge(self.now, cost);
     }
 
-    /// Divides `reach` among the neighbors other than `source`, and returns how many were asked.
+    /// Divides `search` among the neighbors other than `source`, and returns how many were asked.
     pub(super) fn spread_report_search(
         &mut self,
         source: Option<LinkId>,
-        key: ReporterKey,
-        held_version: ReportVersion,
-        reach: u8,
-        is_urgent: bool,
+        mut search: ReportSearch,
     ) -> usize {
         let candidates = self
             .links
             .iter()
             .filter(|&(&link, state)| Some(link) != source && state.is_responsive);
         let mut links: Vec<_> = candidates.map(|(&link, _)| link).collect();
+        let is_reporter = |link: &LinkId| ReporterKey::from(&self.links[link].peer) == search.key;
+        match links.iter().copied().find(is_reporter) {
+            Some(link) if !search.is_recovery => (links, search.reach) = (vec![link], 1),
+            _ => links.retain(|link| !is_reporter(link)),
+        }
+        // Replicas are placed on peers that accept inbound links, so those are asked first.
         links.shuffle(&mut self.rng);
-        // If the reporter is a neighbor, it has the newest version.
-        let is_reporter = |link: &LinkId| ReporterKey::from(&self.links[link].peer) == key;
-        let (links, reach) = match links.iter().copied().find(is_reporter) {
-            Some(link) => (vec![link], 1),
-            None => (links, reach),
-        };
-        let message_count = links.len().min(reach.into());
-        for (index, link) in links.into_iter().take(message_count).enumerate() {
-            let reach = ((usize::from(reach) + index) / message_count) as u8;
+        links.sort_by_key(|link| {
+            !self.links[link]
+                .status
+                .is_some_and(|status| status.accepts_inbound)
+        });
+        links.truncate(search.reach.into());
+        for (index, &link) in links.iter().rev().enumerate() {
+            let reach = ((usize::from(search.reach) + index) / links.len()) as u8;
             self.send_batched(
                 link,
-                TransfersMessage::Search {
-                    key,
-                    held_version,
-                    reach,
-                    is_urgent,
-                },
-                is_urgent,
+                TransfersMessage::Search(ReportSearch { reach, ..search }),
+                search.is_urgent,
             );
         }
-        message_count
+        links.len()
     }
 
-    /// Returns whether any neighbor has asked for a version of `key` below `version`.
+    /// Returns whether any neighbor has asked for `key` and holds a version below `version`.
     pub(super) fn has_subscriber_below(&self, key: ReporterKey, version: ReportVersion) -> bool {
         let mut subscriptions = self
             .transfers
             .links
             .values()
             .filter_map(|state| state.subscriptions.get(&key));
-        subscriptions.any(|subscription| subscription.held_version < version)
+        subscriptions.any(|subscription| {
+            subscription.held_version < version && subscription.expires_at > self.now
+        })
     }
 
-    /// Notes that the neighbor on `link` holds or can fetch `version`.
+    /// Notes that the neighbor on `link` has sent or been sent `version`.
     pub(super) fn note_neighbor_version(
         &mut self,
         link: LinkId,
         key: ReporterKey,
         version: ReportVersion,
     ) {
-        let subscription = self
-            .transfers
-            .links
-            .get_mut(&link)
-            .and_then(|state| state.subscriptions.get_mut(&key));
-        if let Some(subscription) = subscription {
+        if let Some(subscription) = self.find_subscription(link, key) {
             subscription.held_version = subscription.held_version.max(version);
         }
     }
 
-    /// Offers `version` to the subscribers that lack it. An offer that this peer only relays may be
-    /// false, so it never keeps a stored version from being offered.
-    pub(super) fn offer_report(
-        &mut self,
-        key: ReporterKey,
-        version: ReportVersion,
-        is_stored: bool,
-    ) {
+    /// Keeps `offer` from echoing back to `link`.
+    pub(super) fn note_neighbor_offer(&mut self, link: LinkId, key: ReporterKey, offer: Offer) {
+        if let Some(subscription) = self.find_subscription(link, key)
+            && subscription.is_improved_by(offer)
+        {
+            subscription.known_offer = offer;
+        }
+    }
+
+    /// Tells the neighbor on `link` that its fetch failed, and allows any later offer to it.
+    pub(super) fn retract_offer(&mut self, link: LinkId, key: ReporterKey) {
+        if let Some(subscription) = self.find_subscription(link, key) {
+            subscription.known_offer = Offer::default();
+        }
+        self.send(
+            link,
+            Channel::Control,
+            TransfersMessage::Unavailable { key },
+        );
+    }
+
+    /// Sends `offer` to the subscribers that gain from it.
+    pub(super) fn offer_report(&mut self, key: ReporterKey, offer: Offer) {
         let mut links = Vec::new();
         for (&link, state) in &mut self.transfers.links {
-            let Some(subscription) = state.subscriptions.get_mut(&key) else {
-                continue;
-            };
-            let is_new = version > subscription.offered_version
-                || is_stored && version != subscription.offered_version;
-            if is_new && version > subscription.held_version {
-                subscription.offered_version = version;
+            if let Some(subscription) = state.subscriptions.get_mut(&key)
+                && subscription.expires_at > self.now
+                && subscription.is_improved_by(offer)
+            {
+                subscription.known_offer = offer;
                 links.push(link);
             }
         }
-        self.transfers
-            .forward_budget
-            .charge(self.now, if is_stored { 0 } else { links.len() });
+        if offer.relay_count > 0 {
+            self.transfers.forward_budget.charge(self.now, links.len());
+        }
         for link in links {
-            self.send_batched(link, TransfersMessage::Offer { key, version }, true);
+            self.send_batched(link, TransfersMessage::Offer { key, offer }, true);
         }
     }
 
     pub(super) fn remove_expired_subscriptions(&mut self) {
         for state in self.transfers.links.values_mut() {
-            state.subscriptions.retain(|_, subscription| {
-                subscription.is_standing || self.now - subscription.renewed_at < SEARCH_LIFETIME
-            });
+            state
+                .subscriptions
+                .retain(|_, subscription| subscription.expires_at > self.now);
         }
+    }
+
+    fn find_subscription(&mut self, link: LinkId, key: ReporterKey) -> Option<&mut Subscription> {
+        self.transfers
+            .links
+            .get_mut(&link)?
+            .subscriptions
+            .get_mut(&key)
     }
 }
