@@ -15,7 +15,7 @@ use crate::clock::SystemClock;
 /// One line: the secret seed and then the public key, in hex. The public key detects damage.
 pub const IDENTITY_FILE_NAME: &str = "identity.key";
 
-/// One line: the ticket that the peer joined with, or a founder's ticket without addresses.
+/// One line: the ticket that the peer joined with, or a founder's with its first neighbor's address.
 pub const TICKET_FILE_NAME: &str = "community.ticket";
 
 /// A peer's key and its community.
@@ -148,11 +148,15 @@ fn save_membership(
         let line = HEXLOWER_PERMISSIVE.encode(key_pair.as_flattened()) + "\n";
         write_private_file(&directory.join(IDENTITY_FILE_NAME), line.as_bytes())?;
     }
+    save_ticket(directory, &membership.ticket)?;
+    Ok(membership)
+}
+
+pub(crate) fn save_ticket(directory: &Path, ticket: &Ticket) -> Result<(), NodeError> {
     write_private_file(
         &directory.join(TICKET_FILE_NAME),
-        format!("{}\n", membership.ticket).as_bytes(),
-    )?;
-    Ok(membership)
+        format!("{ticket}\n").as_bytes(),
+    )
 }
 
 fn read_optional_identity(path: &Path) -> Result<Option<Identity>, NodeError> {

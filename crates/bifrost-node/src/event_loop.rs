@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use bifrost_transport::{self as transport, Direction, SendError, Transport};
 use tokio::sync::broadcast;
 
 use crate::clock::SystemClock;
+use crate::data_directory::save_ticket;
 use crate::handle::Command;
 use crate::worker_pool::WorkerPool;
 
@@ -33,6 +35,7 @@ const _: () = assert!(bifrost_protocol::MAX_FRAME_BYTES <= transport::MAX_FRAME_
 
 pub(crate) struct EventLoop {
     pub peer: Peer,
+    pub data_directory: PathBuf,
     pub transport: Transport,
     pub poll: mio::Poll,
     pub clock: SystemClock,
@@ -217,6 +220,11 @@ impl EventLoop {
                     tracing::debug!(link = link.0, ?reason, "closing link");
                     self.transport
                         .close(now, transport::LinkId(link.0), reason as u8);
+                }
+                Output::SaveTicket(ticket) => {
+                    if let Err(error) = save_ticket(&self.data_directory, &ticket) {
+                        tracing::warn!(%error, "the ticket is not updated; the next start retries");
+                    }
                 }
                 Output::RunJob(job) => self.workers.submit(job),
                 Output::Event(event) => {

@@ -138,6 +138,7 @@ impl Node {
         let workers = WorkerPool::new(commands).map_err(NodeError::System)?;
         let event_loop = EventLoop {
             peer,
+            data_directory: config.data_directory.clone(),
             transport,
             poll,
             clock,

@@ -64,6 +64,25 @@ fn shutdown_flushes_closes_links_and_releases_the_port_and_the_lock() {
 }
 
 #[test]
+fn founder_with_a_deleted_store_syncs_before_it_is_ready() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
+    let edit = owner.submit_edit(1);
+    wait_until("the guest has the edit", || guest.has_edit(&edit));
+    let address = owner.handle.get_local_address();
+    owner.node.shut_down().unwrap();
+    let store_path = owner
+        .directory
+        .path()
+        .join(bifrost_node::STORE_DIRECTORY_NAME);
+    std::fs::remove_dir_all(store_path).unwrap();
+
+    let owner = TestNode::start(owner.directory, address, |_| {});
+    wait_until("the owner is ready", || owner.call(|peer| peer.is_ready()));
+    assert!(owner.has_edit(&edit));
+}
+
+#[test]
 fn locked_directory_busy_port_and_low_cap_are_errors() {
     let running = TestNode::create(None, LOOPBACK, |_| {});
     let busy_address = running.handle.get_local_address();

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_record::{EditId, PeerId, VerifiedEdit};
+use bifrost_record::{EditId, PeerId, Ticket, VerifiedEdit};
 use bytes::Bytes;
 
 use crate::Peer;
@@ -80,6 +80,10 @@ pub enum Output {
         address: SocketAddr,
         payload: Bytes,
     },
+    /// Keep this ticket apart from the store, and pass it to the next start. A founder's ticket
+    /// gains its first neighbor's address, so that after losing its store the founder still knows
+    /// that it is not alone, and syncs before it shows anything.
+    SaveTicket(Box<Ticket>),
     /// Work for another thread. Jobs may finish in any order.
     RunJob(Job),
     Event(Event),

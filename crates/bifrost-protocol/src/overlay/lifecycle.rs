@@ -56,6 +56,11 @@ impl Peer {
             self.overlay.book.add_hearsay(address, &mut self.rng);
             self.save_address_book();
         }
+        if self.ticket.addresses.is_empty() {
+            self.ticket.addresses.push(address);
+            self.outputs
+                .push_back(Output::SaveTicket(Box::new(self.ticket.clone())));
+        }
         let probed_round_trip = self
             .overlay
             .book
