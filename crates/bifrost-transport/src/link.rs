@@ -24,6 +24,9 @@ const STREAM_CHANNELS: [Channel; 2] = [Channel::Control, Channel::Bulk];
 /// How long a closing link waits for the acknowledgement of its last `Control` frames.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A QUIC timer further away than this plus four round trips has backed off.
+const BACKOFF_THRESHOLD: Duration = Duration::from_millis(500);
+
 /// QUIC application error codes. Those below 256 belong to the caller.
 const OVERFLOW_CODE: u32 = 256;
 const OTHER_FAILURE_CODE: u32 = 257;
@@ -154,6 +157,19 @@ impl Link {
             .into_iter()
             .chain(self.connection.poll_timeout())
             .min()
+    }
+
+    /// A datagram showed that the path works. After an outage, QUIC's retransmission timer has
+    /// backed off to about the outage's length; the acknowledgement of a ping ends that wait.
+    /// Returns whether there is a ping to send.
+    pub fn interrupt_backoff(&mut self, now: Instant) -> bool {
+        let is_backed_off = self
+            .scheduled_deadline
+            .is_some_and(|deadline| deadline > now + BACKOFF_THRESHOLD + 4 * self.connection.rtt());
+        if is_backed_off {
+            self.connection.ping();
+        }
+        is_backed_off
     }
 
     /// Closes the link for the caller, who gets no further event.

@@ -14,6 +14,8 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 struct Host {
     transport: Transport,
     events: Vec<Event>,
+    /// How far this host's clock is ahead in `run_iteration`.
+    clock_offset: Duration,
 }
 
 impl Host {
@@ -27,6 +29,7 @@ impl Host {
         Self {
             transport: Transport::bind(config).unwrap(),
             events: Vec::new(),
+            clock_offset: Duration::ZERO,
         }
     }
 
@@ -45,11 +48,16 @@ impl Host {
     }
 
     fn run_iteration(&mut self) {
-        while self.transport.receive(Instant::now()) {}
-        self.transport.handle_timeout(Instant::now());
-        self.transport.flush(Instant::now());
+        let now = Instant::now() + self.clock_offset;
+        while self.transport.receive(now) {}
+        self.transport.handle_timeout(now);
+        self.transport.flush(now);
         self.events
             .extend(std::iter::from_fn(|| self.transport.poll_event()));
+    }
+
+    fn is_idle(&self) -> bool {
+        self.transport.poll_timeout(Instant::now()).is_none()
     }
 
     fn list_up_links(&self) -> Vec<LinkId> {
@@ -95,9 +103,8 @@ fn wait_until(first: &mut Host, second: &mut Host, condition: impl Fn(&Host, &Ho
 }
 
 fn wait_until_idle(first: &mut Host, second: &mut Host) {
-    let is_idle = |host: &Host| host.transport.poll_timeout(Instant::now()).is_none();
     wait_until(first, second, |first, second| {
-        is_idle(first) && is_idle(second)
+        first.is_idle() && second.is_idle()
     });
 }
 
@@ -359,6 +366,64 @@ fn closed_port_ends_its_links_and_loses_no_other_packet() {
         CloseReason::Unreachable
     );
     assert_eq!(host.find_close_reason(other_link), None);
+}
+
+#[test]
+fn datagram_after_an_outage_restarts_retransmission() {
+    let (mut host, mut other) = (Host::start(1), Host::start(2));
+    let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
+    relay.set_nonblocking(true).unwrap();
+    let addresses = [host.get_address(), other.get_address()];
+    let run_relay = |is_up: bool| {
+        let mut buffer = [0; 1500];
+        while let Ok((length, source)) = relay.recv_from(&mut buffer) {
+            if is_up {
+                relay
+                    .send_to(
+                        &buffer[..length],
+                        addresses[usize::from(source == addresses[0])],
+                    )
+                    .unwrap();
+            }
+        }
+        true
+    };
+    let link = host.dial(relay.local_addr().unwrap());
+    wait_until(&mut host, &mut other, |host, other| {
+        run_relay(true) && !other.events.is_empty() && host.is_idle() && other.is_idle()
+    });
+
+    // The sender's clock jumps from timer to timer, until the next is beyond TEST_TIMEOUT.
+    host.send(link, Channel::Control, b"delayed");
+    let mut now = Instant::now();
+    loop {
+        host.transport.handle_timeout(now);
+        host.transport.flush(now);
+        let deadline = host.transport.poll_timeout(now).unwrap();
+        if deadline > now + 2 * TEST_TIMEOUT {
+            break;
+        }
+        now = deadline;
+    }
+    host.clock_offset = now - Instant::now();
+    run_relay(false);
+    other.send(other.list_up_links()[0], Channel::Datagram, b"heartbeat");
+    wait_until(&mut host, &mut other, |_, other| {
+        run_relay(true) && !other.list_messages(Channel::Control).is_empty()
+    });
+}
+
+#[test]
+fn abandoned_handshakes_are_bounded_and_do_not_exclude_a_new_dialer() {
+    let mut listener = Host::start(1);
+    let mut silent_dialers: Vec<_> = (10..50).map(Host::start).collect();
+    for dialer in &mut silent_dialers {
+        (0..10).for_each(|_| _ = dialer.dial(listener.get_address()));
+        dialer.transport.flush(Instant::now());
+        listener.run_iteration();
+        assert!(listener.transport.get_metrics().link_count <= 64);
+    }
+    connect_hosts(&mut Host::start(2), &mut listener);
 }
 
 #[test]

@@ -108,6 +108,9 @@ impl Transport {
                             channel: Channel::Datagram,
                             payload: payload.into(),
                         });
+                        if link.interrupt_backoff(now) {
+                            self.queue_flush(*id);
+                        }
                     }
                     return;
                 }
