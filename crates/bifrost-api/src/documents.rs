@@ -68,8 +68,7 @@ impl EditStatusDocument {
             state: save_state,
             acknowledged_by,
         } = custody?;
-        let winner = state.get_reader().get_winner(&edit.video())?;
-        let winner = winner.map(|stored| stored.edit);
+        let winner = state.get_winner(edit.video()).await?;
         // The winner may carry an endorsement that the caller's copy lacks.
         let edit = (winner.as_ref().filter(|winner| winner.id() == id)).unwrap_or(edit);
         Ok(Self {

@@ -24,10 +24,11 @@ pub(crate) struct Readable {
     pub is_local: bool,
 }
 
+/// The opt-in to the local copy, which may be outdated while the peer is `syncing`.
 #[derive(Deserialize)]
-struct LocalQuery {
+pub(crate) struct LocalQuery {
     #[serde(default)]
-    local: bool,
+    pub local: bool,
 }
 
 impl<T: DeserializeOwned> FromRequest<ApiState> for JsonBody<T> {

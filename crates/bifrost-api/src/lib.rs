@@ -3,6 +3,7 @@
 //! It listens on loopback only, and every request needs the token from `api.json`. Descriptions
 //! are read from durable state alone, so no reply shows a version that a crash could take back.
 
+mod catalog_file;
 mod documents;
 mod extract;
 mod guard;

@@ -4,25 +4,33 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use bifrost_node::{NodeHandle, NodeStopped};
 use bifrost_protocol::custody::SubmitError;
+use bifrost_protocol::store::StoreError;
 use bifrost_protocol::{Event, Peer};
+use bifrost_record::{VerifiedEdit, VideoId};
 use bifrost_store::CatalogReader;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::problem::{ApiResult, Problem};
 
 /// How long a call waits for the end of `syncing`. It covers an ordinary restart.
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause before each attempt to fetch one video while `syncing`.
+const FETCH_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a call waits for the disk before it reports that the disk is slow or full.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The state of all handlers. Cloning is cheap.
 #[derive(Clone)]
 pub(crate) struct ApiState(Arc<SharedState>);
+
+/// The result channel of [`ApiState::call_deferred`].
+pub(crate) struct Reply<T>(oneshot::Sender<T>);
 
 struct SharedState {
     node: NodeHandle,
@@ -71,6 +79,55 @@ impl ApiState {
         task.await.map_err(Problem::internal)?.map_err(Into::into)
     }
 
+    /// Runs `start` on the peer's thread, and waits for the value that it sends, at once or later.
+    pub async fn call_deferred<T: Send + 'static>(
+        &self,
+        start: impl FnOnce(&mut Peer, Reply<T>) + Send + 'static,
+    ) -> ApiResult<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.call(|peer| start(peer, Reply(sender))).await?;
+        Ok(receiver.await.map_err(|_| NodeStopped)?)
+    }
+
+    /// Like [`Self::wait_until_ready`], but a peer that is `syncing` fetches `video` first, and
+    /// may then show that one description.
+    pub async fn wait_until_current(&self, video: VideoId) -> ApiResult<()> {
+        let fetch_until_current = async {
+            let key = video.compute_key();
+            let fetch = move |peer: &mut Peer, reply: Reply<bool>| {
+                peer.fetch_video(key, |_, is_current| reply.send(is_current));
+            };
+            // An ordinary restart ends within the first interval, and needs no fetch.
+            loop {
+                sleep(FETCH_INTERVAL).await;
+                if self.call_deferred(fetch).await? {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.wait_until_ready() => result,
+            result = fetch_until_current => result,
+        }
+    }
+
+    /// Returns the durable winner of `video`. A corrupt one is fetched again, and gives 503.
+    pub async fn get_winner(&self, video: VideoId) -> ApiResult<Option<VerifiedEdit>> {
+        match self.get_reader().get_winner(&video) {
+            Err(error @ StoreError::Corrupt(_)) => {
+                self.call(move |peer| peer.refetch_corrupt_winner(video.compute_key()))
+                    .await?;
+                let detail = format!("{error}; the peer is fetching the description again");
+                Err(
+                    Problem::new(StatusCode::SERVICE_UNAVAILABLE, "repairing", detail)
+                        .with_retry_after(Duration::from_secs(1)),
+                )
+            }
+            result => Ok(result?.map(|stored| stored.edit)),
+        }
+    }
+
     /// Waits briefly for the end of `syncing`, then fails with 503.
     pub async fn wait_until_ready(&self) -> ApiResult<()> {
         if self.0.is_ready.load(Ordering::Acquire) {
@@ -89,13 +146,15 @@ impl ApiState {
 
     /// Waits until all that the peer has staged is on disk, or fails with 503.
     pub async fn wait_until_durable(&self) -> ApiResult<()> {
-        let (sender, receiver) = oneshot::channel();
-        self.call(|peer| peer.run_when_durable(|_| sender.send(()).unwrap_or(())))
-            .await?;
-        let result = timeout(DURABILITY_TIMEOUT, receiver).await;
-        Ok(result
-            .map_err(|_| SubmitError::StoreBusy)?
-            .map_err(|_| NodeStopped)?)
+        let wait = self.call_deferred(|peer, reply| peer.run_when_durable(|_| reply.send(())));
+        (timeout(DURABILITY_TIMEOUT, wait).await).map_err(|_| SubmitError::StoreBusy)?
+    }
+}
+
+impl<T> Reply<T> {
+    pub fn send(self, value: T) {
+        // The client may have disconnected.
+        let _ = self.0.send(value);
     }
 }
 

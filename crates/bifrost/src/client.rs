@@ -57,6 +57,11 @@ impl Client {
         self
     }
 
+    /// Returns the base URL of the API.
+    pub fn get_url(&self) -> &str {
+        &self.endpoint.url
+    }
+
     /// Sends `GET path`, and returns the JSON reply.
     pub fn get(&self, path: &str) -> anyhow::Result<Value> {
         read_json(self.send("GET", path, ())?)

@@ -5,6 +5,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use bifrost_protocol::store::StoreError;
 use bifrost_record::{Edit, EditId, Record, VerifiedEdit};
 
 use crate::documents::EditStatusDocument;
@@ -21,23 +22,32 @@ pub(super) fn create_router() -> Router<ApiState> {
 async fn get_edit_status(
     State(state): State<ApiState>,
     Path(id): Path<EditId>,
-    _: Readable,
+    readable: Readable,
 ) -> ApiResult<Json<EditStatusDocument>> {
-    let edit = find_edit(&state, id).await?;
+    let edit = find_edit(&state, id, readable).await?;
     Ok(Json(EditStatusDocument::load(&state, &edit).await?))
 }
 
 async fn get_edit_record(
     State(state): State<ApiState>,
     Path(id): Path<EditId>,
-    _: Readable,
+    readable: Readable,
 ) -> ApiResult<impl IntoResponse> {
-    let edit = find_edit(&state, id).await?;
+    let edit = find_edit(&state, id, readable).await?;
     let bytes = Record::Edit(Box::new(Edit::clone(&edit))).to_bytes();
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], bytes))
 }
 
-async fn find_edit(state: &ApiState, id: EditId) -> ApiResult<VerifiedEdit> {
-    (state.get_reader().get_edit(&id)?)
-        .ok_or_else(|| Problem::not_found(format!("this peer has no edit {id}")))
+/// Asks neighbors for a version that this peer does not keep, unless the caller chose `local`.
+async fn find_edit(state: &ApiState, id: EditId, readable: Readable) -> ApiResult<VerifiedEdit> {
+    let edit = match state.get_reader().get_edit(&id) {
+        Ok(None) | Err(StoreError::Corrupt(_)) if !readable.is_local => {
+            let fetch = state.call_deferred(move |peer, reply| {
+                peer.fetch_version(id, |_, edit| reply.send(edit))
+            });
+            fetch.await?
+        }
+        result => result?,
+    };
+    edit.ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))
 }

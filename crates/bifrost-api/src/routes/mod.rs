@@ -14,6 +14,8 @@ macro_rules! merge_routers {
 
 mod edits;
 mod events;
+mod export;
+mod import;
 mod invites;
 mod metrics;
 mod records;
@@ -23,6 +25,8 @@ mod videos;
 merge_routers! {
     edits,
     events,
+    export,
+    import,
     invites,
     metrics,
     records,

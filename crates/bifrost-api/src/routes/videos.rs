@@ -15,7 +15,7 @@ use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::documents::{EditStatusDocument, VersionDocument};
-use crate::extract::{JsonBody, Readable, VideoPath};
+use crate::extract::{JsonBody, LocalQuery, Readable, VideoPath};
 use crate::problem::{ApiResult, Problem};
 use crate::state::{ApiState, wait_for_event};
 
@@ -120,16 +120,18 @@ impl From<&StoredEdit> for StoredDocument {
 async fn get_video(
     State(state): State<ApiState>,
     VideoPath(video): VideoPath,
-    _: Readable,
+    Query(query): Query<LocalQuery>,
 ) -> ApiResult<Json<VersionDocument>> {
-    match state.get_reader().get_winner(&video)? {
-        None => Err(SubmitError::NotFound(video).into()),
-        Some(StoredEdit { edit, .. }) if edit.body.deleted => Err(Problem::not_found(format!(
-            "the description of video {video} was deleted"
-        ))
-        .with_extensions(json!({ "edit_id": edit.id(), "version": edit.version().to_string() }))),
-        Some(stored) => Ok(Json((&stored.edit).into())),
+    if !query.local {
+        state.wait_until_current(video).await?;
     }
+    let winner = (state.get_winner(video).await?).ok_or(SubmitError::NotFound(video))?;
+    if winner.body.deleted {
+        let extensions = json!({ "edit_id": winner.id(), "version": winner.version().to_string() });
+        let detail = format!("the description of video {video} was deleted");
+        return Err(Problem::not_found(detail).with_extensions(extensions));
+    }
+    Ok(Json((&winner).into()))
 }
 
 async fn put_video(

@@ -11,11 +11,13 @@ use super::{MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Peer;
 use crate::store::StoreReader;
 
-/// One description to import.
-#[derive(Clone, Debug)]
+/// One description to import. An absent field keeps its current value.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ImportRow {
     pub video: VideoId,
-    pub body: Body,
+    pub title: String,
+    pub tags: Option<Vec<String>>,
+    pub synopsis: Option<String>,
 }
 
 /// What became of an [`ImportRow`].
@@ -43,6 +45,32 @@ struct RowSigner {
     timestamp_ms: u64,
 }
 
+impl ImportRow {
+    /// Returns the total length of the given fields.
+    pub fn count_text_bytes(&self) -> usize {
+        let texts = self.tags.iter().flatten().chain(&self.synopsis);
+        self.title.len() + texts.map(String::len).sum::<usize>()
+    }
+
+    fn create_body(&self, current: Option<&Body>) -> Body {
+        let mut body = Body {
+            title: self.title.clone(),
+            tags: (self.tags.as_ref().or(current.map(|body| &body.tags)))
+                .cloned()
+                .unwrap_or_default(),
+            synopsis: (self
+                .synopsis
+                .as_ref()
+                .or(current.map(|body| &body.synopsis)))
+            .cloned()
+            .unwrap_or_default(),
+            ..Body::default()
+        };
+        body.normalize();
+        body
+    }
+}
+
 impl RowSigner {
     /// Signs `rows` until they fill one batch, or `max_edit_count` edits are signed.
     fn sign_rows(&self, rows: &[ImportRow], max_edit_count: usize) -> Vec<SignedRow> {
@@ -63,10 +91,9 @@ impl RowSigner {
     }
 
     fn sign_row(&self, row: &ImportRow) -> SignedRow {
-        let mut body = row.body.clone();
-        body.normalize();
         let winner = (self.reader.get_winner(row.video.compute_key()))
             .map_err(|error| ImportOutcome::Failed(error.to_string()))?;
+        let body = row.create_body(winner.as_ref().map(|winner| &winner.body));
         if let Some(winner) = &winner {
             let current = &winner.body;
             if (&current.title, &current.tags, &current.synopsis)
@@ -106,7 +133,7 @@ impl Peer {
         should_push: bool,
         finish: impl FnOnce(&mut Self, ImportResult) + Send + 'static,
     ) {
-        if let Err(error) = self.check_import_allowed() {
+        if let Err(error) = self.check_import_capacity() {
             return finish(self, Err(error));
         }
         let now = self.now;
@@ -129,16 +156,20 @@ impl Peer {
         );
     }
 
-    fn check_import_allowed(&self) -> Result<(), SubmitError> {
+    /// Returns the error that [`Self::import_rows`] would give for the state or role of this peer.
+    pub fn check_import_allowed(&self) -> Result<(), SubmitError> {
         if !self.is_ready() {
             Err(SubmitError::Syncing)
         } else if !self.roles.is_member(&self.peer_id()) {
             Err(SubmitError::NotMember)
-        } else if !self.store.is_accepting_writes() {
-            Err(SubmitError::StoreBusy)
         } else {
             Ok(())
         }
+    }
+
+    fn check_import_capacity(&self) -> Result<(), SubmitError> {
+        self.check_import_allowed()?;
+        (self.store.is_accepting_writes().then_some(())).ok_or(SubmitError::StoreBusy)
     }
 
     fn stage_signed_rows(
@@ -146,7 +177,7 @@ impl Peer {
         signed_rows: Vec<SignedRow>,
         should_push: bool,
     ) -> ImportResult {
-        self.check_import_allowed()?;
+        self.check_import_capacity()?;
         self.take_signing_tokens(signed_rows.iter().flatten().count())
             .map_err(SubmitError::RateLimited)?;
         let mut edits = Vec::new();

@@ -1,6 +1,10 @@
 //! The subcommands. Each is a `clap::Args` type with a `run` method, and its doc comment is its help.
 
+mod catalog;
+mod cluster;
+mod completions;
 mod edit;
+mod key;
 mod run;
 mod setup;
 mod show;
@@ -36,4 +40,9 @@ define_commands! {
     Edit(edit::Edit),
     Fix(edit::Fix),
     Delete(edit::Delete),
+    Import(catalog::Import),
+    Export(catalog::Export),
+    Key(key::Key),
+    Cluster(cluster::Cluster),
+    Completions(completions::Completions),
 }

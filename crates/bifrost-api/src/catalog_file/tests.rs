@@ -1,0 +1,169 @@
+use bifrost_record::{Body, CommunityId, EditKind, Identity, VideoId};
+use proptest::prelude::*;
+
+use super::*;
+
+const ID: &str = "0123456789abcdef0123456789abcdef01234567";
+
+fn read_all(format: Format, bytes: &[u8]) -> Result<Vec<(u64, ParsedRow)>, FileError> {
+    let mut rows = Vec::new();
+    format.read_rows(bytes, |line, row| {
+        rows.push((line, row));
+        true
+    })?;
+    Ok(rows)
+}
+
+fn create_expected_row() -> ImportRow {
+    ImportRow {
+        video: ID.parse().unwrap(),
+        title: "Café".to_owned(),
+        tags: Some(vec!["a".to_owned(), "b c".to_owned()]),
+        synopsis: Some("x\ny".to_owned()),
+    }
+}
+
+#[test]
+fn saved_and_typed_forms_give_the_same_row() {
+    let clean_csv = format!("video_id,title,tags,synopsis\n{ID},Café,\"a, b c\",\"x\ny\"\n");
+    let json =
+        format!(r#"{{"video_id":"{ID}","title":"Café","tags":["a","b c"],"synopsis":"x\ny"}}"#);
+    let encode_utf16 = |text: &str| -> Vec<u8> {
+        let text = format!("\u{feff}{text}");
+        text.encode_utf16().flat_map(u16::to_le_bytes).collect()
+    };
+    let files = [
+        (Format::Csv, clean_csv.replace('\n', "\r\n").into_bytes()),
+        (Format::Csv, clean_csv.replace('\n', "\r").into_bytes()),
+        (Format::Csv, encode_utf16(&clean_csv)),
+        (
+            Format::Csv,
+            format!("\u{feff}My films,,\n\n{clean_csv},,,\n\n").into_bytes(),
+        ),
+        (
+            Format::Csv,
+            format!(
+                "sep=;\n Title ;Info Hash;TAGS;Description;Year;\n Café ;{ID};a|b c;\"x\ny\";1999;"
+            )
+            .into_bytes(),
+        ),
+        (
+            Format::Csv,
+            format!(
+                "video id\ttitle\ttags\tsynopsis\nmagnet:?xt=urn:btih:{ID}\tCafé\ta,b c\t\"x\ny\""
+            )
+            .into_bytes(),
+        ),
+        (
+            Format::Jsonl,
+            format!("\u{feff}\r\n{json}\r\n\r\n").into_bytes(),
+        ),
+        (Format::Jsonl, encode_utf16(&json.replace("title", "Title"))),
+    ];
+    for (format, bytes) in files {
+        let rows: Vec<_> = read_all(format, &bytes)
+            .unwrap()
+            .into_iter()
+            .map(|(_, row)| row)
+            .collect();
+        assert_eq!(
+            rows,
+            [Ok(create_expected_row())],
+            "{}",
+            bytes.escape_ascii()
+        );
+    }
+}
+
+#[test]
+fn errors_name_their_line_and_later_rows_are_read() {
+    let csv = format!("Films\nvideo_id,title\n\n{ID},\"a\nb\"\n\nshort,b\n{ID},c,d\n{ID},e");
+    let jsonl = format!(
+        "\n\n\n{{\"video_id\":\"{ID}\",\"title\":\"a\"}}\n\n\nx\n[]\n{{\"video\":\"{ID}\",\"title\":\"e\"}}"
+    );
+    for (format, text) in [(Format::Csv, csv), (Format::Jsonl, jsonl)] {
+        for text in [format!("{text}\n").replace('\n', "\r\n"), text] {
+            let rows = read_all(format, text.as_bytes()).unwrap();
+            let outcomes: Vec<_> = rows
+                .iter()
+                .map(|(line, row)| (*line, row.is_ok()))
+                .collect();
+            assert_eq!(
+                outcomes,
+                [(4, true), (7, false), (8, false), (9, true)],
+                "{text:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn ambiguous_files_are_refused_with_the_cause() {
+    let long_cell = "x".repeat(2 * MAX_ROW_BYTES);
+    let cases = [
+        (format!("{ID},a\n"), "line 1: there is no header row"),
+        (
+            "video_id,title,tags,synopis\n".to_owned(),
+            "synopsis is absent and \"synopis\" is unknown",
+        ),
+        (
+            "video_id,title,Title\n".to_owned(),
+            "title appears more than once",
+        ),
+        (
+            format!("video_id,title\n{ID},\"a\n{ID},b\n"),
+            "line 2: a quotation mark is not closed",
+        ),
+        (
+            format!("video_id,title\n{ID},\"{long_cell}\"\n"),
+            "line 2: the row exceeds",
+        ),
+    ];
+    for (text, expected_message) in cases {
+        let message = read_all(Format::Csv, text.as_bytes())
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains(expected_message), "{message}");
+    }
+}
+
+#[test]
+fn legacy_encodings_are_refused_not_garbled() {
+    let bytes = [format!("video_id,title\n{ID},Caf").as_bytes(), b"\xe9\n"].concat();
+    let rows = read_all(Format::Csv, &bytes).unwrap();
+    assert_eq!(rows, [(2, Err(NOT_UTF8_MESSAGE.to_owned()))]);
+}
+
+const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\]\r\n\taé]{0,6}";
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 2000,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn exports_round_trip_and_contain_no_formula(
+        title in AWKWARD_TEXT,
+        tags in prop::collection::vec(AWKWARD_TEXT, 0..3),
+        synopsis in AWKWARD_TEXT,
+    ) {
+        let video = VideoId::V2([7; 32]);
+        let body = Body { title: title.clone(), tags: tags.clone(), synopsis: synopsis.clone(), ..Body::default() };
+        let edit = Identity::from_seed([1; 32])
+            .sign_edit(&CommunityId([2; 32]), video, None, EditKind::Ordinary, body, 0)
+            .unwrap();
+        let expected_row = ImportRow { video, title, tags: Some(tags), synopsis: Some(synopsis) };
+        for format in [Format::Jsonl, Format::Csv] {
+            let mut bytes = format.get_preamble().as_bytes().to_vec();
+            format.write_rows([&edit].into_iter(), &mut bytes).unwrap();
+            let rows: Vec<_> = read_all(format, &bytes).unwrap().into_iter().map(|(_, row)| row).collect();
+            prop_assert_eq!(rows, [Ok(expected_row.clone())]);
+            if format == Format::Csv {
+                let record = csv::Reader::from_reader(&bytes[..]).records().next().unwrap().unwrap();
+                prop_assert!(record.iter().all(|cell| !cell.starts_with(['=', '+', '-', '@', '\t', '\r', ' '])));
+            }
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Publishing a file of descriptions.
+//!
+//! A thread parses the request body into chunks, and the peer signs several chunks at once. The
+//! channel between them is short, so the upload advances at the speed of the import.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::routing::post;
+use axum::{Json, Router};
+use bifrost_protocol::custody::{ImportOutcome, ImportRow, MAX_BATCH_EDITS, SubmitError};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use crate::catalog_file::{FileError, Format};
+use crate::problem::{ApiResult, Problem};
+use crate::state::ApiState;
+
+/// Chunks that are signed at once; one per worker thread of the peer.
+const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// A chunk ends at this size, so that it usually becomes one custody batch.
+const MAX_CHUNK_BYTES: usize = 400 * 1024;
+/// A file with at most this many rows is pushed like single edits. Neighbors pull a larger one.
+const MAX_PUSHED_ROWS: usize = 32;
+const MAX_REPORTED_ERRORS: usize = 1000;
+const STORE_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// How long the store may refuse writes before the import fails.
+const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The least wait for the grant's rate, so that batches are not single rows.
+const MIN_RATE_DELAY: Duration = Duration::from_secs(1);
+
+/// Imports run one at a time, which bounds their threads and memory.
+static IMPORT_SLOT: Semaphore = Semaphore::const_new(1);
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new().route("/v1/import", post(import_catalog))
+}
+
+#[derive(Deserialize)]
+struct ImportQuery {
+    format: Option<Format>,
+}
+
+#[derive(Default, Serialize)]
+struct ImportReport {
+    created_count: u64,
+    updated_count: u64,
+    unchanged_count: u64,
+    failed_count: u64,
+    /// The first [`MAX_REPORTED_ERRORS`] failures.
+    errors: Vec<LineError>,
+}
+
+#[derive(Serialize)]
+struct LineError {
+    line: u64,
+    message: String,
+}
+
+/// Consecutive rows of the file.
+#[derive(Default)]
+struct Chunk {
+    rows: Vec<ImportRow>,
+    /// The line number of each row.
+    lines: Vec<u64>,
+    /// The lines whose outcome is known without the peer.
+    outcomes: Vec<(u64, ImportOutcome)>,
+    byte_count: usize,
+    should_push: bool,
+}
+
+/// Finds a video that has two rows. Importing both would add two edits on every run.
+#[derive(Default)]
+struct DuplicateFilter(HashMap<u64, (u32, u32)>);
+
+async fn import_catalog(
+    State(state): State<ApiState>,
+    Query(query): Query<ImportQuery>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<ImportReport>> {
+    state.wait_until_ready().await?;
+    state.call(|peer| peer.check_import_allowed()).await??;
+    let _slot = IMPORT_SLOT.acquire().await.map_err(Problem::internal)?;
+    let is_csv = (headers.get(header::CONTENT_TYPE))
+        .is_some_and(|value| value.as_bytes().starts_with(b"text/csv"));
+    let format = query.format.or(is_csv.then_some(Format::Csv));
+    let input = SyncIoBridge::new(StreamReader::new(
+        body.into_data_stream().map_err(io::Error::other),
+    ));
+    let (sender, mut receiver) = mpsc::channel(1);
+    let parser =
+        tokio::task::spawn_blocking(move || parse_file(format.unwrap_or_default(), input, &sender));
+    let mut results = stream::poll_fn(move |context| receiver.poll_recv(context))
+        .map(|chunk| import_chunk(&state, chunk))
+        .buffered(CONCURRENT_CHUNK_COUNT);
+    let mut report = ImportReport::default();
+    let mut import_result = Ok(());
+    while import_result.is_ok()
+        && let Some((outcomes, result)) = results.next().await
+    {
+        report.add_outcomes(outcomes);
+        import_result = result;
+    }
+    drop(results);
+    let parse_result = parser.await.map_err(Problem::internal)?;
+    let result = (import_result.and(state.wait_until_durable().await))
+        .and(parse_result.map_err(create_file_problem))
+        .and(report.check_failures());
+    match result {
+        Ok(()) => Ok(Json(report)),
+        Err(problem) => Err(problem.with_extensions(report)),
+    }
+}
+
+fn create_file_problem(detail: impl ToString) -> Problem {
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_file", detail)
+}
+
+fn parse_file(
+    format: Format,
+    mut input: impl Read,
+    sender: &mpsc::Sender<Chunk>,
+) -> Result<(), FileError> {
+    let mut duplicates = DuplicateFilter::default();
+    let mut chunk = Chunk::default();
+    let mut is_first_chunk = true;
+    let result = format.read_rows(&mut input, |line, row| {
+        let row = row.map_err(ImportOutcome::Failed);
+        match row.and_then(|row| duplicates.check_row(line, row)) {
+            Ok(row) => {
+                chunk.byte_count += row.count_text_bytes();
+                chunk.rows.push(row);
+                chunk.lines.push(line);
+            }
+            Err(outcome) => chunk.outcomes.push((line, outcome)),
+        }
+        let row_count = chunk.rows.len() + chunk.outcomes.len();
+        if row_count < MAX_BATCH_EDITS && chunk.byte_count < MAX_CHUNK_BYTES {
+            return true;
+        }
+        is_first_chunk = false;
+        sender.blocking_send(std::mem::take(&mut chunk)).is_ok()
+    });
+    chunk.should_push = is_first_chunk && chunk.rows.len() <= MAX_PUSHED_ROWS;
+    // The receiver is gone only if the import has already failed.
+    let _ = sender.blocking_send(chunk);
+    // Most clients read the reply only after sending the whole body.
+    io::copy(&mut input, &mut io::sink())?;
+    result
+}
+
+/// Returns the outcomes by line, and the error that stopped the import, if any.
+async fn import_chunk(
+    state: &ApiState,
+    chunk: Chunk,
+) -> (Vec<(u64, ImportOutcome)>, ApiResult<()>) {
+    let mut row_outcomes = Vec::new();
+    let result = import_rows(
+        state,
+        chunk.rows.into(),
+        chunk.should_push,
+        &mut row_outcomes,
+    )
+    .await;
+    let mut outcomes = chunk.outcomes;
+    outcomes.extend(chunk.lines.into_iter().zip(row_outcomes));
+    outcomes.sort_by_key(|(line, _)| *line);
+    (outcomes, result)
+}
+
+/// Appends the outcome of each row to `outcomes`, waiting for the store and the grant's rate.
+async fn import_rows(
+    state: &ApiState,
+    rows: Arc<[ImportRow]>,
+    should_push: bool,
+    outcomes: &mut Vec<ImportOutcome>,
+) -> ApiResult<()> {
+    let mut progressed_at = Instant::now();
+    while outcomes.len() < rows.len() {
+        let (rows, first_index) = (rows.clone(), outcomes.len());
+        let import = state.call_deferred(move |peer, reply| {
+            peer.import_rows(rows, first_index, should_push, |_, result| {
+                reply.send(result)
+            });
+        });
+        match import.await? {
+            Ok(new_outcomes) => outcomes.extend(new_outcomes),
+            Err(SubmitError::RateLimited(delay)) if delay <= STORE_TIMEOUT * 2 => {
+                sleep(delay.max(MIN_RATE_DELAY)).await;
+            }
+            Err(SubmitError::StoreBusy) if progressed_at.elapsed() < STORE_TIMEOUT => {
+                sleep(STORE_RETRY_DELAY).await;
+                continue;
+            }
+            Err(error) => return Err(error.into()),
+        }
+        progressed_at = Instant::now();
+    }
+    Ok(())
+}
+
+impl DuplicateFilter {
+    /// Returns `row` if it is the first of its video, and otherwise its outcome.
+    fn check_row(&mut self, line: u64, row: ImportRow) -> Result<ImportRow, ImportOutcome> {
+        // Keyed hashes stand for the id and the text: 16 bytes a row.
+        let video_hash = self.0.hasher().hash_one(row.video);
+        let row_hash = self.0.hasher().hash_one(&row) as u32;
+        match self.0.entry(video_hash) {
+            Entry::Vacant(entry) => {
+                entry.insert((u32::try_from(line).unwrap_or(u32::MAX), row_hash));
+                Ok(row)
+            }
+            Entry::Occupied(entry) if entry.get().1 == row_hash => Err(ImportOutcome::Unchanged),
+            Entry::Occupied(entry) => Err(ImportOutcome::Failed(format!(
+                "line {} already describes video {} differently",
+                entry.get().0,
+                row.video
+            ))),
+        }
+    }
+}
+
+impl ImportReport {
+    fn add_outcomes(&mut self, outcomes: Vec<(u64, ImportOutcome)>) {
+        for (line, outcome) in outcomes {
+            match outcome {
+                ImportOutcome::Created => self.created_count += 1,
+                ImportOutcome::Updated => self.updated_count += 1,
+                ImportOutcome::Unchanged => self.unchanged_count += 1,
+                ImportOutcome::Failed(message) => {
+                    self.failed_count += 1;
+                    if self.errors.len() < MAX_REPORTED_ERRORS {
+                        self.errors.push(LineError { line, message });
+                    }
+                }
+            }
+        }
+    }
+
+    fn check_failures(&self) -> ApiResult<()> {
+        match self.failed_count {
+            0 => Ok(()),
+            count => Err(create_file_problem(format!(
+                "{count} of the rows could not be imported; all others were"
+            ))),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Importing and exporting descriptions.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, IsTerminal, Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context as _;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::Value;
+use ureq::SendBody;
+
+use crate::Context;
+use crate::client::{ClientError, read_json};
+use crate::exit_code::Failure;
+use crate::output::{escape_text, format_value, list_items};
+
+const PROGRESS_TEMPLATE: &str = "{wide_bar} {bytes} of {total_bytes}, {eta} left";
+const SPINNER_TEMPLATE: &str = "{spinner} {bytes}";
+
+/// Publish the descriptions in a JSON Lines or CSV file; unchanged ones are skipped
+#[derive(clap::Args)]
+pub struct Import {
+    /// The file, or `-` for standard input
+    file: PathBuf,
+    /// The format [default: csv for *.csv, *.tsv and *.txt, otherwise jsonl]
+    #[arg(long, value_parser = ["jsonl", "csv"])]
+    format: Option<String>,
+}
+
+/// Write all descriptions as JSON Lines or CSV
+#[derive(clap::Args)]
+pub struct Export {
+    /// The file to create or replace, or `-` for standard output
+    #[arg(default_value = "-")]
+    file: PathBuf,
+    /// The format [default: csv for *.csv, otherwise jsonl]
+    #[arg(long, value_parser = ["jsonl", "csv"])]
+    format: Option<String>,
+    /// Read the local copy even while the peer is syncing; it may be outdated
+    #[arg(long = "local")]
+    is_local: bool,
+}
+
+impl Import {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let client = context.connect()?.with_reply_timeout(None);
+        // An empty import reports a refusal before the upload, which it would otherwise break off.
+        client.send("POST", "/v1/import", "")?;
+        let (input, length) = open_input(&self.file).map_err(|error| {
+            Failure::InvalidInput
+                .with_message(format!("cannot read {}: {error}", self.file.display()))
+        })?;
+        let format = select_format(self.format, &self.file, &["csv", "tsv", "txt"]);
+        let progress_bar = create_progress_bar(length)?;
+        let mut input = progress_bar.wrap_read(input);
+        let path = format!("/v1/import?format={format}");
+        let result =
+            (client.send("POST", &path, SendBody::from_reader(&mut input))).and_then(read_json);
+        progress_bar.finish_and_clear();
+        let report = match result.as_ref().map_err(|error| error.downcast_ref()) {
+            Ok(report)
+            | Err(Some(ClientError::Problem {
+                document: report, ..
+            })) => report,
+            Err(_) => &Value::Null,
+        };
+        if report["errors"].is_array() {
+            context.print(report, format_report)?;
+        }
+        result.map(drop)
+    }
+}
+
+impl Export {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let format = select_format(self.format, &self.file, &["csv"]);
+        let path = format!("/v1/export?format={format}&local={}", self.is_local);
+        let mut rows = BufReader::new(context.connect()?.send("GET", &path, ())?.into_reader());
+        if self.file != Path::new("-") {
+            return write_file(&self.file, rows)
+                .with_context(|| format!("cannot export to {}", self.file.display()));
+        }
+        let mut output = io::stdout().lock();
+        if output.is_terminal() {
+            for line in rows.lines() {
+                writeln!(output, "{}", escape_text(&line?))?;
+            }
+        } else {
+            io::copy(&mut rows, &mut output)?;
+        }
+        Ok(output.flush()?)
+    }
+}
+
+/// Returns the input and, for a regular file, its length.
+fn open_input(path: &Path) -> io::Result<(Box<dyn Read>, Option<u64>)> {
+    if path == Path::new("-") {
+        return Ok((Box::new(io::stdin()), None));
+    }
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    if metadata.is_dir() {
+        return Err(io::ErrorKind::IsADirectory.into());
+    }
+    Ok((Box::new(file), metadata.is_file().then_some(metadata.len())))
+}
+
+/// Replaces a regular file only once the export is complete.
+fn write_file(path: &Path, rows: impl Read) -> anyhow::Result<()> {
+    let mut rows = create_progress_bar(None)?.wrap_read(rows);
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        io::copy(&mut rows, &mut File::create(path)?)?;
+        return Ok(());
+    }
+    let path = std::path::absolute(path)?;
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    io::copy(&mut rows, &mut file)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+fn select_format(format: Option<String>, path: &Path, csv_extensions: &[&str]) -> String {
+    let extension = path.extension().unwrap_or_default();
+    let is_csv = csv_extensions
+        .iter()
+        .any(|name| extension.eq_ignore_ascii_case(name));
+    format.unwrap_or_else(|| (if is_csv { "csv" } else { "jsonl" }).to_owned())
+}
+
+/// The bar is drawn only if standard error is a terminal.
+fn create_progress_bar(length: Option<u64>) -> anyhow::Result<ProgressBar> {
+    let (bar, template) = match length {
+        Some(length) => (ProgressBar::new(length), PROGRESS_TEMPLATE),
+        None => (ProgressBar::no_length(), SPINNER_TEMPLATE),
+    };
+    Ok(bar
+        .with_style(ProgressStyle::with_template(template)?)
+        .with_finish(ProgressFinish::AndClear))
+}
+
+fn format_report(report: &Value) -> String {
+    let error_lines = list_items(&report["errors"]).iter().map(|error| {
+        format!(
+            "line {}: {}\n",
+            error["line"],
+            format_value(&error["message"])
+        )
+    });
+    format!(
+        "{}{} created, {} updated, {} unchanged, {} failed",
+        error_lines.collect::<String>(),
+        report["created_count"],
+        report["updated_count"],
+        report["unchanged_count"],
+        report["failed_count"],
+    )
+}
