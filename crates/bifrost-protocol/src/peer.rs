@@ -281,6 +281,10 @@ impl Peer {
         }
     }
 
+    pub(crate) fn is_timer_set(&self, timer: Timer) -> bool {
+        self.timers.get_deadline(timer).is_some()
+    }
+
     pub(crate) fn cancel_timer(&mut self, timer: Timer) {
         self.timers.cancel(timer);
     }
@@ -356,6 +360,7 @@ impl Peer {
     pub(crate) fn on_ready(&mut self) {
         self.emit(Event::Ready);
         self.send_status_to_all();
+        self.refresh_broadcast();
         self.resume_custody();
         self.resume_admission();
         self.resume_moderation();
@@ -367,10 +372,12 @@ impl Peer {
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
         self.apply_roles_to_admission();
+        self.apply_roles_to_broadcast();
     }
 
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
+        self.note_winner_for_broadcast(edit);
         self.note_winner_for_custody(edit);
         self.note_winner_for_admission(edit);
         self.note_winner_for_moderation(edit);

@@ -1,101 +1,184 @@
-//! The push of new edits: whole edits to a few random neighbors, their ids to all others, and a
-//! pull when an announced edit does not arrive.
+//! The push of new edits, so that each crosses the wire once per peer, on a near-shortest path.
+//!
+//! The overlay carries up to [`STRIPE_COUNT`] spanning trees, called stripes. Each is the
+//! shortest-path tree of one root, found by distance-vector routing: every peer subscribes to each
+//! stripe at the neighbor with the lowest delay from that root. An author uses the stripe whose
+//! root is nearest, so that tree is nearly the author's own. Batched announcements from two other
+//! neighbors reveal what a tree failed to deliver.
 
-use std::collections::{BTreeMap, VecDeque};
+mod advertising;
+mod forwarding;
+mod queue;
+mod recent;
+mod repair;
+mod roots;
+mod routes;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, VerifiedEdit};
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::message::Violation;
+use crate::packing::AddressedEdit;
 use crate::peer::Timer;
-use crate::{Acceptance, Channel, LinkId, Peer};
+use crate::token_bucket::TokenBucket;
+use crate::{LinkId, Peer};
+pub use advertising::{RouteEntry, RouteUpdate};
+pub use recent::Tag;
+pub use routes::Route;
 
-const MAX_SEEN_COUNT: usize = 4096;
-const MAX_MISSING_COUNT: usize = 1024;
-const PULL_DELAY: Duration = Duration::from_millis(100);
+/// The number of trees. With 8 regions, the chance that one has no root is 0.15%.
+pub const STRIPE_COUNT: usize = 64;
 
-/// Settings of the broadcast.
+/// Settings of the broadcast. `journal/broadcast.md` has the measurements behind the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BroadcastConfig {
-    /// The number of neighbors that get each whole edit.
-    pub fanout: usize,
+    /// This peer becomes the root only of a stripe with an index below this count.
+    pub root_count: usize,
+    /// Whether a peer that accepts no inbound links forwards edits.
+    pub relay_if_outbound_only: bool,
+    /// The batching interval of the first neighbor that announces edits to this peer.
+    pub announcement_interval_ms: u16,
+    /// The same for the second.
+    pub backup_announcement_interval_ms: u16,
+    /// The same for the first, while several edits a minute need repair.
+    pub lossy_announcement_interval_ms: u16,
+    /// Above this many forwarded copies of each edit, this peer steeply discourages subscribers.
+    pub target_copy_count: f32,
+    /// Pushes beyond this rate wait in a priority queue.
+    pub push_bytes_per_second: u64,
 }
 
 impl Default for BroadcastConfig {
     fn default() -> Self {
-        Self { fanout: 4 }
+        Self {
+            root_count: STRIPE_COUNT,
+            relay_if_outbound_only: true,
+            announcement_interval_ms: 400,
+            backup_announcement_interval_ms: 2000,
+            lossy_announcement_interval_ms: 50,
+            target_copy_count: 3.0,
+            push_bytes_per_second: 500_000,
+        }
     }
 }
 
 /// The broadcast's messages.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum BroadcastMessage {
-    Push(Box<Edit>),
-    Announcement(EditId),
-    Pull(EditId),
+    /// An edit that travels away from the root of a stripe.
+    Push {
+        stripe: u8,
+        edit: AddressedEdit,
+    },
+    /// An edit that travels towards the root. Its loss would affect all peers, so it is acknowledged.
+    PushToRoot {
+        stripe: u8,
+        edit: AddressedEdit,
+    },
+    /// An edit from a peer that knows no route.
+    Flood(AddressedEdit),
+    /// The answer to `Pull` or `PullWhole`.
+    Repair {
+        stripe: u8,
+        edit: AddressedEdit,
+    },
+    /// The answer to `PushToRoot`.
+    Acknowledgement(Tag),
+    /// Edits that the sender has received recently.
+    Announcement(Vec<Tag>),
+    Pull(Tag),
+    /// Asks for an edit in the form that needs no base.
+    PullWhole(Tag),
+    Routes(RouteUpdate),
+    /// A `Routes` message was lost; asks for the whole state.
+    RoutesRequest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum BroadcastTimer {
-    Pull(EditId),
+    Maintenance,
+    UrgentRoutes,
+    DeferredRoutes,
+    Claim,
+    RootTimeout(LinkId),
+    Acknowledgement(Tag),
+    Announcement(LinkId),
+    Pull(Tag),
+    Delivery(Tag),
+    Queue,
 }
 
-#[derive(Default)]
+/// What the broadcast knows of one neighbor.
+struct Neighbor {
+    routes: routes::NeighborRoutes,
+    advertising: advertising::AdvertisingState,
+    announcements: repair::AnnouncementState,
+    /// Limits the signature checks and replies that bring this peer nothing.
+    waste_budget: TokenBucket,
+}
+
 pub(crate) struct BroadcastState {
-    seen: VecDeque<EditId>,
-    announcers: BTreeMap<EditId, Vec<LinkId>>,
+    neighbors: BTreeMap<LinkId, Neighbor>,
+    stripes: [routes::Stripe; STRIPE_COUNT],
+    /// The extra delay that this peer asks its neighbors to assume, in order to shed load.
+    relay_cost_ms: u8,
+    recent: recent::RecentEdits,
+    forwarding: forwarding::ForwardingState,
+    repair: repair::RepairState,
+    queue: queue::PushQueue,
 }
 
 impl BroadcastState {
-    pub fn new(_: &BroadcastConfig) -> Self {
-        Self::default()
+    pub fn new(config: &BroadcastConfig) -> Self {
+        Self {
+            neighbors: BTreeMap::new(),
+            stripes: [routes::Stripe::default(); STRIPE_COUNT],
+            relay_cost_ms: 0,
+            recent: recent::RecentEdits::default(),
+            forwarding: forwarding::ForwardingState::default(),
+            repair: repair::RepairState::default(),
+            queue: queue::PushQueue::new(config.push_bytes_per_second),
+        }
     }
 }
 
-impl Peer {
-    pub(crate) fn start_broadcast(&mut self) {}
-    pub(crate) fn add_broadcast_link(&mut self, _: LinkId) {}
-    pub(crate) fn update_broadcast_link(&mut self, _: LinkId) {}
-    pub(crate) fn remove_broadcast_link(&mut self, _: LinkId) {}
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(3);
 
-    /// Offers `edit` to the catalog and, if it wins, pushes it to the whole network from here.
-    pub(crate) fn publish_edit(&mut self, edit: &VerifiedEdit) -> Acceptance {
-        self.accept_and_forward(edit, None)
+impl Peer {
+    pub(crate) fn start_broadcast(&mut self) {
+        self.advance_broadcast_timer(BroadcastTimer::Maintenance, MAINTENANCE_INTERVAL);
     }
 
-    fn accept_and_forward(&mut self, edit: &VerifiedEdit, source: Option<LinkId>) -> Acceptance {
-        let acceptance = self.accept_edit(edit);
-        if !matches!(
-            acceptance,
-            Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
-        ) {
-            return acceptance;
-        }
-        self.broadcast.announcers.remove(&edit.id());
-        self.broadcast.seen.push_front(edit.id());
-        self.broadcast.seen.truncate(MAX_SEEN_COUNT);
-        let mut links = self.list_usable_link_ids();
-        links.retain(|link| Some(*link) != source);
-        links.shuffle(&mut self.rng);
-        for (index, link) in links.into_iter().enumerate() {
-            if index < self.config.broadcast.fanout {
-                self.send(
-                    link,
-                    Channel::Datagram,
-                    BroadcastMessage::Push(Box::new(Edit::clone(edit))),
-                );
-            } else {
-                self.send(
-                    link,
-                    Channel::Datagram,
-                    BroadcastMessage::Announcement(edit.id()),
-                );
-            }
-        }
-        acceptance
+    pub(crate) fn add_broadcast_link(&mut self, link: LinkId) {
+        let neighbor = Neighbor {
+            routes: routes::NeighborRoutes::new(&mut self.rng),
+            advertising: advertising::AdvertisingState::default(),
+            announcements: repair::AnnouncementState::default(),
+            waste_budget: TokenBucket::new(50.0, 500.0),
+        };
+        self.broadcast.neighbors.insert(link, neighbor);
+        self.send_all_routes(link);
+    }
+
+    pub(crate) fn update_broadcast_link(&mut self, link: LinkId) {
+        self.watch_root(link);
+        self.refresh_broadcast();
+    }
+
+    pub(crate) fn remove_broadcast_link(&mut self, link: LinkId) {
+        self.retire_stripe_rooted_at(link);
+        self.broadcast.neighbors.remove(&link);
+        self.cancel_timer(Timer::Broadcast(BroadcastTimer::Announcement(link)));
+        self.refresh_broadcast();
+    }
+
+    /// Reconsiders every choice that depends on links, roles or readiness.
+    pub(crate) fn refresh_broadcast(&mut self) {
+        self.select_parents(u64::MAX);
+        self.select_announcers();
     }
 
     pub(crate) fn handle_broadcast_message(
@@ -103,49 +186,75 @@ impl Peer {
         link: LinkId,
         message: BroadcastMessage,
     ) -> Result<(), Violation> {
+        use forwarding::Path;
         match message {
-            BroadcastMessage::Push(edit) => {
-                if !self
-                    .broadcast
-                    .seen
-                    .contains(&edit.compute_version(&self.community)?.id)
-                {
-                    let edit = edit.verify(&self.community)?;
-                    if let Acceptance::Refused(_) = self.accept_and_forward(&edit, Some(link)) {
-                        self.request_role_reconciliation(link);
-                    }
-                }
+            BroadcastMessage::Push { stripe, edit } => {
+                return self.handle_push(link, Path::FromRoot(check_stripe(stripe)?), edit);
             }
-            BroadcastMessage::Announcement(id) => {
-                if !self.broadcast.seen.contains(&id)
-                    && self.broadcast.announcers.len() < MAX_MISSING_COUNT
-                {
-                    let announcers = self.broadcast.announcers.entry(id).or_default();
-                    announcers.insert(0, link);
-                    announcers.truncate(4);
-                    self.advance_timer(Timer::Broadcast(BroadcastTimer::Pull(id)), PULL_DELAY);
-                }
+            BroadcastMessage::PushToRoot { stripe, edit } => {
+                return self.handle_push(link, Path::ToRoot(check_stripe(stripe)?), edit);
             }
-            BroadcastMessage::Pull(id) => {
-                if let Ok(Some(edit)) = self.reader.get_edit(&id) {
-                    self.send(
-                        link,
-                        Channel::Datagram,
-                        BroadcastMessage::Push(Box::new(Edit::clone(&edit))),
-                    );
+            BroadcastMessage::Flood(edit) => return self.handle_push(link, Path::Unrouted, edit),
+            BroadcastMessage::Repair { stripe, edit } => {
+                return self.handle_repair(link, check_stripe(stripe)?, edit);
+            }
+            BroadcastMessage::Routes(update) => return self.handle_route_update(link, update),
+            BroadcastMessage::Acknowledgement(tag) => self.handle_push_acknowledgement(link, tag),
+            BroadcastMessage::Announcement(tags) => self.handle_announcement(link, tags),
+            BroadcastMessage::Pull(tag) => self.handle_pull(link, tag, false),
+            BroadcastMessage::PullWhole(tag) => self.handle_pull(link, tag, true),
+            BroadcastMessage::RoutesRequest => {
+                if self.try_charge_waste(link, 10.0) {
+                    self.send_all_routes(link);
                 }
             }
         }
         Ok(())
     }
 
-    pub(crate) fn handle_broadcast_timer(&mut self, BroadcastTimer::Pull(id): BroadcastTimer) {
-        match self.broadcast.announcers.get_mut(&id).and_then(Vec::pop) {
-            Some(link) => {
-                self.send(link, Channel::Datagram, BroadcastMessage::Pull(id));
-                self.set_timer(Timer::Broadcast(BroadcastTimer::Pull(id)), 3 * PULL_DELAY);
+    pub(crate) fn handle_broadcast_timer(&mut self, timer: BroadcastTimer) {
+        match timer {
+            BroadcastTimer::Maintenance => {
+                self.broadcast.recent.expire(self.now);
+                self.adjust_relay_cost();
+                self.refresh_broadcast();
+                self.maintain_root();
+                self.send_route_updates(true);
+                self.advance_broadcast_timer(timer, MAINTENANCE_INTERVAL);
             }
-            None => drop(self.broadcast.announcers.remove(&id)),
+            BroadcastTimer::UrgentRoutes => self.send_route_updates(false),
+            BroadcastTimer::DeferredRoutes => self.send_route_updates(true),
+            BroadcastTimer::Claim => self.claim_stripe(),
+            BroadcastTimer::RootTimeout(link) => self.retire_stripe_rooted_at(link),
+            BroadcastTimer::Acknowledgement(tag) => self.handle_missing_acknowledgement(tag),
+            BroadcastTimer::Announcement(link) => self.send_announcement(link),
+            BroadcastTimer::Pull(tag) => self.pull_missing_edit(tag),
+            BroadcastTimer::Delivery(tag) => self.penalize_missed_delivery(tag),
+            BroadcastTimer::Queue => self.drain_push_queue(),
         }
     }
+
+    fn advance_broadcast_timer(&mut self, timer: BroadcastTimer, delay: Duration) {
+        self.advance_timer(Timer::Broadcast(timer), delay);
+    }
+
+    fn try_charge_waste(&mut self, link: LinkId, amount: f64) -> bool {
+        let neighbor = self.broadcast.neighbors.get_mut(&link);
+        neighbor.is_some_and(|neighbor| neighbor.waste_budget.try_take(self.now, amount))
+    }
+}
+
+fn check_stripe(stripe: u8) -> Result<usize, Violation> {
+    let index = usize::from(stripe);
+    if index >= STRIPE_COUNT {
+        return Err(Violation(format!(
+            "stripe {stripe} is not below {STRIPE_COUNT}"
+        )));
+    }
+    Ok(index)
+}
+
+/// Lists the indexes of the bits that are set in `mask`.
+fn list_stripes(mask: u64) -> impl Iterator<Item = usize> {
+    (0..STRIPE_COUNT).filter(move |stripe| mask >> stripe & 1 == 1)
 }

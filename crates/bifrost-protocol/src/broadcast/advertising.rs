@@ -1,0 +1,366 @@
+//! The exchange of routes and subscriptions with each neighbor.
+//!
+//! Updates are unacknowledged datagrams with a sequence number; a gap triggers a whole new copy.
+//! Only those that affect delivery get a packet of their own.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{BroadcastMessage, BroadcastTimer, Route, check_stripe, list_stripes};
+use crate::message::Violation;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// Smaller changes of a route's delay are not advertised.
+const MIN_DELAY_CHANGE_MS: u16 = 3;
+/// Urgent route changes are batched this long. Subscriptions leave at once.
+const URGENT_DELAY: Duration = Duration::from_millis(30);
+const DEFERRED_DELAY: Duration = Duration::from_secs(1);
+/// An update is followed by an empty one after this time, which reveals its loss.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
+/// The longest time between two updates.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Changes to what a peer offers to, and takes from, one neighbor.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RouteUpdate {
+    /// Zero for the whole state; after that 1 to 255, cyclically.
+    pub sequence: u8,
+    pub entries: Vec<RouteEntry>,
+}
+
+/// One change in a [`RouteUpdate`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RouteEntry {
+    /// A route with a new generation, which is zero if the route is withdrawn.
+    Route {
+        stripe: u8,
+        #[serde(with = "postcard::fixint::le")]
+        generation: u16,
+        delay_ms: u16,
+    },
+    Delay {
+        stripe: u8,
+        delay_ms: u16,
+    },
+    /// The root of this generation is gone.
+    Retired {
+        stripe: u8,
+        #[serde(with = "postcard::fixint::le")]
+        generation: u16,
+    },
+    /// The stripes that the sender takes from the receiver, as a bit mask.
+    Subscriptions(#[serde(with = "postcard::fixint::le")] u64),
+    RelayCost {
+        cost_ms: u8,
+    },
+    /// How often the receiver should announce edits to the sender; zero for never.
+    AnnouncementInterval {
+        interval_ms: u16,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct AdvertisingState {
+    sent_sequence: u8,
+    received_sequence: Option<u8>,
+    /// When an update is due even if nothing has changed.
+    refresh_at: Instant,
+    /// No further `RoutesRequest` before this time.
+    request_allowed_at: Instant,
+    changed_generations: u64,
+    changed_delays: u64,
+    subscriptions: u64,
+    sent_subscriptions: u64,
+    announcement_interval_ms: u16,
+    sent_announcement_interval_ms: u16,
+    sent_relay_cost_ms: u8,
+    is_urgent: bool,
+}
+
+fn get_next_sequence(sequence: u8) -> u8 {
+    sequence.checked_add(1).unwrap_or(1)
+}
+
+impl Peer {
+    /// A peer that is catching up lacks the bases of deltas, so it would delay its children. A guest
+    /// relays only for neighbors that have no better choice.
+    fn is_relay(&self) -> bool {
+        self.is_ready()
+            && (self.accepts_inbound()
+                || self.config.broadcast.relay_if_outbound_only
+                    && self.roles.is_member(&self.peer_id()))
+    }
+
+    /// Marks the route of a stripe for advertising, if it has changed enough.
+    pub(super) fn update_advertised_route(&mut self, index: usize) {
+        let stripe = self.broadcast.stripes[index];
+        let (old, bit) = (stripe.advertised, 1 << index);
+        if old == stripe.route && (old.generation == 0 || self.is_relay()) {
+            return;
+        }
+        let new = if self.is_relay() {
+            stripe.route
+        } else {
+            Route::default()
+        };
+        let is_new_generation = new.generation != old.generation;
+        if !is_new_generation && new.delay_ms.abs_diff(old.delay_ms) < MIN_DELAY_CHANGE_MS {
+            return;
+        }
+        self.broadcast.stripes[index].advertised = new;
+        let mut is_any_urgent = false;
+        for neighbor in self.broadcast.neighbors.values_mut() {
+            let state = &mut neighbor.advertising;
+            *(if is_new_generation {
+                &mut state.changed_generations
+            } else {
+                &mut state.changed_delays
+            }) |= bit;
+            // A longer delay at a child may be the sign of a loop.
+            let is_child = neighbor.routes.subscriptions & bit != 0;
+            let lacks_generation = neighbor.routes.offers[index].generation != new.generation;
+            state.is_urgent |=
+                is_new_generation && lacks_generation || is_child && new.delay_ms > old.delay_ms;
+            is_any_urgent |= state.is_urgent;
+        }
+        if is_any_urgent {
+            self.advance_broadcast_timer(BroadcastTimer::UrgentRoutes, URGENT_DELAY);
+        }
+        self.advance_broadcast_timer(BroadcastTimer::DeferredRoutes, DEFERRED_DELAY);
+    }
+
+    pub(super) fn update_subscription(
+        &mut self,
+        index: usize,
+        old_parent: Option<LinkId>,
+        new_parent: Option<LinkId>,
+    ) {
+        for link in old_parent.into_iter().chain(new_parent) {
+            if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
+                neighbor.advertising.subscriptions ^= 1 << index;
+                neighbor.advertising.is_urgent = true;
+            }
+        }
+        self.advance_broadcast_timer(BroadcastTimer::UrgentRoutes, Duration::ZERO);
+    }
+
+    /// Asks the neighbor on `link` to announce edits every `interval_ms`, or never if it is zero.
+    pub(super) fn request_announcements(&mut self, link: LinkId, interval_ms: u16) {
+        let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) else {
+            return;
+        };
+        if std::mem::replace(
+            &mut neighbor.advertising.announcement_interval_ms,
+            interval_ms,
+        ) != interval_ms
+        {
+            neighbor.advertising.is_urgent = true;
+            self.advance_broadcast_timer(BroadcastTimer::UrgentRoutes, Duration::ZERO);
+        }
+    }
+
+    pub(super) fn send_all_routes(&mut self, link: LinkId) {
+        let live_stripes = list_stripes(u64::MAX)
+            .filter(|index| self.broadcast.stripes[*index].advertised.generation != 0);
+        let live_mask = live_stripes.fold(0, |mask, index| mask | 1 << index);
+        let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) else {
+            return;
+        };
+        let state = &mut neighbor.advertising;
+        state.changed_generations = live_mask;
+        (
+            state.changed_delays,
+            state.sent_subscriptions,
+            state.sent_announcement_interval_ms,
+            state.sent_relay_cost_ms,
+        ) = (0, 0, 0, 0);
+        state.is_urgent = true;
+        self.send_route_update(link, true);
+    }
+
+    pub(super) fn send_route_updates(&mut self, includes_deferred: bool) {
+        let neighbors = self.broadcast.neighbors.iter();
+        let links: Vec<_> = neighbors
+            .filter(|(_, neighbor)| includes_deferred || neighbor.advertising.is_urgent)
+            .map(|(link, _)| *link)
+            .collect();
+        for link in links {
+            self.send_route_update(link, false);
+        }
+    }
+
+    fn send_route_update(&mut self, link: LinkId, is_whole: bool) {
+        let entries = self.take_route_entries(link);
+        let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) else {
+            return;
+        };
+        let state = &mut neighbor.advertising;
+        let is_urgent = std::mem::take(&mut state.is_urgent) && (is_whole || !entries.is_empty());
+        if entries.is_empty() && !is_whole && self.now < state.refresh_at {
+            return;
+        }
+        state.refresh_at = self.now
+            + if is_urgent {
+                CONFIRMATION_DELAY
+            } else {
+                REFRESH_INTERVAL
+            };
+        state.sent_sequence = if is_whole {
+            0
+        } else {
+            get_next_sequence(state.sent_sequence)
+        };
+        let message = BroadcastMessage::Routes(RouteUpdate {
+            sequence: state.sent_sequence,
+            entries,
+        });
+        if is_whole {
+            // A datagram could overtake the end of the handshake, and be dropped.
+            self.send(link, Channel::Control, message);
+        } else if is_urgent {
+            self.metrics.add("routes", "urgent_update", 1);
+            self.send(link, Channel::Datagram, message);
+        } else {
+            self.send_deferred(link, message);
+        }
+    }
+
+    fn take_route_entries(&mut self, link: LinkId) -> Vec<RouteEntry> {
+        let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) else {
+            return Vec::new();
+        };
+        let state = &mut neighbor.advertising;
+        let changed_generations = std::mem::take(&mut state.changed_generations);
+        let describe_stripe = |index: usize| {
+            let (
+                stripe,
+                Route {
+                    generation,
+                    delay_ms,
+                },
+            ) = (index as u8, self.broadcast.stripes[index].advertised);
+            match self.broadcast.stripes[index].retired {
+                _ if changed_generations >> index & 1 == 0 => {
+                    vec![RouteEntry::Delay { stripe, delay_ms }]
+                }
+                Some((retired, until)) if until > self.now => {
+                    let route = (generation != 0).then_some(RouteEntry::Route {
+                        stripe,
+                        generation,
+                        delay_ms,
+                    });
+                    [RouteEntry::Retired {
+                        stripe,
+                        generation: retired,
+                    }]
+                    .into_iter()
+                    .chain(route)
+                    .collect()
+                }
+                _ => vec![RouteEntry::Route {
+                    stripe,
+                    generation,
+                    delay_ms,
+                }],
+            }
+        };
+        let mut entries: Vec<_> =
+            list_stripes(changed_generations | std::mem::take(&mut state.changed_delays))
+                .flat_map(describe_stripe)
+                .collect();
+        if std::mem::replace(&mut state.sent_subscriptions, state.subscriptions)
+            != state.subscriptions
+        {
+            entries.push(RouteEntry::Subscriptions(state.subscriptions));
+        }
+        let interval_ms = state.announcement_interval_ms;
+        if std::mem::replace(&mut state.sent_announcement_interval_ms, interval_ms) != interval_ms {
+            entries.push(RouteEntry::AnnouncementInterval { interval_ms });
+        }
+        let cost_ms = self.broadcast.relay_cost_ms;
+        if std::mem::replace(&mut state.sent_relay_cost_ms, cost_ms) != cost_ms {
+            entries.push(RouteEntry::RelayCost { cost_ms });
+        }
+        entries
+    }
+
+    pub(super) fn handle_route_update(
+        &mut self,
+        link: LinkId,
+        update: RouteUpdate,
+    ) -> Result<(), Violation> {
+        let is_trusted = self.is_trusted(&self.links[&link].peer);
+        let is_closing = self.links[&link].closes_at.is_some();
+        let Some(neighbor) = self
+            .broadcast
+            .neighbors
+            .get_mut(&link)
+            .filter(|_| !is_closing)
+        else {
+            return Ok(());
+        };
+        let state = &mut neighbor.advertising;
+        let is_in_sequence = update.sequence == 0
+            || state.received_sequence.map(get_next_sequence) == Some(update.sequence);
+        state.received_sequence = is_in_sequence.then_some(update.sequence);
+        let needs_whole_state = !is_in_sequence && self.now >= state.request_allowed_at;
+        if needs_whole_state {
+            state.request_allowed_at = self.now + Duration::from_secs(1);
+        }
+        let (routes, mut changed, mut retired) = (&mut neighbor.routes, 0, Vec::new());
+        if update.sequence == 0 {
+            routes.offers.fill(Route::default());
+            (routes.subscriptions, routes.relay_cost_ms, changed) = (0, 0, u64::MAX);
+            neighbor.announcements.set_interval(0);
+        }
+        for entry in update.entries {
+            match entry {
+                RouteEntry::Route {
+                    stripe,
+                    generation,
+                    delay_ms,
+                } => {
+                    routes.offers[check_stripe(stripe)?] = Route {
+                        generation,
+                        delay_ms,
+                    };
+                    changed |= 1 << stripe;
+                }
+                RouteEntry::Delay { stripe, delay_ms } => {
+                    routes.offers[check_stripe(stripe)?].delay_ms = delay_ms;
+                    changed |= 1 << stripe;
+                }
+                RouteEntry::Retired { stripe, generation } => {
+                    routes.offers[check_stripe(stripe)?] = Route::default();
+                    changed |= 1 << stripe;
+                    retired.push((usize::from(stripe), generation));
+                }
+                RouteEntry::Subscriptions(mask) => {
+                    changed |= std::mem::replace(&mut routes.subscriptions, mask) ^ mask
+                }
+                // The next maintenance applies it.
+                RouteEntry::RelayCost { cost_ms } => routes.relay_cost_ms = cost_ms,
+                RouteEntry::AnnouncementInterval { interval_ms } => {
+                    neighbor.announcements.set_interval(interval_ms)
+                }
+            }
+        }
+        for (index, generation) in retired {
+            let stripe = &self.broadcast.stripes[index];
+            if generation != 0
+                && stripe.route.generation == generation
+                && (is_trusted || stripe.parent == Some(link))
+            {
+                self.retire_stripe(index);
+            }
+        }
+        if needs_whole_state {
+            self.send(link, Channel::Datagram, BroadcastMessage::RoutesRequest);
+        }
+        if changed != 0 {
+            self.select_parents(changed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,199 @@
+//! The order of pushes under overload: fixes, then weighted fair queueing by signer, then signers
+//! that exceed their rate. Neighbors recover whatever is dropped by anti-entropy.
+
+use std::collections::BTreeMap;
+
+use bifrost_record::{InviteId, PeerId, VerifiedEdit};
+
+use super::BroadcastTimer;
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, LinkId, Peer};
+
+const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// The bytes that may leave at once, as seconds of the configured rate.
+const BURST_SECONDS: f64 = 0.5;
+/// Large enough for any one push.
+const MIN_BURST_BYTES: f64 = 32_768.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Fix,
+    Ordinary,
+    OverRate,
+}
+
+/// Signers that share a queue. A leaked invite gets one share, however many keys it admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Flow {
+    Key(PeerId),
+    Invite(InviteId),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Priority {
+    class: Class,
+    flow: Flow,
+    weight: u32,
+}
+
+pub(super) struct PushQueue {
+    budget: TokenBucket,
+    /// Keyed by class, virtual finish time and arrival number.
+    pushes: BTreeMap<(Class, u64, u64), (Vec<u8>, LinkId)>,
+    finish_times: BTreeMap<Flow, u64>,
+    virtual_time: u64,
+    arrival_count: u64,
+    bytes: usize,
+}
+
+impl PushQueue {
+    pub fn new(bytes_per_second: u64) -> Self {
+        let rate = bytes_per_second.max(1) as f64;
+        Self {
+            budget: TokenBucket::new(rate, (rate * BURST_SECONDS).max(MIN_BURST_BYTES)),
+            pushes: BTreeMap::new(),
+            finish_times: BTreeMap::new(),
+            virtual_time: 0,
+            arrival_count: 0,
+            bytes: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pushes.is_empty()
+    }
+
+    /// Adds a push, and returns how many of the least urgent ones that displaced.
+    fn insert(&mut self, priority: Priority, bytes: Vec<u8>, link: LinkId) -> usize {
+        let finish_time = self.finish_times.entry(priority.flow).or_default();
+        *finish_time = (*finish_time).max(self.virtual_time)
+            + (bytes.len() as u64 * 64 / u64::from(priority.weight));
+        self.arrival_count += 1;
+        self.bytes += bytes.len();
+        self.pushes.insert(
+            (priority.class, *finish_time, self.arrival_count),
+            (bytes, link),
+        );
+        let count_before = self.pushes.len();
+        while self.bytes > MAX_QUEUED_BYTES {
+            self.bytes -= self
+                .pushes
+                .pop_last()
+                .map_or(self.bytes, |(_, (bytes, _))| bytes.len());
+        }
+        count_before - self.pushes.len()
+    }
+
+    fn get_next_size(&self) -> Option<usize> {
+        self.pushes
+            .first_key_value()
+            .map(|(_, (bytes, _))| bytes.len())
+    }
+
+    fn pop(&mut self) -> Option<(Vec<u8>, LinkId)> {
+        let ((_, finish_time, _), push) = self.pushes.pop_first()?;
+        self.bytes -= push.0.len();
+        self.virtual_time = self.virtual_time.max(finish_time);
+        if self.finish_times.len() > 2 * self.pushes.len() {
+            let virtual_time = if self.pushes.is_empty() {
+                u64::MAX
+            } else {
+                self.virtual_time
+            };
+            self.finish_times.retain(|_, time| *time > virtual_time);
+        }
+        Some(push)
+    }
+}
+
+impl Peer {
+    /// Classifies `edit`, and counts it against its signer's rate.
+    pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit) -> Priority {
+        let is_within_rate = self.charge_grant_rate(edit);
+        let class = match (edit.is_fix(), is_within_rate) {
+            (true, _) => Class::Fix,
+            (false, true) => Class::Ordinary,
+            (false, false) => Class::OverRate,
+        };
+        let signer = edit.sponsor();
+        let credit_megabytes = self.get_credit(&signer) / 1_000_000;
+        let invite = self.roles.get_grant(&signer).and_then(|grant| grant.invite);
+        let shared_invite =
+            invite.filter(|_| credit_megabytes == 0 && !self.roles.is_moderator(&signer));
+        Priority {
+            class,
+            flow: shared_invite.map_or(Flow::Key(signer), Flow::Invite),
+            weight: 1 + (1 + credit_megabytes).ilog2(),
+        }
+    }
+
+    /// Sends an encoded message to each of `links`, at once unless the push rate is exhausted.
+    pub(super) fn enqueue_push(&mut self, priority: Priority, bytes: Vec<u8>, links: Vec<LinkId>) {
+        let mut dropped_count = 0;
+        for link in links {
+            let queue = &mut self.broadcast.queue;
+            if queue.is_empty() && queue.budget.try_take(self.now, bytes.len() as f64) {
+                self.send_encoded(link, Channel::Datagram, "push", &bytes);
+            } else {
+                dropped_count += queue.insert(priority, bytes.clone(), link);
+            }
+        }
+        if dropped_count > 0 {
+            self.metrics.add("pushes", "dropped", dropped_count);
+            self.advertise_unpushed_winners();
+        }
+        self.drain_push_queue();
+    }
+
+    pub(super) fn drain_push_queue(&mut self) {
+        while let Some(size) = self.broadcast.queue.get_next_size() {
+            let queue = &mut self.broadcast.queue;
+            if !queue.budget.try_take(self.now, size as f64) {
+                let wait = queue.budget.get_wait(self.now, size as f64);
+                return self.advance_broadcast_timer(BroadcastTimer::Queue, wait);
+            }
+            if let Some((bytes, link)) = queue.pop() {
+                self.send_encoded(link, Channel::Datagram, "push", &bytes);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_from_one_invite_delays_neither_fixes_nor_other_signers() {
+        let mut queue = PushQueue::new(1000);
+        let spam = Priority {
+            class: Class::Ordinary,
+            flow: Flow::Invite(InviteId([1; 16])),
+            weight: 1,
+        };
+        let dropped_count: usize = (0..5000)
+            .map(|_| queue.insert(spam, vec![0; 1000], LinkId(0)))
+            .sum();
+        assert_eq!(dropped_count, 5000 - MAX_QUEUED_BYTES / 1000);
+        queue.insert(
+            Priority {
+                flow: Flow::Key(PeerId([1; 32])),
+                weight: 5,
+                ..spam
+            },
+            vec![0; 1000],
+            LinkId(1),
+        );
+        queue.insert(
+            Priority {
+                class: Class::Fix,
+                ..spam
+            },
+            vec![0; 1000],
+            LinkId(2),
+        );
+        let first_links: Vec<_> = (0..3).map(|_| queue.pop().unwrap().1).collect();
+        assert_eq!(first_links, [LinkId(2), LinkId(1), LinkId(0)]);
+        assert!(queue.bytes <= MAX_QUEUED_BYTES);
+    }
+}

@@ -1,0 +1,109 @@
+//! The edits of the last few seconds, for detecting duplicates and answering pulls.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bifrost_record::{EditId, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+use crate::packing::AddressedEdit;
+
+/// Longer than the slowest announcement and the pulls that follow it.
+const LIFETIME: Duration = Duration::from_secs(15);
+const MAX_EDIT_COUNT: usize = 8192;
+const MAX_BYTES: usize = 2 << 20;
+const MAX_WINNER_COUNT: usize = 512;
+
+/// The first bytes of an edit's signature, which name it before it is unpacked.
+///
+/// A collision can only hide an announcement, and anti-entropy then delivers the edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tag(pub [u8; 4]);
+
+impl Tag {
+    /// Returns the tag of the edit whose header has `signature`.
+    pub fn from_signature(signature: &Signature) -> Self {
+        Self(std::array::from_fn(|index| signature.0[0][index]))
+    }
+}
+
+/// A verified, valid edit.
+pub(super) struct RecentEdit {
+    pub id: EditId,
+    pub packed: AddressedEdit,
+    pub packed_bytes: usize,
+    pub priority: super::queue::Priority,
+    /// The stripes on which this peer has forwarded it.
+    pub forwarded_stripes: u64,
+    pub is_routed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct RecentEdits {
+    edits: BTreeMap<Tag, RecentEdit>,
+    arrivals: VecDeque<(Instant, Tag)>,
+    bytes: usize,
+    /// Prefixes of the ids of the latest winners from any source.
+    winners: VecDeque<(Instant, u64, Tag)>,
+}
+
+impl RecentEdits {
+    pub fn get(&self, tag: Tag) -> Option<&RecentEdit> {
+        self.edits.get(&tag)
+    }
+
+    pub fn get_mut(&mut self, tag: Tag) -> Option<&mut RecentEdit> {
+        self.edits.get_mut(&tag)
+    }
+
+    pub fn contains(&self, signature: &Signature) -> bool {
+        self.get(Tag::from_signature(signature))
+            .is_some_and(|edit| edit.packed.edit.signature == *signature)
+    }
+
+    pub fn insert(&mut self, tag: Tag, edit: RecentEdit, now: Instant) {
+        self.expire(now);
+        self.bytes += edit.packed_bytes;
+        self.bytes -= self
+            .edits
+            .insert(tag, edit)
+            .map_or(0, |replaced| replaced.packed_bytes);
+        self.arrivals.push_back((now, tag));
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        loop {
+            let is_full = self.arrivals.len() >= MAX_EDIT_COUNT || self.bytes > MAX_BYTES;
+            let Some((_, tag)) = self
+                .arrivals
+                .pop_front_if(|(time, _)| is_full || now - *time > LIFETIME)
+            else {
+                break;
+            };
+            self.bytes -= self.edits.remove(&tag).map_or(0, |edit| edit.packed_bytes);
+        }
+        while self
+            .winners
+            .pop_back_if(|(time, ..)| now - *time > LIFETIME)
+            .is_some()
+        {}
+    }
+
+    pub fn add_winner(&mut self, id: EditId, tag: Tag, now: Instant) {
+        self.winners.truncate(MAX_WINNER_COUNT - 1);
+        self.winners.push_front((now, id.get_prefix(), tag));
+    }
+
+    /// Returns whether `id` became a winner within the last few seconds.
+    pub fn is_new_winner(&self, id: EditId) -> bool {
+        self.winners
+            .iter()
+            .any(|(_, prefix, _)| *prefix == id.get_prefix())
+    }
+
+    /// Returns whether the edit with `tag` arrived lately, by push or otherwise.
+    pub fn is_known(&self, tag: Tag) -> bool {
+        self.edits.contains_key(&tag) || self.winners.iter().any(|(.., known)| *known == tag)
+    }
+}

@@ -1,0 +1,126 @@
+//! Who is the root of a stripe. Any reachable member claims a vacant stripe, and a root's
+//! neighbors declare the stripe vacant when the root fails.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::{BroadcastTimer, Route, STRIPE_COUNT};
+use crate::peer::Timer;
+use crate::{LinkId, Peer};
+
+/// Longer than any neighbor keeps offering a route of a retired generation.
+const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
+/// How long a root may stay unresponsive before its stripe is retired.
+const ROOT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait before a claim, per millisecond of delay from the former root. Its neighbors claim
+/// first, and their claim reaches the others in time to suppress theirs.
+const CLAIM_DELAY_PER_MILLISECOND: Duration = Duration::from_millis(150);
+const MAX_CLAIM_JITTER: Duration = Duration::from_secs(2);
+
+impl Peer {
+    fn can_be_root(&self) -> bool {
+        self.is_ready()
+            && self.accepts_inbound()
+            && self.roles.is_member(&self.peer_id())
+            && self.links.values().any(|link| link.is_usable())
+    }
+
+    fn find_own_stripe(&self) -> Option<usize> {
+        self.broadcast
+            .stripes
+            .iter()
+            .position(|stripe| stripe.is_root())
+    }
+
+    fn list_vacant_stripes(&self) -> Vec<usize> {
+        let root_count = self.config.broadcast.root_count.min(STRIPE_COUNT);
+        (0..root_count)
+            .filter(|index| self.broadcast.stripes[*index].route.generation == 0)
+            .collect()
+    }
+
+    pub(super) fn maintain_root(&mut self) {
+        match self.find_own_stripe() {
+            Some(index) if !self.can_be_root() => self.retire_stripe(index),
+            None if !self.list_vacant_stripes().is_empty() => self.schedule_claim(0),
+            _ => {}
+        }
+    }
+
+    /// Plans a claim, unless one is planned. The former root was `delay_ms` away.
+    pub(super) fn schedule_claim(&mut self, delay_ms: u16) {
+        let timer = Timer::Broadcast(BroadcastTimer::Claim);
+        if self.can_be_root() && !self.is_timer_set(timer) {
+            let jitter = MAX_CLAIM_JITTER.mul_f64(self.rng.random());
+            self.set_timer(
+                timer,
+                CLAIM_DELAY_PER_MILLISECOND * u32::from(delay_ms.min(200)) + jitter,
+            );
+        }
+    }
+
+    pub(super) fn claim_stripe(&mut self) {
+        if !self.can_be_root() || self.find_own_stripe().is_some() {
+            return;
+        }
+        if let Some(index) = self.list_vacant_stripes().into_iter().choose(&mut self.rng) {
+            self.metrics.add("routes", "root_claimed", 1);
+            let generation = self.rng.random_range(1..=u16::MAX);
+            self.set_route(
+                index,
+                None,
+                Route {
+                    generation,
+                    delay_ms: 0,
+                },
+            );
+        }
+    }
+
+    /// Starts or stops the timeout of a neighbor that may be a root.
+    pub(super) fn watch_root(&mut self, link: LinkId) {
+        let Some((state, neighbor)) = self
+            .links
+            .get(&link)
+            .zip(self.broadcast.neighbors.get_mut(&link))
+        else {
+            return;
+        };
+        if state.closes_at.is_some() {
+            // The neighbor stays online, so the end of this link says nothing about its stripe.
+            neighbor.routes.offers.fill(Route::default());
+        }
+        if state.is_responsive {
+            self.cancel_timer(Timer::Broadcast(BroadcastTimer::RootTimeout(link)));
+        } else {
+            self.advance_broadcast_timer(BroadcastTimer::RootTimeout(link), ROOT_TIMEOUT);
+        }
+    }
+
+    /// The neighbor on `link` is gone. Without a retirement, routes to it would circulate with
+    /// growing delays.
+    pub(super) fn retire_stripe_rooted_at(&mut self, link: LinkId) {
+        let Some(neighbor) = self.broadcast.neighbors.get(&link) else {
+            return;
+        };
+        let is_rooted_there = |index: &usize| {
+            let offer = neighbor.routes.offers[*index];
+            offer.generation != 0
+                && offer.delay_ms == 0
+                && offer.generation == self.broadcast.stripes[*index].route.generation
+        };
+        if let Some(index) = (0..STRIPE_COUNT).find(is_rooted_there) {
+            self.retire_stripe(index);
+        }
+    }
+
+    /// Drops the current generation of a stripe, and tells the neighbors to do the same.
+    pub(super) fn retire_stripe(&mut self, index: usize) {
+        let stripe = &mut self.broadcast.stripes[index];
+        stripe.retired = Some((stripe.route.generation, self.now + RETIREMENT_DURATION));
+        let parent = stripe.parent.filter(|link| self.links.contains_key(link));
+        self.set_route(index, parent, Route::default());
+    }
+}

@@ -1,0 +1,289 @@
+//! The choice of a parent in each stripe.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::{STRIPE_COUNT, list_stripes};
+use crate::{Instant, LinkId, Peer};
+
+/// The time that a peer takes to verify and forward an edit.
+const HOP_COST_US: u32 = 1000;
+/// A parent is replaced only for a larger gain, since a change costs two packets.
+const SWITCH_MARGIN_US: u32 = 2500;
+/// A peer that costs nothing to create is a parent only if there is no other.
+const UNTRUSTED_COST_US: u32 = 500_000;
+/// A longer route is the result of a loop.
+const MAX_DELAY_MS: u16 = 1500;
+/// A missed delivery is forgiven after this time.
+const STRIKE_LIFETIME: Duration = Duration::from_secs(60);
+const MAX_STRIKE_COUNT: u32 = 6;
+/// The time that a new tree takes to reach everyone and settle.
+const SETTLING_TIME: Duration = Duration::from_secs(12);
+/// Roots within this delay of the nearest one share an author's edits.
+const ROOT_DELAY_TOLERANCE_MS: u16 = 3;
+
+/// A way to the root of a stripe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Route {
+    /// A random number that the root chose. Of two roots of one stripe, the higher one stays.
+    /// Zero means that there is no route.
+    pub generation: u16,
+    /// The one-way delay from the root.
+    pub delay_ms: u16,
+}
+
+/// This peer's position in one stripe.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stripe {
+    pub route: Route,
+    /// Kept while there is no route, so that edits in flight still arrive.
+    pub parent: Option<LinkId>,
+    pub parent_changed_at: Instant,
+    /// Authors avoid the stripe until this time.
+    pub settled_at: Instant,
+    /// A generation whose root is gone, and the time until which its routes are ignored.
+    pub retired: Option<(u16, Instant)>,
+    /// What the neighbors were told, or are about to be.
+    pub advertised: Route,
+}
+
+/// What a neighbor offers and takes.
+pub(super) struct NeighborRoutes {
+    pub offers: [Route; STRIPE_COUNT],
+    pub relay_cost_ms: u8,
+    /// The stripes in which the neighbor is this peer's child.
+    pub subscriptions: u64,
+    /// Each missed delivery moves this time `STRIKE_LIFETIME` into the future.
+    forgiven_at: Instant,
+    /// A fixed random cost for each stripe, which spreads the stripes over equally good parents.
+    tie_breakers: [u8; STRIPE_COUNT],
+}
+
+/// A neighbor that can be a parent.
+struct Candidate {
+    link: LinkId,
+    is_trusted: bool,
+    delay_us: u32,
+    penalty_us: u32,
+}
+
+impl NeighborRoutes {
+    pub fn new(rng: &mut impl Rng) -> Self {
+        let mut tie_breakers = [0; STRIPE_COUNT];
+        rng.fill_bytes(&mut tie_breakers);
+        Self {
+            offers: [Route::default(); STRIPE_COUNT],
+            relay_cost_ms: 0,
+            subscriptions: 0,
+            forgiven_at: Instant(0),
+            tie_breakers,
+        }
+    }
+
+    pub fn add_strike(&mut self, now: Instant) {
+        self.forgiven_at = (self.forgiven_at.max(now) + STRIKE_LIFETIME)
+            .min(now + STRIKE_LIFETIME * MAX_STRIKE_COUNT);
+    }
+
+    pub fn count_strikes(&self, now: Instant) -> u32 {
+        (self.forgiven_at - now)
+            .as_secs()
+            .div_ceil(STRIKE_LIFETIME.as_secs()) as u32
+    }
+}
+
+impl Stripe {
+    pub fn is_root(&self) -> bool {
+        self.route.generation != 0 && self.route.delay_ms == 0
+    }
+}
+
+impl Peer {
+    /// Chooses the parent, and so the route, of each stripe in `mask`.
+    pub(super) fn select_parents(&mut self, mask: u64) {
+        let candidates = self.list_parent_candidates();
+        // A peer that has just started finds trees that are most likely old.
+        let is_first_table = self
+            .broadcast
+            .stripes
+            .iter()
+            .all(|stripe| stripe.route.generation == 0);
+        for index in list_stripes(mask) {
+            let stripe = self.broadcast.stripes[index];
+            let best = self.find_best_parent(index, &candidates);
+            let (parent, route) = match best {
+                _ if stripe.is_root()
+                    && best
+                        .is_none_or(|(_, route)| route.generation <= stripe.route.generation) =>
+                {
+                    (None, stripe.route)
+                }
+                Some((link, route)) => (Some(link), route),
+                None => (
+                    stripe.parent.filter(|link| self.links.contains_key(link)),
+                    Route::default(),
+                ),
+            };
+            self.set_route(index, parent, route);
+            if is_first_table {
+                self.broadcast.stripes[index].settled_at = self.now;
+            }
+        }
+    }
+
+    pub(super) fn set_route(&mut self, index: usize, parent: Option<LinkId>, route: Route) {
+        let stripe = &mut self.broadcast.stripes[index];
+        let previous = *stripe;
+        stripe.route = route;
+        stripe.parent = parent;
+        if route.generation != previous.route.generation {
+            stripe.settled_at = self.now + SETTLING_TIME;
+        }
+        if parent != previous.parent {
+            stripe.parent_changed_at = self.now;
+            self.metrics.add("routes", "parent_changed", 1);
+            self.update_subscription(index, previous.parent, parent);
+        }
+        if route.generation == 0 && previous.route.generation != 0 {
+            self.schedule_claim(previous.route.delay_ms);
+        }
+        self.update_advertised_route(index);
+    }
+
+    fn list_parent_candidates(&self) -> Vec<Candidate> {
+        let convert_neighbor = |(id, neighbor): (&LinkId, &super::Neighbor)| {
+            let link = self.links.get(id).filter(|link| link.is_usable())?;
+            let is_trusted = self.is_trusted(&link.peer);
+            // One missed delivery may be packet loss; each further one counts fourfold.
+            let strike_cost_us = 1000 * (4u32.pow(neighbor.routes.count_strikes(self.now)) - 1);
+            let trust_cost_us = if is_trusted { 0 } else { UNTRUSTED_COST_US };
+            Some(Candidate {
+                link: *id,
+                is_trusted,
+                delay_us: (link.round_trip / 2)
+                    .min(Duration::from_secs(1))
+                    .as_micros() as u32
+                    + HOP_COST_US,
+                penalty_us: u32::from(neighbor.routes.relay_cost_ms) * 1000
+                    + strike_cost_us
+                    + trust_cost_us,
+            })
+        };
+        self.broadcast
+            .neighbors
+            .iter()
+            .filter_map(convert_neighbor)
+            .collect()
+    }
+
+    fn find_best_parent(&self, index: usize, candidates: &[Candidate]) -> Option<(LinkId, Route)> {
+        let stripe = &self.broadcast.stripes[index];
+        let retired_generation = stripe
+            .retired
+            .filter(|(_, until)| *until > self.now)
+            .map(|(generation, _)| generation);
+        let rank_offer = |candidate: &Candidate| {
+            let routes = &self.broadcast.neighbors[&candidate.link].routes;
+            let offer = routes.offers[index];
+            let is_child = routes.subscriptions >> index & 1 == 1;
+            if offer.generation == 0
+                || Some(offer.generation) == retired_generation
+                || is_child
+                || offer.delay_ms > MAX_DELAY_MS
+            {
+                return None;
+            }
+            let delay_us = u32::from(offer.delay_ms) * 1000 + candidate.delay_us;
+            let switch_cost_us = if stripe.parent == Some(candidate.link) {
+                0
+            } else {
+                SWITCH_MARGIN_US
+            };
+            let cost_us = delay_us
+                + candidate.penalty_us
+                + switch_cost_us
+                + u32::from(routes.tie_breakers[index]) * 12;
+            let route = Route {
+                generation: offer.generation,
+                delay_ms: ((delay_us + 500) / 1000) as u16,
+            };
+            // An untrusted neighbor cannot displace a root.
+            let rank = (
+                candidate.is_trusted,
+                offer.generation,
+                std::cmp::Reverse(cost_us),
+            );
+            (candidate.is_trusted || !stripe.is_root()).then_some((rank, candidate.link, route))
+        };
+        candidates
+            .iter()
+            .filter_map(rank_offer)
+            .max_by_key(|(rank, ..)| *rank)
+            .map(|(_, link, route)| (link, route))
+    }
+
+    /// Returns a settled stripe with a near root, whose first hop is not `excluded_link` and whose
+    /// bit in `excluded_stripes` is clear.
+    pub(super) fn select_stripe(
+        &mut self,
+        excluded_stripes: u64,
+        excluded_link: Option<LinkId>,
+    ) -> Option<usize> {
+        let rank_stripe = |index: usize| {
+            let stripe = &self.broadcast.stripes[index];
+            let is_usable = stripe.route.generation != 0
+                && (stripe.is_root() || stripe.parent != excluded_link);
+            let jitter_ms = self.rng.next_u32() as u16 % ROOT_DELAY_TOLERANCE_MS;
+            is_usable.then_some((
+                (
+                    stripe.settled_at > self.now,
+                    stripe.route.delay_ms + jitter_ms,
+                    self.rng.next_u32(),
+                ),
+                index,
+            ))
+        };
+        list_stripes(!excluded_stripes)
+            .filter_map(rank_stripe)
+            .min()
+            .map(|(_, index)| index)
+    }
+
+    /// Lists the neighbors that take `stripe` from this peer.
+    pub(super) fn list_children(&self, stripe: usize) -> impl Iterator<Item = LinkId> {
+        let children = self
+            .broadcast
+            .neighbors
+            .iter()
+            .filter(move |(_, neighbor)| neighbor.routes.subscriptions >> stripe & 1 == 1);
+        children.map(|(link, _)| *link)
+    }
+
+    /// Moves the advertised relay cost one step towards the value for the current load. Below the
+    /// target, the cost only decides between equally fast parents.
+    pub(super) fn adjust_relay_cost(&mut self) {
+        let live_stripes =
+            (0..STRIPE_COUNT).filter(|index| self.broadcast.stripes[*index].route.generation != 0);
+        let live_mask = live_stripes.fold(0u64, |mask, index| mask | 1 << index);
+        let neighbors = self.broadcast.neighbors.values();
+        let child_count: u32 = neighbors
+            .map(|neighbor| (neighbor.routes.subscriptions & live_mask).count_ones())
+            .sum();
+        let load = child_count as f32
+            / live_mask.count_ones().max(1) as f32
+            / self.config.broadcast.target_copy_count;
+        let target_cost_ms = (6.0 * load + 30.0 * (load - 1.0).max(0.0)).min(100.0);
+        let difference = target_cost_ms - f32::from(self.broadcast.relay_cost_ms);
+        if difference.abs() >= 1.0 {
+            let step = (difference / 4.0)
+                .abs()
+                .clamp(1.0, 3.0)
+                .copysign(difference);
+            self.broadcast.relay_cost_ms = self
+                .broadcast
+                .relay_cost_ms
+                .saturating_add_signed(step as i8);
+        }
+    }
+}
