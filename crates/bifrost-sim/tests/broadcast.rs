@@ -1,0 +1,160 @@
+//! The push of edits, and the overlay under it.
+
+use std::time::Duration;
+
+use bifrost_protocol::Channel;
+use bifrost_protocol::broadcast::BroadcastMessage;
+use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::message::Message;
+use bifrost_protocol::packing::AddressedEdit;
+use bifrost_record::{Edit, VerifiedEdit};
+use bifrost_sim::{Blueprint, Simulation, make_video};
+
+const PEER_COUNT: usize = 120;
+
+/// Starts members, two thirds of them outbound-only, and lets the routes settle.
+fn start_community(seed: u64) -> Simulation {
+    let mut blueprint = Blueprint::with_members(seed, PEER_COUNT).with_catalog(50);
+    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+        peer.inbound = index % 3 == 0;
+    }
+    let mut simulation = Simulation::new(blueprint);
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(60));
+    simulation
+}
+
+fn edit_title(simulation: &mut Simulation, author: usize, number: usize) -> VerifiedEdit {
+    let change = Change::Patch {
+        title: Some(format!("Title {number}")),
+        tags: None,
+        synopsis: None,
+    };
+    let request = EditRequest::new(make_video(number as u64 % 50), change);
+    simulation
+        .call(author, |peer| peer.submit_edit(request))
+        .unwrap()
+}
+
+/// Edits once at each of `authors`, and waits until every peer shows each edit.
+fn spread_edits(
+    simulation: &mut Simulation,
+    authors: impl IntoIterator<Item = usize>,
+    timeout: Duration,
+) {
+    for (number, author) in authors.into_iter().enumerate() {
+        let edit = edit_title(simulation, author, number);
+        simulation.wait_until_shown(timeout, &edit);
+        simulation.run_for(Duration::from_millis(100));
+    }
+}
+
+fn sum_counter(simulation: &Simulation, name: &str, kind: &str) -> u64 {
+    simulation
+        .list_active_peers()
+        .map(|index| simulation.get_counter(index, name, kind))
+        .sum()
+}
+
+fn is_edit_message(message: &Message) -> bool {
+    use BroadcastMessage::{Push, Repair};
+    matches!(message, Message::Broadcast(Push { .. } | Repair { .. }))
+}
+
+#[test]
+fn each_edit_reaches_each_peer_once_by_push() {
+    let mut simulation = start_community(1);
+    spread_edits(&mut simulation, 1..PEER_COUNT, Duration::from_millis(200));
+    let delivery_count = ((PEER_COUNT - 1) * (PEER_COUNT - 1)) as u64;
+    assert_eq!(
+        sum_counter(&simulation, "pushes", "accepted"),
+        delivery_count
+    );
+    assert!(sum_counter(&simulation, "pushes", "duplicate") < delivery_count / 100);
+    assert!(sum_counter(&simulation, "pulls", "repaired") < delivery_count / 100);
+}
+
+#[test]
+fn edits_arrive_right_after_a_third_of_the_reachable_peers_crash() {
+    let mut simulation = start_community(2);
+    for index in (9..PEER_COUNT).step_by(9) {
+        simulation.kill(index);
+    }
+    let authors = || (1..PEER_COUNT).filter(|index| index % 9 != 0);
+    spread_edits(&mut simulation, authors().take(20), Duration::from_secs(10));
+    simulation.run_for(Duration::from_secs(30));
+    spread_edits(&mut simulation, authors(), Duration::from_millis(300));
+}
+
+#[test]
+fn edits_arrive_with_ten_percent_packet_loss() {
+    let mut simulation = start_community(3);
+    (0..PEER_COUNT).for_each(|index| simulation.set_loss(index, 0.1));
+    spread_edits(&mut simulation, 1..60, Duration::from_secs(5));
+}
+
+#[test]
+fn members_that_announce_and_withhold_lose_their_children() {
+    let mut simulation = start_community(4);
+    let is_withholder = |index: usize| index % 15 == 3;
+    simulation.set_filter(move |envelope, message| {
+        !(is_withholder(envelope.source) && is_edit_message(message))
+    });
+    let authors = || (1..PEER_COUNT).filter(|index| !is_withholder(*index));
+    spread_edits(&mut simulation, authors(), Duration::from_secs(10));
+    let repaired_count = sum_counter(&simulation, "pulls", "repaired");
+    spread_edits(&mut simulation, authors(), Duration::from_secs(10));
+    let later_repaired_count = sum_counter(&simulation, "pulls", "repaired") - repaired_count;
+    assert!(
+        later_repaired_count * 2 < repaired_count,
+        "{repaired_count} repairs, then {later_repaired_count}"
+    );
+}
+
+#[test]
+fn replayed_old_edit_is_not_forwarded() {
+    let mut simulation = start_community(5);
+    let edit = edit_title(&mut simulation, 1, 0);
+    simulation.run_for(Duration::from_secs(60));
+    let accepted_count = sum_counter(&simulation, "pushes", "accepted");
+    let neighbor = simulation.list_neighbors(1)[0];
+    let message = BroadcastMessage::Flood(AddressedEdit::pack_whole(&edit));
+    assert!(simulation.inject_message(1, neighbor, Channel::Control, message));
+    simulation.run_for(Duration::from_secs(2));
+    assert_eq!(
+        sum_counter(&simulation, "pushes", "accepted"),
+        accepted_count
+    );
+}
+
+#[test]
+fn neighbor_that_pushes_an_altered_edit_is_disconnected() {
+    let mut simulation = start_community(6);
+    let original = edit_title(&mut simulation, 1, 0);
+    simulation.run_for(Duration::from_secs(30));
+    let mut altered = Edit::clone(&original);
+    altered.body.title = "Altered".to_owned();
+    let neighbor = simulation.list_neighbors(1)[0];
+    let message = BroadcastMessage::Flood(AddressedEdit::pack_whole(&altered));
+    assert!(simulation.inject_message(1, neighbor, Channel::Control, message));
+    simulation.run_for(Duration::from_secs(30));
+    assert!(!simulation.list_neighbors(neighbor).contains(&1));
+    assert!(simulation.is_showing(neighbor, &original));
+}
+
+#[test]
+fn peers_learn_whether_they_accept_inbound_links_and_keep_a_partial_view() {
+    let simulation = start_community(7);
+    for index in 0..PEER_COUNT {
+        assert_eq!(
+            simulation.get_peer(index).accepts_inbound(),
+            index % 3 == 0,
+            "peer {index}"
+        );
+        let neighbor_count = simulation.list_neighbors(index).len();
+        assert!(
+            (4..PEER_COUNT / 2).contains(&neighbor_count),
+            "peer {index} has {neighbor_count} neighbors"
+        );
+    }
+}
