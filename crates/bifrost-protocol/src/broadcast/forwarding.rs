@@ -9,6 +9,7 @@ use super::{BroadcastMessage, BroadcastTimer, Tag};
 use crate::message::{Message, Violation};
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::peer::Timer;
+use crate::store::StoreError;
 use crate::{Acceptance, Channel, LinkId, Peer};
 
 /// Edits that arrived ahead of the grant or roster that makes them valid.
@@ -133,6 +134,9 @@ impl Peer {
         let acceptance = self.accept_edit(edit);
         if self.is_worth_forwarding(edit, &acceptance) {
             self.metrics.add("pushes", "accepted", 1);
+            if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
+                neighbor.routes.credit_delivery();
+            }
             let packed = packed.filter(|packed| !packed.is_whole() || edit.parent().is_none());
             self.remember_edit(
                 edit,
@@ -150,6 +154,9 @@ impl Peer {
                 }
                 parked.push_back((edit.clone(), path, link));
                 self.request_role_reconciliation(link);
+            }
+            Acceptance::StoreFailed(StoreError::Corrupt(_)) => {
+                self.refetch_corrupt_winner(edit.key())
             }
             Acceptance::StoreBusy | Acceptance::StoreFailed(_) => self.request_pull(link),
             Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => {}

@@ -7,6 +7,7 @@ use bifrost_record::encode;
 use rand::Rng;
 
 use super::forwarding::Path;
+use super::routes::ROOT_STRIKE_LIMIT;
 use super::{BroadcastMessage, BroadcastTimer, Tag};
 use crate::message::{Message, Violation};
 use crate::packing::AddressedEdit;
@@ -20,7 +21,9 @@ const MIN_ANNOUNCEMENT_INTERVAL_MS: u16 = 50;
 /// Fills one datagram.
 const MAX_TAGS_PER_ANNOUNCEMENT: usize = 320;
 const MAX_MISSING_COUNT: usize = 1024;
-const MAX_PULL_ATTEMPTS: u8 = 3;
+const MAX_PULL_ATTEMPTS: u8 = 4;
+/// Announcements this rare are worth an acknowledgement, so one of the two announcers is reliable.
+const MIN_RELIABLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PULL_DELAY: Duration = Duration::from_secs(2);
 /// A parent that needed a repair itself still passes the edit on within this time.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,12 +41,6 @@ impl AnnouncementState {
     pub fn set_interval(&mut self, interval_ms: u16) {
         self.interval = (interval_ms != 0)
             .then(|| Duration::from_millis(interval_ms.max(MIN_ANNOUNCEMENT_INTERVAL_MS).into()));
-    }
-
-    /// The neighbor has the edit with `tag`, or is about to.
-    fn cancel(&mut self, tag: Tag) {
-        self.pending
-            .pop_back_if(|(_, pending_tag)| *pending_tag == tag);
     }
 }
 
@@ -165,6 +162,12 @@ impl Peer {
             return;
         };
         let state = &mut neighbor.announcements;
+        let is_reliable = state.interval >= Some(MIN_RELIABLE_INTERVAL);
+        let channel = if is_reliable {
+            Channel::Control
+        } else {
+            Channel::Datagram
+        };
         let count = state
             .pending
             .partition_point(|(time, _)| self.now - *time >= MIN_ANNOUNCEMENT_AGE);
@@ -178,7 +181,7 @@ impl Peer {
             let bytes = encode(&Message::from(BroadcastMessage::Announcement(
                 tags.to_vec(),
             )));
-            self.send_encoded(link, Channel::Datagram, "announcement", &bytes);
+            self.send_encoded(link, channel, "announcement", &bytes);
         }
     }
 
@@ -345,9 +348,6 @@ impl Peer {
             }
             _ => repair.pull_delay -= repair.pull_delay / 128,
         }
-        if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
-            neighbor.announcements.cancel(tag);
-        }
     }
 
     fn lengthen_pull_delay(&mut self) {
@@ -371,7 +371,11 @@ impl Peer {
     fn add_strike(&mut self, link: LinkId) {
         if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
             neighbor.routes.add_strike(self.now);
+            let is_withholding = neighbor.routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT;
             self.metrics.add("routes", "strike", 1);
+            if is_withholding {
+                self.retire_stripe_rooted_at(link);
+            }
             self.refresh_broadcast();
         }
     }

@@ -18,6 +18,10 @@ const MAX_DELAY_MS: u16 = 1500;
 /// A missed delivery is forgiven after this time.
 const STRIKE_LIFETIME: Duration = Duration::from_secs(60);
 const MAX_STRIKE_COUNT: u32 = 6;
+/// Each delivery forgives this much of a strike, so that ordinary packet loss does not add up.
+const DELIVERY_CREDIT: Duration = Duration::from_secs(8);
+/// A neighbor with this many strikes is not accepted as a root.
+pub(super) const ROOT_STRIKE_LIMIT: u32 = 3;
 /// The time that a new tree takes to reach everyone and settle.
 const SETTLING_TIME: Duration = Duration::from_secs(12);
 /// Roots within this delay of the nearest one share an author's edits.
@@ -84,6 +88,13 @@ impl NeighborRoutes {
     pub fn add_strike(&mut self, now: Instant) {
         self.forgiven_at = (self.forgiven_at.max(now) + STRIKE_LIFETIME)
             .min(now + STRIKE_LIFETIME * MAX_STRIKE_COUNT);
+    }
+
+    pub fn credit_delivery(&mut self) {
+        self.forgiven_at.0 = self
+            .forgiven_at
+            .0
+            .saturating_sub(DELIVERY_CREDIT.as_micros() as u64);
     }
 
     pub fn count_strikes(&self, now: Instant) -> u32 {
@@ -187,6 +198,9 @@ impl Peer {
             let routes = &self.broadcast.neighbors[&candidate.link].routes;
             let offer = routes.offers[index];
             let is_child = routes.subscriptions >> index & 1 == 1;
+            if offer.delay_ms == 0 && routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT {
+                return None;
+            }
             if offer.generation == 0
                 || Some(offer.generation) == retired_generation
                 || is_child
