@@ -16,6 +16,8 @@ pub(crate) struct Link {
     pub address: SocketAddr,
     pub is_inbound: bool,
     pub purpose: LinkPurpose,
+    /// A copy of `Peer::is_trusted`, renewed when roles change and every few seconds.
+    pub is_trusted: bool,
     pub opened_at: Instant,
     /// The lowest round-trip time seen.
     pub round_trip: Duration,

@@ -369,6 +369,7 @@ impl Peer {
     /// The role table changed.
     pub(crate) fn on_roles_changed(&mut self) {
         self.emit(Event::RolesChanged);
+        self.update_link_trust();
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
         self.apply_roles_to_admission();

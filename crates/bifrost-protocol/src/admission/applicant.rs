@@ -274,7 +274,7 @@ impl Peer {
                 asked_members.len() < MAX_ASKED_COUNT
                     && !asked_members.contains(&self.links[link].peer)
             })
-            .min_by_key(|link| self.links[link].round_trip);
+            .min_by_key(|link| self.estimate_publishing_delay(*link));
         let application = &mut self.admission.applicant.applications[index];
         if link.is_none() && !application.asked_members.is_empty() {
             application.asked_members.clear();

@@ -85,7 +85,7 @@ fn get_next_sequence(sequence: u8) -> u8 {
 impl Peer {
     /// A peer that is catching up lacks the bases of deltas, so it would delay its children. A guest
     /// relays only for neighbors that have no better choice.
-    fn is_relay(&self) -> bool {
+    pub(super) fn is_relay(&self) -> bool {
         self.is_ready()
             && (self.accepts_inbound()
                 || self.config.broadcast.relay_if_outbound_only
@@ -96,10 +96,8 @@ impl Peer {
     pub(super) fn update_advertised_route(&mut self, index: usize) {
         let stripe = self.broadcast.stripes[index];
         let (old, bit) = (stripe.advertised, 1 << index);
-        if old == stripe.route && (old.generation == 0 || self.is_relay()) {
-            return;
-        }
-        let new = if self.is_relay() {
+
+        let new = if self.broadcast.is_relay {
             stripe.route
         } else {
             Route::default()
@@ -290,7 +288,7 @@ impl Peer {
         link: LinkId,
         update: RouteUpdate,
     ) -> Result<(), Violation> {
-        let is_trusted = self.is_trusted(&self.links[&link].peer);
+        let is_trusted = self.links[&link].is_trusted;
         let is_closing = self.links[&link].closes_at.is_some();
         let Some(neighbor) = self
             .broadcast
@@ -339,12 +337,14 @@ impl Peer {
                 RouteEntry::Subscriptions(mask) => {
                     changed |= std::mem::replace(&mut routes.subscriptions, mask) ^ mask
                 }
-                // The next maintenance applies it.
                 RouteEntry::RelayCost { cost_ms } => routes.relay_cost_ms = cost_ms,
                 RouteEntry::AnnouncementInterval { interval_ms } => {
                     neighbor.announcements.set_interval(interval_ms)
                 }
             }
+        }
+        if update.sequence == 0 {
+            routes.apply_relay_cost(u64::MAX);
         }
         for (index, generation) in retired {
             let stripe = &self.broadcast.stripes[index];

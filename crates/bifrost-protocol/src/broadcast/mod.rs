@@ -125,6 +125,8 @@ pub(crate) struct BroadcastState {
     stripes: [routes::Stripe; STRIPE_COUNT],
     /// The extra delay that this peer asks its neighbors to assume, in order to shed load.
     relay_cost_ms: u8,
+    /// Whether this peer offers its routes.
+    is_relay: bool,
     recent: recent::RecentEdits,
     forwarding: forwarding::ForwardingState,
     repair: repair::RepairState,
@@ -137,6 +139,7 @@ impl BroadcastState {
             neighbors: BTreeMap::new(),
             stripes: [routes::Stripe::default(); STRIPE_COUNT],
             relay_cost_ms: 0,
+            is_relay: false,
             recent: recent::RecentEdits::default(),
             forwarding: forwarding::ForwardingState::default(),
             repair: repair::RepairState::default(),
@@ -177,6 +180,7 @@ impl Peer {
 
     /// Reconsiders every choice that depends on links, roles or readiness.
     pub(crate) fn refresh_broadcast(&mut self) {
+        self.broadcast.is_relay = self.is_relay();
         self.select_parents(u64::MAX);
         self.select_announcers();
     }

@@ -108,7 +108,7 @@ impl Peer {
                 };
                 let tie_breaker = (link.0 ^ random).wrapping_mul(0x9e37_79b9_7f4a_7c15);
                 (
-                    !self.is_trusted(&state.peer),
+                    !state.is_trusted,
                     is_suspect,
                     !state.is_ready(),
                     distance_class,

@@ -56,6 +56,9 @@ pub(super) struct Stripe {
 pub(super) struct NeighborRoutes {
     pub offers: [Route; STRIPE_COUNT],
     pub relay_cost_ms: u8,
+    /// The relay cost in force for each stripe. It follows `relay_cost_ms` a few stripes at a time:
+    /// if all children of a busy relay left at once, they would overload the next one.
+    applied_costs_ms: [u8; STRIPE_COUNT],
     /// The stripes in which the neighbor is this peer's child.
     pub subscriptions: u64,
     /// Each missed delivery moves this time `STRIKE_LIFETIME` into the future.
@@ -79,10 +82,15 @@ impl NeighborRoutes {
         Self {
             offers: [Route::default(); STRIPE_COUNT],
             relay_cost_ms: 0,
+            applied_costs_ms: [0; STRIPE_COUNT],
             subscriptions: 0,
             forgiven_at: Instant(0),
             tie_breakers,
         }
+    }
+
+    pub fn apply_relay_cost(&mut self, mask: u64) {
+        list_stripes(mask).for_each(|index| self.applied_costs_ms[index] = self.relay_cost_ms);
     }
 
     pub fn add_strike(&mut self, now: Instant) {
@@ -165,7 +173,7 @@ impl Peer {
     fn list_parent_candidates(&self) -> Vec<Candidate> {
         let convert_neighbor = |(id, neighbor): (&LinkId, &super::Neighbor)| {
             let link = self.links.get(id).filter(|link| link.is_usable())?;
-            let is_trusted = self.is_trusted(&link.peer);
+            let is_trusted = link.is_trusted;
             // One missed delivery may be packet loss; each further one counts fourfold.
             let strike_cost_us = 1000 * (4u32.pow(neighbor.routes.count_strikes(self.now)) - 1);
             let trust_cost_us = if is_trusted { 0 } else { UNTRUSTED_COST_US };
@@ -176,9 +184,7 @@ impl Peer {
                     .min(Duration::from_secs(1))
                     .as_micros() as u32
                     + HOP_COST_US,
-                penalty_us: u32::from(neighbor.routes.relay_cost_ms) * 1000
-                    + strike_cost_us
-                    + trust_cost_us,
+                penalty_us: strike_cost_us + trust_cost_us,
             })
         };
         self.broadcast
@@ -214,7 +220,9 @@ impl Peer {
             } else {
                 SWITCH_MARGIN_US
             };
+            let relay_cost_us = u32::from(routes.applied_costs_ms[index]) * 1000;
             let cost_us = delay_us
+                + relay_cost_us
                 + candidate.penalty_us
                 + switch_cost_us
                 + u32::from(routes.tie_breakers[index]) * 12;
@@ -264,6 +272,26 @@ impl Peer {
             .map(|(_, index)| index)
     }
 
+    /// Returns the time from sending an edit to the neighbor on `link` until it reaches a root, if
+    /// the neighbor publishes it.
+    pub(crate) fn estimate_publishing_delay(&self, link: LinkId) -> Duration {
+        let offers = self
+            .broadcast
+            .neighbors
+            .get(&link)
+            .into_iter()
+            .flat_map(|neighbor| neighbor.routes.offers.iter().zip(&self.broadcast.stripes));
+        let settled_offers =
+            offers.filter(|(offer, stripe)| offer.generation != 0 && stripe.settled_at <= self.now);
+        let root_delay_ms = settled_offers
+            .map(|(offer, _)| offer.delay_ms)
+            .min()
+            .unwrap_or(MAX_DELAY_MS);
+        self.links.get(&link).map_or(Duration::MAX, |state| {
+            state.round_trip / 2 + Duration::from_millis(root_delay_ms.into())
+        })
+    }
+
     /// Lists the neighbors that take `stripe` from this peer.
     pub(super) fn list_children(&self, stripe: usize) -> impl Iterator<Item = LinkId> {
         let children = self
@@ -287,17 +315,19 @@ impl Peer {
         let load = child_count as f32
             / live_mask.count_ones().max(1) as f32
             / self.config.broadcast.target_copy_count;
-        let target_cost_ms = (6.0 * load + 30.0 * (load - 1.0).max(0.0)).min(100.0);
+        tracing::debug!(target: "load", "LOAD {:.2} {} {} {}", load*self.config.broadcast.target_copy_count, self.links.len(), self.accepts_inbound(), self.broadcast.relay_cost_ms);
+        let target_cost_ms = (7.0 * load + 20.0 * (load - 1.0).max(0.0)).min(100.0);
         let difference = target_cost_ms - f32::from(self.broadcast.relay_cost_ms);
         if difference.abs() >= 1.0 {
-            let step = (difference / 4.0)
-                .abs()
-                .clamp(1.0, 3.0)
-                .copysign(difference);
             self.broadcast.relay_cost_ms = self
                 .broadcast
                 .relay_cost_ms
-                .saturating_add_signed(step as i8);
+                .saturating_add_signed(difference.signum() as i8);
+        }
+        // One stripe in 16.
+        let mask = 0x0001_0001_0001_0001 << (self.rng.next_u32() % 16);
+        for neighbor in self.broadcast.neighbors.values_mut() {
+            neighbor.routes.apply_relay_cost(mask);
         }
     }
 }

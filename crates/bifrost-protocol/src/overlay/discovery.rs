@@ -84,13 +84,7 @@ impl Peer {
             .values()
             .filter(|link| link.is_usable())
             .collect();
-        neighbors.sort_by_key(|link| {
-            (
-                !link.accepts_inbound(),
-                !self.is_trusted(&link.peer),
-                link.opened_at,
-            )
-        });
+        neighbors.sort_by_key(|link| (!link.accepts_inbound(), !link.is_trusted, link.opened_at));
         addresses.extend(neighbors.iter().map(|link| link.address));
         addresses.truncate(MAX_TICKET_ADDRESSES / 2);
         addresses
@@ -209,11 +203,7 @@ impl Peer {
         PeerLoad {
             is_member: self.roles.is_member(&self.peer_id()),
             inbound_count: saturate(inbound_links().count()),
-            trusted_inbound_count: saturate(
-                inbound_links()
-                    .filter(|link| self.is_trusted(&link.peer))
-                    .count(),
-            ),
+            trusted_inbound_count: saturate(inbound_links().filter(|link| link.is_trusted).count()),
             uptime_seconds: u16::try_from((self.now - self.started_at).as_secs())
                 .unwrap_or(u16::MAX)
                 .to_le_bytes(),
@@ -282,7 +272,7 @@ impl Peer {
     fn list_preferred_links(&self) -> Vec<LinkId> {
         let usable_links = self.links.iter().filter(|(_, link)| link.is_usable());
         let (trusted, untrusted): (Vec<_>, Vec<_>) =
-            usable_links.partition(|(_, link)| self.is_trusted(&link.peer));
+            usable_links.partition(|(_, link)| link.is_trusted);
         let links = if trusted.is_empty() {
             untrusted
         } else {
@@ -300,7 +290,7 @@ impl Peer {
             .filter(|(id, state)| **id != link && state.is_usable())
             .map(|(_, state)| {
                 (
-                    (!state.accepts_inbound(), !self.is_trusted(&state.peer)),
+                    (!state.accepts_inbound(), !state.is_trusted),
                     state.round_trip,
                     state.address,
                 )

@@ -72,6 +72,7 @@ impl Peer {
             address,
             is_inbound,
             purpose: dial.map_or(LinkPurpose::Other, |dial| dial.purpose),
+            is_trusted: self.is_trusted(&peer),
             opened_at: self.now,
             round_trip: probed_round_trip
                 .filter(|_| !is_inbound)
@@ -133,7 +134,7 @@ impl Peer {
             let untrusted_links = self
                 .links
                 .iter()
-                .filter(|(_, link)| link.is_inbound && !self.is_trusted(&link.peer));
+                .filter(|(_, link)| link.is_inbound && !link.is_trusted);
             let newest = untrusted_links
                 .max_by_key(|(_, link)| link.opened_at)
                 .map(|(id, _)| *id);

@@ -71,7 +71,7 @@ impl Peer {
             .links
             .iter()
             .find(|(_, state)| state.peer.0.starts_with(&key_prefix));
-        if let Some((&suspect, _)) = suspect.filter(|_| self.is_trusted(&self.links[&link].peer)) {
+        if let Some((&suspect, _)) = suspect.filter(|_| self.links[&link].is_trusted) {
             self.check_link(suspect);
         }
     }

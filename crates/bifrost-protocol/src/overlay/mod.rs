@@ -131,6 +131,15 @@ impl Peer {
         }
     }
 
+    pub(crate) fn update_link_trust(&mut self) {
+        for link in self.list_link_ids() {
+            let is_trusted = self.is_trusted(&self.links[&link].peer);
+            self.links
+                .entry(link)
+                .and_modify(|state| state.is_trusted = is_trusted);
+        }
+    }
+
     /// Returns whether this peer has ever had an address or a neighbor.
     pub(crate) fn has_known_peers(&self) -> bool {
         self.overlay.has_had_neighbor || !self.overlay.book.is_empty()

@@ -103,6 +103,7 @@ impl Peer {
         self.overlay
             .dials
             .retain(|_, dial| now - dial.started_at < DIAL_TIMEOUT);
+        self.update_link_trust();
         self.send_status_to_all();
         self.dial_near_candidates();
         self.dial_random_candidates();
@@ -222,7 +223,7 @@ impl Peer {
     }
 
     fn is_link_trusted(&self, link: &Link) -> bool {
-        self.is_trusted(&link.peer) || self.now - link.opened_at < ROLE_GRACE && !self.is_ready()
+        link.is_trusted || self.now - link.opened_at < ROLE_GRACE && !self.is_ready()
     }
 
     fn get_near_link_cost(&self, link: &Link) -> Duration {
@@ -459,7 +460,7 @@ impl Peer {
                 .values()
                 .filter(|other| other.address.ip() == link.address.ip())
                 .count();
-            (!self.is_trusted(&link.peer), same_ip_count, link.opened_at)
+            (!link.is_trusted, same_ip_count, link.opened_at)
         });
         let surplus = links
             .into_iter()
