@@ -13,6 +13,7 @@ use crate::{Channel, Instant, LinkId, Peer};
 
 /// Smaller changes of a route's delay are not advertised.
 const MIN_DELAY_CHANGE_MS: u16 = 3;
+const MIN_URGENT_DELAY_CHANGE_MS: u16 = 15;
 /// Urgent route changes are batched this long. Subscriptions leave at once.
 const URGENT_DELAY: Duration = Duration::from_millis(30);
 const DEFERRED_DELAY: Duration = Duration::from_secs(1);
@@ -107,7 +108,11 @@ impl Peer {
             return;
         }
         self.broadcast.stripes[index].advertised = new;
-        let mut is_any_urgent = false;
+        // A much longer delay is the sign of a loop. A retirement reaches everyone through the old
+// tree, and a new tree through the peers that accept inbound links.
+let concerns_children = is_new_generation || new.delay_ms > old.delay_ms + MIN_URGENT_DELAY_CHANGE_MS;
+let concerns_all = is_new_generation && new.generation != 0 && self.accepts_inbound();
+let mut is_any_urgent = false;
         for neighbor in self.broadcast.neighbors.values_mut() {
             let state = &mut neighbor.advertising;
             *(if is_new_generation {
@@ -115,11 +120,10 @@ impl Peer {
             } else {
                 &mut state.changed_delays
             }) |= bit;
-            // A longer delay at a child may be the sign of a loop.
+            
             let is_child = neighbor.routes.subscriptions & bit != 0;
             let lacks_generation = neighbor.routes.offers[index].generation != new.generation;
-            state.is_urgent |=
-                is_new_generation && lacks_generation || is_child && new.delay_ms > old.delay_ms;
+            state.is_urgent |= is_child && concerns_children || lacks_generation && concerns_all;
             is_any_urgent |= state.is_urgent;
         }
         if is_any_urgent {

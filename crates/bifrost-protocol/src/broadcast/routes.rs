@@ -315,7 +315,7 @@ impl Peer {
         let load = child_count as f32
             / live_mask.count_ones().max(1) as f32
             / self.config.broadcast.target_copy_count;
-        tracing::debug!(target: "load", "LOAD {:.2} {} {} {}", load*self.config.broadcast.target_copy_count, self.links.len(), self.accepts_inbound(), self.broadcast.relay_cost_ms);
+        
         let target_cost_ms = (7.0 * load + 20.0 * (load - 1.0).max(0.0)).min(100.0);
         let difference = target_cost_ms - f32::from(self.broadcast.relay_cost_ms);
         if difference.abs() >= 1.0 {
