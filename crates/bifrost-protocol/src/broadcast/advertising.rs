@@ -109,10 +109,11 @@ impl Peer {
         }
         self.broadcast.stripes[index].advertised = new;
         // A much longer delay is the sign of a loop. A retirement reaches everyone through the old
-// tree, and a new tree through the peers that accept inbound links.
-let concerns_children = is_new_generation || new.delay_ms > old.delay_ms + MIN_URGENT_DELAY_CHANGE_MS;
-let concerns_all = is_new_generation && new.generation != 0 && self.accepts_inbound();
-let mut is_any_urgent = false;
+        // tree, and a new tree through the peers that accept inbound links.
+        let concerns_children =
+            is_new_generation || new.delay_ms > old.delay_ms + MIN_URGENT_DELAY_CHANGE_MS;
+        let concerns_all = is_new_generation && new.generation != 0 && self.accepts_inbound();
+        let mut is_any_urgent = false;
         for neighbor in self.broadcast.neighbors.values_mut() {
             let state = &mut neighbor.advertising;
             *(if is_new_generation {
@@ -120,7 +121,7 @@ let mut is_any_urgent = false;
             } else {
                 &mut state.changed_delays
             }) |= bit;
-            
+
             let is_child = neighbor.routes.subscriptions & bit != 0;
             let lacks_generation = neighbor.routes.offers[index].generation != new.generation;
             state.is_urgent |= is_child && concerns_children || lacks_generation && concerns_all;

@@ -16,10 +16,10 @@ const UNTRUSTED_COST_US: u32 = 500_000;
 /// A longer route is the result of a loop.
 const MAX_DELAY_MS: u16 = 1500;
 /// A missed delivery is forgiven after this time.
-const STRIKE_LIFETIME: Duration = Duration::from_secs(60);
+const STRIKE_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_STRIKE_COUNT: u32 = 6;
 /// Each delivery forgives this much of a strike, so that ordinary packet loss does not add up.
-const DELIVERY_CREDIT: Duration = Duration::from_secs(8);
+const DELIVERY_CREDIT: Duration = Duration::from_secs(80);
 /// A neighbor with this many strikes is not accepted as a root.
 pub(super) const ROOT_STRIKE_LIMIT: u32 = 3;
 /// The time that a new tree takes to reach everyone and settle.
@@ -315,7 +315,7 @@ impl Peer {
         let load = child_count as f32
             / live_mask.count_ones().max(1) as f32
             / self.config.broadcast.target_copy_count;
-        
+
         let target_cost_ms = (7.0 * load + 20.0 * (load - 1.0).max(0.0)).min(100.0);
         let difference = target_cost_ms - f32::from(self.broadcast.relay_cost_ms);
         if difference.abs() >= 1.0 {

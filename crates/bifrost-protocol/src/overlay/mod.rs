@@ -31,9 +31,9 @@ pub(crate) use selection::LinkPurpose;
 #[serde(default, deny_unknown_fields)]
 pub struct OverlayConfig {
     /// Outbound links to the nearest peers, for a peer that accepts inbound links.
-pub near_link_count: usize,
-/// The same, for a peer that accepts none.
-pub outbound_only_near_link_count: usize,
+    pub near_link_count: usize,
+    /// The same, for a peer that accepts none.
+    pub outbound_only_near_link_count: usize,
     /// Outbound links to random peers, for a peer that accepts inbound links.
     pub random_link_count: usize,
     /// The same, for a peer that accepts none.
@@ -47,7 +47,8 @@ pub outbound_only_near_link_count: usize,
 impl Default for OverlayConfig {
     fn default() -> Self {
         Self {
-            near_link_count: 6, outbound_only_near_link_count: 4,
+            near_link_count: 6,
+            outbound_only_near_link_count: 4,
             random_link_count: 6,
             outbound_only_random_link_count: 2,
             max_inbound_link_count: 48,

@@ -184,7 +184,7 @@ impl Peer {
         let config = &self.config.overlay;
         match purpose {
             LinkPurpose::Near if self.accepts_inbound() => config.near_link_count,
-LinkPurpose::Near => config.outbound_only_near_link_count,
+            LinkPurpose::Near => config.outbound_only_near_link_count,
             LinkPurpose::Random if self.accepts_inbound() => config.random_link_count,
             LinkPurpose::Random => config.outbound_only_random_link_count,
             LinkPurpose::Other => 0,
@@ -243,7 +243,8 @@ LinkPurpose::Near => config.outbound_only_near_link_count,
             .map(|(_, link)| self.get_near_link_cost(link))
             .collect();
         costs.sort();
-        let rank = self.get_link_target(LinkPurpose::Near)
+        let rank = self
+            .get_link_target(LinkPurpose::Near)
             .saturating_sub(self.count_dials(LinkPurpose::Near));
         rank > 0
             && costs
