@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use crate::broadcast::BroadcastConfig;
 use crate::overlay::OverlayConfig;
+use crate::sync::SyncConfig;
 
 /// Settings of one peer. The defaults suit a home connection.
 #[derive(Clone, Debug, Default)]
@@ -16,4 +17,5 @@ pub struct Config {
     pub archive: Option<bool>,
     pub overlay: OverlayConfig,
     pub broadcast: BroadcastConfig,
+    pub sync: SyncConfig,
 }

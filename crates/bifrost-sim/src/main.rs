@@ -52,7 +52,7 @@ enum Command {
 
 #[derive(Args)]
 struct ReplayArguments {
-    /// Set a field of the overlay's or the broadcast's configuration; may be repeated
+    /// Set a field of the overlay, broadcast or sync configuration; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
     /// Seed of the simulator's own random choices [default: the trace's seed]

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bifrost_protocol::message::Message;
-use bifrost_protocol::store::{Fingerprint, StoreReader};
+use bifrost_protocol::store::{Fingerprint, Store, StoreReader};
+use bifrost_protocol::sync::make_checkpoint;
 use bifrost_protocol::{Channel, Config, Event, Instant, Peer};
 use bifrost_record::{
     Charter, CommunityId, Identity, PeerId, Ticket, Verified, VerifiedEdit, VideoId, encode,
@@ -19,7 +20,7 @@ use crate::network::{AddressFilter, Environment, make_address};
 use crate::node::Node;
 use crate::scheduler::Scheduler;
 use crate::store::MemoryStore;
-use crate::{Blueprint, Envelope, Observation, ObservationKind, Traffic};
+use crate::{Blueprint, Envelope, Observation, ObservationKind, START_UNIX_MS, Traffic};
 
 /// Addresses in each peer's ticket.
 const TICKET_ADDRESS_COUNT: usize = 4;
@@ -61,7 +62,10 @@ impl Simulation {
             {
                 ticket.addresses.push(owner_address);
             }
-            let store = first_store.create_sibling(genesis.catalog.clone());
+            let mut store = first_store.create_sibling(genesis.catalog.clone());
+            let sequence = store.write(make_checkpoint(START_UNIX_MS));
+            store.commit(sequence);
+            store.close(0);
             let seed = derive_seed(blueprint.seed, "node", index);
             let mut node = Node::new(
                 index,

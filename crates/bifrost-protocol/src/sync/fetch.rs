@@ -1,113 +1,55 @@
 //! The part of a pull that transfers and verifies edits.
 
-use bifrost_record::{CommunityId, Edit, VerifiedEdit, VideoKey, decode, verify_edits};
+use std::ops::RangeInclusive;
+
+use bifrost_record::{
+    CommunityId, RoleTable, Validity, VerifiedEdit, VideoKey, decode, verify_edits,
+};
 
 use super::message::{FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served};
 use super::prefix::{Reference, Salt};
 use super::pull::{PullError, PullId, check_response};
-use crate::Peer;
+use super::sources::Work;
+use crate::message::Violation;
 use crate::store::{StoreError, StoreReader, WinnerSummary};
+use crate::{LinkId, Peer};
 
 /// The expected number of winners in one range request. They usually fit one response.
-const WINNERS_PER_RANGE_REQUEST: u128 = 100;
+const WINNERS_PER_RANGE_REQUEST: u128 = 112;
 /// How many local winners with one short key are compared with a reference.
 const MAX_COMPARED_WINNERS: usize = 4;
+/// The edits in one request. At 200 bytes each, it holds a 20 Mbit/s link for 10 ms.
+const EDITS_PER_REQUEST: usize = 192;
+/// A request for at least this many edits is worth a further round with the partner.
+const MIN_BULK_COUNT: usize = 64;
+
+/// A version to be fetched, and the local winner that it would replace.
+struct MissingVersion {
+    reference: Reference,
+    base: Option<VerifiedEdit>,
+}
+
+/// The verified content of one response.
+#[derive(Default)]
+struct Delivery {
+    edits: Vec<VerifiedEdit>,
+    /// About how many edits the response should have had.
+    expected_count: usize,
+    /// Versions that did not fit the response.
+    references: Vec<Reference>,
+    /// Keys that did not fit the response, or must be sent in a form that needs no reference.
+    ranges: Vec<RangeInclusive<VideoKey>>,
+    delta_count: usize,
+}
 
 impl Peer {
-    /// Queues those of `references` whose version is not the local winner.
-    pub(super) fn enqueue_missing_references(
-        &mut self,
-        id: PullId,
-        salt: Salt,
-        references: Vec<Reference>,
-    ) {
-        let find_missing = move |reader: &dyn StoreReader| {
-            let mut missing = Vec::new();
-            for reference in references {
-                if list_differing_winners(reader, salt, reference)?.is_some() {
-                    missing.push(reference);
-                }
-            }
-            Ok(missing)
-        };
-        self.run_pull_job(id, find_missing, move |peer, missing| {
-            if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                pull.missing.extend(missing);
-            }
-        });
-    }
-
-    pub(super) fn request_missing_edits(&mut self, id: PullId) {
+    /// Starts to fetch some of the queued work.
+    pub(super) fn start_transfer(&mut self, id: PullId) {
         let Some(pull) = self.sync.pulls.get_mut(&id) else {
             return;
         };
-        let salt = pull.salt;
-        let count = pull.missing.len().min(MAX_EDITS_PER_REQUEST);
-        let references: Vec<_> = pull.missing.drain(..count).collect();
-        let describe_winners = move |reader: &dyn StoreReader| {
-            let mut items = Vec::new();
-            for reference in references {
-                let held = match list_differing_winners(reader, salt, reference)?.as_deref() {
-                    None => continue,
-                    Some([winner]) => reader.get_winner(winner.key).unwrap_or(None),
-                    Some(_) => None,
-                };
-                let item = FetchItem {
-                    key: reference.key,
-                    held: held.map(|held| HeldVersion::from_edit(salt, &held)),
-                };
-                items.push((reference, item));
-            }
-            Ok(items)
-        };
-        self.run_pull_job(id, describe_winners, move |peer, items| {
-            if !items.is_empty() {
-                let (references, items) = items.into_iter().unzip();
-                peer.request_edits(id, salt, references, items);
-            }
-        });
-    }
-
-    fn request_edits(
-        &mut self,
-        id: PullId,
-        salt: Salt,
-        references: Vec<Reference>,
-        items: Vec<FetchItem>,
-    ) {
-        let community = self.community;
-        self.send_pull_request(id, Request::Edits { salt, items }, move |peer, payload| {
-            let verify = move |_: &dyn StoreReader| {
-                let answers: Vec<Served> = decode(&payload)?;
-                check_response((1..=references.len()).contains(&answers.len()), "edits")?;
-                let unanswered = references[answers.len()..].to_vec();
-                let (mut edits, mut ranges) = (Vec::new(), Vec::new());
-                for (reference, answer) in references.iter().zip(answers) {
-                    match answer {
-                        Served::Edit(edit) => edits.push(*edit),
-                        Served::NotNewer => {}
-                        Served::Ambiguous => ranges.push(reference.key.get_keys()),
-                    }
-                }
-                Ok((verify_batch(&community, edits)?, ranges, unanswered))
-            };
-            peer.run_pull_job(id, verify, move |peer, (edits, ranges, unanswered)| {
-                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.fetched.extend(edits);
-                    pull.ranges.extend(ranges);
-                    pull.missing.extend(unanswered);
-                }
-            });
-            Ok(())
-        });
-    }
-
-    pub(super) fn request_range(&mut self, id: PullId) {
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
-            return;
-        };
-        let Some((first, end)) = pull.ranges.pop_front().map(|keys| keys.into_inner()) else {
-            return;
+        let Some((first, end)) = pull.ranges.pop_front().map(RangeInclusive::into_inner) else {
+            return self.find_bases(id);
         };
         let keys_per_winner = u128::MAX / u128::from(pull.remote_video_count.max(1));
         let key_count = keys_per_winner.saturating_mul(WINNERS_PER_RANGE_REQUEST);
@@ -115,44 +57,193 @@ impl Peer {
         if last < end {
             pull.ranges.push_front(VideoKey(last.0 + 1)..=end);
         }
+        let expected_count = ((last.0 - first.0) / keys_per_winner) as usize;
+        let source = self.choose_source(id, expected_count >= MIN_BULK_COUNT);
         let community = self.community;
-        self.send_pull_request(id, Request::Range(first..=last), move |peer, payload| {
-            let verify = move |_: &dyn StoreReader| {
-                let page: RangePage = decode(&payload)?;
-                let is_advancing = page.next_key.is_none_or(|key| first < key && key <= last);
-                check_response(is_advancing, "range")?;
-                Ok((verify_batch(&community, page.edits)?, page.next_key))
-            };
-            peer.run_pull_job(id, verify, move |peer, (edits, next_key)| {
-                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.fetched.extend(edits);
-                    if let Some(next_key) = next_key {
-                        pull.ranges.push_front(next_key..=last);
-                    }
-                }
+        let (request, work) = (Request::Range(first..=last), Work::Range(first..=last));
+        self.send_transfer_request(id, source, request, work, move |peer, payload| {
+            peer.verify_delivery(id, source, move |_| {
+                let delivery = verify_range(&community, &payload, first..=last)?;
+                Ok(Delivery {
+                    expected_count: if delivery.ranges.is_empty() {
+                        expected_count
+                    } else {
+                        0
+                    },
+                    ..delivery
+                })
             });
+        });
+    }
+
+    /// Reads the local winners for the next references, then requests those that differ. Reading
+    /// this late skips what the push or another pull has delivered since the listing.
+    fn find_bases(&mut self, id: PullId) {
+        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            return;
+        };
+        let salt = pull.salt;
+        let count = pull.references.len().min(EDITS_PER_REQUEST);
+        let references: Vec<_> = pull.references.drain(..count).collect();
+        self.run_pull_job(
+            id,
+            move |reader| list_missing_versions(reader, salt, &references),
+            move |peer, missing| {
+                peer.request_edits(id, salt, missing?);
+                Ok(())
+            },
+        );
+    }
+
+    fn request_edits(&mut self, id: PullId, salt: Salt, missing: Vec<MissingVersion>) {
+        if missing.is_empty() {
+            return;
+        }
+        let references: Vec<_> = missing.iter().map(|version| version.reference).collect();
+        let source = self.choose_source(id, missing.len() >= MIN_BULK_COUNT);
+        let describe = |version: &MissingVersion| FetchItem {
+            key: version.reference.key,
+            held: (version.base.as_ref()).map(|base| HeldVersion::from_edit(salt, base)),
+        };
+        let items = missing.iter().map(describe).collect();
+        let (request, work) = (Request::Edits { salt, items }, Work::References(references));
+        let community = self.community;
+        self.send_transfer_request(id, source, request, work, move |peer, payload| {
+            peer.verify_delivery(id, source, move |roles| {
+                verify_answers(&community, roles, &payload, &missing)
+            });
+        });
+    }
+
+    /// Runs `verify` in a job, and adds its result to the pull.
+    fn verify_delivery(
+        &mut self,
+        id: PullId,
+        source: LinkId,
+        verify: impl FnOnce(&RoleTable) -> Result<Delivery, Violation> + Send + 'static,
+    ) {
+        let roles = self.roles.clone();
+        let compute = move |_: &dyn StoreReader| {
+            let mut delivery = verify(&roles)?;
+            // Refusals count against the partner, which the next round asks for these videos.
+            if source != id.link {
+                (delivery.edits).retain(|edit| roles.check_edit(edit) == Validity::Valid);
+            }
+            Ok(delivery)
+        };
+        self.run_pull_job(id, compute, move |peer, result| {
+            let delivery = match result {
+                Ok(delivery) => delivery,
+                Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
+                Err(violation) => {
+                    peer.ban_neighbor(source, &violation);
+                    Delivery::default()
+                }
+            };
+            peer.metrics
+                .add("pulled_deltas", "verified", delivery.delta_count);
+            if let Some(pull) = peer.sync.pulls.get_mut(&id) {
+                if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
+                    pull.sources.exclude_source(source);
+                }
+                pull.fetched.extend(delivery.edits);
+                pull.references.extend(delivery.references);
+                for keys in delivery.ranges {
+                    pull.ranges.push_front(keys);
+                }
+            }
             Ok(())
         });
     }
 }
 
-/// Lists the local winners with the short key of `reference`, or gives `None` if one is its version.
-fn list_differing_winners(
+fn list_missing_versions(
     reader: &dyn StoreReader,
     salt: Salt,
-    reference: Reference,
-) -> Result<Option<Vec<WinnerSummary>>, StoreError> {
-    let winners = reader.list_winners(reference.key.get_keys(), MAX_COMPARED_WINNERS)?;
-    let is_different = |winner: &WinnerSummary| salt.hash_id(winner.short_id) != reference.hash;
-    Ok(winners.iter().all(is_different).then_some(winners))
+    references: &[Reference],
+) -> Result<Vec<MissingVersion>, StoreError> {
+    let mut missing = Vec::new();
+    for reference in references {
+        let winners = reader.list_winners(reference.key.get_keys(), MAX_COMPARED_WINNERS)?;
+        let is_different = |own: &WinnerSummary| salt.hash_id(own.short_id) != reference.hash;
+        if winners.iter().all(is_different) {
+            let sole_winner = winners.first().filter(|_| winners.len() == 1);
+            missing.push((*reference, sole_winner.map(|winner| winner.key)));
+        }
+    }
+    let keys: Vec<_> = missing.iter().filter_map(|(_, key)| *key).collect();
+    reader.prefetch_winners(&keys);
+    let read_base = |(reference, key): (Reference, Option<VideoKey>)| MissingVersion {
+        reference,
+        // Without a readable base, the whole edit is fetched.
+        base: key.and_then(|key| reader.get_winner(key).ok()?),
+    };
+    Ok(missing.into_iter().map(read_base).collect())
 }
 
-/// Verifies the edits of one response. One invalid edit makes the whole response a violation.
-pub(super) fn verify_batch(
+/// Unpacks and verifies the response to a request for `missing`.
+///
+/// A packed edit can fail through an honest collision of a short reference, so it is then requested
+/// as a range, in which an invalid edit is a violation.
+fn verify_answers(
     community: &CommunityId,
-    edits: Vec<Edit>,
-) -> Result<Vec<VerifiedEdit>, PullError> {
-    check_response(edits.len() <= MAX_EDITS_PER_REQUEST, "edits")?;
-    let results = verify_edits(community, edits);
-    Ok(results.into_iter().collect::<Result<_, _>>()?)
+    roles: &RoleTable,
+    payload: &[u8],
+    missing: &[MissingVersion],
+) -> Result<Delivery, Violation> {
+    let answers: Vec<Served> = decode(payload)?;
+    check_response((1..=missing.len()).contains(&answers.len()), "edits")?;
+    let unanswered = missing[answers.len()..].iter();
+    let mut delivery = Delivery {
+        expected_count: answers.len(),
+        references: unanswered.map(|version| version.reference).collect(),
+        ..Delivery::default()
+    };
+    let (mut edits, mut keys) = (Vec::new(), Vec::new());
+    for (version, answer) in missing.iter().zip(answers) {
+        let edit = match answer {
+            Served::NotNewer => continue,
+            Served::Ambiguous => None,
+            Served::Whole(packed) => packed.unpack(community, None, roles),
+            Served::Delta(packed) => {
+                delivery.delta_count += 1;
+                packed.unpack(community, version.base.as_ref(), roles)
+            }
+        };
+        match edit {
+            Some(edit) => {
+                edits.push(edit);
+                keys.push(version.reference.key);
+            }
+            None => delivery.ranges.push(version.reference.key.get_keys()),
+        }
+    }
+    for (key, result) in keys.into_iter().zip(verify_edits(community, edits)) {
+        match result {
+            Ok(edit) => delivery.edits.push(edit),
+            Err(_) => delivery.ranges.push(key.get_keys()),
+        }
+    }
+    Ok(delivery)
+}
+
+/// Verifies the response to a request for the range `keys`.
+fn verify_range(
+    community: &CommunityId,
+    payload: &[u8],
+    keys: RangeInclusive<VideoKey>,
+) -> Result<Delivery, Violation> {
+    let page = RangePage::from_bytes(payload)?;
+    let (first, last) = keys.into_inner();
+    let is_advancing = page.next_key.is_none_or(|key| first < key && key <= last);
+    check_response(
+        is_advancing && page.edits.len() <= MAX_EDITS_PER_REQUEST,
+        "range",
+    )?;
+    let results = verify_edits(community, page.edits);
+    Ok(Delivery {
+        edits: results.into_iter().collect::<Result<_, _>>()?,
+        ranges: page.next_key.map(|key| key..=last).into_iter().collect(),
+        ..Delivery::default()
+    })
 }

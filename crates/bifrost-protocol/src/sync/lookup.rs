@@ -51,7 +51,7 @@ impl Peer {
                 winner.is_none_or(|winner| {
                     let acceptance = peer.accept_edit(&winner);
                     if matches!(acceptance, Acceptance::Won { .. }) {
-                        peer.note_pulled_winner();
+                        peer.sync.fetched_count += 1;
                     }
                     !matches!(
                         acceptance,
@@ -123,7 +123,7 @@ impl Peer {
         let mut sources: Vec<_> = self.sync.links.keys().copied().collect();
         sources.retain(|link| self.is_usable_partner(*link));
         sources.sort_by_cached_key(|link| {
-            let failure_count = self.sync.links[link].failure_count;
+            let failure_count = self.sync.links[link].schedule.failure_count;
             let round_trip = self.links[link].round_trip;
             (Reverse(self.rank_partner(*link)), failure_count, round_trip)
         });
@@ -142,7 +142,7 @@ impl Peer {
             return finish(self, Some(highest));
         };
         self.send_sync_request(link, Request::Range(key..=key), move |peer, response| {
-            let edit = response.map(|payload| Ok(decode::<RangePage>(&payload)?.edits.pop()));
+            let edit = response.map(|payload| Ok(RangePage::from_bytes(&payload)?.edits.pop()));
             let Some(edit) = peer.verify_lookup(link, edit, |edit| edit.key() == key) else {
                 return finish(peer, None);
             };

@@ -2,11 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey};
+use bifrost_record::{Edit, EditId, RecordError, VerifiedEdit, VideoKey, decode, encode};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::prefix::{CHILD_COUNT, Prefix, Reference, Salt, ShortHash, ShortKey};
+use crate::packing::PackedEdit;
 use crate::store::WinnerSummary;
 
 /// Limit on the prefixes in one request.
@@ -15,6 +16,14 @@ pub(super) const MAX_PREFIXES_PER_REQUEST: usize = 128;
 pub(super) const MAX_REFERENCES_PER_PREFIX: usize = 256;
 /// Limit on the edits in one request or response.
 pub(super) const MAX_EDITS_PER_REQUEST: usize = 256;
+/// Limit on the references in one [`ChangePage`].
+pub(super) const MAX_CHANGES_PER_PAGE: usize = 4096;
+/// A response takes no further edit once it has this size before compression.
+pub(super) const RESPONSE_TARGET_BYTES: usize = 320 * 1024;
+/// Limit on a [`RangePage`] before compression.
+const MAX_RANGE_PAGE_BYTES: usize = RESPONSE_TARGET_BYTES + 2 * bifrost_record::MAX_RECORD_BYTES;
+/// Higher levels save 6% more at a third of the speed, which would limit a fast first download.
+const RANGE_COMPRESSION_LEVEL: i32 = 3;
 
 /// A message of the sync module.
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,9 +36,18 @@ pub enum SyncMessage {
     Response {
         id: u32,
         payload: Option<Bytes>,
+        /// If set, the requester returns it in a [`Self::Receipt`].
+        token: Option<[u8; 4]>,
     },
-    /// The sender has winners that it did not push.
-    Advertise,
+    /// Proves that a large response was read, so that the server may send more.
+    Receipt {
+        token: [u8; 4],
+    },
+    /// The sender has winners that it did not push: those after this position in its change
+    /// order, or with `None` any.
+    Advertise {
+        after_position: Option<u64>,
+    },
 }
 
 /// A question about the neighbor's catalog.
@@ -45,12 +63,41 @@ pub enum Request {
     Range(RangeInclusive<VideoKey>),
     /// Answered by `Option<Edit>`.
     Version(EditId),
+    /// Answered by [`ChangePage`], which is empty if the whole catalog has the hash `catalog`.
+    Changes {
+        salt: Salt,
+        start: ChangeStart,
+        catalog: ShortHash,
+    },
+}
+
+/// Where a listing of changes begins, in the order in which the server received its winners.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ChangeStart {
+    /// This long before now. A duration needs no agreement between clocks.
+    Age {
+        seconds: u64,
+    },
+    AfterPosition(u64),
+}
+
+/// The next winners in the server's change order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangePage {
+    /// Fewer than [`MAX_CHANGES_PER_PAGE`] on the last page.
+    pub references: Vec<Reference>,
+    /// The position up to which this page covers the changes.
+    pub position: u64,
 }
 
 /// The fingerprints of the children of each requested prefix.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FingerprintPage {
     pub video_count: u64,
+    /// The fingerprints cover the server's changes up to this position.
+    pub position: u64,
+    /// Whether the server is catching up, so that a difference may soon vanish.
+    pub is_behind: bool,
     pub children: Vec<[ShortHash; CHILD_COUNT]>,
 }
 
@@ -82,14 +129,17 @@ struct HeldAnchor {
 /// The answer to a [`FetchItem`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Served {
-    Edit(Box<Edit>),
+    /// Packed against the held version.
+    Delta(Box<PackedEdit>),
+    /// Packed without a base, because the server does not have the held version.
+    Whole(Box<PackedEdit>),
     /// The server has no winner that beats the held version.
     NotNewer,
     /// Several videos share the short key.
     Ambiguous,
 }
 
-/// The first winners of a key range, in key order.
+/// The first winners of a key range, in key order. It is sent as one zstd frame.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RangePage {
     pub edits: Vec<Edit>,
@@ -112,7 +162,7 @@ impl Request {
             Self::References { prefixes, .. } => are_well_formed(prefixes),
             Self::Edits { items, .. } => items.len() <= MAX_EDITS_PER_REQUEST,
             Self::Range(keys) => !keys.is_empty(),
-            Self::Version(_) => true,
+            Self::Version(_) | Self::Changes { .. } => true,
         }
     }
 
@@ -124,7 +174,23 @@ impl Request {
             Self::Edits { .. } => "edits",
             Self::Range(_) => "range",
             Self::Version(_) => "version",
+            Self::Changes { .. } => "changes",
         }
+    }
+}
+
+impl RangePage {
+    /// Returns the payload of a response.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        zstd::bulk::compress(&encode(self), RANGE_COMPRESSION_LEVEL)
+            .expect("compression into a buffer of the bound's size cannot fail")
+    }
+
+    /// Parses the output of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, RecordError> {
+        let encoded = zstd::bulk::decompress(bytes, MAX_RANGE_PAGE_BYTES)
+            .map_err(|error| RecordError::Malformed(error.to_string()))?;
+        decode(&encoded)
     }
 }
 
@@ -143,6 +209,11 @@ impl HeldVersion {
             edit_number: version.edit_number,
             hash: salt.hash_id(WinnerSummary::from_edit(edit).short_id),
         }
+    }
+
+    /// Returns how many versions lie between `self` and `later`, if they have the same anchor.
+    pub fn get_distance(&self, later: &Self) -> Option<u64> {
+        (self.anchor == later.anchor).then(|| later.edit_number.saturating_sub(self.edit_number))
     }
 
     /// Returns whether `self` is `other` or certainly beats it. Concurrent versions give false.

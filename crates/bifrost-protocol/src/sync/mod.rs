@@ -4,6 +4,8 @@
 //! on each new link, when a neighbor becomes ready or advertises winners that it did not push, and
 //! periodically with a random neighbor. `docs/catch-up.md` describes the protocol.
 
+mod changes;
+mod descent;
 mod fetch;
 mod lookup;
 pub mod message;
@@ -11,21 +13,48 @@ pub mod prefix;
 mod pull;
 mod readiness;
 mod requests;
+mod responder;
 mod schedule;
 mod serve;
+mod sources;
+mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bifrost_record::{PeerId, VerifiedEdit};
+use bifrost_record::PeerId;
+use serde::{Deserialize, Serialize};
 
+pub use changes::make_checkpoint;
 pub use message::SyncMessage;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
 
 use crate::message::Violation;
 use crate::peer::Timer;
 use crate::store::StoreError;
-use crate::{Instant, LinkId, Peer};
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// Settings of the catch-up. `journal/catch-up.md` has the gain of each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SyncConfig {
+    /// Whether a large difference is first narrowed by listing the neighbor's recent changes.
+    pub use_change_stream: bool,
+    /// Whether edits are served as deltas against the requester's version.
+    pub use_deltas: bool,
+    /// Limit on the neighbors from which one catch-up fetches edits in parallel.
+    pub max_source_count: usize,
+}
+
+impl Default for SyncConfig {
+    fn default() -> Self {
+        Self {
+            use_change_stream: true,
+            use_deltas: true,
+            max_source_count: 8,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum SyncTimer {
@@ -33,7 +62,8 @@ pub(crate) enum SyncTimer {
     Schedule,
     AntiEntropy,
     Advertise,
-    StoreRetry,
+    /// Continues the pulls that wait for the store, the turn or a slow source.
+    Resume,
     /// The oldest request on this link has timed out.
     Response(LinkId),
 }
@@ -48,6 +78,10 @@ pub(crate) struct SyncState {
     fetched_count: u64,
     /// The earliest time for the next pull from former neighbors that wasted many bytes.
     backoffs: BTreeMap<PeerId, Instant>,
+    turn: Option<turn::Turn>,
+    checkpoint: Option<changes::Checkpoint>,
+    /// The position for the advertisement that is about to be sent.
+    advertisement: Option<Option<u64>>,
     readiness: readiness::Readiness,
     serving: serve::ServeQueue,
     lookups: lookup::Lookups,
@@ -57,19 +91,14 @@ pub(crate) struct SyncState {
 struct SyncLink {
     peer: PeerId,
     was_ready: bool,
-    is_pull_due: bool,
-    /// The earliest time for the next pull.
-    not_before: Instant,
-    /// Consecutive pulls that failed or were wasteful.
-    failure_count: u32,
-    /// Some of the edits that the last pull refused.
-    refused_samples: Vec<VerifiedEdit>,
+    schedule: schedule::LinkSchedule,
     next_request_id: u32,
     requests: VecDeque<requests::OutstandingRequest>,
 }
 
 impl Peer {
     pub(crate) fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.load_checkpoint();
         self.sync.readiness.resume_search(self.now);
         self.update_readiness();
         Ok(())
@@ -84,8 +113,16 @@ impl Peer {
     ) -> Result<(), Violation> {
         match message {
             SyncMessage::Request { id, request } => self.enqueue_request(link, id, request)?,
-            SyncMessage::Response { id, payload } => self.handle_sync_response(link, id, payload),
-            SyncMessage::Advertise => self.request_pull(link),
+            SyncMessage::Response { id, payload, token } => {
+                if let Some(token) = token {
+                    self.send(link, Channel::Control, SyncMessage::Receipt { token });
+                }
+                self.handle_sync_response(link, id, payload);
+            }
+            SyncMessage::Receipt { token } => self.handle_receipt(link, token),
+            SyncMessage::Advertise { after_position } => {
+                self.handle_advertisement(link, after_position);
+            }
         }
         Ok(())
     }
@@ -95,11 +132,10 @@ impl Peer {
             SyncTimer::Schedule => {
                 self.update_readiness();
                 self.schedule_pulls();
-                self.pin_pull_links();
             }
             SyncTimer::AntiEntropy => self.run_anti_entropy(),
             SyncTimer::Advertise => self.send_advertisements(),
-            SyncTimer::StoreRetry => {
+            SyncTimer::Resume => {
                 for id in self.sync.pulls.keys().copied().collect::<Vec<_>>() {
                     self.advance_pull(id);
                 }
@@ -117,10 +153,7 @@ impl Peer {
         let state = SyncLink {
             peer,
             was_ready: false,
-            is_pull_due: true,
-            not_before: backoff.unwrap_or_default(),
-            failure_count: 0,
-            refused_samples: Vec::new(),
+            schedule: schedule::LinkSchedule::new(backoff.unwrap_or_default()),
             next_request_id: 0,
             requests: VecDeque::new(),
         };
@@ -134,7 +167,7 @@ impl Peer {
         };
         if neighbor.is_ready() && !state.was_ready {
             state.was_ready = true;
-            state.is_pull_due = true;
+            state.schedule.is_pull_due = true;
         }
         self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
@@ -144,7 +177,7 @@ impl Peer {
         let Some(state) = self.sync.links.remove(&link) else {
             return;
         };
-        let was_needed = state.is_pull_due || self.is_pulling_from(link);
+        let was_needed = state.schedule.is_pull_due || self.is_pulling_from(link);
         if was_needed && state.was_ready && self.is_trusted(&state.peer) {
             self.sync.readiness.resume_search(self.now);
         }
@@ -163,14 +196,6 @@ impl Peer {
         if let Some(state) = self.sync.links.get_mut(&link) {
             let requests = std::mem::take(&mut state.requests);
             self.fail_sync_requests(link, requests);
-        }
-    }
-
-    /// Keeps the overlay from replacing the neighbors of a syncing peer's pulls.
-    fn pin_pull_links(&mut self) {
-        let links: Vec<_> = self.sync.pulls.keys().map(|id| id.link).collect();
-        for link in links {
-            self.pin_link(link, Duration::from_secs(2));
         }
     }
 }

@@ -44,6 +44,8 @@ pub(super) struct Readiness {
     phase: Phase,
     /// The neighbors of completed pulls, and whether each was ready.
     partners: BTreeMap<PeerId, bool>,
+    /// The length of `partners` when the peer became ready.
+    final_partner_count: usize,
     /// When the search for neighbors began or last had to resume.
     searching_since: Instant,
     all_addresses_tried_at: Option<Instant>,
@@ -67,6 +69,11 @@ pub struct SyncProgress {
 }
 
 impl Readiness {
+    /// Returns whether a pull has completed since the start.
+    pub fn has_partner(&self) -> bool {
+        !self.partners.is_empty()
+    }
+
     /// Discards the completed pull from `peer`, which turned out to be incomplete.
     pub fn forget_partner(&mut self, peer: &PeerId) {
         if self.phase == Phase::Reconciling {
@@ -93,9 +100,10 @@ impl Peer {
         let video_count = self.reader.get_fingerprint(0, 0).count;
         let remaining_counts = self.sync.pulls.values().map(|pull| {
             let absent_count = pull.remote_video_count.saturating_sub(video_count);
-            absent_count.max(pull.missing.len() as u64)
+            absent_count.max(pull.get_queued_count() as u64)
         });
-        let partner_count = self.sync.readiness.partners.len();
+        let readiness = &self.sync.readiness;
+        let partner_count = readiness.partners.len() + readiness.final_partner_count;
         SyncProgress {
             is_ready: self.is_ready(),
             partner_count: partner_count.min(REQUIRED_PARTNER_COUNT),
@@ -139,6 +147,11 @@ impl Peer {
         self.sync.readiness.phase = Phase::Flushing;
         self.run_when_durable(|peer| {
             peer.sync.readiness.phase = Phase::Ready;
+            let partners = std::mem::take(&mut peer.sync.readiness.partners);
+            peer.sync.readiness.final_partner_count = partners.len();
+            if partners.values().any(|was_ready| *was_ready) {
+                peer.set_checkpoint(peer.now);
+            }
             peer.on_ready();
             peer.set_anti_entropy_timer();
             peer.schedule_pulls();

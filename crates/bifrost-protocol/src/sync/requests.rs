@@ -14,6 +14,9 @@ use crate::{Channel, LinkId, Peer};
 /// that share 1 Mbit/s.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a request keeps the overlay from replacing its link.
+const PIN_DURATION: Duration = Duration::from_secs(2);
+
 /// The reason why a request has no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RequestError {
@@ -53,6 +56,7 @@ impl Peer {
         if state.requests.len() == 1 {
             self.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT);
         }
+        self.pin_link(link, PIN_DURATION);
         let message = Message::from(SyncMessage::Request { id, request });
         let bytes = encode(&message);
         self.metrics.add("sync_request_bytes", kind, bytes.len());

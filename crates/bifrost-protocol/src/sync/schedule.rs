@@ -1,72 +1,189 @@
 //! Decides when to pull from which neighbor.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use bifrost_record::{Validity, VerifiedEdit};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::message::SyncMessage;
-use super::pull::{Pull, PullError, PullId};
+use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
-use super::{SyncLink, SyncTimer, Timer};
+use super::{REQUIRED_PARTNER_COUNT, SyncLink, SyncTimer, Timer};
+use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// Mean time between pulls from a random neighbor, which repair what the push missed.
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
-/// Limit on concurrent pulls. All but the newest have lost their exclusivity by being slow.
-const MAX_CONCURRENT_PULLS: usize = 4;
-/// Minimum time between two pulls from one neighbor, and between two advertisements.
-const MIN_PULL_INTERVAL: Duration = Duration::from_millis(500);
-/// A pull that wastes more than this doubles the wait before the next one on its link.
-const TOLERATED_WASTE_BYTES: usize = 16 * 1024;
-/// Limit on that wait. It leaves time for a pull within the 10 minutes promised for convergence.
+/// Limit on the pulls that run without a stall: one more than readiness needs.
+const MAX_ACTIVE_PULLS: usize = REQUIRED_PARTNER_COUNT + 1;
+/// Limit on all pulls.
+const MAX_PULLS: usize = 12;
+/// A pull that has waited this long for a response makes room for another.
+const STALL_DURATION: Duration = Duration::from_secs(1);
+/// Minimum time between two pulls from one neighbor. Each failure doubles it.
+const MIN_PULL_INTERVAL: Duration = Duration::from_millis(250);
+/// The wait after a first deferral, in which the partner usually catches up.
+const DEFERRAL_DELAY: Duration = Duration::from_secs(1);
+/// The time for which unpushed winners are collected into one advertisement.
+const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(250);
+/// How far back an advertisement reaches that another module asks for.
+const ADVERTISED_AGE_MS: u64 = 1000;
+/// A pull of the catalog that wastes more than this counts as a failure.
+const TOLERATED_DESCENT_BYTES: usize = 32 * 1024;
+/// The same for a pull of changes. Several neighbors list the same ones after a partition.
+const TOLERATED_STREAM_BYTES: usize = 256 * 1024;
+/// Limit on the backoff. It leaves time for a pull within the 10 minutes promised for convergence.
 const MAX_BACKOFF: Duration = Duration::from_secs(256);
 /// The long-term rate at which one neighbor may supply edits that this peer refuses.
 const REFUSED_BYTES_PER_SECOND: u64 = 100;
+/// The burst and the long-term rate of one link's pulls that yield no winner.
+const EMPTY_PULL_BURST: f64 = 30.0;
+const EMPTY_PULLS_PER_SECOND: f64 = 0.1;
+/// How many refused edits are kept, in order to notice when a role change makes them valid.
+const MAX_REFUSED_SAMPLES: usize = 4;
 /// Limit on the neighbors whose backoff is remembered after their link closes.
 const MAX_REMEMBERED_BACKOFFS: usize = 256;
 
-impl SyncLink {
-    fn get_backoff(&self) -> Duration {
-        let factor = 2u32.saturating_pow(self.failure_count);
-        MIN_PULL_INTERVAL.saturating_mul(factor).min(MAX_BACKOFF)
+/// When the next pull on one link starts, and what it covers.
+pub(super) struct LinkSchedule {
+    /// Whether a pull that covers the neighbor's catalog is due.
+    pub is_pull_due: bool,
+    /// The neighbor has advertised the changes after this position.
+    advertised_position: Option<u64>,
+    /// This peer has seen all changes of the neighbor up to this position.
+    cursor: Option<u64>,
+    /// The earliest time for the next pull.
+    not_before: Instant,
+    /// The earliest time for the next descent. The catalogs are known to differ in edits that this
+    /// peer does not take, so pulls follow `cursor` until then.
+    descent_not_before: Instant,
+    /// Consecutive pulls that failed or were wasteful.
+    pub failure_count: u32,
+    pub deferral_count: u32,
+    empty_pulls: TokenBucket,
+    /// The latest refused edits that have distinct sponsors.
+    refused_samples: VecDeque<VerifiedEdit>,
+}
+
+impl LinkSchedule {
+    pub fn new(descent_not_before: Instant) -> Self {
+        Self {
+            is_pull_due: true,
+            advertised_position: None,
+            cursor: None,
+            not_before: Instant::default(),
+            descent_not_before,
+            failure_count: 0,
+            deferral_count: 0,
+            empty_pulls: TokenBucket::new(EMPTY_PULLS_PER_SECOND, EMPTY_PULL_BURST),
+            refused_samples: VecDeque::new(),
+        }
+    }
+
+    /// Returns the scope of the next pull and its earliest time, if one is due.
+    fn get_next_pull(&self, now: Instant) -> Option<(Scope, Instant)> {
+        let advertised = self.advertised_position.map(Scope::Advertised);
+        let cheap_scope = match self.cursor {
+            Some(cursor) if self.is_pull_due => Some(Scope::SinceCursor(cursor)),
+            _ => advertised,
+        };
+        if self.is_pull_due && (self.descent_not_before <= now || cheap_scope.is_none()) {
+            return Some((Scope::Catalog, self.not_before.max(self.descent_not_before)));
+        }
+        Some((cheap_scope?, self.not_before))
+    }
+
+    fn record_result(
+        &mut self,
+        now: Instant,
+        pull: &Pull,
+        result: &Result<(), PullError>,
+        is_ready: bool,
+    ) {
+        let tolerated_bytes = match pull.scope {
+            Scope::Catalog => TOLERATED_DESCENT_BYTES,
+            _ => TOLERATED_STREAM_BYTES,
+        };
+        let is_wasteful = pull.get_wasted_bytes() > tolerated_bytes;
+        let mut delay = MIN_PULL_INTERVAL;
+        match result {
+            Ok(()) if !is_wasteful => {
+                self.failure_count = 0;
+            }
+            Err(PullError::Deferred) => {
+                if is_ready {
+                    delay = DEFERRAL_DELAY * 2u32.saturating_pow(self.deferral_count);
+                }
+                self.deferral_count += 1;
+            }
+            // A busy neighbor is usually one that is about to become ready.
+            Err(PullError::Request(RequestError::Busy)) if !is_ready => {}
+            _ => {
+                self.failure_count = self.failure_count.saturating_add(1);
+                delay = delay.saturating_mul(2u32.saturating_pow(self.failure_count));
+            }
+        }
+        if is_ready && pull.won_count == 0 && !self.empty_pulls.try_take(now, 1.0) {
+            delay = delay.max(self.empty_pulls.get_wait(now, 1.0));
+        }
+        self.not_before = now + delay.min(MAX_BACKOFF);
+
+        let refusal_delay =
+            Duration::from_secs(pull.refused_bytes as u64 / REFUSED_BYTES_PER_SECOND);
+        if pull.scope == Scope::Catalog && result.is_ok() {
+            self.deferral_count = 0;
+            let waste_delay = if is_wasteful {
+                MAX_BACKOFF
+            } else {
+                Duration::ZERO
+            };
+            self.descent_not_before = now + refusal_delay.max(waste_delay);
+        } else {
+            self.not_before = self.not_before.max(now + refusal_delay);
+        }
+        match result {
+            Ok(()) => self.cursor = pull.cursor.or(self.cursor),
+            Err(_) => self.is_pull_due = true,
+        }
     }
 }
 
 impl Peer {
-    /// Starts the next pull if one is due and no other is making good progress.
+    /// Starts the pulls that are due, as far as there is room.
     pub(super) fn schedule_pulls(&mut self) {
-        let mut wake_at = None;
-        while self.sync.pulls.len() < MAX_CONCURRENT_PULLS {
-            let pulls = self.sync.pulls.values();
-            let exclusive_until = pulls.map(|pull| pull.exclusive_until).max();
+        loop {
             let candidates = self.list_pull_candidates();
-            let earliest = candidates.iter().map(|(_, not_before)| *not_before).min();
-            wake_at = earliest.map(|earliest| earliest.max(exclusive_until.unwrap_or_default()));
-            if wake_at.is_none_or(|wake_at| wake_at > self.now) {
-                break;
+            let Some(earliest) = candidates.iter().map(|(.., time)| *time).min() else {
+                return;
+            };
+            let is_active =
+                |pull: &&Pull| pull.step_count == 0 || self.now - pull.progress_at < STALL_DURATION;
+            let active_count = self.sync.pulls.values().filter(is_active).count();
+            let timer = Timer::Sync(SyncTimer::Schedule);
+            if active_count >= MAX_ACTIVE_PULLS || self.sync.pulls.len() >= MAX_PULLS {
+                return self.advance_timer(timer, STALL_DURATION / 2);
             }
-            let best = candidates
+            let due = candidates
                 .into_iter()
-                .filter(|(_, not_before)| *not_before <= self.now)
-                .max_by_key(|(link, _)| (self.rank_partner(*link), Reverse(*link)));
-            let Some((link, _)) = best else { break };
+                .filter(|(.., time)| *time <= self.now);
+            let best = due.max_by_key(|(link, ..)| (self.rank_partner(*link), Reverse(*link)));
+            let Some((link, scope, _)) = best else {
+                return self.advance_timer(timer, earliest - self.now);
+            };
             if let Some(state) = self.sync.links.get_mut(&link) {
-                state.is_pull_due = false;
+                state.schedule.is_pull_due &= matches!(scope, Scope::Advertised(_));
+                state.schedule.advertised_position = None;
             }
-            self.start_pull(link);
-            wake_at = None;
-        }
-        if let Some(wake_at) = wake_at {
-            self.advance_timer(Timer::Sync(SyncTimer::Schedule), wake_at - self.now);
+            self.start_pull(link, scope);
         }
     }
 
     /// Returns whether requests on `link` can be expected to yield edits that are valid here.
     pub(super) fn is_usable_partner(&self, link: LinkId) -> bool {
-        let state = self.links.get(&link);
-        state.is_some_and(|state| state.status.is_some() && state.is_responsive)
+        self.links.get(&link).is_some_and(|state| state.is_usable())
             && self.are_roles_reconciled(link)
     }
 
@@ -81,71 +198,80 @@ impl Peer {
         self.sync.pulls.keys().any(|id| id.link == link)
     }
 
-    /// Lists the links on which a pull is due, each with the earliest time for it.
-    fn list_pull_candidates(&self) -> Vec<(LinkId, Instant)> {
+    /// Lists the links on which a pull is due, each with its scope and earliest time.
+    fn list_pull_candidates(&self) -> Vec<(LinkId, Scope, Instant)> {
         let is_eligible = |link: LinkId| match self.rank_partner(link) {
             (is_partner_ready, _) if self.is_ready() => is_partner_ready,
             (true, true) => true,
             _ => self.is_grace_period_over(),
         };
-        let links = self.sync.links.iter();
-        links
-            .filter(|(link, state)| {
-                state.is_pull_due
-                    && !self.is_pulling_from(**link)
-                    && self.is_usable_partner(**link)
-                    && is_eligible(**link)
-            })
-            .map(|(link, state)| (*link, state.not_before))
-            .collect()
+        let get_candidate = |(link, state): (&LinkId, &SyncLink)| {
+            let (scope, time) = state.schedule.get_next_pull(self.now)?;
+            (!self.is_pulling_from(*link) && self.is_usable_partner(*link) && is_eligible(*link))
+                .then_some((*link, scope, time))
+        };
+        self.sync.links.iter().filter_map(get_candidate).collect()
     }
 
     pub(super) fn end_pull(&mut self, id: PullId, result: Result<(), PullError>) {
         let Some(pull) = self.sync.pulls.remove(&id) else {
             return;
         };
-        let outcome = if result.is_ok() { "complete" } else { "failed" };
+        self.release_turn(id);
+        let outcome = match (&result, pull.scope) {
+            (Ok(()), Scope::Catalog) => "catalog",
+            (Ok(()), _) => "changes",
+            (Err(PullError::Deferred), _) => "deferred",
+            (Err(_), _) => "failed",
+        };
         self.metrics.add("pulls", outcome, 1);
-        let was_partner_ready = pull.was_partner_ready;
-        self.set_backoff(id.link, pull, &result);
+        let is_ready = self.is_ready();
+        if let Some(state) = self.sync.links.get_mut(&id.link) {
+            (state.schedule).record_result(self.now, &pull, &result, is_ready);
+        }
+        if pull.is_catch_up && pull.won_count > 0 {
+            self.schedule_advertisement(None);
+        }
         match result {
-            Ok(()) => self.note_reconciled_partner(id.link, was_partner_ready),
+            Ok(()) if matches!(pull.scope, Scope::Advertised(_)) => {}
+            Ok(()) => {
+                self.note_reconciled_partner(id.link, pull.was_partner_ready);
+                if is_ready && pull.was_partner_ready {
+                    self.set_checkpoint(pull.started_at);
+                }
+            }
             Err(PullError::Violation(violation)) => self.ban_neighbor(id.link, &violation),
             Err(PullError::Store(error)) => tracing::warn!(%error, "a pull cannot read the store"),
-            Err(error) => tracing::debug!(?error, link = id.link.0, "pull failed"),
+            Err(error) => tracing::debug!(?error, link = id.link.0, "pull ended early"),
         }
+        self.retry_refused_edits(id.link);
         self.update_readiness();
-        self.schedule_pulls();
+        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
-    fn set_backoff(&mut self, link: LinkId, pull: Pull, result: &Result<(), PullError>) {
-        let is_syncing = !self.is_ready();
-        let Some(state) = self.sync.links.get_mut(&link) else {
-            return;
-        };
-        state.is_pull_due |= result.is_err();
-        match result {
-            Ok(()) if pull.get_wasted_bytes() <= TOLERATED_WASTE_BYTES => state.failure_count = 0,
-            // A busy neighbor is usually one that is about to become ready.
-            Err(PullError::Request(RequestError::Busy)) if is_syncing => {}
-            _ => state.failure_count = state.failure_count.saturating_add(1),
+    pub(super) fn note_refused_edit(&mut self, link: LinkId, edit: VerifiedEdit) {
+        self.request_role_reconciliation(link);
+        if let Some(state) = self.sync.links.get_mut(&link) {
+            let samples = &mut state.schedule.refused_samples;
+            samples.retain(|sample| sample.sponsor() != edit.sponsor());
+            samples.push_front(edit);
+            samples.truncate(MAX_REFUSED_SAMPLES);
         }
-        let refusal_delay = pull.refused_bytes as u64 / REFUSED_BYTES_PER_SECOND;
-        state.not_before = self.now + state.get_backoff().max(Duration::from_secs(refusal_delay));
-        state.refused_samples = pull.refused_samples;
-        self.retry_refused_edits(link);
     }
 
-    /// Makes a pull on `link` due if its last one had edits that were refused and are now valid.
+    /// Makes a descent on `link` due if edits that it supplied were refused and are now valid.
     pub(super) fn retry_refused_edits(&mut self, link: LinkId) {
-        let Some(state) = self.sync.links.get_mut(&link) else {
+        let is_pulling = self.is_pulling_from(link);
+        let Some(state) = self.sync.links.get_mut(&link).filter(|_| !is_pulling) else {
             return;
         };
-        let is_valid = |edit| self.roles.check_edit(edit) == bifrost_record::Validity::Valid;
-        if state.refused_samples.iter().any(is_valid) {
-            state.refused_samples.clear();
-            state.is_pull_due = true;
-            state.not_before = self.now;
+        let schedule = &mut state.schedule;
+        let sample_count = schedule.refused_samples.len();
+        (schedule.refused_samples).retain(|edit| self.roles.check_edit(edit) != Validity::Valid);
+        if schedule.refused_samples.len() < sample_count {
+            schedule.is_pull_due = true;
+            schedule.not_before = self.now;
+            schedule.descent_not_before = self.now;
             self.sync.readiness.forget_partner(&state.peer);
         }
     }
@@ -154,8 +280,9 @@ impl Peer {
     pub(super) fn remember_backoff(&mut self, state: &SyncLink) {
         let backoffs = &mut self.sync.backoffs;
         backoffs.retain(|_, not_before| *not_before > self.now);
-        if state.not_before > self.now + MAX_BACKOFF && backoffs.len() < MAX_REMEMBERED_BACKOFFS {
-            backoffs.insert(state.peer, state.not_before);
+        let not_before = (state.schedule.descent_not_before).max(state.schedule.not_before);
+        if not_before > self.now + MAX_BACKOFF && backoffs.len() < MAX_REMEMBERED_BACKOFFS {
+            backoffs.insert(state.peer, not_before);
         }
     }
 
@@ -167,7 +294,7 @@ impl Peer {
     pub(super) fn run_anti_entropy(&mut self) {
         self.set_anti_entropy_timer();
         let candidates = self.sync.links.iter().filter(|(link, state)| {
-            !state.is_pull_due && self.links.get(link).is_some_and(|link| link.is_ready())
+            !state.schedule.is_pull_due && self.links.get(link).is_some_and(|link| link.is_ready())
         });
         if let Some(link) = candidates.map(|(link, _)| *link).choose(&mut self.rng) {
             self.request_pull(link);
@@ -176,28 +303,62 @@ impl Peer {
 
     /// The neighbor on `link` has winners that this peer could not take by push.
     pub(crate) fn request_pull(&mut self, link: LinkId) {
-        if let Some(state) = self.sync.links.get_mut(&link) {
-            state.is_pull_due = true;
-            self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+        self.handle_advertisement(link, None);
+    }
+
+    pub(super) fn handle_advertisement(&mut self, link: LinkId, after_position: Option<u64>) {
+        let is_position_usable = self.is_ready() && self.config.sync.use_change_stream;
+        let Some(state) = self.sync.links.get_mut(&link) else {
+            return;
+        };
+        let schedule = &mut state.schedule;
+        match after_position.filter(|_| is_position_usable) {
+            Some(position) => {
+                let earliest = schedule
+                    .advertised_position
+                    .unwrap_or(position)
+                    .min(position);
+                schedule.advertised_position = Some(earliest);
+            }
+            None => schedule.is_pull_due = true,
+        }
+        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+    }
+
+    /// This peer has just staged winners that it did not push, so its neighbors should pull.
+    pub(crate) fn advertise_unpushed_winners(&mut self) {
+        if self.sync.advertisement.is_none() {
+            let unix_ms = self.unix_ms.saturating_sub(ADVERTISED_AGE_MS);
+            self.schedule_advertisement(self.reader.find_position(unix_ms).ok());
         }
     }
 
-    /// This peer has winners that it did not push, so its neighbors should pull.
-    pub(crate) fn advertise_unpushed_winners(&mut self) {
+    /// Soon tells all neighbors of the changes after `after_position`, or with `None` to compare
+    /// catalogs.
+    pub(super) fn schedule_advertisement(&mut self, after_position: Option<u64>) {
         // The neighbors of a syncing peer pull anyway once it is ready.
-        if self.is_ready() {
-            self.advance_timer(Timer::Sync(SyncTimer::Advertise), MIN_PULL_INTERVAL);
+        if !self.is_ready() {
+            return;
+        }
+        match &mut self.sync.advertisement {
+            Some(pending) => *pending = after_position.min(*pending),
+            None => {
+                self.sync.advertisement = Some(after_position);
+                self.set_timer(Timer::Sync(SyncTimer::Advertise), ADVERTISEMENT_DELAY);
+            }
         }
     }
 
     pub(super) fn send_advertisements(&mut self) {
+        let Some(after_position) = self.sync.advertisement.take() else {
+            return;
+        };
         for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
-            self.send(link, Channel::Control, SyncMessage::Advertise);
+            self.send(
+                link,
+                Channel::Control,
+                SyncMessage::Advertise { after_position },
+            );
         }
-    }
-
-    pub(super) fn note_pulled_winner(&mut self) {
-        self.sync.fetched_count += 1;
-        self.advertise_unpushed_winners();
     }
 }

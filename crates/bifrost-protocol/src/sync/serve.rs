@@ -1,51 +1,35 @@
-//! Answers neighbors' requests, with bounded work for each neighbor and in total.
+//! Schedules the answers to neighbors' requests, with bounded work and memory.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
-use std::sync::Arc;
 
-use bifrost_record::{Edit, RoleTable, Validity, VerifiedEdit, VideoKey, encode};
 use bytes::Bytes;
+use rand::RngExt;
 
-use super::message::{
-    FetchItem, FingerprintPage, HeldVersion, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX,
-    RangePage, ReferenceLists, Request, Served, SyncMessage,
-};
-use super::prefix::{Prefix, Salt};
+use super::message::{Request, SyncMessage};
+use super::responder::{Replacements, Responder};
 use crate::message::Violation;
-use crate::store::{StoreError, StoreReader};
 use crate::{Channel, LinkId, Peer};
 
-/// Limit on one neighbor's queued requests: twice the window of a pull.
-const MAX_QUEUED_REQUESTS_PER_LINK: usize = 32;
+/// Limit on one neighbor's queued requests: a pull's largest window, and its lookups.
+const MAX_QUEUED_REQUESTS_PER_LINK: usize = 64;
 /// Limit on the requests being answered at once, so that serving cannot occupy every thread.
 const MAX_SERVING_JOBS: usize = 4;
-/// A response takes no further edit once it has this size: 0.1 s at 20 Mbit/s.
-const RESPONSE_TARGET_BYTES: usize = 256 * 1024;
-/// Responses up to this size overtake bulk data.
-const MAX_CONTROL_RESPONSE_BYTES: usize = 2048;
+/// Responses up to this size overtake bulk data, and need no receipt.
+const MAX_SMALL_RESPONSE_BYTES: usize = 4096;
+/// A link's requests wait while this many bytes lack a receipt: 20 MB/s at a 100 ms round trip.
+const MAX_UNREAD_BYTES_PER_LINK: usize = 2 << 20;
+/// Beyond this total, only links without unread responses are served.
+const MAX_UNREAD_BYTES: usize = 8 << 20;
 
-/// The requests that wait for a job.
+/// The requests that wait for a job, and the responses that wait for a receipt.
 #[derive(Default)]
 pub(super) struct ServeQueue {
     requests: BTreeMap<LinkId, VecDeque<(u32, Request)>>,
     /// The links in `requests`, in round-robin order.
     rotation: VecDeque<LinkId>,
+    /// The token and the size of each response without a receipt.
+    unread: BTreeMap<LinkId, Vec<([u8; 4], usize)>>,
     job_count: usize,
-}
-
-/// What is served in place of winners that are no longer valid.
-type Replacements = BTreeMap<VideoKey, VerifiedEdit>;
-
-/// What a job needs in order to answer one request.
-struct Responder {
-    reader: Arc<dyn StoreReader>,
-    roles: Arc<RoleTable>,
-    /// `None` on the first attempt, which is repeated if it finds `invalid_winners`.
-    replacements: Option<Replacements>,
-    invalid_winners: Vec<VerifiedEdit>,
-    /// Winners that failed their checksum while the request was answered.
-    corrupt_keys: Vec<VideoKey>,
 }
 
 impl Peer {
@@ -74,8 +58,16 @@ impl Peer {
         Ok(())
     }
 
+    pub(super) fn handle_receipt(&mut self, link: LinkId, token: [u8; 4]) {
+        if let Some(responses) = self.sync.serving.unread.get_mut(&link) {
+            responses.retain(|(other, _)| *other != token);
+            self.start_serving_jobs();
+        }
+    }
+
     pub(super) fn drop_queued_requests(&mut self, link: LinkId) {
         self.sync.serving.requests.remove(&link);
+        self.sync.serving.unread.remove(&link);
         self.sync.serving.rotation.retain(|other| *other != link);
     }
 
@@ -95,6 +87,9 @@ impl Peer {
         let mut responder = Responder {
             reader: self.reader.clone(),
             roles: self.roles.clone(),
+            unix_ms: self.unix_ms,
+            is_behind: self.is_behind(),
+            use_deltas: self.config.sync.use_deltas,
             replacements,
             invalid_winners: Vec::new(),
             corrupt_keys: Vec::new(),
@@ -120,20 +115,36 @@ impl Peer {
     }
 
     fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
-        let channel = match payload.as_ref().map_or(0, Bytes::len) {
-            0..=MAX_CONTROL_RESPONSE_BYTES => Channel::Control,
-            _ => Channel::Bulk,
-        };
-        self.send(link, channel, SyncMessage::Response { id, payload });
+        let byte_count = payload.as_ref().map_or(0, Bytes::len);
+        let (mut channel, mut token) = (Channel::Control, None);
+        if byte_count > MAX_SMALL_RESPONSE_BYTES && self.links.contains_key(&link) {
+            channel = Channel::Bulk;
+            let token = *token.insert(self.rng.random());
+            let responses = self.sync.serving.unread.entry(link).or_default();
+            responses.push((token, byte_count));
+        }
+        self.send(link, channel, SyncMessage::Response { id, payload, token });
     }
 }
 
 impl ServeQueue {
+    fn count_unread_bytes(&self, link: &LinkId) -> usize {
+        let responses = self.unread.get(link).into_iter().flatten();
+        responses.map(|(_, byte_count)| byte_count).sum()
+    }
+
     fn start_next(&mut self) -> Option<(LinkId, u32, Request)> {
         if self.job_count >= MAX_SERVING_JOBS {
             return None;
         }
-        let link = self.rotation.pop_front()?;
+        let unread_bytes = self.unread.keys().map(|link| self.count_unread_bytes(link));
+        let limit = match unread_bytes.sum() {
+            0..MAX_UNREAD_BYTES => MAX_UNREAD_BYTES_PER_LINK,
+            _ => 0,
+        };
+        let mut links = self.rotation.iter();
+        let index = links.position(|link| self.count_unread_bytes(link) <= limit)?;
+        let link = self.rotation.remove(index)?;
         let requests = self.requests.get_mut(&link)?;
         let (id, request) = requests.pop_front()?;
         if requests.is_empty() {
@@ -143,116 +154,5 @@ impl ServeQueue {
         }
         self.job_count += 1;
         Some((link, id, request))
-    }
-}
-
-impl Responder {
-    fn answer_request(&mut self, request: &Request) -> Result<Vec<u8>, StoreError> {
-        Ok(match request {
-            Request::Fingerprints { salt, parents } => {
-                encode(&self.list_fingerprints(*salt, parents))
-            }
-            Request::References { salt, prefixes } => {
-                encode(&self.list_references(*salt, prefixes)?)
-            }
-            Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
-            Request::Range(keys) => encode(&self.list_range(keys.clone())?),
-            Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
-        })
-    }
-
-    fn list_fingerprints(&self, salt: Salt, parents: &[Prefix]) -> FingerprintPage {
-        let hash_children = |parent: &Prefix| {
-            let children: Vec<_> = parent.list_children().collect();
-            std::array::from_fn(|index| {
-                salt.hash_fingerprint(children[index].get_fingerprint(&*self.reader))
-            })
-        };
-        FingerprintPage {
-            video_count: Prefix::ROOT.get_fingerprint(&*self.reader).count,
-            children: parents.iter().map(hash_children).collect(),
-        }
-    }
-
-    fn list_references(
-        &self,
-        salt: Salt,
-        prefixes: &[Prefix],
-    ) -> Result<ReferenceLists, StoreError> {
-        let list_prefix = |prefix: &Prefix| {
-            let limit = MAX_REFERENCES_PER_PREFIX + 1;
-            let winners = self.reader.list_winners(prefix.get_keys(), limit)?;
-            let references = winners.iter().map(|winner| salt.make_reference(winner));
-            Ok((winners.len() < limit).then(|| references.collect()))
-        };
-        prefixes.iter().map(list_prefix).collect()
-    }
-
-    fn list_edits(&mut self, salt: Salt, items: &[FetchItem]) -> Result<Vec<Served>, StoreError> {
-        let mut answers = Vec::new();
-        let mut byte_count = 0;
-        for item in items {
-            let winner = match self.reader.list_winners(item.key.get_keys(), 2)?[..] {
-                [] => None,
-                [winner] => self.read_served_winner(winner.key)?,
-                _ => {
-                    answers.push(Served::Ambiguous);
-                    continue;
-                }
-            };
-            let is_newer = |winner: &VerifiedEdit| {
-                let version = HeldVersion::from_edit(salt, winner);
-                item.held.is_none_or(|held| !held.is_at_least(&version))
-            };
-            answers.push(match winner.filter(is_newer) {
-                Some(winner) => {
-                    byte_count += encode(&*winner).len();
-                    Served::Edit(Box::new(Edit::clone(&winner)))
-                }
-                None => Served::NotNewer,
-            });
-            if byte_count >= RESPONSE_TARGET_BYTES {
-                break;
-            }
-        }
-        Ok(answers)
-    }
-
-    fn list_range(&mut self, keys: RangeInclusive<VideoKey>) -> Result<RangePage, StoreError> {
-        let summaries = self.reader.list_winners(keys, MAX_EDITS_PER_REQUEST + 1)?;
-        let mut page = RangePage {
-            edits: Vec::new(),
-            next_key: None,
-        };
-        let mut byte_count = 0;
-        for (index, summary) in summaries.iter().enumerate() {
-            if byte_count >= RESPONSE_TARGET_BYTES || index == MAX_EDITS_PER_REQUEST {
-                page.next_key = Some(summary.key);
-                break;
-            }
-            if let Some(winner) = self.read_served_winner(summary.key)? {
-                byte_count += encode(&*winner).len();
-                page.edits.push(Edit::clone(&winner));
-            }
-        }
-        Ok(page)
-    }
-
-    /// Returns the winner of `key` as neighbors receive it. Every served winner passes through here.
-    fn read_served_winner(&mut self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError> {
-        match self.reader.get_winner(key) {
-            Err(StoreError::Corrupt(_)) => {
-                self.corrupt_keys.push(key);
-                Ok(None)
-            }
-            Ok(Some(winner)) if self.roles.check_edit(&winner) != Validity::Valid => {
-                let Some(replacements) = &self.replacements else {
-                    self.invalid_winners.push(winner.clone());
-                    return Ok(Some(winner));
-                };
-                Ok(replacements.get(&key).cloned())
-            }
-            result => result,
-        }
     }
 }

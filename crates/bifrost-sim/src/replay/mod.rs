@@ -83,13 +83,13 @@ pub fn replay_trace(trace: Trace, options: &ReplayOptions) -> anyhow::Result<Rep
 pub fn apply_setting(config: &mut Config, setting: &str) -> anyhow::Result<()> {
     let (name, text) = (setting.split_once('='))
         .with_context(|| format!("setting {setting:?} does not have the form name=value"))?;
-    let mut sections = serde_json::to_value((&config.overlay, &config.broadcast))?;
+    let mut sections = serde_json::to_value((&config.overlay, &config.broadcast, &config.sync))?;
     let known_fields = sections.to_string();
     let field = (sections.as_array_mut().into_iter().flatten())
         .find_map(|section| section.get_mut(name))
         .with_context(|| format!("unknown setting {name:?}; the settings are {known_fields}"))?;
     *field = serde_json::from_str(text).unwrap_or_else(|_| Value::from(text));
-    (config.overlay, config.broadcast) =
+    (config.overlay, config.broadcast, config.sync) =
         serde_json::from_value(sections).with_context(|| format!("setting {setting:?}"))?;
     Ok(())
 }

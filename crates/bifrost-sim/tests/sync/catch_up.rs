@@ -54,7 +54,9 @@ fn download_continues_after_its_partners_crash() {
     simulation.wipe(5);
     simulation.set_bandwidth(5, 4_000_000);
     simulation.start(5);
-    simulation.run_for(seconds(3));
+    simulation.wait_until(seconds(10), "a fifth of the catalog", |simulation| {
+        simulation.get_store(5).get_fingerprint(0, 0).count >= 2000
+    });
     assert!(!simulation.is_ready(5));
     let busiest = (0..5).max_by_key(|index| simulation.get_traffic(*index).sent_bytes);
     simulation.kill(busiest.unwrap());

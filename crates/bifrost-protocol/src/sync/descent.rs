@@ -1,0 +1,233 @@
+//! The descent into the key prefixes whose fingerprints differ. It finds every difference.
+//!
+//! A small prefix is listed, and one in which this peer has almost nothing is downloaded. A
+//! difference that an edit in flight causes is gone one round trip later, so it ends the descent
+//! after a level or two.
+
+use bifrost_record::decode;
+
+use super::message::{
+    FingerprintPage, MAX_PREFIXES_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, ReferenceLists, Request,
+};
+use super::prefix::{Prefix, Reference, Salt};
+use super::pull::{PullError, PullId, check_response};
+use crate::Peer;
+
+/// A prefix with at most this many expected winners is listed, which costs less than descending.
+const MAX_LISTED_COUNT: u64 = 16;
+/// A prefix is downloaded whole if the partner has this many times more winners in it.
+const DOWNLOAD_RATIO: u64 = 16;
+/// This many of the root's 16 children differ from about 30 differing videos on. Edits in flight
+/// stay below that in a tenfold burst.
+const LARGE_DIFFERENCE_CHILD_COUNT: usize = 14;
+/// How often in a row a pull on one link is deferred because the partner is catching up.
+const MAX_DEFERRAL_COUNT: u32 = 4;
+
+/// The state of a pull's descent.
+pub(super) struct Descent {
+    /// Prefixes whose children are to be compared.
+    parents: Vec<Prefix>,
+    /// Prefixes to be listed.
+    listings: Vec<Prefix>,
+
+    /// Whether work of this round was dropped, or given to another neighbor than the partner.
+    pub needs_another_round: bool,
+    /// Whether the change stream has had its chance in this round.
+    has_streamed: bool,
+    /// Whether the root is compared again only once the turn is available.
+    awaits_turn: bool,
+}
+
+impl Descent {
+    pub fn new(starts_at_root: bool, has_streamed: bool) -> Self {
+        Self {
+            parents: starts_at_root.then_some(Prefix::ROOT).into_iter().collect(),
+            listings: Vec::new(),
+
+            needs_another_round: false,
+            has_streamed,
+            awaits_turn: false,
+        }
+    }
+
+    /// Returns whether a prefix is queued.
+    pub fn has_work(&self) -> bool {
+        !self.parents.is_empty() || !self.listings.is_empty()
+    }
+
+    /// Returns to the root if this round does not prove that the partner is covered.
+    pub fn start_next_round(&mut self) -> bool {
+        let is_needed = self.needs_another_round;
+        if is_needed {
+            *self = Self::new(true, false);
+            self.awaits_turn = true;
+        }
+        is_needed
+    }
+}
+
+impl Peer {
+    /// Sends the next request of the descent, and returns false if it has to wait.
+    pub(super) fn continue_descent(&mut self, id: PullId) -> bool {
+        let awaits_turn = (self.sync.pulls.get(&id)).is_some_and(|pull| pull.descent.awaits_turn);
+        if awaits_turn && !self.is_turn_available(id) {
+            return false;
+        }
+        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            return false;
+        };
+        let (descent, salt) = (&mut pull.descent, pull.salt);
+        descent.awaits_turn = false;
+        if descent.listings.is_empty() {
+            let parents = take_prefixes(&mut descent.parents);
+            if parents == [Prefix::ROOT] && pull.step_count == 0 {
+                // Nothing is in progress, so this comparison covers all earlier work.
+                descent.needs_another_round = false;
+            }
+            self.request_fingerprints(id, salt, parents);
+        } else {
+            let prefixes = take_prefixes(&mut descent.listings);
+            self.request_references(id, salt, prefixes);
+        }
+        true
+    }
+
+    fn request_fingerprints(&mut self, id: PullId, salt: Salt, parents: Vec<Prefix>) {
+        let request = Request::Fingerprints {
+            salt,
+            parents: parents.clone(),
+        };
+        self.send_pull_request(id, request, move |peer, payload| {
+            let page: FingerprintPage = decode(&payload)?;
+            check_response(page.children.len() == parents.len(), "fingerprints")?;
+            let children = parents.iter().flat_map(|parent| parent.list_children());
+            let differing: Vec<_> = (children.zip(page.children.as_flattened()))
+                .map(|(child, hash)| (child, child.get_fingerprint(&*peer.reader), hash))
+                .filter(|(_, local, hash)| salt.hash_fingerprint(*local) != **hash)
+                .map(|(child, local, _)| (child, local.count))
+                .collect();
+            if parents == [Prefix::ROOT] && !peer.should_descend(id, &page, differing.len())? {
+                return Ok(());
+            }
+            let Some(pull) = peer.sync.pulls.get_mut(&id) else {
+                return Ok(());
+            };
+            pull.cursor.get_or_insert(page.position);
+            for (child, local_count) in differing {
+                let expected_count = child.estimate_count(page.video_count);
+                if local_count <= expected_count / DOWNLOAD_RATIO {
+                    pull.ranges.push_back(child.get_keys());
+                } else if expected_count > MAX_LISTED_COUNT && child.has_child_fingerprints() {
+                    pull.descent.parents.push(child);
+                } else {
+                    pull.descent.listings.push(child);
+                }
+            }
+            Ok(())
+        });
+    }
+
+    /// Decides how to proceed from the root, of which `differing_count` children differ. A large
+    /// difference is first left to another running pull, the change stream or the partner.
+    fn should_descend(
+        &mut self,
+        id: PullId,
+        page: &FingerprintPage,
+        differing_count: usize,
+    ) -> Result<bool, PullError> {
+        let is_large = differing_count >= LARGE_DIFFERENCE_CHILD_COUNT;
+        let has_turn = is_large && self.take_turn(id);
+        let local_count = Prefix::ROOT.get_fingerprint(&*self.reader).count;
+        let stream = self.make_recent_stream();
+        let (is_ready, is_stale) = (self.is_ready(), self.is_stale());
+        let deferral_count =
+            (self.sync.links.get(&id.link)).map_or(0, |link| link.schedule.deferral_count);
+        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            return Ok(false);
+        };
+        pull.remote_video_count = page.video_count;
+        let can_stream =
+            !pull.descent.has_streamed && local_count > page.video_count / DOWNLOAD_RATIO;
+        if is_large && (!has_turn || (can_stream && stream.is_some())) {
+            pull.descent.parents.push(Prefix::ROOT);
+            pull.descent.awaits_turn = !has_turn;
+            pull.descent.has_streamed |= has_turn;
+            pull.stream = stream.filter(|_| has_turn);
+            return Ok(false);
+        }
+        let is_partner_behind = page.is_behind && deferral_count < MAX_DEFERRAL_COUNT;
+        let should_defer = match is_ready {
+            true => is_large && !is_stale && (is_partner_behind || deferral_count == 0),
+            // A partner that is behind may lack what this peer showed before its start.
+            false => is_partner_behind && pull.won_count == 0,
+        };
+        if should_defer {
+            return Err(PullError::Deferred);
+        }
+        Ok(true)
+    }
+
+    fn request_references(&mut self, id: PullId, salt: Salt, prefixes: Vec<Prefix>) {
+        let request = Request::References {
+            salt,
+            prefixes: prefixes.clone(),
+        };
+        self.send_pull_request(id, request, move |peer, payload| {
+            let lists: ReferenceLists = decode(&payload)?;
+            let is_bounded = |list: &Vec<Reference>| list.len() <= MAX_REFERENCES_PER_PREFIX;
+            check_response(
+                lists.len() == prefixes.len() && lists.iter().flatten().all(is_bounded),
+                "references",
+            )?;
+            let Some(pull) = peer.sync.pulls.get_mut(&id) else {
+                return Ok(());
+            };
+            let mut listed = Vec::new();
+            for (prefix, list) in prefixes.into_iter().zip(lists) {
+                match list {
+                    Some(list) => listed.push((prefix, list)),
+                    None if prefix.has_children() => {
+                        pull.descent.listings.extend(prefix.list_children());
+                    }
+                    None => pull.ranges.push_back(prefix.get_keys()),
+                }
+            }
+            peer.enqueue_unknown_references(id, salt, listed);
+            Ok(())
+        });
+    }
+
+    /// Queues the listed versions that are not the local winners, with one read for each prefix.
+    fn enqueue_unknown_references(
+        &mut self,
+        id: PullId,
+        salt: Salt,
+        listed: Vec<(Prefix, Vec<Reference>)>,
+    ) {
+        self.run_pull_job(
+            id,
+            move |reader| {
+                let mut unknown = Vec::new();
+                for (prefix, list) in listed {
+                    let winners =
+                        reader.list_winners(prefix.get_keys(), MAX_REFERENCES_PER_PREFIX)?;
+                    let local: Vec<_> =
+                        winners.iter().map(|own| salt.make_reference(own)).collect();
+                    unknown.extend(list.into_iter().filter(|remote| !local.contains(remote)));
+                }
+                Ok::<_, PullError>(unknown)
+            },
+            move |peer, unknown| {
+                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
+                    pull.references.extend(unknown?);
+                }
+                Ok(())
+            },
+        );
+    }
+}
+
+/// Takes from the end, so that the descent is depth-first and its queues stay short.
+fn take_prefixes(prefixes: &mut Vec<Prefix>) -> Vec<Prefix> {
+    prefixes.split_off(prefixes.len().saturating_sub(MAX_PREFIXES_PER_REQUEST))
+}

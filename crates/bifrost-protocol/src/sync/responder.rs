@@ -1,0 +1,219 @@
+//! Computes the response to one request, in a job.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bifrost_record::{Edit, RoleTable, Validity, VerifiedEdit, VideoKey, encode};
+use postcard::experimental::serialized_size;
+
+use super::message::{
+    ChangePage, ChangeStart, FetchItem, FingerprintPage, HeldVersion, MAX_CHANGES_PER_PAGE,
+    MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
+    ReferenceLists, Request, Served,
+};
+use super::prefix::{Prefix, Salt, ShortHash};
+use crate::packing::PackedEdit;
+use crate::store::{StoreError, StoreReader};
+
+/// Limit on the versions that are read to find a base. An older one has little text in common.
+const MAX_BASE_DEPTH: u64 = 32;
+/// Versions read beyond the difference of the edit numbers, for concurrent edits that lost.
+const BASE_DEPTH_MARGIN: u64 = 4;
+
+/// What is served in place of winners that are no longer valid.
+pub(super) type Replacements = BTreeMap<VideoKey, VerifiedEdit>;
+
+/// What a job needs in order to answer one request.
+pub(super) struct Responder {
+    pub reader: Arc<dyn StoreReader>,
+    pub roles: Arc<RoleTable>,
+    pub unix_ms: u64,
+    pub is_behind: bool,
+    pub use_deltas: bool,
+    /// `None` on the first attempt, which is repeated if it finds `invalid_winners`.
+    pub replacements: Option<Replacements>,
+    pub invalid_winners: Vec<VerifiedEdit>,
+    /// Winners that failed their checksum while the request was answered.
+    pub corrupt_keys: Vec<VideoKey>,
+}
+
+impl Responder {
+    /// Returns the payload of the response.
+    pub fn answer_request(&mut self, request: &Request) -> Result<Vec<u8>, StoreError> {
+        Ok(match request {
+            Request::Fingerprints { salt, parents } => {
+                encode(&self.list_fingerprints(*salt, parents))
+            }
+            Request::References { salt, prefixes } => {
+                encode(&self.list_references(*salt, prefixes)?)
+            }
+            Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
+            Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
+            Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
+            Request::Changes {
+                salt,
+                start,
+                catalog,
+            } => encode(&self.list_changes(*salt, *start, *catalog)?),
+        })
+    }
+
+    fn list_fingerprints(&self, salt: Salt, parents: &[Prefix]) -> FingerprintPage {
+        let position = self.reader.get_last_position();
+        let hash_children = |parent: &Prefix| {
+            let children: Vec<_> = parent.list_children().collect();
+            std::array::from_fn(|index| {
+                salt.hash_fingerprint(children[index].get_fingerprint(&*self.reader))
+            })
+        };
+        FingerprintPage {
+            video_count: Prefix::ROOT.get_fingerprint(&*self.reader).count,
+            position,
+            is_behind: self.is_behind,
+            children: parents.iter().map(hash_children).collect(),
+        }
+    }
+
+    fn list_references(
+        &self,
+        salt: Salt,
+        prefixes: &[Prefix],
+    ) -> Result<ReferenceLists, StoreError> {
+        let list_prefix = |prefix: &Prefix| {
+            let limit = MAX_REFERENCES_PER_PREFIX + 1;
+            let winners = self.reader.list_winners(prefix.get_keys(), limit)?;
+            let references = winners.iter().map(|winner| salt.make_reference(winner));
+            Ok((winners.len() < limit).then(|| references.collect()))
+        };
+        prefixes.iter().map(list_prefix).collect()
+    }
+
+    fn list_changes(
+        &self,
+        salt: Salt,
+        start: ChangeStart,
+        catalog: ShortHash,
+    ) -> Result<ChangePage, StoreError> {
+        let last_position = self.reader.get_last_position();
+        let is_equal =
+            salt.hash_fingerprint(Prefix::ROOT.get_fingerprint(&*self.reader)) == catalog;
+        let after_position = match start {
+            _ if is_equal => last_position,
+            ChangeStart::AfterPosition(position) => position.min(last_position),
+            ChangeStart::Age { seconds } => {
+                let unix_ms = self.unix_ms.saturating_sub(seconds.saturating_mul(1000));
+                self.reader.find_position(unix_ms)?
+            }
+        };
+        let changes = (self.reader).list_changes(after_position, MAX_CHANGES_PER_PAGE)?;
+        let winners = changes.iter().map(|change| &change.winner);
+        Ok(ChangePage {
+            references: winners.map(|winner| salt.make_reference(winner)).collect(),
+            position: changes.last().map_or(last_position, |last| last.position),
+        })
+    }
+
+    fn list_edits(&mut self, salt: Salt, items: &[FetchItem]) -> Result<Vec<Served>, StoreError> {
+        let list_matches = |item: &FetchItem| self.reader.list_winners(item.key.get_keys(), 2);
+        let matches = items.iter().map(list_matches);
+        let matches = matches.collect::<Result<Vec<_>, _>>()?;
+        let keys: Vec<_> = matches.iter().flatten().map(|winner| winner.key).collect();
+        self.reader.prefetch_winners(&keys);
+
+        let mut answers = Vec::new();
+        let mut byte_count = 0;
+        for (item, winners) in items.iter().zip(matches) {
+            let answer = match winners[..] {
+                [] => Served::NotNewer,
+                [winner] => match self.read_served_winner(winner.key)? {
+                    Some(winner) => self.pack_winner(salt, &winner, item.held),
+                    None => Served::NotNewer,
+                },
+                _ => Served::Ambiguous,
+            };
+            byte_count += serialized_size(&answer).unwrap_or(0);
+            answers.push(answer);
+            if byte_count >= RESPONSE_TARGET_BYTES {
+                break;
+            }
+        }
+        Ok(answers)
+    }
+
+    fn pack_winner(&self, salt: Salt, winner: &VerifiedEdit, held: Option<HeldVersion>) -> Served {
+        if held.is_some_and(|held| held.is_at_least(&HeldVersion::from_edit(salt, winner))) {
+            return Served::NotNewer;
+        }
+        let held = held.filter(|_| self.use_deltas);
+        let base = held.and_then(|held| self.find_base(salt, winner, held));
+        let packed = Box::new(PackedEdit::pack(winner, base.as_ref(), Some(&self.roles)));
+        match base {
+            Some(_) => Served::Delta(packed),
+            None => Served::Whole(packed),
+        }
+    }
+
+    /// Finds the version `held` in the history of `winner`'s video. A read error only costs bytes.
+    fn find_base(
+        &self,
+        salt: Salt,
+        winner: &VerifiedEdit,
+        held: HeldVersion,
+    ) -> Option<VerifiedEdit> {
+        let is_held = |version: &VerifiedEdit| {
+            version.key() == winner.key() && HeldVersion::from_edit(salt, version) == held
+        };
+        let distance = held.get_distance(&HeldVersion::from_edit(salt, winner));
+        let parent = winner
+            .parent()
+            .filter(|_| distance.is_none_or(|distance| distance == 1));
+        let parent = parent.and_then(|id| self.reader.get_edit(&id).ok()?);
+        parent.filter(is_held).or_else(|| {
+            let depth =
+                distance.unwrap_or(BASE_DEPTH_MARGIN).min(MAX_BASE_DEPTH) + BASE_DEPTH_MARGIN;
+            let versions = self.reader.list_versions(winner.key(), depth as usize);
+            versions.ok()?.into_iter().find(is_held)
+        })
+    }
+
+    fn list_range(&mut self, keys: RangeInclusive<VideoKey>) -> Result<RangePage, StoreError> {
+        let winners = self.reader.list_winners(keys, MAX_EDITS_PER_REQUEST + 1)?;
+        let keys: Vec<_> = winners.iter().map(|winner| winner.key).collect();
+        self.reader.prefetch_winners(&keys);
+        let mut page = RangePage {
+            edits: Vec::new(),
+            next_key: None,
+        };
+        let mut byte_count = 0;
+        for (index, key) in keys.into_iter().enumerate() {
+            if byte_count >= RESPONSE_TARGET_BYTES || index == MAX_EDITS_PER_REQUEST {
+                page.next_key = Some(key);
+                break;
+            }
+            if let Some(winner) = self.read_served_winner(key)? {
+                byte_count += serialized_size(&*winner).unwrap_or(0);
+                page.edits.push(Edit::clone(&winner));
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns the winner of `key` as neighbors receive it. Every served winner passes through here.
+    fn read_served_winner(&mut self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError> {
+        match self.reader.get_winner(key) {
+            Err(StoreError::Corrupt(_)) => {
+                self.corrupt_keys.push(key);
+                Ok(None)
+            }
+            Ok(Some(winner)) if self.roles.check_edit(&winner) != Validity::Valid => {
+                let Some(replacements) = &self.replacements else {
+                    self.invalid_winners.push(winner);
+                    return Ok(None);
+                };
+                Ok(replacements.get(&key).cloned())
+            }
+            result => result,
+        }
+    }
+}

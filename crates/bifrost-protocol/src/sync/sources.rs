@@ -1,0 +1,218 @@
+//! Spreads a catch-up's transfers over several neighbors, and limits how many are in flight.
+//!
+//! Requests are stateless, so any neighbor can answer those that the partner's listing leads to.
+//! Nothing rests on such a *secondary source*: a further round with the partner finds what it
+//! left out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bifrost_record::VideoKey;
+use bytes::Bytes;
+
+use super::message::Request;
+use super::prefix::Reference;
+use super::pull::{PullError, PullId, Scope};
+use super::{SyncTimer, Timer};
+use crate::{Instant, LinkId, Peer};
+
+/// Steps in progress at first: about 400 KB, the bandwidth-delay product at 20 Mbit/s.
+const INITIAL_WINDOW: usize = 6;
+const MIN_WINDOW: usize = 2;
+/// 5 MB in flight fill 400 Mbit/s at a 100 ms round trip, and decode to about 12 MB.
+const MAX_WINDOW: usize = 48;
+/// The window grows with each response that takes less than this, and shrinks beyond twice this.
+const TARGET_LATENCY: Duration = Duration::from_millis(400);
+/// After this many rounds with secondary sources the partner is used alone, so that the pull ends.
+const MAX_PARALLEL_ROUND_COUNT: u32 = 2;
+/// The least wait for the last responses of secondary sources.
+const MIN_TAIL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What one request transfers.
+#[derive(Clone)]
+pub(super) enum Work {
+    References(Vec<Reference>),
+    Range(RangeInclusive<VideoKey>),
+}
+
+/// A pull's transfers in progress.
+pub(super) struct Sources {
+    window: usize,
+    /// The latency of the latest response.
+    latency: Duration,
+    transfer_count: u64,
+    /// Finished rounds in which secondary sources were used.
+    parallel_round_count: u32,
+    /// `transfer_count` when the last round ended.
+    previous_transfer_count: u64,
+    /// The unanswered requests to secondary sources, by transfer number.
+    secondary_transfers: BTreeMap<u64, (LinkId, Work)>,
+    /// Secondary sources that have been used.
+    used: BTreeSet<LinkId>,
+    /// Secondary sources that failed, or had too little of what was asked.
+    excluded: BTreeSet<LinkId>,
+}
+
+impl Default for Sources {
+    fn default() -> Self {
+        Self {
+            window: INITIAL_WINDOW,
+            latency: Duration::ZERO,
+            transfer_count: 0,
+            parallel_round_count: 0,
+            previous_transfer_count: 0,
+            secondary_transfers: BTreeMap::new(),
+            used: BTreeSet::new(),
+            excluded: BTreeSet::new(),
+        }
+    }
+}
+
+impl Sources {
+    /// Returns the limit on the pull's requests and jobs in progress.
+    pub fn get_window(&self) -> usize {
+        self.window
+    }
+
+    /// Sends no further request to the secondary source `link`.
+    pub fn exclude_source(&mut self, link: LinkId) {
+        self.excluded.insert(link);
+    }
+
+    /// Notes that the descent returns to the root.
+    pub fn end_round(&mut self) {
+        self.parallel_round_count += u32::from(self.transfer_count > self.previous_transfer_count);
+        self.previous_transfer_count = self.transfer_count;
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        self.latency = latency;
+        if latency < TARGET_LATENCY {
+            self.window = (self.window + 1).min(MAX_WINDOW);
+        } else if latency > 2 * TARGET_LATENCY {
+            self.window = (self.window - 1).max(MIN_WINDOW);
+        }
+    }
+}
+
+impl Peer {
+    /// Returns the least busy neighbor for the next transfer. Secondary sources serve only a
+    /// catch-up, and only if `is_bulk`.
+    pub(super) fn choose_source(&self, id: PullId, is_bulk: bool) -> LinkId {
+        let Some(pull) = self.sync.pulls.get(&id) else {
+            return id.link;
+        };
+        let sources = &pull.sources;
+        let is_parallel = is_bulk
+            && pull.is_catch_up
+            && pull.scope == Scope::Catalog
+            && sources.parallel_round_count < MAX_PARALLEL_ROUND_COUNT;
+        let active_count = 1 + sources.used.difference(&sources.excluded).count();
+        let is_secondary = |link: LinkId| {
+            is_parallel
+                && !sources.excluded.contains(&link)
+                && (sources.used.contains(&link)
+                    || active_count < self.config.sync.max_source_count)
+                && self.rank_partner(link) >= self.rank_partner(id.link).max((true, false))
+                && self.is_usable_partner(link)
+        };
+        // A neighbor without inbound links has few others to serve, so it is preferred.
+        let get_cost = |link: LinkId, request_count| {
+            let accepts_inbound = self
+                .links
+                .get(&link)
+                .is_some_and(|link| link.accepts_inbound());
+            (request_count, accepts_inbound, link != id.link)
+        };
+        let links = self.sync.links.iter();
+        links
+            .map(|(link, state)| (*link, state.requests.len()))
+            .filter(|(link, _)| *link == id.link || is_secondary(*link))
+            .min_by_key(|(link, request_count)| get_cost(*link, *request_count))
+            .map_or(id.link, |(link, _)| link)
+    }
+
+    /// Sends `request`, which asks for `work`, to `source`. If a secondary source gives no answer,
+    /// `work` is queued again and `handler` is not called.
+    pub(super) fn send_transfer_request(
+        &mut self,
+        id: PullId,
+        source: LinkId,
+        request: Request,
+        work: Work,
+        handler: impl FnOnce(&mut Self, Bytes) + Send + 'static,
+    ) {
+        let sent_at = self.now;
+        let handler = move |peer: &mut Self, payload| {
+            peer.record_transfer_latency(id, sent_at);
+            handler(peer, payload);
+            Ok::<_, PullError>(())
+        };
+        if source == id.link {
+            return self.send_pull_request(id, request, handler);
+        }
+        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            return;
+        };
+        pull.descent.needs_another_round = true;
+        let sources = &mut pull.sources;
+        sources.transfer_count += 1;
+        let number = sources.transfer_count;
+        sources.used.insert(source);
+        sources.secondary_transfers.insert(number, (source, work));
+        self.begin_step(id);
+        self.send_sync_request(source, request, move |peer, response| {
+            let pull = peer.sync.pulls.get_mut(&id);
+            let transfer = pull.and_then(|pull| pull.sources.secondary_transfers.remove(&number));
+            let Some((_, work)) = transfer else { return };
+            peer.finish_step(id, |peer| match response {
+                Ok(payload) => handler(peer, payload),
+                Err(_) => {
+                    peer.reassign_work(id, source, work);
+                    Ok(())
+                }
+            });
+        });
+    }
+
+    /// Takes back the work of secondary sources if a pull has only been waiting for them for a
+    /// while. Returns whether it did.
+    pub(super) fn abandon_slow_sources(&mut self, id: PullId) -> bool {
+        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            return false;
+        };
+        if pull.sources.secondary_transfers.len() < pull.step_count {
+            return false;
+        }
+        let deadline = pull.progress_at + MIN_TAIL_TIMEOUT.max(2 * pull.sources.latency);
+        if self.now < deadline {
+            self.advance_timer(Timer::Sync(SyncTimer::Resume), deadline - self.now);
+            return false;
+        }
+        pull.step_count = 0;
+        pull.progress_at = self.now;
+        for (source, work) in std::mem::take(&mut pull.sources.secondary_transfers).into_values() {
+            self.reassign_work(id, source, work);
+        }
+        true
+    }
+
+    /// Excludes the secondary source `source`, and queues its `work` again.
+    pub(super) fn reassign_work(&mut self, id: PullId, source: LinkId, work: Work) {
+        self.metrics.add("pull_transfers", "reassigned", 1);
+        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+            pull.sources.exclude_source(source);
+            match work {
+                Work::References(references) => pull.references.extend(references),
+                Work::Range(keys) => pull.ranges.push_front(keys),
+            }
+        }
+    }
+
+    fn record_transfer_latency(&mut self, id: PullId, sent_at: Instant) {
+        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+            pull.sources.record_latency(self.now - sent_at);
+        }
+    }
+}
