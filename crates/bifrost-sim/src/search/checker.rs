@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_protocol::Event;
 use bifrost_protocol::custody::SaveState;
 use bifrost_protocol::store::StoreReader;
-use bifrost_record::{Edit, EditId, PeerId, Validity, VerifiedEdit, VideoId};
+use bifrost_record::{Edit, EditId, PeerId, Role, Validity, VerifiedEdit, VideoId};
 use serde::Serialize;
 
 use super::Coverage;
@@ -368,8 +368,11 @@ impl Checker {
         let Some(holders) = holders else {
             // A crash may have lost the author's record of the edit, which ends its retries.
             let is_queued = simulation.get_peer(*author).has_queued_edits();
+            let roles = simulation.get_peer(*author).get_roles();
+            let unblocked_peers = (0..self.peers.len())
+                .filter(|index| roles.get_role(&simulation.get_peer_id(*index)) != Role::Blocked);
             let can_be_saved =
-                self.peers.len() > CUSTODIAN_COUNT && !self.has_reassigned_signer(edit);
+                unblocked_peers.count() > CUSTODIAN_COUNT && !self.has_reassigned_signer(edit);
             let is_stored = simulation.get_store(*author).has_durable_edit(edit);
             require!(
                 !(is_queued && is_stored && can_be_saved),

@@ -4,6 +4,7 @@
 //! edits and faults. A quiet phase follows, in which all peers run and must converge.
 
 mod checker;
+mod moderation;
 mod scenario;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

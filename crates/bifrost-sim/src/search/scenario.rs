@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_protocol::custody::{Change, EditRequest};
-use bifrost_record::{BlockTarget, Role};
+use bifrost_record::Role;
 use bifrost_reputation::Transfer;
 use bifrost_trace::network::SITE_COUNT;
 use clap::ValueEnum;
@@ -55,12 +55,18 @@ pub enum FaultKind {
     Membership,
     /// Appointing and removing moderators
     Roster,
+    /// Accepting and rejecting pending edits and proposals
+    Review,
+    /// Rolling back a key or the guest allowance, with or without a block
+    Rollback,
+    /// Restarting a peer with an invite for members
+    Invite,
 }
 
 pub(super) struct Scenario {
-    simulation: Simulation,
-    checker: Checker,
-    rng: ChaCha8Rng,
+    pub simulation: Simulation,
+    pub checker: Checker,
+    pub rng: ChaCha8Rng,
     fault_kinds: Vec<FaultKind>,
     video_count: u64,
     snapshots: BTreeMap<usize, Snapshot>,
@@ -177,7 +183,7 @@ impl Scenario {
         }
     }
 
-    fn log(&self, text: std::fmt::Arguments) {
+    pub fn log(&self, text: std::fmt::Arguments) {
         tracing::info!("at {} ms: {text}", self.simulation.get_time().as_millis());
     }
 }
@@ -343,6 +349,9 @@ impl Scenario {
                     [Role::Blocked, Role::Guest, Role::Member][variant - 1],
                 );
             }
+            (FaultKind::Review, _) => self.decide_review(variant > 0),
+            (FaultKind::Rollback, _) => self.start_rollback(index, variant),
+            (FaultKind::Invite, _) => self.invite_peer(index),
             (FaultKind::Roster, _) => {
                 let roles = [
                     Role::Moderator,
@@ -357,59 +366,6 @@ impl Scenario {
             }
         }
         Ok(())
-    }
-
-    /// Without `by_owner`, the roster does not change.
-    fn set_role(&mut self, by_owner: bool, target: usize, role: Role) {
-        let key = self.simulation.get_peer_id(target);
-        let issuer = if by_owner {
-            Some(0)
-        } else {
-            self.choose_moderator()
-        };
-        let Some(issuer) = issuer.filter(|issuer| self.simulation.is_active(*issuer)) else {
-            return;
-        };
-        if !by_owner
-            && self
-                .simulation
-                .get_peer(issuer)
-                .get_roles()
-                .is_moderator(&key)
-        {
-            return;
-        }
-        let result = self
-            .simulation
-            .call(issuer, |peer| peer.set_role(key, role));
-        self.log(format_args!(
-            "peer {issuer} gives peer {target} the role {role:?}: {result:?}"
-        ));
-        if result.is_ok() {
-            self.checker.record_role_change(key, role >= Role::Member);
-        }
-    }
-
-    fn toggle_guest_allowance(&mut self) {
-        let Some(issuer) = self.choose_moderator() else {
-            return;
-        };
-        let target = BlockTarget::GuestAllowance;
-        let result =
-            self.simulation
-                .call(issuer, |peer| match peer.get_roles().is_blocked(target) {
-                    true => peer.unblock_target(target),
-                    false => peer.block_target(target, "spam"),
-                });
-        self.log(format_args!(
-            "peer {issuer} toggles the guest allowance: {result:?}"
-        ));
-    }
-
-    fn choose_moderator(&mut self) -> Option<usize> {
-        (self.simulation.list_active_peers())
-            .filter(|index| self.simulation.get_peer(*index).check_moderator().is_ok())
-            .choose(&mut self.rng)
     }
 }
 
