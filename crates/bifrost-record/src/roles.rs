@@ -1,6 +1,6 @@
 //! The role table, a function of the set of authority records, and the validity of edits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,9 @@ pub struct RoleTable {
     digest: u128,
     /// Like `digest`, over the rosters and survivor lists alone.
     roster_digest: u128,
+    /// The result of `compute_role` for every key that a record names. Peers look up a role for
+    /// nearly every message. Nothing iterates over it, so its order has no effect.
+    role_cache: HashMap<PeerId, Role>,
 }
 
 impl RoleTable {
@@ -81,6 +84,7 @@ impl RoleTable {
             grant_counts: BTreeMap::new(),
             digest: 0,
             roster_digest: 0,
+            role_cache: HashMap::from([(owner, Role::Owner)]),
         }
     }
 
@@ -98,6 +102,7 @@ impl RoleTable {
             .map(|record| (record.id(), record))
             .collect();
         table.reapply_authorization();
+        table.rebuild_role_cache();
         table
     }
 
@@ -110,9 +115,18 @@ impl RoleTable {
             return Insertion::Unauthorized;
         }
         let affects_other_records = record.is_reserved_to_owner();
+        let target = self.find_target(&record);
         self.add_to_indexes(record);
         if affects_other_records {
             self.reapply_authorization();
+        }
+        match target {
+            _ if affects_other_records => self.rebuild_role_cache(),
+            Some(BlockTarget::Key(key)) => {
+                self.role_cache.insert(key, self.compute_role(&key));
+            }
+            Some(BlockTarget::Invite(_)) => self.rebuild_role_cache(),
+            Some(BlockTarget::GuestAllowance) | None => {}
         }
         Insertion::Added
     }
@@ -122,7 +136,9 @@ impl RoleTable {
         if record.is_reserved_to_owner() {
             record.get_signer() == self.owner
         } else {
-            self.is_moderator(&record.get_signer()) || self.survivors.contains(id)
+            // This also runs while a new roster is applied, before `role_cache` is rebuilt.
+            let signer = record.get_signer();
+            signer == self.owner || self.is_in_roster(&signer) || self.survivors.contains(id)
         }
     }
 
@@ -150,9 +166,15 @@ impl RoleTable {
 
     /// Returns the role of `peer`. An unknown key is a guest.
     pub fn get_role(&self, peer: &PeerId) -> Role {
+        let role = self.role_cache.get(peer).copied().unwrap_or(Role::Guest);
+        debug_assert_eq!(role, self.compute_role(peer));
+        role
+    }
+
+    fn compute_role(&self, peer: &PeerId) -> Role {
         if *peer == self.owner {
             Role::Owner
-        } else if self.is_moderator(peer) {
+        } else if self.is_in_roster(peer) {
             Role::Moderator
         } else if self.is_blocked(BlockTarget::Key(*peer))
             || self
@@ -175,7 +197,7 @@ impl RoleTable {
 
     /// Returns whether `peer` is a moderator or the owner.
     pub fn is_moderator(&self, peer: &PeerId) -> bool {
-        *peer == self.owner || self.get_moderators().contains(peer)
+        self.get_role(peer) >= Role::Moderator
     }
 
     /// Returns whether a block of `target` is in force.
@@ -318,6 +340,38 @@ impl RoleTable {
             .range((key, *ALL_RECORD_IDS.start())..=(key, *ALL_RECORD_IDS.end()))
             .map(|(_, id)| *id)
             .filter(|id| !self.revoked.contains(id))
+    }
+
+    fn is_in_roster(&self, peer: &PeerId) -> bool {
+        // `last_terms` rules out most keys without a scan of the roster.
+        self.last_terms.contains_key(peer) && self.get_moderators().contains(peer)
+    }
+
+    /// Returns the keys whose role a grant, a block or a revocation can change.
+    fn find_target(&self, record: &AuthorityRecord) -> Option<BlockTarget> {
+        let record = match record {
+            AuthorityRecord::Revocation(revocation) => {
+                self.records.get(&revocation.payload.record)?
+            }
+            record => record,
+        };
+        match record {
+            AuthorityRecord::Grant(grant) => Some(BlockTarget::Key(grant.payload.member)),
+            AuthorityRecord::Block(block) => Some(block.payload.target),
+            _ => None,
+        }
+    }
+
+    fn rebuild_role_cache(&mut self) {
+        let blocked_keys = self.blocks.iter().filter_map(|(target, _)| match target {
+            BlockTarget::Key(key) => Some(key),
+            _ => None,
+        });
+        let keys = (self.grants.iter().map(|(key, _)| key))
+            .chain(blocked_keys)
+            .chain(self.get_moderators())
+            .chain([&self.owner]);
+        self.role_cache = keys.map(|key| (*key, self.compute_role(key))).collect();
     }
 
     fn add_to_indexes(&mut self, record: VerifiedAuthority) {
