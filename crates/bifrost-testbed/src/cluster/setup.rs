@@ -9,7 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::seq::IteratorRandom;
 
 use super::{Cluster, ClusterOptions, disk, poll_until};
-use crate::client::PeerStatus;
+use crate::client::{ApiClient, PeerStatus, StatusCode, has_status};
 
 /// Peers that download the catalog or are polled at the same time.
 pub(crate) const SETUP_CONCURRENCY: usize = 64;
@@ -43,15 +43,9 @@ impl Cluster {
             .await?;
         let owner = cluster.start_peer(0).await?;
         cluster.wait_for_status(0, |_| true).await?;
-        for seeds in seeds.chunks(SEEDS_PER_IMPORT) {
-            let videos = seeds
-                .iter()
-                .map(|seed| (seed.video.as_str(), &seed.description));
-            owner
-                .import_videos(videos)
-                .await
-                .context("cannot import the seeds")?;
-        }
+        import_seeds(&owner, seeds)
+            .await
+            .context("cannot import the seeds")?;
         let video_count = seeds
             .iter()
             .map(|seed| &seed.video)
@@ -250,4 +244,30 @@ impl Cluster {
             .try_collect()
             .await
     }
+}
+
+/// The baseline commit has no `POST /v1/import`, so it gets one unprotected edit per seed.
+async fn import_seeds(owner: &ApiClient, seeds: &[Seed]) -> Result<()> {
+    if owner
+        .import_videos([])
+        .await
+        .is_err_and(|error| has_status(&error, StatusCode::NOT_FOUND))
+    {
+        for seed in seeds {
+            owner
+                .put_video(&seed.video, &seed.description, None, Duration::ZERO)
+                .await?;
+        }
+        return Ok(());
+    }
+    for seeds in seeds.chunks(SEEDS_PER_IMPORT) {
+        owner
+            .import_videos(
+                seeds
+                    .iter()
+                    .map(|seed| (seed.video.as_str(), &seed.description)),
+            )
+            .await?;
+    }
+    Ok(())
 }

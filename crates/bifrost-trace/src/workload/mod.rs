@@ -151,7 +151,11 @@ fn draw_arrival_times(
 fn generate_peers(options: &WorkloadOptions) -> Vec<PeerSpec> {
     let mut rng = create_rng(options.seed, Stream::Peers);
     let peer_count = options.peer_count;
-    let moderator_count = (peer_count / PEERS_PER_MODERATOR).max(1 + usize::from(peer_count >= 10));
+    let default_count = (peer_count / PEERS_PER_MODERATOR).max(1 + usize::from(peer_count >= 10));
+    let moderator_count = options
+        .moderator_count
+        .map_or(default_count, usize::from)
+        .min(peer_count);
     let guest_count = (peer_count as f64 * options.guest_share) as usize;
     let mut peers: Vec<_> = (0..peer_count + options.sybil_count)
         .map(|index| PeerSpec {

@@ -1,5 +1,6 @@
 //! Parameters of the workload generator.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
@@ -22,6 +23,9 @@ pub struct WorkloadOptions {
     /// Share of the honest peers that accept no inbound connection
     #[arg(long, default_value_t = 2.0 / 3.0)]
     pub outbound_only_share: f64,
+    /// Number of moderators [default: 1% of the honest peers, and at least 2 from 10 peers on]
+    #[arg(long = "moderators")]
+    pub moderator_count: Option<NonZeroUsize>,
     /// Share of the honest peers that are guests
     #[arg(long, default_value_t = 0.19)]
     pub guest_share: f64,
