@@ -28,6 +28,10 @@ pub const STORE_DIRECTORY_NAME: &str = "store";
 /// How far a subscriber may fall behind: over a minute of a burst of 3,000 edits a minute.
 const EVENT_CAPACITY: usize = 4096;
 
+/// Pushes queue by priority in the protocol, before the transport would drop them at random. The
+/// rest of the cap is for their packet headers, heartbeats and control messages.
+const PUSH_PERCENT_OF_UPLOAD_CAP: u64 = 70;
+
 /// How long a shutdown waits for staged writes. Nothing staged was acknowledged or shown.
 const STORE_CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -111,6 +115,10 @@ impl Node {
         let local_address = transport.get_local_address();
         let interface_address = resolve_wildcard(local_address);
         config.protocol.local_address = Some(interface_address);
+        if let Some(cap) = config.upload_bytes_per_second {
+            let push_rate = &mut config.protocol.broadcast.push_bytes_per_second;
+            *push_rate = (cap / 100 * PUSH_PERCENT_OF_UPLOAD_CAP).min(*push_rate);
+        }
         let needs_port_mapping = config.enable_port_mapping
             && config.protocol.advertised_address.is_none()
             && port_mapping::is_applicable(local_address, interface_address);
