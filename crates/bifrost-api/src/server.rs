@@ -8,6 +8,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::middleware;
 use axum::serve::ListenerExt;
 use bifrost_node::{NodeError, NodeHandle};
+use bifrost_qbittorrent::AdapterHandle;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,7 @@ pub enum ApiError {
 pub struct ApiListener {
     listener: tokio::net::TcpListener,
     endpoint: Endpoint,
+    qbittorrent_adapter: Option<AdapterHandle>,
 }
 
 impl ApiListener {
@@ -71,12 +73,18 @@ impl ApiListener {
         Ok(Self {
             listener,
             endpoint: Endpoint { url, token },
+            qbittorrent_adapter: None,
         })
     }
 
     /// Returns the URL and the token.
     pub fn get_endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    /// Makes the API report the status of `adapter`.
+    pub fn set_qbittorrent_adapter(&mut self, adapter: AdapterHandle) {
+        self.qbittorrent_adapter = Some(adapter);
     }
 
     /// Atomically writes [`ENDPOINT_FILE_NAME`] with mode 0600.
@@ -94,6 +102,7 @@ impl ApiListener {
         let state = ApiState::new(node, self.endpoint.token);
         let router = routes::create_router()
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .layer(axum::Extension(self.qbittorrent_adapter))
             .layer(middleware::from_fn_with_state(
                 state.clone(),
                 guard::check_request,

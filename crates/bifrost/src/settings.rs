@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::Context as _;
 use bifrost_node::{MIN_UPLOAD_BYTES_PER_SECOND, NodeConfig};
+use bifrost_qbittorrent::QbittorrentSettings;
 use bytesize::ByteSize;
 use serde::Deserialize;
 
@@ -13,7 +14,7 @@ use crate::exit_code::Failure;
 
 /// The optional settings file in the data directory.
 const CONFIG_FILE_NAME: &str = "config.toml";
-const DEFAULT_LISTEN_PORT: u16 = 7420;
+pub const DEFAULT_LISTEN_PORT: u16 = 7420;
 
 /// The settings that were given. `None` means the default.
 #[derive(Debug, Default, Deserialize, clap::Args)]
@@ -46,6 +47,9 @@ pub struct Settings {
     /// A level, or a list such as `info,bifrost_protocol=debug` [default: info]
     #[arg(long, value_name = "FILTER", env = "BIFROST_LOG")]
     pub log_filter: Option<String>,
+    /// Only in the file, because other users of the machine can see a password in an option.
+    #[arg(skip)]
+    pub qbittorrent: Option<QbittorrentSettings>,
 }
 
 /// How log records are written.
@@ -77,6 +81,7 @@ impl Settings {
             port_mapping: self.port_mapping.or(file.port_mapping),
             log_format: self.log_format.or(file.log_format),
             log_filter: self.log_filter.or(file.log_filter),
+            qbittorrent: file.qbittorrent,
         })
     }
 
@@ -113,6 +118,9 @@ impl Settings {
             && (address.ip().is_unspecified() || address.port() == 0)
         {
             return Err(format!("advertise is {address}, which no peer can dial"));
+        }
+        if let Some(settings) = &self.qbittorrent {
+            settings.check_values().map_err(|error| error.to_string())?;
         }
         if self.archive == Some(true) && self.history_limit.is_some() {
             return Err("archive keeps all history, so it excludes history_limit".to_owned());

@@ -19,6 +19,7 @@ mod import;
 mod invites;
 mod metrics;
 mod records;
+mod reputation;
 mod status;
 mod videos;
 
@@ -30,6 +31,7 @@ merge_routers! {
     invites,
     metrics,
     records,
+    reputation,
     status,
     videos,
 }

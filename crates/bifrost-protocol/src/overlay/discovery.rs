@@ -148,7 +148,7 @@ impl Peer {
         }
     }
 
-    pub(super) fn send_ping_probe(&mut self, address: SocketAddr) {
+    pub(crate) fn send_ping_probe(&mut self, address: SocketAddr) {
         let nonce = self.rng.next_u32();
         if let Some(entry) = self.overlay.book.entries.get_mut(&address) {
             entry.nonce = Some(nonce);
@@ -191,6 +191,7 @@ impl Peer {
                 self.complete_hole_punch(address);
             }
             Ok(Probe::Pong { nonce, load }) => {
+                self.handle_host_pong(address);
                 self.handle_pong_probe(address, u32::from_le_bytes(nonce), load)
             }
             Ok(Probe::Ping { .. }) | Err(_) => {}

@@ -13,8 +13,10 @@
 //! | `subscription` | remembering and forwarding what neighbors ask for |
 //! | `fetch` | moving one report from a holder to those that want it |
 //! | `storage` | the stored reports, within their size limits |
+//! | `hosts` | which peer runs at the IP address of a torrent client |
 
 mod fetch;
+mod hosts;
 mod log;
 mod publication;
 mod search;
@@ -31,6 +33,7 @@ use bifrost_reputation::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::hosts::HostIdentity;
 pub use self::log::{CreditedGuest, MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
 use crate::message::Violation;
 use crate::peer::Timer;
@@ -127,6 +130,7 @@ pub(crate) struct TransfersState {
     /// The full ids of the peers that uploaded to this one.
     uploaders: BTreeMap<ReporterKey, PeerId>,
     links: BTreeMap<LinkId, TransfersLink>,
+    hosts: hosts::HostTable,
     storage: storage::StorageState,
     publication: publication::PublicationState,
     search: search::SearchState,
@@ -178,6 +182,7 @@ impl Default for TransfersState {
             reputation: Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES),
             uploaders: BTreeMap::new(),
             links: BTreeMap::new(),
+            hosts: hosts::HostTable::default(),
             storage: storage::StorageState::default(),
             publication: publication::PublicationState::default(),
             search: search::SearchState::default(),
@@ -261,6 +266,7 @@ impl Peer {
 
     pub(crate) fn add_transfers_link(&mut self, link: LinkId) {
         self.transfers.links.entry(link).or_default();
+        self.bind_link_host(link);
         if self.transfers.storage.is_loaded {
             self.subscribe_on_new_link(link);
             self.place_replica(link);

@@ -5,6 +5,7 @@ mod cluster;
 mod completions;
 mod edit;
 mod key;
+mod reputation;
 mod run;
 mod setup;
 mod show;
@@ -40,6 +41,11 @@ define_commands! {
     Edit(edit::Edit),
     Fix(edit::Fix),
     Delete(edit::Delete),
+    Reputation(reputation::Reputation),
+    Guests(reputation::Guests),
+    Transfers(reputation::Transfers),
+    LogTransfer(reputation::LogTransfer),
+    Qbittorrent(reputation::Qbittorrent),
     Import(catalog::Import),
     Export(catalog::Export),
     Key(key::Key),

@@ -13,7 +13,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::Context;
 use crate::exit_code::Failure;
-use crate::settings::{LogFormat, Settings};
+use crate::settings::{DEFAULT_LISTEN_PORT, LogFormat, Settings};
 
 /// Limit on the threads for scans and searches. They start on demand, and end when idle.
 const MAX_BLOCKING_THREADS: usize = 4;
@@ -57,9 +57,14 @@ async fn run_peer(
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     let config = settings.create_node_config(data_directory)?;
-    let listener = ApiListener::bind(settings.get_api_address())?;
+    let mut listener = ApiListener::bind(settings.get_api_address())?;
     let node = Node::start(config)?;
     let handle = node.get_handle();
+    if let Some(settings) = settings.qbittorrent.clone() {
+        let adapter =
+            bifrost_qbittorrent::start_adapter(settings, handle.clone(), DEFAULT_LISTEN_PORT)?;
+        listener.set_qbittorrent_adapter(adapter);
+    }
     listener.write_endpoint_file(data_directory)?;
     tracing::info!(
         peer_id = %handle.peer_id(),

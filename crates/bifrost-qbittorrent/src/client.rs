@@ -1,0 +1,348 @@
+//! The calls of qBittorrent's Web API, with the logins of versions 4.x and 5.x.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use ureq::Agent;
+use ureq::http::{Response, StatusCode, header};
+
+use crate::QbittorrentSettings;
+use crate::meter::Bytes;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Allows the full list of about 50,000 torrents.
+const MAX_REPLY_BYTES: u64 = 128 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ClientError {
+    /// Never retry this: qBittorrent bans an address for an hour after 5 failed logins.
+    #[error(
+        "qBittorrent refused the credentials; correct them in config.toml and restart the peer"
+    )]
+    CredentialsRefused,
+    #[error(
+        "qBittorrent requires a login; set qbittorrent.password or qbittorrent.api_key in config.toml"
+    )]
+    CredentialsMissing,
+    #[error("qBittorrent has banned this address after failed logins")]
+    Banned,
+    #[error("qBittorrent answered {0}")]
+    UnexpectedStatus(StatusCode),
+    #[error("cannot reach qBittorrent: {0}")]
+    Transport(#[from] ureq::Error),
+    #[error("qBittorrent's reply is not the expected JSON: {0}")]
+    Malformed(#[from] serde_json::Error),
+}
+
+/// The reply of `sync/maindata`: what changed since the reply numbered `rid`.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct TorrentChanges {
+    rid: u64,
+    /// If true, torrents that are not listed no longer exist.
+    pub full_update: bool,
+    pub torrents: BTreeMap<String, TorrentChange>,
+    pub torrents_removed: Vec<String>,
+}
+
+/// The fields of one torrent that changed.
+#[derive(Default, Deserialize)]
+pub(crate) struct TorrentChange {
+    pub num_seeds: Option<i64>,
+    pub num_leechs: Option<i64>,
+    pub uploaded_session: Option<u64>,
+    pub downloaded_session: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct PeerList {
+    #[serde(default)]
+    peers: BTreeMap<String, PeerEntry>,
+}
+
+/// An I2P peer has no `ip` or `port`.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct PeerEntry {
+    ip: String,
+    port: u16,
+    uploaded: u64,
+    downloaded: u64,
+}
+
+pub(crate) struct Client {
+    agent: Agent,
+    settings: QbittorrentSettings,
+    /// `name=value`. The name is `SID` up to 5.1, then `QBT_SID_<port>`, and is configurable.
+    session_cookie: String,
+    last_reply_id: u64,
+}
+
+impl Client {
+    pub fn new(settings: QbittorrentSettings) -> Self {
+        let config = Agent::config_builder()
+            // Neither a proxy from the environment nor a redirect's target may see the credentials.
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_global(Some(REQUEST_TIMEOUT));
+        Self {
+            agent: config.build().into(),
+            settings,
+            session_cookie: String::new(),
+            last_reply_id: 0,
+        }
+    }
+
+    pub fn fetch_torrent_changes(&mut self) -> Result<TorrentChanges, ClientError> {
+        // After a failure the next request has the number 0, which asks for the full list.
+        let reply_id = std::mem::take(&mut self.last_reply_id).to_string();
+        let changes: TorrentChanges = self.fetch_json("sync/maindata", &[("rid", &reply_id)])?;
+        self.last_reply_id = changes.rid;
+        Ok(changes)
+    }
+
+    /// Returns the payload counters of each open connection of the torrent `hash`.
+    pub fn fetch_connections(
+        &mut self,
+        hash: &str,
+    ) -> Result<BTreeMap<SocketAddr, Bytes>, ClientError> {
+        // A session has one baseline for all torrents, so only full replies are usable.
+        let list: PeerList = match self
+            .fetch_json("sync/torrentPeers", &[("hash", hash), ("rid", "0")])
+        {
+            Err(ClientError::UnexpectedStatus(StatusCode::NOT_FOUND)) => return Ok(BTreeMap::new()),
+            result => result?,
+        };
+        let connections = list.peers.into_values().filter_map(|entry| {
+            let address =
+                SocketAddr::new(entry.ip.parse::<IpAddr>().ok()?.to_canonical(), entry.port);
+            Some((
+                address,
+                Bytes {
+                    uploaded_bytes: entry.uploaded,
+                    downloaded_bytes: entry.downloaded,
+                },
+            ))
+        });
+        Ok(connections.collect())
+    }
+
+    fn fetch_json<T: DeserializeOwned>(
+        &mut self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Result<T, ClientError> {
+        let mut response = self.send_get(path, query)?;
+        if response.status() == StatusCode::FORBIDDEN {
+            self.log_in()?;
+            response = self.send_get(path, query)?;
+        }
+        if !response.status().is_success() {
+            return Err(ClientError::UnexpectedStatus(response.status()));
+        }
+        let bytes = response
+            .body_mut()
+            .with_config()
+            .limit(MAX_REPLY_BYTES)
+            .read_to_vec()?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    fn send_get(
+        &mut self,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Result<Response<ureq::Body>, ClientError> {
+        let request = self
+            .agent
+            .get(self.make_url(path))
+            .query_pairs(query.iter().copied());
+        let request = match &self.settings.api_key {
+            Some(key) => request.header(header::AUTHORIZATION, format!("Bearer {key}")),
+            None => request.header(header::COOKIE, &self.session_cookie),
+        };
+        let response = request.call()?;
+        self.save_session_cookie(&response);
+        Ok(response)
+    }
+
+    fn log_in(&mut self) -> Result<(), ClientError> {
+        let password = match (&self.settings.password, &self.settings.api_key) {
+            (Some(password), _) => password,
+            (None, Some(_)) => return Err(ClientError::CredentialsRefused),
+            (None, None) => return Err(ClientError::CredentialsMissing),
+        };
+        let form = [
+            ("username", &self.settings.username),
+            ("password", password),
+        ];
+        let mut response = self
+            .agent
+            .post(self.make_url("auth/login"))
+            .send_form(form)?;
+        match response.status() {
+            StatusCode::UNAUTHORIZED => Err(ClientError::CredentialsRefused),
+            StatusCode::FORBIDDEN => Err(ClientError::Banned),
+            status if !status.is_success() => Err(ClientError::UnexpectedStatus(status)),
+            // Before 5.2, a wrong password gives status 200.
+            _ if response.body_mut().read_to_string()? == "Fails." => {
+                Err(ClientError::CredentialsRefused)
+            }
+            _ => {
+                self.save_session_cookie(&response);
+                Ok(())
+            }
+        }
+    }
+
+    /// Any reply can start a session: one does when qBittorrent bypasses authentication.
+    fn save_session_cookie(&mut self, response: &Response<ureq::Body>) {
+        let header = response
+            .headers()
+            .get(header::SET_COOKIE)
+            .and_then(|value| value.to_str().ok());
+        if let Some(cookie) = header.and_then(|text| text.split(';').next()) {
+            cookie.clone_into(&mut self.session_cookie);
+        }
+    }
+
+    fn make_url(&self, path: &str) -> String {
+        format!("{}/api/v2/{path}", self.settings.url.trim_end_matches('/'))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    const PASSWORD: &str = "a&b =c";
+
+    /// A loopback server with the login of qBittorrent 5.2. Each session allows two calls.
+    struct MockServer {
+        server: Arc<tiny_http::Server>,
+        login_count: Arc<AtomicUsize>,
+    }
+
+    impl MockServer {
+        fn start() -> Self {
+            let server = Arc::new(tiny_http::Server::http("127.0.0.1:0").unwrap());
+            let login_count = Arc::new(AtomicUsize::new(0));
+            let mock = Self {
+                server: server.clone(),
+                login_count: login_count.clone(),
+            };
+            std::thread::spawn(move || {
+                let mut remaining_call_count = 0;
+                for mut request in server.incoming_requests() {
+                    let body = std::io::read_to_string(request.as_reader()).unwrap();
+                    let has_header =
+                        |value: &str| request.headers().iter().any(|header| header.value == value);
+                    let reply = |status: u16, text: &str| {
+                        tiny_http::Response::from_string(text).with_status_code(status)
+                    };
+                    let response = if request.url() == "/api/v2/auth/login" {
+                        login_count.fetch_add(1, Ordering::Relaxed);
+                        remaining_call_count = 2;
+                        let cookie: tiny_http::Header =
+                            "Set-Cookie: QBT_SID_8080=x; HttpOnly".parse().unwrap();
+                        match body.replace("%20", "+") == "username=admin&password=a%26b+%3Dc" {
+                            true => reply(204, "").with_header(cookie),
+                            false => reply(401, "Unauthorized"),
+                        }
+                    } else if has_header("Bearer key")
+                        || has_header("QBT_SID_8080=x") && remaining_call_count > 0
+                    {
+                        remaining_call_count -= 1;
+                        reply(
+                            200,
+                            r#"{"peers": {
+                            "a": {"ip": "::ffff:127.0.0.2", "port": 1, "uploaded": 2, "downloaded": 3},
+                            "b.i2p": {"i2p_dest": "b.i2p", "uploaded": 4, "downloaded": 5}}}"#,
+                        )
+                    } else {
+                        reply(403, "Forbidden")
+                    };
+                    request.respond(response).unwrap();
+                }
+            });
+            mock
+        }
+
+        fn create_client(&self, password: Option<&str>, api_key: Option<&str>) -> Client {
+            Client::new(QbittorrentSettings {
+                url: format!("http://{}/", self.server.server_addr()),
+                password: password.map(str::to_owned),
+                api_key: api_key.map(str::to_owned),
+                ..QbittorrentSettings::default()
+            })
+        }
+    }
+
+    impl Drop for MockServer {
+        fn drop(&mut self) {
+            self.server.unblock();
+        }
+    }
+
+    #[test]
+    fn password_login_is_repeated_only_when_the_session_expires() {
+        let server = MockServer::start();
+        let mut client = server.create_client(Some(PASSWORD), None);
+        let expected_connections = [(
+            "127.0.0.2:1".parse().unwrap(),
+            Bytes {
+                uploaded_bytes: 2,
+                downloaded_bytes: 3,
+            },
+        )];
+        for _ in 0..4 {
+            assert_eq!(
+                client.fetch_connections("hash").unwrap(),
+                expected_connections.into()
+            );
+        }
+        assert_eq!(server.login_count.load(Ordering::Relaxed), 2);
+    }
+
+    #[test]
+    fn api_key_needs_no_login() {
+        let server = MockServer::start();
+        server
+            .create_client(None, Some("key"))
+            .fetch_connections("hash")
+            .unwrap();
+        assert_eq!(server.login_count.load(Ordering::Relaxed), 0);
+    }
+
+    #[test]
+    fn wrong_and_missing_credentials_are_told_apart() {
+        let server = MockServer::start();
+        let get_error = |password, api_key| {
+            server
+                .create_client(password, api_key)
+                .fetch_connections("hash")
+                .unwrap_err()
+        };
+        assert!(matches!(
+            get_error(Some("wrong"), None),
+            ClientError::CredentialsRefused
+        ));
+        assert!(matches!(
+            get_error(None, Some("wrong")),
+            ClientError::CredentialsRefused
+        ));
+        assert!(matches!(
+            get_error(None, None),
+            ClientError::CredentialsMissing
+        ));
+        assert_eq!(server.login_count.load(Ordering::Relaxed), 1);
+    }
+}

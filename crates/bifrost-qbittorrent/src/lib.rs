@@ -1,0 +1,16 @@
+//! Logs the transfers of a qBittorrent client in a bifrost peer.
+//!
+//! A thread polls the Web API (`client`), turns the counters of each connection into increments
+//! (`meter`), and logs those whose address belongs to exactly one peer (`attribution`). Whenever
+//! it is unclear whether bytes were counted before, they are left out.
+
+mod adapter;
+mod attribution;
+mod client;
+mod meter;
+mod settings;
+
+pub use adapter::{AdapterHandle, AdapterState, AdapterStatus, start_adapter};
+pub use attribution::Totals;
+pub use meter::Bytes;
+pub use settings::{QbittorrentSettings, SettingsError};
