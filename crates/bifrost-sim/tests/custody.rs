@@ -1,0 +1,414 @@
+//! Saving edits: acknowledgements, the choice of custodians, and what holders do on return.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bifrost_protocol::Channel;
+use bifrost_protocol::custody::{
+    BatchContent, Change, CustodyMessage, EditRequest, EditStatus, ImportOutcome, ImportRow,
+    SaveState, SubmitError, Visibility,
+};
+use bifrost_protocol::message::Message;
+use bifrost_record::{Edit, EditKind, Rate, Signature, VerifiedEdit};
+use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
+
+const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+const LONG_TIMEOUT: Duration = Duration::from_secs(120);
+
+fn start_simulation(blueprint: Blueprint) -> Simulation {
+    let mut simulation = Simulation::new(blueprint);
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(20));
+    simulation
+}
+
+fn create_request(video_number: u64, title: &str) -> EditRequest {
+    let change = Change::Replace {
+        title: title.to_owned(),
+        tags: Vec::new(),
+        synopsis: make_body(title).synopsis,
+    };
+    EditRequest::new(make_video(video_number), change)
+}
+
+fn submit_edit(simulation: &mut Simulation, author: usize, video_number: u64) -> VerifiedEdit {
+    let request = create_request(video_number, &format!("by {author}"));
+    simulation
+        .call(author, |peer| peer.submit_edit(request))
+        .unwrap()
+}
+
+fn get_status(simulation: &Simulation, index: usize, edit: &VerifiedEdit) -> Option<EditStatus> {
+    simulation
+        .get_peer(index)
+        .get_edit_status(&edit.id())
+        .unwrap()
+}
+
+fn is_saved(simulation: &Simulation, author: usize, edit: &VerifiedEdit) -> bool {
+    get_status(simulation, author, edit).unwrap().custody.state == SaveState::Saved
+}
+
+fn list_custodians(simulation: &Simulation, author: usize, edit: &VerifiedEdit) -> Vec<usize> {
+    let peers = get_status(simulation, author, edit)
+        .unwrap()
+        .custody
+        .acknowledged_by;
+    let mut indexes: Vec<_> = peers
+        .iter()
+        .map(|peer| simulation.find_index(peer).unwrap())
+        .collect();
+    indexes.sort_unstable();
+    indexes
+}
+
+/// Returns the custodians.
+fn wait_until_saved(
+    simulation: &mut Simulation,
+    timeout: Duration,
+    author: usize,
+    edit: &VerifiedEdit,
+) -> Vec<usize> {
+    simulation.wait_until(timeout, "the edit to be saved", |s| {
+        is_saved(s, author, edit)
+    });
+    list_custodians(simulation, author, edit)
+}
+
+/// Lets nothing but custody and link maintenance pass, so that only custodians learn of an edit.
+fn block_spreading(simulation: &mut Simulation) {
+    simulation
+        .set_filter(|_, message| matches!(message, Message::Custody(_) | Message::Overlay(_)));
+}
+
+#[test]
+fn edit_is_saved_after_one_round_trip_to_the_third_nearest_member() {
+    let mut simulation = start_simulation(Blueprint::with_members(1, 30).with_catalog(5));
+    let neighbors = simulation.get_peer(7).list_neighbors();
+    let mut round_trips: Vec<_> = neighbors
+        .iter()
+        .map(|neighbor| neighbor.round_trip)
+        .collect();
+    round_trips.sort_unstable();
+    let edit = submit_edit(&mut simulation, 7, 1);
+    let timeout = round_trips[2] + Duration::from_millis(20);
+    assert_eq!(
+        wait_until_saved(&mut simulation, timeout, 7, &edit).len(),
+        3
+    );
+    assert_eq!(simulation.get_counter(7, "custody_requests", "sent"), 3);
+    assert_eq!(
+        simulation.get_counter(7, "custody_requests", "resent_whole"),
+        0
+    );
+}
+
+#[test]
+fn no_peer_reports_an_edit_before_its_fsync() {
+    for full_peer in [1, 2] {
+        let mut simulation = start_simulation(Blueprint::with_members(2, 4));
+        simulation.set_disk_full(full_peer, true);
+        let edit = submit_edit(&mut simulation, 1, 0);
+        simulation.run_for(Duration::from_secs(30));
+        assert!(!is_saved(&simulation, 1, &edit));
+        assert_eq!(
+            list_custodians(&simulation, 1, &edit).contains(&2),
+            full_peer != 2
+        );
+        simulation.set_disk_full(full_peer, false);
+        assert_eq!(
+            wait_until_saved(&mut simulation, SHORT_TIMEOUT, 1, &edit),
+            [0, 2, 3]
+        );
+    }
+}
+
+#[test]
+fn silent_custodians_are_replaced() {
+    let mut simulation = start_simulation(Blueprint::with_members(3, 8));
+    let first_edit = submit_edit(&mut simulation, 1, 0);
+    let first_custodians = wait_until_saved(&mut simulation, SHORT_TIMEOUT, 1, &first_edit);
+    for custodian in &first_custodians {
+        simulation.pause(*custodian);
+    }
+    let edit = submit_edit(&mut simulation, 1, 1);
+    let custodians = wait_until_saved(&mut simulation, Duration::from_millis(600), 1, &edit);
+    assert!(
+        custodians
+            .iter()
+            .all(|index| !first_custodians.contains(index))
+    );
+}
+
+#[test]
+fn edits_are_saved_despite_packet_loss() {
+    let mut simulation = start_simulation(Blueprint::with_members(4, 4));
+    for index in 0..4 {
+        simulation.set_loss(index, 0.2);
+    }
+    let edits: Vec<_> = (0..100)
+        .map(|number| submit_edit(&mut simulation, 1, number))
+        .collect();
+    for edit in &edits {
+        assert_eq!(
+            wait_until_saved(&mut simulation, LONG_TIMEOUT, 1, edit),
+            [0, 2, 3]
+        );
+    }
+}
+
+#[test]
+fn queued_edits_are_retried_after_a_crash() {
+    let mut simulation = start_simulation(Blueprint::with_members(5, 4));
+    simulation.kill(3);
+    // More than fit in memory at once.
+    let edits: Vec<_> = (0..2500)
+        .map(|number| submit_edit(&mut simulation, 1, number))
+        .collect();
+    simulation.run_for(Duration::from_secs(20));
+    assert_eq!(list_custodians(&simulation, 1, &edits[0]), [0, 2]);
+    assert!(!is_saved(&simulation, 1, &edits[0]));
+    simulation.kill(1);
+    simulation.start(1);
+    simulation.start(3);
+    simulation.wait_until(LONG_TIMEOUT, "an empty outbox", |s| {
+        !s.get_peer(1).has_queued_edits()
+    });
+    assert!(edits.iter().all(|edit| is_saved(&simulation, 1, edit)));
+}
+
+#[test]
+fn edit_of_an_author_that_died_before_sending_spreads_on_its_return() {
+    let mut simulation = start_simulation(Blueprint::with_members(6, 10));
+    simulation.set_filter(|envelope, _| envelope.source != 1);
+    let edit = submit_edit(&mut simulation, 1, 0);
+    simulation.run_for(Duration::from_millis(100));
+    assert!(!is_saved(&simulation, 1, &edit));
+    simulation.kill(1);
+    simulation.clear_filter();
+    simulation.run_for(Duration::from_secs(24 * 3600));
+    simulation.start(1);
+    simulation.wait_until_shown(LONG_TIMEOUT, &edit);
+    wait_until_saved(&mut simulation, LONG_TIMEOUT, 1, &edit);
+}
+
+#[test]
+fn last_custodian_spreads_the_edit_of_a_member_and_of_a_guest() {
+    for author in [3, 11] {
+        let mut simulation = start_simulation(Blueprint::with_roles(7, 1, 10, 1));
+        block_spreading(&mut simulation);
+        let edit = submit_edit(&mut simulation, author, 0);
+        let custodians = wait_until_saved(&mut simulation, SHORT_TIMEOUT, author, &edit);
+        for index in custodians.iter().chain([&author]) {
+            simulation.kill(*index);
+        }
+        simulation.clear_filter();
+        simulation.run_for(Duration::from_secs(600));
+        assert!(
+            simulation
+                .list_active_peers()
+                .all(|index| get_status(&simulation, index, &edit).is_none())
+        );
+        simulation.start(custodians[2]);
+        simulation.wait_until(LONG_TIMEOUT, "the edit to spread", |s| {
+            (s.list_active_peers()).all(|index| {
+                s.get_shown(index, edit.video())
+                    .is_some_and(|shown| shown.id() == edit.id())
+            })
+        });
+    }
+}
+
+#[test]
+fn superseded_edit_reaches_the_archive_when_its_custodian_returns() {
+    let mut simulation = start_simulation(Blueprint::with_members(8, 9));
+    simulation.stop(0);
+    block_spreading(&mut simulation);
+    let edit = submit_edit(&mut simulation, 1, 0);
+    let custodians = wait_until_saved(&mut simulation, SHORT_TIMEOUT, 1, &edit);
+    for index in custodians.iter().chain([&1]) {
+        simulation.kill(*index);
+    }
+    simulation.clear_filter();
+    simulation.start(0);
+    simulation.wait_until_ready();
+    let successor = submit_edit(&mut simulation, 0, 0);
+    simulation.start(custodians[0]);
+    simulation.wait_until(LONG_TIMEOUT, "the deposit", |s| {
+        get_status(s, 0, &edit).is_some()
+    });
+    assert_eq!(
+        get_status(&simulation, 0, &edit).unwrap().visibility,
+        Visibility::Superseded
+    );
+    simulation.wait_until_shown(LONG_TIMEOUT, &successor);
+}
+
+#[test]
+fn guests_alone_do_not_save_an_edit_while_a_member_is_reachable() {
+    let mut simulation = start_simulation(Blueprint::with_roles(9, 1, 1, 6));
+    simulation.set_filter(|envelope, message| {
+        envelope.source != 0 || !matches!(message, Message::Custody(_))
+    });
+    let edit = submit_edit(&mut simulation, 1, 0);
+    simulation.run_for(Duration::from_secs(30));
+    assert!(!is_saved(&simulation, 1, &edit));
+    simulation.clear_filter();
+    assert!(wait_until_saved(&mut simulation, LONG_TIMEOUT, 1, &edit).contains(&0));
+}
+
+#[test]
+fn guests_share_one_custody_rate_that_spares_members_and_recovers() {
+    let mut simulation = start_simulation(Blueprint::with_roles(10, 1, 1, 3));
+    let edits: Vec<_> = (0..900)
+        .map(|number| submit_edit(&mut simulation, 2 + number as usize % 3, number))
+        .collect();
+    simulation.run_for(Duration::from_secs(5));
+    let retained_count = simulation.get_counter(0, "custody_edits", "retained");
+    assert!((300..=315).contains(&retained_count), "{retained_count}");
+    let member_edit = submit_edit(&mut simulation, 1, 1000);
+    wait_until_saved(&mut simulation, SHORT_TIMEOUT, 1, &member_edit);
+    simulation.run_for(Duration::from_secs(900));
+    assert!(edits.iter().enumerate().all(|(number, edit)| is_saved(
+        &simulation,
+        2 + number % 3,
+        edit
+    )));
+}
+
+#[test]
+fn forged_acknowledgement_does_not_count() {
+    let mut simulation = start_simulation(Blueprint::with_members(11, 4));
+    simulation.set_disk_full(3, true);
+    let edit = submit_edit(&mut simulation, 1, 0);
+    let signature = Signature([[9; 32]; 2]);
+    let forgery = CustodyMessage::Acknowledge {
+        batch: 0,
+        signature,
+    };
+    assert!(simulation.inject_message(3, 1, Channel::Control, forgery));
+    simulation.run_for(SHORT_TIMEOUT);
+    assert_eq!(list_custodians(&simulation, 1, &edit), [0, 2]);
+    assert!(!simulation.list_neighbors(1).contains(&3));
+}
+
+#[test]
+fn altered_edit_is_not_retained() {
+    let mut simulation = start_simulation(Blueprint::with_members(12, 4));
+    let community = simulation.get_community();
+    let edit = (simulation.get_identity(3))
+        .sign_edit(
+            &community,
+            make_video(0),
+            None,
+            EditKind::Ordinary,
+            make_body("a"),
+            1,
+        )
+        .unwrap();
+    let mut altered_edit = Edit::clone(&edit);
+    altered_edit.body.title.push('b');
+    let content = BatchContent::Whole(vec![altered_edit]);
+    assert!(simulation.inject_message(
+        3,
+        1,
+        Channel::Control,
+        CustodyMessage::Request { batch: 0, content }
+    ));
+    simulation.run_for(SHORT_TIMEOUT);
+    assert_eq!(get_status(&simulation, 1, &edit), None);
+    assert!(!simulation.list_neighbors(1).contains(&3));
+}
+
+#[test]
+fn loser_of_concurrent_edits_is_told_and_can_reapply() {
+    let mut simulation = start_simulation(Blueprint::with_members(13, 6).with_catalog(1));
+    let create_patch = |title: Option<&str>, tag: Option<&str>| {
+        let change = Change::Patch {
+            title: title.map(str::to_owned),
+            tags: tag.map(|tag| vec![tag.to_owned()]),
+            synopsis: None,
+        };
+        EditRequest::new(make_video(0), change)
+    };
+    simulation.partition(&[vec![1], vec![0, 2, 3, 4, 5]]);
+    let tag_patch = create_patch(None, Some("new tag"));
+    let loser = simulation
+        .call(1, |peer| peer.submit_edit(tag_patch.clone()))
+        .unwrap();
+    simulation.run_for(Duration::from_secs(60));
+    let winner = simulation
+        .call(2, |peer| {
+            peer.submit_edit(create_patch(Some("new title"), None))
+        })
+        .unwrap();
+    simulation.heal();
+    simulation.wait_until_shown(LONG_TIMEOUT, &winner);
+    wait_until_saved(&mut simulation, LONG_TIMEOUT, 1, &loser);
+    assert_eq!(
+        get_status(&simulation, 1, &loser).unwrap().visibility,
+        Visibility::Superseded
+    );
+    let stale_patch = EditRequest {
+        parent: Some(loser.id()),
+        ..tag_patch.clone()
+    };
+    let error = simulation
+        .call(1, |peer| peer.submit_edit(stale_patch))
+        .unwrap_err();
+    assert!(matches!(error, SubmitError::ParentConflict { .. }));
+    let merged = simulation
+        .call(1, |peer| peer.submit_edit(tag_patch))
+        .unwrap();
+    assert_eq!(
+        (&*merged.body.title, &*merged.body.tags[0]),
+        ("new title", "new tag")
+    );
+    simulation.wait_until_shown(SHORT_TIMEOUT, &merged);
+}
+
+#[test]
+fn member_paces_itself_to_its_grant() {
+    let mut blueprint = Blueprint::with_members(14, 4);
+    blueprint.policy.member_rate = Rate {
+        per_minute: 60,
+        burst: 5,
+    };
+    let mut simulation = start_simulation(blueprint);
+    for number in 0..5 {
+        submit_edit(&mut simulation, 1, number);
+    }
+    let result = simulation.call(1, |peer| peer.submit_edit(create_request(5, "a")));
+    let Err(SubmitError::RateLimited(delay)) = result else {
+        panic!("expected a rate limit, got {result:?}");
+    };
+    simulation.run_for(delay);
+    submit_edit(&mut simulation, 1, 5);
+}
+
+#[test]
+fn import_without_neighbors_is_saved_in_batches_once_they_return() {
+    let mut simulation = start_simulation(Blueprint::with_members(15, 5));
+    (1..5).for_each(|index| simulation.stop(index));
+    let create_row = |number| ImportRow {
+        video: make_video(number),
+        title: format!("video {number}"),
+        tags: None,
+        synopsis: None,
+    };
+    for first_number in (0..20_000).step_by(200) {
+        let rows: Arc<[_]> = (first_number..first_number + 200).map(create_row).collect();
+        simulation.call(0, |peer| {
+            peer.import_rows(rows, 0, false, |_, result| {
+                assert_eq!(result, Ok(vec![ImportOutcome::Created; 200]));
+            });
+        });
+        simulation.run_for(Duration::from_millis(100));
+    }
+    (1..5).for_each(|index| simulation.start(index));
+    simulation.wait_until(LONG_TIMEOUT, "custody and convergence", |s| {
+        !s.get_peer(0).has_queued_edits() && s.is_converged()
+    });
+    assert_eq!(simulation.get_counter(0, "own_edits", "saved"), 20_000);
+    assert_eq!(simulation.get_counter(0, "custody_requests", "sent"), 300);
+}
