@@ -9,7 +9,7 @@ use bifrost_protocol::custody::{
     SaveState, SubmitError, Visibility,
 };
 use bifrost_protocol::message::Message;
-use bifrost_record::{Edit, EditKind, Rate, Signature, VerifiedEdit};
+use bifrost_record::{Edit, EditKind, Rate, Role, Signature, VerifiedEdit};
 use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
 
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -163,7 +163,10 @@ fn queued_edits_are_retried_after_a_crash() {
     simulation.kill(3);
     // More than fit in memory at once.
     let edits: Vec<_> = (0..2500)
-        .map(|number| submit_edit(&mut simulation, 1, number))
+        .map(|number| {
+            simulation.run_for(Duration::from_millis(1));
+            submit_edit(&mut simulation, 1, number)
+        })
         .collect();
     simulation.run_for(Duration::from_secs(20));
     assert_eq!(list_custodians(&simulation, 1, &edits[0]), [0, 2]);
@@ -192,31 +195,70 @@ fn edit_of_an_author_that_died_before_sending_spreads_on_its_return() {
     wait_until_saved(&mut simulation, LONG_TIMEOUT, 1, &edit);
 }
 
-#[test]
-fn last_custodian_spreads_the_edit_of_a_member_and_of_a_guest() {
-    for author in [3, 11] {
-        let mut simulation = start_simulation(Blueprint::with_roles(7, 1, 10, 1));
-        block_spreading(&mut simulation);
-        let edit = submit_edit(&mut simulation, author, 0);
-        let custodians = wait_until_saved(&mut simulation, SHORT_TIMEOUT, author, &edit);
-        for index in custodians.iter().chain([&author]) {
-            simulation.kill(*index);
-        }
-        simulation.clear_filter();
-        simulation.run_for(Duration::from_secs(600));
-        assert!(
-            simulation
-                .list_active_peers()
-                .all(|index| get_status(&simulation, index, &edit).is_none())
-        );
-        simulation.start(custodians[2]);
-        simulation.wait_until(LONG_TIMEOUT, "the edit to spread", |s| {
-            (s.list_active_peers()).all(|index| {
-                s.get_shown(index, edit.video())
-                    .is_some_and(|shown| shown.id() == edit.id())
-            })
-        });
+/// Saves an edit that no other peer learns of, kills its holders, and starts one custodian again.
+fn restart_last_custodian(author: usize) -> (Simulation, VerifiedEdit) {
+    let mut simulation = start_simulation(Blueprint::with_roles(7, 1, 10, 1));
+    simulation.stop(0);
+    block_spreading(&mut simulation);
+    let edit = submit_edit(&mut simulation, author, 0);
+    let custodians = wait_until_saved(&mut simulation, SHORT_TIMEOUT, author, &edit);
+    for index in custodians.iter().chain([&author]) {
+        simulation.kill(*index);
     }
+    simulation.clear_filter();
+    simulation.start(0);
+    simulation.run_for(Duration::from_secs(600));
+    assert!(
+        simulation
+            .list_active_peers()
+            .all(|index| get_status(&simulation, index, &edit).is_none())
+    );
+    simulation.start(custodians[2]);
+    (simulation, edit)
+}
+
+#[test]
+fn last_custodian_spreads_the_edit_of_a_member() {
+    let (mut simulation, edit) = restart_last_custodian(3);
+    simulation.wait_until_shown(LONG_TIMEOUT, &edit);
+}
+
+#[test]
+fn last_custodian_offers_an_unendorsed_edit_for_review() {
+    let (mut simulation, edit) = restart_last_custodian(11);
+    simulation.wait_until(LONG_TIMEOUT, "the review queue", |s| {
+        let page = s
+            .get_peer(0)
+            .list_review_queue(Default::default(), 0, 10)
+            .unwrap();
+        page.items.iter().any(|item| item.edit.id() == edit.id())
+    });
+}
+
+#[test]
+fn pending_edit_is_shown_once_its_author_becomes_a_member() {
+    let mut blueprint = Blueprint::with_roles(16, 1, 4, 1);
+    blueprint.policy.guest_allowance = Rate {
+        per_minute: 0,
+        burst: 0,
+    };
+    let mut simulation = start_simulation(blueprint);
+    let edit = submit_edit(&mut simulation, 5, 0);
+    wait_until_saved(&mut simulation, SHORT_TIMEOUT, 5, &edit);
+    simulation.run_for(Duration::from_secs(600));
+    assert_eq!(
+        get_status(&simulation, 5, &edit).unwrap().visibility,
+        Visibility::Pending
+    );
+    assert_eq!(simulation.get_shown(5, edit.video()), None);
+    simulation
+        .call(0, |peer| peer.set_role(edit.author(), Role::Member))
+        .unwrap();
+    simulation.wait_until_shown(SHORT_TIMEOUT, &edit);
+    assert_eq!(
+        get_status(&simulation, 5, &edit).unwrap().visibility,
+        Visibility::Shown
+    );
 }
 
 #[test]
@@ -410,5 +452,7 @@ fn import_without_neighbors_is_saved_in_batches_once_they_return() {
         !s.get_peer(0).has_queued_edits() && s.is_converged()
     });
     assert_eq!(simulation.get_counter(0, "own_edits", "saved"), 20_000);
-    assert_eq!(simulation.get_counter(0, "custody_requests", "sent"), 300);
+    // Three for each of 100 batches; a link that closes repeats its outstanding requests.
+    let request_count = simulation.get_counter(0, "custody_requests", "sent");
+    assert!((300..400).contains(&request_count), "{request_count}");
 }

@@ -32,6 +32,10 @@ pub(super) fn read_rows(
         if bytes.is_empty() {
             break;
         }
+        if line == 1 && bytes.trim_ascii_start().starts_with(b"[") {
+            let message = "the file is a JSON array; expected one object per line, which `jq -c '.[]'` produces".to_owned();
+            return Err(FileError::Malformed { line, message });
+        }
         let should_continue = if bytes.len() > MAX_ROW_BYTES && !bytes.ends_with(b"\n") {
             input.skip_until(b'\n')?;
             visit(line, Err(format!("the line exceeds {MAX_ROW_BYTES} bytes")))

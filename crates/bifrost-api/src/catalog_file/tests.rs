@@ -128,6 +128,12 @@ fn ambiguous_files_are_refused_with_the_cause() {
 }
 
 #[test]
+fn json_array_gets_one_message() {
+    let error = read_all(Format::Jsonl, b"[\n  {\n  }\n]").unwrap_err();
+    assert!(error.to_string().contains("JSON array"), "{error}");
+}
+
+#[test]
 fn legacy_encodings_are_refused_not_garbled() {
     let bytes = [format!("video_id,title\n{ID},Caf").as_bytes(), b"\xe9\n"].concat();
     let rows = read_all(Format::Csv, &bytes).unwrap();
