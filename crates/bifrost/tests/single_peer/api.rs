@@ -16,7 +16,7 @@ fn requests_without_the_token_or_from_another_site_are_refused() {
     assert_eq!(mode & 0o777, 0o600);
     let authorization = peer.get_authorization();
     let valid_header = ("Authorization", authorization.as_str());
-    let cases: [(&[(&str, &str)], u16, &str); 6] = [
+    let cases: [(&[_], _, _); 6] = [
         (&[], 401, "token"),
         (&[("Authorization", "Bearer ")], 401, "token"),
         (&[("Authorization", &authorization[..70])], 401, "token"),
