@@ -69,7 +69,7 @@ pub enum StoreError {
     /// Stored bytes do not match their checksum.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
-    #[error("the store cannot be read: {0}")]
+    #[error("store I/O failed: {0}")]
     Io(String),
 }
 

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bifrost_protocol::store::{MetadataEntry, StoreError, Table};
-use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
+use bifrost_protocol::store::{Fingerprint, MetadataEntry, StoreError, Table};
+use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey, encode};
 
 use crate::staging::Shared;
 
@@ -45,8 +45,16 @@ pub struct StoreMetrics {
     pub commit_duration_us: u64,
     pub durable_write_count: u64,
     pub write_error_count: u64,
+    pub checkpoint_count: u64,
+    pub cleaned_segment_count: u64,
+    pub index_rebuild_count: u64,
+    pub maintenance_error_count: u64,
+    /// The winners that a read found corrupt, and that await repair.
+    pub corrupt_winner_count: u64,
     pub staged_bytes: u64,
+    /// The disk space that counts against the history budget.
     pub history_bytes: u64,
+    /// The size of the log and its index.
     pub disk_bytes: u64,
     /// Why writes currently fail, such as a full disk.
     pub write_error: Option<String>,
@@ -60,6 +68,14 @@ impl StoreMetrics {
             ("store_commit_microseconds_total", self.commit_duration_us),
             ("store_durable_writes_total", self.durable_write_count),
             ("store_write_errors_total", self.write_error_count),
+            ("store_checkpoints_total", self.checkpoint_count),
+            ("store_cleaned_segments_total", self.cleaned_segment_count),
+            ("store_index_rebuilds_total", self.index_rebuild_count),
+            (
+                "store_maintenance_errors_total",
+                self.maintenance_error_count,
+            ),
+            ("store_corrupt_winners", self.corrupt_winner_count),
             ("store_staged_bytes", self.staged_bytes),
             ("store_history_bytes", self.history_bytes),
             ("store_disk_bytes", self.disk_bytes),
@@ -97,7 +113,12 @@ impl CatalogReader {
         after_key: Option<VideoKey>,
         limit: usize,
     ) -> Result<Vec<StoredEdit>, StoreError> {
-        self.shared.database.list_stored_winners(after_key, limit)
+        let Some(first_key) = after_key.map_or(Some(0), |key| key.0.checked_add(1)) else {
+            return Ok(Vec::new());
+        };
+        let keys = VideoKey(first_key)..=VideoKey(u128::MAX);
+        let winners = self.shared.database.list_winners(keys, limit)?;
+        self.read_winners(winners.iter().map(|winner| winner.key).collect())
     }
 
     /// Lists the newest `limit` current winners with a position below `before_position`, newest
@@ -107,7 +128,14 @@ impl CatalogReader {
         before_position: Option<u64>,
         limit: usize,
     ) -> Result<Vec<StoredEdit>, StoreError> {
-        (self.shared.database).list_recent_changes(before_position, limit)
+        let last_position = before_position.map_or(u64::MAX, |position| position.saturating_sub(1));
+        let changes = (self.shared.database).list_changes_backward(last_position, limit)?;
+        let mut winners =
+            self.read_winners(changes.iter().map(|change| change.winner.key).collect())?;
+        // A video may have changed again since it was listed.
+        let mut positions = changes.iter().map(|change| change.position);
+        winners.retain(|winner| positions.next() == Some(winner.position));
+        Ok(winners)
     }
 
     /// Returns one value.
@@ -127,17 +155,35 @@ impl CatalogReader {
 
     /// Returns the totals over all winners, without reading the disk.
     pub fn get_summary(&self) -> CatalogSummary {
-        self.shared.state.lock().summary
+        let state = self.shared.state.lock();
+        let Fingerprint { sum, count } = state.durable_fingerprints.total;
+        CatalogSummary {
+            video_count: state.durable_video_count,
+            winner_count: count,
+            catalog_digest: blake3::hash(&encode(&(sum, count))).into(),
+            last_position: state.durable_winner_position,
+        }
     }
 
     /// Returns the counters and gauges.
     pub fn get_metrics(&self) -> StoreMetrics {
-        let disk_bytes = self.shared.database.measure_disk_bytes();
+        let index_bytes = self.shared.database.get_index().get_disk_bytes();
+        let corrupt_winner_count = self.shared.database.corrupt_winners.lock().len() as u64;
         let state = self.shared.state.lock();
         StoreMetrics {
             staged_bytes: state.staged_bytes as u64,
-            disk_bytes,
+            disk_bytes: state.metrics.disk_bytes + index_bytes,
+            corrupt_winner_count,
             ..state.metrics.clone()
         }
+    }
+
+    fn read_winners(&self, keys: Vec<VideoKey>) -> Result<Vec<StoredEdit>, StoreError> {
+        let database = &self.shared.database;
+        database.prefetch_winners(&keys);
+        (keys
+            .into_iter()
+            .filter_map(|key| database.get_winner(key).transpose()))
+        .collect()
     }
 }

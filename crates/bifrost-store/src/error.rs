@@ -1,5 +1,6 @@
 //! The error types of this crate. Read errors are the protocol's [`StoreError`].
 
+use std::fmt::Display;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -41,18 +42,16 @@ impl OpenError {
     }
 }
 
-impl From<rusqlite::Error> for OpenError {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::Read(convert_sqlite_error(error))
+/// Classifies `error` as missing or malformed data, or as an I/O failure that may be temporary.
+pub(crate) fn convert_io_error(error: io::Error) -> StoreError {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match error.kind() {
+        InvalidData | NotFound | UnexpectedEof => StoreError::Corrupt(error.to_string()),
+        _ => StoreError::Io(error.to_string()),
     }
 }
 
-/// Classifies `error` as corruption or as an I/O failure.
-pub(crate) fn convert_sqlite_error(error: rusqlite::Error) -> StoreError {
-    use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
-    match error.sqlite_error_code() {
-        // An error without a code is a column of an unexpected type or size.
-        Some(DatabaseCorrupt | NotADatabase) | None => StoreError::Corrupt(error.to_string()),
-        Some(_) => StoreError::Io(error.to_string()),
-    }
+/// Reports a failure to decode stored bytes.
+pub(crate) fn convert_decode_error(error: impl Display) -> StoreError {
+    StoreError::Corrupt(error.to_string())
 }

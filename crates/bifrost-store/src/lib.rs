@@ -3,15 +3,29 @@
 //! [`open`] returns three views of one store. [`DiskStore`] goes to the protocol, which also reads
 //! its own staged writes. [`CatalogReader`] serves users, and sees durable state only.
 //! [`StoreHandle`] flushes and closes.
+//!
+//! Every record is a frame in an append-only log, which is the only source of truth. An LSM tree
+//! indexes the log, and can be rebuilt from it. `docs/storage.md` describes the files.
 
+mod appender;
 mod catalog_reader;
+mod cleaner;
 mod database;
+mod directory;
+mod engine;
 mod error;
+mod frame;
+mod index;
+mod log;
+mod maintenance;
+mod recovery;
 mod staged_reader;
 mod staging;
+mod totals;
+mod transaction;
+mod wal;
 mod writer;
 
-use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -23,12 +37,13 @@ pub use error::{FlushError, OpenError};
 pub use writer::{DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of another version is refused, and left unchanged.
-pub const STORE_FORMAT_VERSION: u32 = 1;
+pub const STORE_FORMAT_VERSION: u32 = 2;
 
 /// The budgets of a store.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// Limit on the stored size of superseded versions. The oldest are deleted first.
+    /// Limit on the disk space of superseded versions and other obsolete records. The most
+    /// recently superseded eighth of it is never deleted.
     pub history_budget_bytes: u64,
     /// The memory for writes that are not yet durable, above which new edits are refused.
     pub staged_budget_bytes: usize,
@@ -65,48 +80,14 @@ pub fn open(
     options: StoreOptions,
     on_durable: impl FnMut(WriteSequence) + Send + 'static,
 ) -> Result<OpenedStore, OpenError> {
-    let lock_file = lock_directory(directory)?;
-    let (database, database_writer) = database::open_database(directory, community, &options)?;
-    let shared = Arc::new(staging::Shared::new(database, &database_writer, options)?);
-    let handle = writer::start_writer(&shared, database_writer, lock_file, Box::new(on_durable))
+    let lock_file = directory::lock_directory(directory)?;
+    let format = directory::load_format(directory, community)?;
+    let shared = Arc::new(recovery::recover_store(directory, format, options)?);
+    let handle = writer::start_threads(&shared, lock_file, Box::new(on_durable))
         .map_err(|source| OpenError::from_io(directory, source))?;
     Ok(OpenedStore {
         store: DiskStore::new(&shared),
         reader: CatalogReader::new(shared),
         handle,
     })
-}
-
-/// Creates `directory`, and takes the lock that the operating system releases on process exit.
-fn lock_directory(directory: &Path) -> Result<File, OpenError> {
-    let convert_error = |source| OpenError::from_io(directory, source);
-    handle_file_size_signal().map_err(convert_error)?;
-    fs::create_dir_all(directory).map_err(convert_error)?;
-    // A new directory survives a power loss only once its parent is synchronized.
-    File::open(directory.join(".."))
-        .and_then(|parent| parent.sync_all())
-        .map_err(convert_error)?;
-    let lock_file = File::options()
-        .create(true)
-        .append(true)
-        .open(directory.join("lock"))
-        .map_err(convert_error)?;
-    match lock_file.try_lock() {
-        Ok(()) => Ok(lock_file),
-        Err(TryLockError::WouldBlock) => Err(OpenError::Locked(directory.to_owned())),
-        Err(TryLockError::Error(source)) => Err(convert_error(source)),
-    }
-}
-
-/// Makes a write past `RLIMIT_FSIZE` fail with `EFBIG`. By default `SIGXFSZ` ends the process.
-fn handle_file_size_signal() -> std::io::Result<()> {
-    #[cfg(unix)]
-    {
-        use std::sync::atomic::{AtomicBool, Ordering};
-        static IS_REGISTERED: AtomicBool = AtomicBool::new(false);
-        if !IS_REGISTERED.swap(true, Ordering::SeqCst) {
-            signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
-        }
-    }
-    Ok(())
 }

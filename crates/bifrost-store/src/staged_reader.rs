@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeInclusive;
 
 use bifrost_protocol::store::{
-    Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, StoreError, StoreReader,
-    Table, WinnerSummary, Write,
+    Change, Fingerprint, MetadataEntry, StoreError, StoreReader, Table, WinnerSummary, Write,
+    truncate_version,
 };
-use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
 
 use crate::staging::Shared;
 
@@ -20,6 +20,25 @@ impl StoreReader for Shared {
             return Ok(Some(edit.clone()));
         }
         Ok(self.database.get_winner(key)?.map(|stored| stored.edit))
+    }
+
+    fn prefetch_winners(&self, keys: &[VideoKey]) {
+        self.database.prefetch_winners(keys);
+    }
+
+    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Version>, StoreError> {
+        if let Some((_, edit)) = self.state.lock().winners.get(&key) {
+            return Ok(Some(truncate_version(edit.version())));
+        }
+        let entry = self.database.get_winner_entry(key)?;
+        Ok(entry.map(|entry| entry.version.to_version()))
+    }
+
+    fn list_corrupt_winners(&self) -> Vec<VideoKey> {
+        let mut keys = Vec::from_iter(std::mem::take(&mut *self.database.corrupt_winners.lock()));
+        // A failed read adds its key to the set again.
+        keys.retain(|key| matches!(self.get_winner(*key), Err(StoreError::Corrupt(_))));
+        keys
     }
 
     fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
@@ -76,17 +95,25 @@ impl StoreReader for Shared {
     }
 
     fn list_changes(&self, after_position: u64, limit: usize) -> Result<Vec<Change>, StoreError> {
-        let staged: BTreeMap<_, _> = (self.state.lock().winners.iter())
-            .map(|(key, (position, edit))| {
+        // Winners that are staged later are left out, so that no earlier position is skipped.
+        let (durable_position, staged) = {
+            let state = self.state.lock();
+            let convert_entry = |(key, (position, edit)): (&VideoKey, &(u64, VerifiedEdit))| {
                 let (position, winner) = (*position, WinnerSummary::from_edit(edit));
                 (*key, Change { position, winner })
-            })
-            .collect();
-        let stored_limit = limit.saturating_add(staged.len());
-        let mut changes = self.database.list_changes(after_position, stored_limit)?;
-        changes.retain(|change| {
-            (staged.get(&change.winner.key)).is_none_or(|newer| newer.position < change.position)
-        });
+            };
+            let staged: BTreeMap<_, _> = state.winners.iter().map(convert_entry).collect();
+            (state.durable_winner_position, staged)
+        };
+        let mut changes = Vec::new();
+        let mut cursor = after_position;
+        while changes.len() < limit && cursor < durable_position {
+            let page = self.database.list_changes(cursor, limit - changes.len())?;
+            cursor = page.last().map_or(u64::MAX, |change| change.position);
+            changes.extend(page.into_iter().filter(|change| {
+                change.position <= durable_position && !staged.contains_key(&change.winner.key)
+            }));
+        }
         changes.extend((staged.into_values()).filter(|change| change.position > after_position));
         changes.sort_unstable_by_key(|change| change.position);
         changes.truncate(limit);
@@ -94,32 +121,38 @@ impl StoreReader for Shared {
     }
 
     fn get_last_position(&self) -> u64 {
-        self.state.lock().last_winner_position
+        self.state.lock().staged_winner_position
     }
 
     fn find_position(&self, unix_ms: u64) -> Result<u64, StoreError> {
-        let staged_position = {
+        let (durable_position, staged_position) = {
             let state = self.state.lock();
-            let is_recent = |write: &Write| matches!(write, Write::Winner { unix_ms: written_ms, .. } if *written_ms >= unix_ms);
-            let first_recent = state.queue.iter().find(|staged| is_recent(&staged.write));
-            first_recent.map_or(state.last_winner_position, |staged| staged.position - 1)
+            let is_old = |write: &Write| match write {
+                Write::Winner {
+                    unix_ms: written_ms,
+                    ..
+                } => Some(*written_ms < unix_ms),
+                _ => None,
+            };
+            let last_old = (state.queue.iter())
+                .take_while(|staged| is_old(&staged.write) != Some(false))
+                .filter(|staged| is_old(&staged.write).is_some())
+                .last();
+            (
+                state.durable_winner_position,
+                last_old.map(|staged| staged.position),
+            )
         };
-        let stored_position = self.database.find_position(unix_ms)?;
-        Ok(stored_position.map_or(staged_position, |position| position.min(staged_position)))
+        staged_position.map_or_else(
+            || self.database.find_position(unix_ms, durable_position),
+            Ok,
+        )
     }
 
     fn get_fingerprint(&self, prefix_bits: u32, prefix: u32) -> Fingerprint {
         let state = self.state.lock();
-        if prefix_bits == 0 {
-            return state.catalog_fingerprint;
-        }
-        let shift = MAX_FINGERPRINT_PREFIX_BITS.saturating_sub(prefix_bits);
-        let Ok(first_bucket) = u16::try_from(u64::from(prefix) << shift) else {
-            return Fingerprint::default();
-        };
-        (state.fingerprints)
-            .range(first_bucket..=first_bucket | ((1 << shift) - 1))
-            .fold(Fingerprint::default(), |sum, (_, part)| sum.merge(*part))
+        let durable = state.durable_fingerprints.sum_prefix(prefix_bits, prefix);
+        durable.merge(state.staged_fingerprints.sum_prefix(prefix_bits, prefix))
     }
 
     fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
@@ -140,7 +173,8 @@ impl StoreReader for Shared {
             .take_while(|((entry_table, _), _)| *entry_table == table)
             .map(|((_, key), (_, value))| (key.clone(), value.clone()))
             .collect();
-        let stored_limit = limit.saturating_add(staged.len());
+        let deletion_count = staged.iter().filter(|(_, value)| value.is_none()).count();
+        let stored_limit = limit.saturating_add(deletion_count);
         let stored = self
             .database
             .list_metadata(table, first_key, stored_limit)?;

@@ -2,93 +2,120 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use bifrost_protocol::store::{Fingerprint, StoreError, Table, Write, WriteSequence};
+use bifrost_protocol::store::{Table, Write, WriteSequence};
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Condvar, Mutex};
 
-use crate::database::{Database, DatabaseWriter};
-use crate::{CatalogSummary, StoreMetrics, StoreOptions};
+use crate::database::Database;
+use crate::engine::Engine;
+use crate::totals::{Fingerprints, Replacement};
+use crate::{StoreMetrics, StoreOptions};
 
+/// Positions skipped at each start, since a neighbor may know those of writes that a crash lost.
+const RESTART_POSITION_GAP: u64 = 1 << 16;
 /// The memory that a staged write takes beside its text: the header and the index entries.
 const STAGED_OVERHEAD_BYTES: usize = 800;
 
 type MetadataKey = (Table, Vec<u8>);
 
-/// What the writer thread, the protocol and the readers share.
+/// What the threads share. `engine` is locked before `state`, which is never held during I/O.
 pub(crate) struct Shared {
     pub database: Database,
     pub options: StoreOptions,
+    pub engine: Mutex<Engine>,
+    /// Used with `engine`.
+    pub checkpoint_started: Condvar,
     pub state: Mutex<State>,
     pub write_staged: Condvar,
     pub write_finished: Condvar,
+    pub maintenance_requested: Condvar,
 }
 
 #[derive(Clone)]
 pub(crate) struct StagedWrite {
     pub position: u64,
     pub write: Write,
+    /// What this write contributes to [`State::staged_fingerprints`].
+    replacement: Option<Replacement>,
 }
 
-/// Each index entry has the position of the write that made it.
+/// Each entry of `winners`, `edits` and `metadata` has the position of the write that made it.
+#[derive(Default)]
 pub(crate) struct State {
     pub queue: VecDeque<StagedWrite>,
     pub winners: BTreeMap<VideoKey, (u64, VerifiedEdit)>,
     pub edits: HashMap<EditId, (u64, VerifiedEdit)>,
     pub metadata: BTreeMap<MetadataKey, (u64, Option<Vec<u8>>)>,
-    pub fingerprints: BTreeMap<u16, Fingerprint>,
-    pub catalog_fingerprint: Fingerprint,
-    pub next_position: u64,
-    pub last_winner_position: u64,
+    /// The difference between the protocol's view and `durable_fingerprints`.
+    pub staged_fingerprints: Fingerprints,
+    pub durable_fingerprints: Fingerprints,
+    next_position: u64,
+    pub staged_winner_position: u64,
+    pub durable_winner_position: u64,
+    pub durable_video_count: u64,
     pub staged_bytes: usize,
     pub staged_sequence: WriteSequence,
     pub durable_sequence: WriteSequence,
+    /// Whether new edits must wait until the cleaner has restored the history budget.
+    pub is_over_budget: bool,
+    pub needs_maintenance: bool,
     pub is_closing: bool,
-    pub summary: CatalogSummary,
     pub metrics: StoreMetrics,
 }
 
 impl Shared {
     pub fn new(
         database: Database,
-        writer: &DatabaseWriter,
+        engine: Engine,
+        durable_fingerprints: Fingerprints,
         options: StoreOptions,
-    ) -> Result<Self, StoreError> {
-        let fingerprints = database.load_fingerprints()?;
-        let summary = writer.totals.get_summary();
-        let state = State {
-            queue: VecDeque::new(),
-            winners: BTreeMap::new(),
-            edits: HashMap::new(),
-            metadata: BTreeMap::new(),
-            catalog_fingerprint: (fingerprints.values().copied())
-                .fold(Fingerprint::default(), Fingerprint::merge),
-            fingerprints,
-            next_position: writer.totals.last_position + 1,
-            last_winner_position: summary.last_position,
-            staged_bytes: 0,
-            staged_sequence: WriteSequence(0),
-            durable_sequence: WriteSequence(0),
-            is_closing: false,
-            summary,
-            metrics: StoreMetrics::default(),
+    ) -> Self {
+        let mut state = State {
+            durable_fingerprints,
+            next_position: match engine.totals.last_position {
+                0 => 1,
+                last_position => last_position + RESTART_POSITION_GAP,
+            },
+            staged_winner_position: engine.totals.last_winner_position,
+            ..State::default()
         };
-        Ok(Self {
+        state.update_totals(&engine, &options);
+        Self {
             database,
             options,
+            engine: Mutex::new(engine),
+            checkpoint_started: Condvar::new(),
             state: Mutex::new(state),
             write_staged: Condvar::new(),
             write_finished: Condvar::new(),
-        })
+            maintenance_requested: Condvar::new(),
+        }
     }
 }
 
 impl State {
-    pub fn stage_write(&mut self, write: Write) -> WriteSequence {
+    /// Copies what readers need from the totals of `engine`.
+    pub fn update_totals(&mut self, engine: &Engine, options: &StoreOptions) {
+        self.durable_winner_position = engine.totals.last_winner_position;
+        self.durable_video_count = engine.totals.video_count;
+        self.metrics.history_bytes = engine.totals.sum_obsolete_bytes();
+        self.metrics.disk_bytes = engine.totals.sum_log_bytes();
+        let has_victim = crate::cleaner::select_victim(engine, options).is_some();
+        self.needs_maintenance |= has_victim;
+        self.is_over_budget = has_victim
+            && engine.is_history_limited == Some(true)
+            && self.metrics.history_bytes > options.history_budget_bytes;
+    }
+
+    pub fn stage_write(&mut self, write: Write, replacement: Option<Replacement>) -> WriteSequence {
+        if let Some(replacement) = replacement {
+            self.staged_fingerprints.add_replacement(replacement);
+        }
         let position = self.next_position;
         self.next_position += 1;
         if let Write::Winner { edit, .. } = &write {
             self.winners.insert(edit.key(), (position, edit.clone()));
-            self.last_winner_position = position;
+            self.staged_winner_position = position;
         }
         if let Some(edit) = get_written_edit(&write) {
             self.edits.insert(edit.id(), (position, edit.clone()));
@@ -97,15 +124,27 @@ impl State {
             (self.metadata).insert((*table, key.clone()), (position, value.clone()));
         }
         self.staged_bytes += estimate_staged_bytes(&write);
-        self.queue.push_back(StagedWrite { position, write });
+        self.queue.push_back(StagedWrite {
+            position,
+            write,
+            replacement,
+        });
         self.staged_sequence.0 += 1;
         self.staged_sequence
     }
 
     /// Removes the first `write_count` writes, which the database now holds.
     pub fn release_writes(&mut self, write_count: usize) {
-        for StagedWrite { position, write } in self.queue.drain(..write_count) {
+        for StagedWrite {
+            position,
+            write,
+            replacement,
+        } in self.queue.drain(..write_count)
+        {
             self.staged_bytes -= estimate_staged_bytes(&write);
+            if let Some(replacement) = replacement {
+                self.staged_fingerprints.subtract_replacement(replacement);
+            }
             if let Some(edit) = get_written_edit(&write) {
                 if (self.winners.get(&edit.key())).is_some_and(|entry| entry.0 == position) {
                     self.winners.remove(&edit.key());
@@ -133,7 +172,7 @@ fn get_written_edit(write: &Write) -> Option<&VerifiedEdit> {
     }
 }
 
-fn estimate_staged_bytes(write: &Write) -> usize {
+pub(crate) fn estimate_staged_bytes(write: &Write) -> usize {
     let content_bytes = match (write, get_written_edit(write)) {
         (_, Some(edit)) => {
             let tag_bytes: usize = edit.body.tags.iter().map(|tag| tag.len() + 32).sum();

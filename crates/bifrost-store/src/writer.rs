@@ -6,14 +6,28 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::store::{Store, StoreReader, WinnerSummary, Write, WriteSequence};
+use bifrost_protocol::store::{
+    Store, StoreError, StoreReader, WinnerSummary, Write, WriteSequence,
+};
+use parking_lot::MutexGuard;
 
 use crate::FlushError;
-use crate::database::{DatabaseWriter, get_bucket};
-use crate::staging::Shared;
+use crate::engine::{Batch, Engine};
+use crate::frame::{Frame, shorten_id};
+use crate::index::Key;
+use crate::log::Location;
+use crate::maintenance::run_maintenance;
+use crate::staging::{Shared, StagedWrite, estimate_staged_bytes};
+use crate::totals::Replacement;
 
-/// Limit on the writes in one transaction.
-const MAX_COMMIT_WRITE_COUNT: usize = 4096;
+/// Limit on the staged size of one commit: about 2,000 edits, which amortize its two syncs.
+const MAX_COMMIT_BYTES: u64 = 6 << 20;
+/// The writes whose compression, about 1 ms, repays starting a thread.
+const MIN_WRITES_PER_THREAD: usize = 64;
+/// Limit on compression threads. With this many, the writer thread is the bottleneck.
+const MAX_COMPRESSION_THREAD_COUNT: usize = 4;
+/// Commits wait while the next checkpoint is this many intervals away from the last.
+const MAX_CHECKPOINT_INTERVAL_COUNT: u64 = 2;
 /// The delay before a failed commit is retried.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -27,7 +41,8 @@ pub struct DiskStore {
 /// Flushes and closes the store.
 pub struct StoreHandle {
     shared: Arc<Shared>,
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
+    lock_file: File,
 }
 
 impl DiskStore {
@@ -44,26 +59,28 @@ impl Store for DiskStore {
     }
 
     fn write(&mut self, write: Write) -> WriteSequence {
-        let replacement = if let Write::Winner { edit, .. } = &write {
-            // The caller has just read this winner, so its page is cached.
-            let previous = self.shared.list_winners(edit.key()..=edit.key(), 1);
-            let previous_short_id = previous.ok().and_then(|list| Some(list.first()?.short_id));
-            Some((previous_short_id, WinnerSummary::from_edit(edit)))
-        } else {
-            None
+        let replacement = match &write {
+            Write::Winner { edit, .. } => {
+                // The caller has just read this winner, so its index block is cached. After a
+                // failed read, the fingerprint is wrong only until this write is durable.
+                let previous = self.shared.get_winner_version(edit.key()).ok().flatten();
+                Some(Replacement {
+                    key: edit.key(),
+                    previous_short_id: previous
+                        .map(|version| u128::from_be_bytes(shorten_id(&version.id))),
+                    short_id: WinnerSummary::from_edit(edit).short_id,
+                })
+            }
+            _ => None,
         };
-        let mut state = self.shared.state.lock();
-        if let Some((previous_short_id, winner)) = replacement {
-            let bucket = (state.fingerprints.entry(get_bucket(winner.key))).or_default();
-            bucket.replace_winner(previous_short_id, winner.short_id);
-            (state.catalog_fingerprint).replace_winner(previous_short_id, winner.short_id);
-        }
+        let sequence = self.shared.state.lock().stage_write(write, replacement);
         self.shared.write_staged.notify_one();
-        state.stage_write(write)
+        sequence
     }
 
     fn is_accepting_writes(&self) -> bool {
-        self.shared.state.lock().staged_bytes < self.shared.options.staged_budget_bytes
+        let state = self.shared.state.lock();
+        state.staged_bytes < self.shared.options.staged_budget_bytes
     }
 }
 
@@ -98,64 +115,200 @@ impl Drop for StoreHandle {
     fn drop(&mut self) {
         self.shared.state.lock().is_closing = true;
         self.shared.write_staged.notify_one();
-        if let Some(thread) = self.thread.take() {
+        self.shared.maintenance_requested.notify_one();
+        for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
+        // A child process between `fork` and `exec` shares the lock, so closing is not enough.
+        let _ = self.lock_file.unlock();
     }
 }
 
-pub(crate) fn start_writer(
+pub(crate) fn start_threads(
     shared: &Arc<Shared>,
-    database: DatabaseWriter,
     lock_file: File,
     on_durable: DurableCallback,
 ) -> io::Result<StoreHandle> {
-    let thread_shared = shared.clone();
-    let builder = thread::Builder::new().name("store-writer".into());
-    let thread = builder.spawn(move || {
-        run_writer(&thread_shared, database, on_durable);
-        let _ = lock_file.unlock();
-    })?;
-    Ok(StoreHandle {
+    let mut handle = StoreHandle {
         shared: shared.clone(),
-        thread: Some(thread),
-    })
+        threads: Vec::new(),
+        lock_file,
+    };
+    let (writer_shared, maintenance_shared) = (shared.clone(), shared.clone());
+    let builder = thread::Builder::new().name("store-writer".into());
+    (handle.threads).push(builder.spawn(move || run_writer(&writer_shared, on_durable))?);
+    let builder = thread::Builder::new().name("store-maintain".into());
+    (handle.threads).push(builder.spawn(move || run_maintenance(&maintenance_shared))?);
+    Ok(handle)
 }
 
-fn run_writer(shared: &Shared, mut database: DatabaseWriter, mut on_durable: DurableCallback) {
+fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
     loop {
-        let mut state = shared.state.lock();
-        (shared.write_staged).wait_while(&mut state, |state| {
-            state.queue.is_empty() && !state.is_closing
-        });
-        if state.is_closing {
+        // Work that precedes an append is done before an edit waits for it. The commit reports
+        // a failure.
+        let _ = shared.engine.lock().appender.prepare_append();
+        let Some(writes) = wait_for_writes(shared) else {
             return;
-        }
-        let batch: Vec<_> = (state.queue.iter().take(MAX_COMMIT_WRITE_COUNT).cloned()).collect();
-        drop(state);
-
+        };
         let started_at = Instant::now();
-        let result = database.commit_writes(&batch);
-        let mut state = shared.state.lock();
-        if let Err(error) = result {
+        let mut frames = build_frames(&writes);
+        while let Err(error) = commit_frames(shared, &writes, &mut frames) {
+            let mut state = shared.state.lock();
+            if state.is_closing {
+                return;
+            }
             state.metrics.write_error_count += 1;
             if (state.metrics.write_error.replace(error.to_string())).is_none() {
                 tracing::warn!(%error, "cannot write to the store; retrying");
             }
-            drop(state);
-            thread::sleep(RETRY_INTERVAL);
-            continue;
+            (shared.write_staged).wait_while_for(
+                &mut state,
+                |state| !state.is_closing,
+                RETRY_INTERVAL,
+            );
         }
-        state.release_writes(batch.len());
-        state.summary = database.totals.get_summary();
+        let mut state = shared.state.lock();
         state.metrics.write_error = None;
         state.metrics.commit_count += 1;
         state.metrics.commit_duration_us += started_at.elapsed().as_micros() as u64;
-        state.metrics.durable_write_count += batch.len() as u64;
-        state.metrics.history_bytes = database.totals.history_bytes;
+        state.metrics.durable_write_count += writes.len() as u64;
         let sequence = state.durable_sequence;
         drop(state);
         on_durable(sequence);
         shared.write_finished.notify_all();
     }
+}
+
+/// Returns the writes of the next commit, or `None` once the store closes.
+fn wait_for_writes(shared: &Shared) -> Option<Vec<StagedWrite>> {
+    let mut state = shared.state.lock();
+    (shared.write_staged).wait_while(&mut state, |state| {
+        state.queue.is_empty() && !state.is_closing
+    });
+    let mut remaining_bytes = MAX_COMMIT_BYTES.min(shared.options.get_segment_bytes());
+    let fits_in_commit = |staged: &&StagedWrite| {
+        let has_space = remaining_bytes > 0;
+        remaining_bytes =
+            remaining_bytes.saturating_sub(estimate_staged_bytes(&staged.write) as u64);
+        has_space
+    };
+    (!state.is_closing).then(|| {
+        state
+            .queue
+            .iter()
+            .take_while(fits_in_commit)
+            .cloned()
+            .collect()
+    })
+}
+
+/// Compresses `writes`, on several threads if there are many.
+fn build_frames(writes: &[StagedWrite]) -> Vec<Option<Frame>> {
+    let build_chunk = |chunk: &[StagedWrite]| -> Vec<_> {
+        (chunk
+            .iter()
+            .map(|staged| Frame::from_write(&staged.write, staged.position)))
+        .collect()
+    };
+    let chunk_length =
+        (writes.len().div_ceil(MAX_COMPRESSION_THREAD_COUNT)).max(MIN_WRITES_PER_THREAD);
+    let (own_chunk, other_writes) = writes.split_at(chunk_length.min(writes.len()));
+    thread::scope(|scope| {
+        let threads: Vec<_> = (other_writes.chunks(chunk_length))
+            .map(|chunk| {
+                (
+                    chunk,
+                    thread::Builder::new().spawn_scoped(scope, move || build_chunk(chunk)),
+                )
+            })
+            .collect();
+        let mut frames = build_chunk(own_chunk);
+        for (chunk, thread) in threads {
+            let built = thread.ok().and_then(|thread| thread.join().ok());
+            frames.extend(built.unwrap_or_else(|| build_chunk(chunk)));
+        }
+        frames
+    })
+}
+
+/// Makes `writes` durable, and moves them from the staging area to the database.
+fn commit_frames(
+    shared: &Shared,
+    writes: &[StagedWrite],
+    frames: &mut [Option<Frame>],
+) -> Result<(), StoreError> {
+    let mut engine = lock_engine(shared)?;
+    let replacements = engine.commit_batch(&shared.database, &shared.options, |batch| {
+        for (staged, frame) in writes.iter().zip(frames) {
+            if let Some(frame) = frame
+                && !is_redundant(batch, &staged.write)?
+            {
+                batch.append_frame(frame)?;
+            }
+        }
+        Ok(())
+    })?;
+    for staged in writes {
+        match staged.write {
+            Write::SetArchive(is_archive) => engine.is_history_limited = Some(!is_archive),
+            Write::Winner { .. } | Write::History { .. } => {
+                engine.is_history_limited.get_or_insert(true);
+            }
+            Write::Retain { .. } | Write::Metadata { .. } => {}
+        }
+    }
+    let needs_checkpoint = engine.count_checkpoint_intervals(&shared.database.get_index()) > 0;
+    let mut state = shared.state.lock();
+    for replacement in replacements {
+        state.durable_fingerprints.add_replacement(replacement);
+    }
+    state.release_writes(writes.len());
+    state.update_totals(&engine, &shared.options);
+    state.needs_maintenance |= needs_checkpoint;
+    if state.needs_maintenance {
+        shared.maintenance_requested.notify_one();
+    }
+    drop(state);
+    MutexGuard::unlock_fair(engine);
+    Ok(())
+}
+
+/// Waits until the maintenance thread has caught up. That bounds the memtable, the replay after a
+/// crash, and the history.
+fn lock_engine(shared: &Shared) -> Result<MutexGuard<'_, Engine>, StoreError> {
+    let mut engine = shared.engine.lock();
+    let error_count = shared.state.lock().metrics.maintenance_error_count;
+    loop {
+        let interval_count = engine.count_checkpoint_intervals(&shared.database.get_index());
+        let mut state = shared.state.lock();
+        if interval_count < MAX_CHECKPOINT_INTERVAL_COUNT && !state.is_over_budget {
+            return Ok(engine);
+        }
+        if state.is_closing || state.metrics.maintenance_error_count > error_count {
+            return Err(StoreError::Io(
+                "checkpoints or log cleaning are failing".into(),
+            ));
+        }
+        state.needs_maintenance = true;
+        drop(state);
+        shared.maintenance_requested.notify_one();
+        shared
+            .checkpoint_started
+            .wait_for(&mut engine, RETRY_INTERVAL);
+    }
+}
+
+/// Returns whether `write` would change nothing.
+fn is_redundant(batch: &Batch, write: &Write) -> Result<bool, StoreError> {
+    let key = match write {
+        Write::History { edit, .. } => Key::Edit(shorten_id(&edit.id())),
+        Write::Metadata {
+            table,
+            key,
+            value: None,
+        } => Key::Metadata(*table as u8, key),
+        _ => return Ok(false),
+    };
+    let is_stored = batch.transaction.get_entry::<Location>(key)?.is_some();
+    Ok(is_stored == matches!(write, Write::History { .. }))
 }

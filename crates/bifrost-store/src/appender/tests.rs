@@ -1,0 +1,3 @@
+pub(super) fn intercept_sync(_: &std::fs::File) -> std::io::Result<()> {
+    Ok(())
+}

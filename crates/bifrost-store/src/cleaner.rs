@@ -1,0 +1,206 @@
+//! Reclaims log space: copies what is still needed out of a segment, which is then deleted.
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::CommunityId;
+
+use crate::StoreOptions;
+use crate::engine::{Batch, Engine};
+use crate::frame::{Frame, PackedEdit, WinnerEntry};
+use crate::index::{HistoryEntry, Key};
+use crate::log::{Address, Location, Scanned, Scanner};
+use crate::staging::Shared;
+use crate::totals::SegmentUsage;
+use crate::transaction::Transaction;
+
+/// The frames examined per commit. New edits wait for at most one such commit.
+const STEP_FRAME_COUNT: usize = 256;
+
+/// A segment to clean.
+#[derive(Clone, Copy)]
+pub(crate) struct Victim {
+    segment: u64,
+    /// Whether its old history is deleted instead of copied.
+    evicts_history: bool,
+}
+
+/// The progress of cleaning one segment.
+pub(crate) struct Cleaner {
+    victim: Victim,
+    scanner: Scanner,
+}
+
+/// What happens to one frame of the victim.
+enum Decision {
+    Copy(Frame),
+    /// Removes the version that was stored at `position` from the history.
+    Evict {
+        edit: PackedEdit,
+        position: u64,
+    },
+    Discard,
+}
+
+/// Chooses the segment that frees the most space per byte copied, if any needs cleaning.
+pub(crate) fn select_victim(engine: &Engine, options: &StoreOptions) -> Option<Victim> {
+    // The margin covers the history that arrives while a segment is cleaned.
+    let threshold_bytes = options.history_budget_bytes / 16 * 15;
+    let evicts_history = engine.is_history_limited == Some(true)
+        && engine.totals.sum_obsolete_bytes() > threshold_bytes;
+    let compute_free_ratio = |usage: &SegmentUsage| {
+        let free_bytes = usage.garbage_bytes + u64::from(evicts_history) * usage.old_history_bytes;
+        free_bytes as f64 / usage.total_bytes.max(1) as f64
+    };
+    let (segment, free_ratio) = (engine
+        .totals
+        .segments
+        .range(..engine.totals.log_end.segment))
+    .map(|(segment, usage)| (*segment, compute_free_ratio(usage)))
+    .max_by(|left, right| left.1.total_cmp(&right.1))?;
+    let min_free_ratio = if evicts_history { 0.0 } else { 0.5 };
+    (free_ratio > min_free_ratio).then_some(Victim {
+        segment,
+        evicts_history,
+    })
+}
+
+impl Cleaner {
+    pub fn new(shared: &Shared, victim: Victim) -> Result<Self, StoreError> {
+        let address = Address {
+            segment: victim.segment,
+            offset: 0,
+        };
+        let scanner = shared.database.log.scan_segment(address)?;
+        Ok(Self { victim, scanner })
+    }
+
+    /// Handles the next frames. Returns true once the next checkpoint may delete the segment.
+    /// After an error the segment must be cleaned from its start again.
+    pub fn run_step(&mut self, shared: &Shared) -> Result<bool, StoreError> {
+        let mut frames = Vec::new();
+        let mut is_finished = false;
+        while !is_finished && frames.len() < STEP_FRAME_COUNT {
+            match self.scanner.read_next()? {
+                Some(Scanned::Frame(location, frame)) => frames.push((location, *frame)),
+                // Index entries that refer to these bytes keep reporting corruption.
+                Some(Scanned::Invalid(_)) => {}
+                None => is_finished = true,
+            }
+        }
+        // Cold index blocks are read before the lock is taken.
+        for (_, frame) in &frames {
+            if let Frame::Winner { edit, .. } = frame {
+                shared.database.get_winner_entry(edit.compute_key())?;
+            }
+        }
+        let mut engine = shared.engine.lock();
+        let evicts_history = self.victim.evicts_history && engine.is_history_limited == Some(true);
+        let community = &shared.database.community;
+        // Relocations change no winner, so the fingerprints stay.
+        engine.commit_batch(&shared.database, &shared.options, |batch| {
+            frames.into_iter().try_for_each(|(location, frame)| {
+                let decision = decide_frame(
+                    &batch.transaction,
+                    community,
+                    location,
+                    frame,
+                    evicts_history,
+                )?;
+                apply_decision(batch, community, location, decision)
+            })
+        })?;
+        if is_finished {
+            engine.totals.segments.remove(&self.victim.segment);
+        }
+        shared.state.lock().update_totals(&engine, &shared.options);
+        parking_lot::MutexGuard::unlock_fair(engine);
+        Ok(is_finished)
+    }
+}
+
+fn decide_frame(
+    transaction: &Transaction,
+    community: &CommunityId,
+    location: Location,
+    mut frame: Frame,
+    evicts_history: bool,
+) -> Result<Decision, StoreError> {
+    let is_indexed = |key: Key| Ok::<_, StoreError>(transaction.get_entry(key)? == Some(location));
+    let is_needed = match &mut frame {
+        Frame::Winner { edit, .. } => transaction
+            .get_entry::<WinnerEntry>(Key::Winner(edit.compute_key()))?
+            .is_some_and(|entry| entry.location == location),
+        Frame::History { .. } => false,
+        Frame::Retained { edit, .. } => {
+            is_indexed(Key::Retained(edit.compute_version(community)?.id))?
+        }
+        Frame::Metadata { table, key, .. } => is_indexed(Key::Metadata(*table, key))?,
+        // A rebuild needs the deletion as long as another segment may hold an older value.
+        Frame::MetadataDeletion {
+            table,
+            key,
+            first_segment,
+            ..
+        } => {
+            let first_segment = *first_segment.get_or_insert(location.address.segment);
+            let mut older_segments = transaction.totals.segments.range(..=first_segment);
+            older_segments.any(|(segment, _)| *segment != location.address.segment)
+                && transaction
+                    .get_entry::<Location>(Key::Metadata(*table, key))?
+                    .is_none()
+        }
+    };
+    if is_needed {
+        return Ok(Decision::Copy(frame));
+    }
+    let (Frame::Winner {
+        edit,
+        position,
+        stored_at_ms,
+        ..
+    }
+    | Frame::History {
+        edit,
+        position,
+        stored_at_ms,
+        ..
+    }) = frame
+    else {
+        return Ok(Decision::Discard);
+    };
+    let entry =
+        transaction.get_entry::<HistoryEntry>(Key::History(edit.compute_key(), position))?;
+    Ok(match entry.filter(|entry| entry.location == location) {
+        None => Decision::Discard,
+        Some(entry) if evicts_history && !transaction.totals.is_recent(entry.epoch) => {
+            Decision::Evict { edit, position }
+        }
+        Some(entry) => Decision::Copy(Frame::History {
+            edit,
+            position,
+            stored_at_ms,
+            epoch: Some(entry.epoch),
+        }),
+    })
+}
+
+fn apply_decision(
+    batch: &mut Batch,
+    community: &CommunityId,
+    location: Location,
+    decision: Decision,
+) -> Result<(), StoreError> {
+    match decision {
+        Decision::Copy(mut frame) => batch.append_frame(&mut frame)?,
+        // Evictions are not logged. The segment outlives the checkpoint that makes them durable.
+        Decision::Evict { edit, position } => {
+            let transaction = &mut batch.transaction;
+            transaction.delete_entry(Key::History(edit.compute_key(), position));
+            let id_key = Key::Edit(edit.compute_version(community)?.id);
+            if transaction.get_entry(id_key)? == Some(location) {
+                transaction.delete_entry(id_key);
+            }
+        }
+        Decision::Discard => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! The store's directory: its lock, its `format` file, and atomic replacement of small files.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{CommunityId, encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{OpenError, STORE_FORMAT_VERSION, log};
+
+const FORMAT_FILE_NAME: &str = "format";
+/// The only file of format version 1, which had no `format` file.
+const VERSION_1_FILE_NAME: &str = "store.sqlite";
+
+/// What never changes after a store is created. `version` stays the first field in all releases.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Format {
+    version: u32,
+    pub community: CommunityId,
+    /// The secret initial value of the log's checksums. Without it, an author could embed a valid
+    /// frame in a description, for recovery to find.
+    pub checksum_seed: u32,
+}
+
+/// Creates `directory`, and takes the lock that the operating system releases on process exit.
+pub(crate) fn lock_directory(directory: &Path) -> Result<File, OpenError> {
+    let convert_error = |source| OpenError::from_io(directory, source);
+    handle_file_size_signal().map_err(convert_error)?;
+    fs::create_dir_all(directory).map_err(convert_error)?;
+    let lock_file = File::options()
+        .create(true)
+        .append(true)
+        .open(directory.join("lock"))
+        .map_err(convert_error)?;
+    match lock_file.try_lock() {
+        Ok(()) => Ok(lock_file),
+        Err(TryLockError::WouldBlock) => Err(OpenError::Locked(directory.to_owned())),
+        Err(TryLockError::Error(source)) => Err(convert_error(source)),
+    }
+}
+
+/// Reads and checks the `format` file, or creates it in an empty store.
+pub(crate) fn load_format(directory: &Path, community: CommunityId) -> Result<Format, OpenError> {
+    let convert_error = |source| OpenError::from_io(directory, source);
+    let refuse_version = |found| OpenError::UnsupportedVersion {
+        found,
+        supported: STORE_FORMAT_VERSION,
+    };
+    let bytes = match fs::read(directory.join(FORMAT_FILE_NAME)) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(convert_error(error)),
+        Err(_) if directory.join(VERSION_1_FILE_NAME).exists() => return Err(refuse_version(1)),
+        Err(_) if log::list_segments(directory)?.is_empty() => {
+            return create_format(directory, community).map_err(convert_error);
+        }
+        Err(_) => Vec::new(),
+    };
+    let (first_copy, second_copy) = bytes.split_at(bytes.len() / 2);
+    let version = decode_checksummed(first_copy).or_else(|| decode_checksummed(second_copy));
+    if let Some(found) = version.filter(|version| *version != STORE_FORMAT_VERSION) {
+        return Err(refuse_version(found));
+    }
+    let format: Format = decode_checksummed(first_copy)
+        .or_else(|| decode_checksummed(second_copy))
+        .ok_or_else(|| {
+            StoreError::Corrupt(format!(
+                "{} is missing or invalid; move {} away to download the catalog again",
+                directory.join(FORMAT_FILE_NAME).display(),
+                directory.display()
+            ))
+        })?;
+    if format.community != community {
+        return Err(OpenError::OtherCommunity {
+            found: format.community,
+            expected: community,
+        });
+    }
+    Ok(format)
+}
+
+fn create_format(directory: &Path, community: CommunityId) -> io::Result<Format> {
+    let format = Format {
+        version: STORE_FORMAT_VERSION,
+        community,
+        checksum_seed: rand::random(),
+    };
+    // A new directory survives a power loss only once its parent is synchronized.
+    sync_directory(&directory.join(".."))?;
+    // The log is unreadable without this file, so it holds two copies.
+    let bytes = encode_checksummed(&format).repeat(2);
+    replace_file(directory, FORMAT_FILE_NAME, &bytes)?;
+    Ok(format)
+}
+
+/// Returns the encoding of `value`, followed by its checksum.
+pub(crate) fn encode_checksummed(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = encode(value);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+/// Decodes a prefix of the output of [`encode_checksummed`], if its checksum is correct.
+pub(crate) fn decode_checksummed<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
+        return None;
+    }
+    postcard::from_bytes(content).ok()
+}
+
+/// Replaces the file `name` atomically and durably.
+pub(crate) fn replace_file(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = directory.join(format!("{name}.tmp"));
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, directory.join(name))?;
+    sync_directory(directory)
+}
+
+pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}
+
+/// Lists, in order, the numbers of the entries of `directory` that are named `prefix` + number.
+pub(crate) fn list_numbered_entries(directory: &Path, prefix: &str) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        let suffix = name.to_str().and_then(|name| name.strip_prefix(prefix));
+        numbers.extend(suffix.and_then(|digits| digits.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+/// Makes a write past `RLIMIT_FSIZE` fail with `EFBIG`. By default `SIGXFSZ` ends the process.
+fn handle_file_size_signal() -> io::Result<()> {
+    static IS_REGISTERED: AtomicBool = AtomicBool::new(false);
+    if !IS_REGISTERED.swap(true, Ordering::SeqCst) {
+        signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,156 @@
+//! Commits and checkpoints. One thread at a time holds the [`Engine`].
+
+use bifrost_protocol::store::StoreError;
+use serde::{Deserialize, Serialize};
+
+use crate::StoreOptions;
+use crate::appender::Appender;
+use crate::database::Database;
+use crate::directory::{decode_checksummed, encode_checksummed, replace_file, sync_directory};
+use crate::error::convert_io_error;
+use crate::frame::Frame;
+use crate::index::Index;
+use crate::log::{Address, Log, encode_frame, list_segments};
+use crate::totals::{Fingerprints, Replacement, Totals};
+use crate::transaction::Transaction;
+
+const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+/// The memtable may grow by this much per video, since a larger index costs more to merge into.
+const MEMTABLE_BYTES_PER_VIDEO: u64 = 16;
+/// About 1,000 edits.
+const MIN_MEMTABLE_BYTES: u64 = 512 << 10;
+/// About 16,000 edits, which a start after a crash replays in about 0.1 s.
+pub(crate) const MAX_MEMTABLE_BYTES: u64 = 8 << 20;
+/// Typical frames are under 4 times their index entries. This bounds the replay of larger ones.
+const MAX_LOG_TO_MEMTABLE_RATIO: u64 = 4;
+
+/// The state that commits change.
+pub(crate) struct Engine {
+    pub appender: Appender,
+    pub totals: Totals,
+    /// Whether the history budget applies. `None` until the protocol has had its chance to write
+    /// `SetArchive`, which is before its first edit.
+    pub is_history_limited: Option<bool>,
+    /// The size of the frames since the last checkpoint began.
+    pub replay_bytes: u64,
+    /// Scales the checkpoint interval, so that peers on one disk do not checkpoint together.
+    interval_percent: u64,
+}
+
+/// A transaction, and the frames that it will append.
+pub(crate) struct Batch<'a> {
+    pub transaction: Transaction<'a>,
+    checksum_seed: u32,
+    address: Address,
+    bytes: Vec<u8>,
+}
+
+/// The content of the `checkpoint` file. The index is durable at least up to `totals.log_end`.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub index_generation: u64,
+    pub totals: Totals,
+    pub fingerprints: Fingerprints,
+}
+
+impl StoreOptions {
+    /// The size at which a new segment starts. Space is reclaimed one segment at a time.
+    pub(crate) fn get_segment_bytes(&self) -> u64 {
+        (self.history_budget_bytes / 32).clamp(16 << 10, 64 << 20)
+    }
+
+    /// The size of a history epoch. The current and the previous epoch are never evicted.
+    pub(crate) fn get_epoch_bytes(&self) -> u64 {
+        self.history_budget_bytes / 8
+    }
+}
+
+impl Engine {
+    pub fn new(appender: Appender, totals: Totals, replay_bytes: u64) -> Self {
+        Self {
+            appender,
+            totals,
+            is_history_limited: None,
+            replay_bytes,
+            interval_percent: rand::random_range(75..=100),
+        }
+    }
+
+    /// Makes the frames that `fill_batch` adds durable, and only then visible in the index. After
+    /// an error, readers see no change.
+    pub fn commit_batch(
+        &mut self,
+        database: &Database,
+        options: &StoreOptions,
+        fill_batch: impl FnOnce(&mut Batch) -> Result<(), StoreError>,
+    ) -> Result<Vec<Replacement>, StoreError> {
+        let index = database.get_index();
+        let (totals, epoch_bytes) = (self.totals.clone(), options.get_epoch_bytes());
+        let mut batch = Batch {
+            transaction: Transaction::new(&index, database.community, epoch_bytes, totals),
+            checksum_seed: database.log.checksum_seed,
+            address: self.appender.prepare_append().map_err(convert_io_error)?,
+            bytes: Vec::new(),
+        };
+        fill_batch(&mut batch)?;
+        if !batch.bytes.is_empty() {
+            (self.appender.append_bytes(&batch.bytes)).map_err(convert_io_error)?;
+        }
+        self.replay_bytes += batch.bytes.len() as u64;
+        let replacements;
+        (self.totals, replacements) = batch.transaction.publish_changes();
+        Ok(replacements)
+    }
+
+    /// Returns how many checkpoint intervals have passed since the last checkpoint began.
+    pub fn count_checkpoint_intervals(&self, index: &Index) -> u64 {
+        let max_memtable_bytes = (self.totals.video_count * MEMTABLE_BYTES_PER_VIDEO)
+            .clamp(MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+        let pending_bytes =
+            (index.get_memtable_bytes()).max(self.replay_bytes / MAX_LOG_TO_MEMTABLE_RATIO);
+        pending_bytes / (max_memtable_bytes * self.interval_percent / 100)
+    }
+}
+
+impl Batch<'_> {
+    pub fn append_frame(&mut self, frame: &mut Frame) -> Result<(), StoreError> {
+        self.transaction.resolve_frame(frame)?;
+        let location = encode_frame(frame, self.checksum_seed, &mut self.bytes, self.address);
+        self.transaction.apply_frame(frame, location)
+    }
+}
+
+impl Checkpoint {
+    pub fn read_file(log: &Log) -> Result<Self, StoreError> {
+        let bytes = std::fs::read(log.directory.join(CHECKPOINT_FILE_NAME));
+        decode_checksummed(&bytes.map_err(convert_io_error)?)
+            .ok_or_else(|| StoreError::Corrupt("checksum mismatch in the checkpoint".into()))
+    }
+
+    pub fn delete_file(log: &Log) -> Result<(), StoreError> {
+        let path = log.directory.join(CHECKPOINT_FILE_NAME);
+        if path.exists() {
+            std::fs::remove_file(path).map_err(convert_io_error)?;
+            sync_directory(&log.directory).map_err(convert_io_error)?;
+        }
+        Ok(())
+    }
+
+    /// Flushes the sealed memtables, then replaces the file.
+    pub fn write_file(&self, log: &Log, index: &Index) -> Result<(), StoreError> {
+        index.flush_memtables()?;
+        let bytes = encode_checksummed(self);
+        replace_file(&log.directory, CHECKPOINT_FILE_NAME, &bytes).map_err(convert_io_error)
+    }
+
+    /// Deletes what this checkpoint, which must be durable, no longer refers to.
+    pub fn delete_obsolete_files(&self, log: &Log, index: &Index) -> Result<(), StoreError> {
+        for segment in list_segments(&log.directory)? {
+            if segment < self.totals.log_end.segment && !self.totals.segments.contains_key(&segment)
+            {
+                log.delete_segment(segment)?;
+            }
+        }
+        index.delete_other_generations(&log.directory)
+    }
+}

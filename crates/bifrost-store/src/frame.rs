@@ -1,0 +1,222 @@
+//! The records of the log. The order of variants and fields is the disk format.
+//!
+//! A frame names the index entry that it replaces, so replaying it reads nothing.
+
+use std::cell::RefCell;
+
+use bifrost_protocol::store::{StoreError, Write};
+use bifrost_record::{
+    AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, MAX_ENCODED_BODY_BYTES,
+    RecordId, Signed, VerifiedEdit, Version, VideoKey, encode,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zstd::zstd_safe::{CCtx, DCtx, compress_bound};
+
+use crate::error::convert_decode_error;
+use crate::log::Location;
+
+/// The zstd level of stored bodies; see journal/storage-engine.md.
+const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+/// The first half of an edit id.
+pub(crate) type ShortId = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Winner {
+        edit: PackedEdit,
+        position: u64,
+        stored_at_ms: u64,
+        previous: Option<WinnerEntry>,
+    },
+    History {
+        edit: PackedEdit,
+        position: u64,
+        stored_at_ms: u64,
+        /// The history epoch of a relocated version. `None` means the current one.
+        epoch: Option<u64>,
+    },
+    Retained {
+        edit: PackedEdit,
+        previous: Option<Location>,
+    },
+    Metadata {
+        table: u8,
+        key: Bytes,
+        value: Bytes,
+        previous: Option<Location>,
+    },
+    MetadataDeletion {
+        table: u8,
+        key: Bytes,
+        /// The segment in which this deletion was first written. No later one has an older value.
+        first_segment: Option<u64>,
+        previous: Option<Location>,
+    },
+}
+
+/// An edit with a compressed body.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PackedEdit {
+    header: Signed<EditHeader>,
+    anchor: Option<Box<Signed<EditHeader>>>,
+    endorsement: Option<Box<Signed<Endorsement>>>,
+    pub is_deleted: bool,
+    body: Bytes,
+}
+
+/// What the index knows about a winner.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WinnerEntry {
+    pub location: Location,
+    pub position: u64,
+    pub is_deleted: bool,
+    pub version: ShortVersion,
+}
+
+/// A [`Version`] with short ids. The derived order is the version order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ShortVersion {
+    /// The term, fix number, protection, timestamp and id.
+    anchor: Option<(u64, u64, bool, u64, ShortId)>,
+    edit_number: u64,
+    timestamp_ms: u64,
+    pub id: ShortId,
+}
+
+impl Frame {
+    /// Returns the frame that records `write`, with `previous` still unresolved.
+    pub fn from_write(write: &Write, position: u64) -> Option<Self> {
+        Some(match write {
+            Write::Winner { edit, unix_ms } => Self::Winner {
+                edit: PackedEdit::pack(edit),
+                position,
+                stored_at_ms: *unix_ms,
+                previous: None,
+            },
+            Write::History { edit, unix_ms } => Self::History {
+                edit: PackedEdit::pack(edit),
+                position,
+                stored_at_ms: *unix_ms,
+                epoch: None,
+            },
+            Write::Retain { edit } => Self::Retained {
+                edit: PackedEdit::pack(edit),
+                previous: None,
+            },
+            Write::Metadata { table, key, value } => {
+                let (table, key) = (*table as u8, Bytes::copy_from_slice(key));
+                match value {
+                    Some(value) => Self::Metadata {
+                        table,
+                        key,
+                        value: Bytes::copy_from_slice(value),
+                        previous: None,
+                    },
+                    None => Self::MetadataDeletion {
+                        table,
+                        key,
+                        first_segment: None,
+                        previous: None,
+                    },
+                }
+            }
+            Write::SetArchive(_) => return None,
+        })
+    }
+}
+
+impl PackedEdit {
+    fn pack(edit: &Edit) -> Self {
+        let encoded = encode(&edit.body);
+        let mut body = Vec::with_capacity(compress_bound(encoded.len()));
+        COMPRESSOR
+            .with_borrow_mut(|context| context.compress(&mut body, &encoded, COMPRESSION_LEVEL))
+            .expect("compression into a buffer of compress_bound bytes succeeds");
+        Self {
+            header: edit.header.clone(),
+            anchor: edit.anchor.clone().map(Box::new),
+            endorsement: edit.endorsement.clone().map(Box::new),
+            is_deleted: edit.body.deleted,
+            body: body.into(),
+        }
+    }
+
+    /// Decompresses the body, and checks it against the hash in the header.
+    pub fn unpack(self, community: &CommunityId) -> Result<VerifiedEdit, StoreError> {
+        let mut encoded = Vec::with_capacity(MAX_ENCODED_BODY_BYTES);
+        DECOMPRESSOR
+            .with_borrow_mut(|context| context.decompress(&mut encoded, &self.body))
+            .map_err(|code| convert_decode_error(zstd::zstd_safe::get_error_name(code)))?;
+        let edit = Edit {
+            header: self.header,
+            body: postcard::from_bytes(&encoded).map_err(convert_decode_error)?,
+            anchor: self.anchor.map(|anchor| *anchor),
+            endorsement: self.endorsement.map(|endorsement| *endorsement),
+        };
+        (edit.restore_from_storage(community)).map_err(convert_decode_error)
+    }
+
+    pub fn compute_key(&self) -> VideoKey {
+        self.header.payload.video.compute_key()
+    }
+
+    pub fn compute_version(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
+        let anchor = self.anchor.as_ref().map(|anchor| &anchor.payload);
+        let version = self.header.payload.compute_version(community, anchor);
+        let version = version.map_err(convert_decode_error)?;
+        Ok(ShortVersion {
+            anchor: version.anchor.map(|fix| {
+                let id = shorten_id(&fix.id);
+                (
+                    fix.term,
+                    fix.fix_number,
+                    fix.protected,
+                    fix.timestamp_ms,
+                    id,
+                )
+            }),
+            edit_number: version.edit_number,
+            timestamp_ms: version.timestamp_ms,
+            id: shorten_id(&version.id),
+        })
+    }
+}
+
+impl WinnerEntry {
+    /// Returns the id in the form of `WinnerSummary::short_id`.
+    pub fn get_short_id(&self) -> u128 {
+        u128::from_be_bytes(self.version.id)
+    }
+}
+
+impl ShortVersion {
+    /// Returns the version with its ids padded with zeros.
+    pub fn to_version(self) -> Version {
+        let pad_id =
+            |id: ShortId| RecordId(std::array::from_fn(|index| *id.get(index).unwrap_or(&0)));
+        let convert_anchor = |(term, fix_number, protected, timestamp_ms, id)| AnchorRank {
+            term,
+            fix_number,
+            protected,
+            timestamp_ms,
+            id: pad_id(id),
+        };
+        Version {
+            anchor: self.anchor.map(convert_anchor),
+            edit_number: self.edit_number,
+            timestamp_ms: self.timestamp_ms,
+            id: pad_id(self.id),
+        }
+    }
+}
+
+pub(crate) fn shorten_id(id: &EditId) -> ShortId {
+    std::array::from_fn(|index| id.0[index])
+}

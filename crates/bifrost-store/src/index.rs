@@ -1,0 +1,277 @@
+//! The index of the log: one LSM tree, its key layout, and its upkeep.
+//!
+//! The tree has no write-ahead log of its own. What a crash takes from its memtables is replayed
+//! from the log.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::VideoKey;
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter,
+    Slice,
+};
+use parking_lot::RwLock;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::list_numbered_entries;
+use crate::error::{convert_decode_error, convert_io_error};
+use crate::frame::ShortId;
+use crate::log::Location;
+
+const DIRECTORY_PREFIX: &str = "index-";
+/// The cache of data blocks. A miss usually hits the page cache, and costs about 2 µs.
+const CACHE_BYTES: u64 = 2 << 20;
+/// Limit on open table files. The full catalog has about 40.
+const MAX_OPEN_TABLE_COUNT: usize = 128;
+/// The size of a table file. The first level holds this times [`LEVEL_0_TABLE_COUNT`].
+const TABLE_BYTES: u64 = 8 << 20;
+/// The number of flushed memtables that starts a compaction.
+const LEVEL_0_TABLE_COUNT: u8 = 6;
+/// Reads see the newest value of each key, so compaction may drop all others.
+const NEWEST: SeqNo = SeqNo::MAX;
+
+/// The keys of the index. Each variant's comment names the type of its value.
+#[derive(Clone, Copy)]
+pub(crate) enum Key<'a> {
+    /// [`ChangeEntry`] of the current winner that was stored at a position.
+    Change(u64),
+    /// [`Location`] of a winner or of a version in the history.
+    Edit(ShortId),
+    /// [`HistoryEntry`] of the version that was stored at a position.
+    History(VideoKey, u64),
+    /// [`Location`] of a table's value.
+    Metadata(u8, &'a [u8]),
+    /// [`Location`] of a retained edit.
+    Retained(ShortId),
+    /// [`crate::frame::WinnerEntry`].
+    Winner(VideoKey),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChangeEntry {
+    pub key: VideoKey,
+    pub id: ShortId,
+    pub stored_at_seconds: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HistoryEntry {
+    pub location: Location,
+    /// The history epoch in which the version was superseded.
+    pub epoch: u64,
+}
+
+/// A key, and its new value or `None` to delete it.
+pub(crate) type Mutation = (Slice, Option<Slice>);
+
+pub(crate) struct Index {
+    /// Distinguishes the directory of a rebuilt index from that of the one it replaces.
+    pub generation: u64,
+    path: PathBuf,
+    tree: AnyTree,
+    sequence: SequenceNumberCounter,
+    is_corrupt: AtomicBool,
+    /// Shared while table files are written, and exclusive while incomplete ones are deleted.
+    table_lock: RwLock<()>,
+}
+
+impl Key<'_> {
+    pub fn encode(self) -> Slice {
+        let join = |parts: &[&[u8]]| Slice::from(parts.concat());
+        match self {
+            Self::Change(position) => join(&[b"c", &position.to_be_bytes()]),
+            Self::Edit(id) => join(&[b"e", &id]),
+            Self::History(key, position) => {
+                join(&[b"h", &key.0.to_be_bytes(), &position.to_be_bytes()])
+            }
+            Self::Metadata(table, key) => join(&[b"m", &[table], key]),
+            Self::Retained(id) => join(&[b"r", &id]),
+            Self::Winner(key) => join(&[b"w", &key.0.to_be_bytes()]),
+        }
+    }
+}
+
+/// Returns the position in a change or history key, or the video key in a winner key.
+pub(crate) fn get_key_suffix<const LENGTH: usize>(key: &[u8]) -> [u8; LENGTH] {
+    key.last_chunk().copied().unwrap_or([0; LENGTH])
+}
+
+impl Index {
+    /// Opens the existing index of `generation`.
+    pub fn open(directory: &Path, generation: u64) -> Result<Self, StoreError> {
+        verify_manifest(&get_index_path(directory, generation))?;
+        Self::open_tree(directory, generation)
+    }
+
+    /// Creates an empty index, in place of any incomplete one of `generation`.
+    pub fn create(directory: &Path, generation: u64) -> Result<Self, StoreError> {
+        let path = get_index_path(directory, generation);
+        if path.exists() {
+            fs::remove_dir_all(path).map_err(convert_io_error)?;
+        }
+        Self::open_tree(directory, generation)
+    }
+
+    fn open_tree(directory: &Path, generation: u64) -> Result<Self, StoreError> {
+        let path = get_index_path(directory, generation);
+        let sequence = SequenceNumberCounter::default();
+        // With filters and block indexes in memory, a hit reads one block and a miss reads none.
+        let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
+            .filter_block_partitioning_policy(PinningPolicy::all(false))
+            .index_block_partitioning_policy(PinningPolicy::all(false))
+            .open()
+            .map_err(convert_tree_error)?;
+        sequence.set(tree.get_highest_persisted_seqno().unwrap_or(0) + 1);
+        Ok(Self {
+            generation,
+            path,
+            tree,
+            sequence,
+            is_corrupt: AtomicBool::new(false),
+            table_lock: RwLock::default(),
+        })
+    }
+
+    /// Deletes the directories of all other generations.
+    pub fn delete_other_generations(&self, directory: &Path) -> Result<(), StoreError> {
+        let generations = list_numbered_entries(directory, DIRECTORY_PREFIX);
+        for generation in generations.map_err(convert_io_error)? {
+            if generation != self.generation {
+                fs::remove_dir_all(get_index_path(directory, generation))
+                    .map_err(convert_io_error)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_entry<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StoreError> {
+        let value = self.check_result(self.tree.get(key.encode(), NEWEST))?;
+        value.map(|value| decode_value(&value)).transpose()
+    }
+
+    /// Iterates over the encoded keys and the values in `keys`, which must not be empty.
+    pub fn scan_entries<T: DeserializeOwned>(
+        &self,
+        keys: RangeInclusive<Key>,
+    ) -> impl DoubleEndedIterator<Item = Result<(Slice, T), StoreError>> {
+        let keys = keys.start().encode()..=keys.end().encode();
+        self.tree.range(keys, NEWEST, None).map(|guard| {
+            let (key, value) = self.check_result(guard.into_inner())?;
+            Ok((key, decode_value(&value)?))
+        })
+    }
+
+    /// Applies `mutations` in order. Readers see each one at once.
+    pub fn apply_mutations(&self, mutations: Vec<Mutation>) {
+        for (key, value) in mutations {
+            match value {
+                Some(value) => self.tree.insert(key, value, self.sequence.next()),
+                None => self.tree.remove(key, self.sequence.next()),
+            };
+        }
+    }
+
+    /// Returns whether a read has found corruption, so that the index must be rebuilt.
+    pub fn is_corrupt(&self) -> bool {
+        self.is_corrupt.load(Ordering::Relaxed)
+    }
+
+    pub fn get_memtable_bytes(&self) -> u64 {
+        self.tree.active_memtable().size()
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.tree.disk_space()
+    }
+
+    /// Selects the mutations so far for the next [`Self::flush_memtables`].
+    pub fn seal_memtable(&self) {
+        self.tree.rotate_memtable();
+    }
+
+    /// Makes the sealed memtables durable.
+    pub fn flush_memtables(&self) -> Result<(), StoreError> {
+        self.write_tables(|| {
+            self.tree
+                .flush(&self.tree.get_flush_lock(), NEWEST)
+                .map(drop)
+        })
+    }
+
+    /// Runs one compaction, and returns whether there was any to run.
+    pub fn compact_tables(&self) -> Result<bool, StoreError> {
+        let strategy = Leveled::default()
+            .with_table_target_size(TABLE_BYTES)
+            .with_l0_threshold(LEVEL_0_TABLE_COUNT);
+        let version_id = self.tree.current_version().id();
+        self.write_tables(|| self.tree.compact(Arc::new(strategy), NEWEST))?;
+        Ok(self.tree.current_version().id() != version_id)
+    }
+
+    /// The library deletes incomplete tables only on opening, so retries would fill the disk.
+    fn write_tables(&self, write: impl FnOnce() -> lsm_tree::Result<()>) -> Result<(), StoreError> {
+        let first_id = self.tree.next_table_id();
+        let shared_lock = self.table_lock.read();
+        let result = write();
+        drop(shared_lock);
+        if result.is_err() {
+            let _exclusive_lock = self.table_lock.write();
+            let version = self.tree.current_version();
+            for id in first_id..self.tree.next_table_id() {
+                if version.iter_tables().all(|table| table.id() != id) {
+                    let _ = fs::remove_file(self.path.join("tables").join(id.to_string()));
+                }
+            }
+        }
+        self.check_result(result)
+    }
+
+    fn check_result<T>(&self, result: lsm_tree::Result<T>) -> Result<T, StoreError> {
+        result.map_err(convert_tree_error).inspect_err(|error| {
+            if matches!(error, StoreError::Corrupt(_)) {
+                self.is_corrupt.store(true, Ordering::Relaxed);
+            }
+        })
+    }
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T, StoreError> {
+    postcard::from_bytes(value).map_err(convert_decode_error)
+}
+
+fn get_index_path(directory: &Path, generation: u64) -> PathBuf {
+    directory.join(format!("{DIRECTORY_PREFIX}{generation}"))
+}
+
+fn convert_tree_error(error: lsm_tree::Error) -> StoreError {
+    match error {
+        lsm_tree::Error::Io(error) => convert_io_error(error),
+        error => StoreError::Corrupt(format!("invalid index: {error}")),
+    }
+}
+
+/// lsm-tree 3.1 writes the number and the XXH3 hash of its list of tables to the file `current`,
+/// but does not compare that hash on opening.
+fn verify_manifest(path: &Path) -> Result<(), StoreError> {
+    let current = fs::read(path.join("current")).map_err(convert_io_error)?;
+    if let Some((number, rest)) = current.split_first_chunk() {
+        let manifest = fs::read(path.join(format!("v{}", u64::from_le_bytes(*number))));
+        let hash = xxhash_rust::xxh3::xxh3_128(&manifest.map_err(convert_io_error)?);
+        if rest.starts_with(&hash.to_le_bytes()) {
+            return Ok(());
+        }
+    }
+    Err(StoreError::Corrupt("invalid index manifest".into()))
+}

@@ -1,0 +1,254 @@
+//! The segment files of the log: framing, random reads and sequential scans.
+//!
+//! A frame is a 4-byte checksum, a 4-byte payload length, a check byte of that length, and the
+//! payload. The checksum also covers the frame's own address, so misplaced data is invalid.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bifrost_protocol::store::StoreError;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::list_numbered_entries;
+use crate::error::{convert_decode_error, convert_io_error};
+use crate::frame::Frame;
+
+const SEGMENT_PREFIX: &str = "log-";
+const HEADER_BYTES: usize = 9;
+/// Limit on cached file descriptors: 8 GiB of log, and an eighth of the usual `RLIMIT_NOFILE`.
+const MAX_OPEN_SEGMENT_COUNT: usize = 128;
+/// The size of one read of a scan.
+const SCAN_BUFFER_BYTES: u64 = 256 << 10;
+
+/// A byte in the log. The derived order is the order of writing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Address {
+    pub segment: u64,
+    pub offset: u64,
+}
+
+/// The bytes of one frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub address: Address,
+    pub length: u64,
+}
+
+/// The read side of the log.
+pub(crate) struct Log {
+    pub directory: PathBuf,
+    pub checksum_seed: u32,
+    open_segments: RwLock<HashMap<u64, Arc<File>>>,
+}
+
+/// Reads the frames of one segment in order.
+pub(crate) struct Scanner {
+    file: Arc<File>,
+    checksum_seed: u32,
+    address: Address,
+    end_offset: u64,
+    buffer: Vec<u8>,
+    buffer_offset: u64,
+}
+
+/// What a [`Scanner`] found next.
+pub(crate) enum Scanned {
+    Frame(Location, Box<Frame>),
+    /// Bytes that are no valid frame, up to the next one or the end of the segment.
+    Invalid(Location),
+}
+
+pub(crate) fn list_segments(directory: &Path) -> Result<Vec<u64>, StoreError> {
+    list_numbered_entries(directory, SEGMENT_PREFIX).map_err(convert_io_error)
+}
+
+pub(crate) fn get_segment_path(directory: &Path, segment: u64) -> PathBuf {
+    directory.join(format!("{SEGMENT_PREFIX}{segment:08}"))
+}
+
+/// Appends `frame` to `buffer`, which will be written at `buffer_address`.
+pub(crate) fn encode_frame(
+    frame: &Frame,
+    checksum_seed: u32,
+    buffer: &mut Vec<u8>,
+    buffer_address: Address,
+) -> Location {
+    let start = buffer.len();
+    let address = buffer_address.advance(start as u64);
+    buffer.extend([0; HEADER_BYTES]);
+    postcard::to_io(frame, &mut *buffer).expect("frames have no fallible serialization");
+    let bytes = &mut buffer[start..];
+    let payload_length = u32::try_from(bytes.len() - HEADER_BYTES).expect("a frame is below 4 GiB");
+    bytes[4..8].copy_from_slice(&payload_length.to_le_bytes());
+    bytes[8] = compute_length_check(payload_length);
+    let checksum = compute_checksum(checksum_seed, address, &bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum);
+    Location {
+        address,
+        length: bytes.len() as u64,
+    }
+}
+
+fn decode_frame(bytes: &[u8], checksum_seed: u32, address: Address) -> Result<Frame, StoreError> {
+    if bytes.len() < HEADER_BYTES
+        || bytes[..4] != compute_checksum(checksum_seed, address, &bytes[4..])
+    {
+        let Address { segment, offset } = address;
+        return Err(StoreError::Corrupt(format!(
+            "checksum mismatch in log segment {segment} at offset {offset}"
+        )));
+    }
+    postcard::from_bytes(&bytes[HEADER_BYTES..]).map_err(convert_decode_error)
+}
+
+fn compute_checksum(checksum_seed: u32, address: Address, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum_seed);
+    hasher.update(&address.segment.to_le_bytes());
+    hasher.update(&address.offset.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Lets a search for the next frame reject most offsets, and all zeros, without a checksum.
+fn compute_length_check(payload_length: u32) -> u8 {
+    (payload_length.to_le_bytes().into_iter()).fold(0xb1, |check, byte| check ^ byte)
+}
+
+impl Address {
+    pub fn advance(self, byte_count: u64) -> Self {
+        Self {
+            offset: self.offset + byte_count,
+            ..self
+        }
+    }
+}
+
+impl Log {
+    pub fn new(directory: &Path, checksum_seed: u32) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            checksum_seed,
+            open_segments: RwLock::default(),
+        }
+    }
+
+    pub fn read_frame(&self, location: Location) -> Result<Frame, StoreError> {
+        let mut bytes = vec![0; location.length as usize];
+        let file = self.open_segment(location.address.segment)?;
+        (file.read_exact_at(&mut bytes, location.address.offset)).map_err(convert_read_error)?;
+        decode_frame(&bytes, self.checksum_seed, location.address)
+    }
+
+    /// Asks the kernel to read a frame into the page cache, without waiting for it.
+    pub fn prefetch_frame(&self, location: Location) {
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = self.open_segment(location.address.segment) {
+            let (offset, length) = (location.address.offset, location.length.try_into().ok());
+            let _ = rustix::fs::fadvise(&*file, offset, length, rustix::fs::Advice::WillNeed);
+        }
+        #[cfg(not(target_os = "linux"))]
+        let _ = location;
+    }
+
+    /// Starts a scan from `address` to the current end of its segment.
+    pub fn scan_segment(&self, address: Address) -> Result<Scanner, StoreError> {
+        let file = self.open_segment(address.segment)?;
+        Ok(Scanner {
+            end_offset: file.metadata().map_err(convert_io_error)?.len(),
+            file,
+            checksum_seed: self.checksum_seed,
+            address,
+            buffer: Vec::new(),
+            buffer_offset: address.offset,
+        })
+    }
+
+    pub fn delete_segment(&self, segment: u64) -> Result<(), StoreError> {
+        fs::remove_file(get_segment_path(&self.directory, segment)).map_err(convert_io_error)?;
+        // Closing the last descriptor frees the blocks, which is too slow to do under the lock.
+        let file = self.open_segments.write().remove(&segment);
+        drop(file);
+        Ok(())
+    }
+
+    fn open_segment(&self, segment: u64) -> Result<Arc<File>, StoreError> {
+        if let Some(file) = self.open_segments.read().get(&segment) {
+            return Ok(file.clone());
+        }
+        let mut open_segments = self.open_segments.write();
+        let path = get_segment_path(&self.directory, segment);
+        let file = Arc::new(File::open(path).map_err(convert_io_error)?);
+        if open_segments.len() >= MAX_OPEN_SEGMENT_COUNT {
+            open_segments.clear();
+        }
+        open_segments.insert(segment, file.clone());
+        Ok(file)
+    }
+}
+
+/// An unreadable sector gives `EIO`. Like a checksum mismatch, it needs a new copy of the record.
+fn convert_read_error(error: std::io::Error) -> StoreError {
+    if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO) {
+        return StoreError::Corrupt(error.to_string());
+    }
+    convert_io_error(error)
+}
+
+impl Scanner {
+    pub fn read_next(&mut self) -> Result<Option<Scanned>, StoreError> {
+        let start = self.address;
+        while self.address.offset < self.end_offset {
+            match self.parse_frame()? {
+                Some((location, frame)) if self.address == start => {
+                    self.address.offset += location.length;
+                    return Ok(Some(Scanned::Frame(location, Box::new(frame))));
+                }
+                Some(_) => break,
+                None => self.address.offset += 1,
+            }
+        }
+        let invalid = Location {
+            address: start,
+            length: self.address.offset - start.offset,
+        };
+        Ok((invalid.length > 0).then_some(Scanned::Invalid(invalid)))
+    }
+
+    fn parse_frame(&mut self) -> Result<Option<(Location, Frame)>, StoreError> {
+        let (address, checksum_seed) = (self.address, self.checksum_seed);
+        let Some(header) = self.peek_bytes(HEADER_BYTES as u64)? else {
+            return Ok(None);
+        };
+        let payload_length = u32::from_le_bytes(std::array::from_fn(|index| header[4 + index]));
+        if header[8] != compute_length_check(payload_length) {
+            return Ok(None);
+        }
+        let length = HEADER_BYTES as u64 + u64::from(payload_length);
+        let frame = (self.peek_bytes(length)?)
+            .and_then(|bytes| decode_frame(bytes, checksum_seed, address).ok());
+        Ok(frame.map(|frame| (Location { address, length }, frame)))
+    }
+
+    /// Returns the next `length` bytes, or `None` if the segment ends before them.
+    fn peek_bytes(&mut self, length: u64) -> Result<Option<&[u8]>, StoreError> {
+        let offset = self.address.offset;
+        if offset + length > self.end_offset {
+            return Ok(None);
+        }
+        if offset + length > self.buffer_offset + self.buffer.len() as u64 {
+            let read_length = length.max(SCAN_BUFFER_BYTES).min(self.end_offset - offset);
+            self.buffer.resize(read_length as usize, 0);
+            self.buffer_offset = offset;
+            if let Err(error) = self.file.read_exact_at(&mut self.buffer, offset) {
+                self.buffer.clear();
+                return Err(StoreError::Io(error.to_string()));
+            }
+        }
+        let start = (offset - self.buffer_offset) as usize;
+        Ok(Some(&self.buffer[start..start + length as usize]))
+    }
+}

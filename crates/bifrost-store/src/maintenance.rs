@@ -1,0 +1,181 @@
+//! Background work: checkpoints, index compaction, log cleaning, and rebuilding a corrupt index.
+
+use std::thread::{self, Scope, ScopedJoinHandle};
+use std::time::Duration;
+
+use bifrost_protocol::store::StoreError;
+
+use crate::cleaner::{Cleaner, select_victim};
+use crate::engine::Checkpoint;
+use crate::error::convert_io_error;
+use crate::recovery::Recovery;
+use crate::staging::Shared;
+
+/// The delay after a failure, and the interval of the check for corruption that a reader found.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+struct Maintenance<'scope, 'env> {
+    shared: &'env Shared,
+    scope: &'scope Scope<'scope, 'env>,
+    cleaner: Option<Cleaner>,
+    /// Compactions take seconds, so they have their own thread while they run.
+    compaction: Option<ScopedJoinHandle<'scope, ()>>,
+    needs_compaction: bool,
+    needs_checkpoint: bool,
+    /// A checkpoint whose write failed.
+    unwritten_checkpoint: Option<Checkpoint>,
+}
+
+/// Runs until the store closes, then writes a last checkpoint.
+pub(crate) fn run_maintenance(shared: &Shared) {
+    thread::scope(|scope| {
+        let mut maintenance = Maintenance {
+            shared,
+            scope,
+            cleaner: None,
+            compaction: None,
+            needs_compaction: false,
+            needs_checkpoint: false,
+            unwritten_checkpoint: None,
+        };
+        let mut has_failed = false;
+        while !shared.state.lock().is_closing {
+            let result = maintenance.run_step();
+            if let (Err(error), false) = (&result, has_failed) {
+                tracing::warn!(%error, "store maintenance failed; retrying");
+            }
+            has_failed = result.is_err();
+            let mut state = shared.state.lock();
+            if has_failed {
+                state.metrics.maintenance_error_count += 1;
+            }
+            if result != Ok(true) {
+                (shared.maintenance_requested).wait_while_for(
+                    &mut state,
+                    |state| !state.is_closing && (has_failed || !state.needs_maintenance),
+                    POLL_INTERVAL,
+                );
+            }
+            state.needs_maintenance = false;
+        }
+        if maintenance.needs_checkpoint || shared.engine.lock().replay_bytes > 0 {
+            // After a failure, the next start replays the log instead.
+            let _ = maintenance.write_checkpoint();
+        }
+    });
+}
+
+impl Maintenance<'_, '_> {
+    /// Does the most urgent piece of work, and returns whether there was any.
+    fn run_step(&mut self) -> Result<bool, StoreError> {
+        let shared = self.shared;
+        let index = shared.database.get_index();
+        if index.is_corrupt() {
+            self.rebuild_index()?;
+            return Ok(true);
+        }
+        self.start_compaction();
+        let engine = shared.engine.lock();
+        self.needs_checkpoint |= engine.count_checkpoint_intervals(&index) > 0;
+        let victim = select_victim(&engine, &shared.options);
+        drop(engine);
+        if self.needs_checkpoint || self.unwritten_checkpoint.is_some() {
+            self.write_checkpoint()?;
+            return Ok(true);
+        }
+        let mut cleaner = match (self.cleaner.take(), victim) {
+            (Some(cleaner), _) => cleaner,
+            (None, Some(victim)) => Cleaner::new(shared, victim)?,
+            (None, None) => return Ok(false),
+        };
+        if cleaner.run_step(shared)? {
+            self.needs_checkpoint = true;
+            shared.state.lock().metrics.cleaned_segment_count += 1;
+        } else {
+            self.cleaner = Some(cleaner);
+        }
+        Ok(true)
+    }
+
+    fn write_checkpoint(&mut self) -> Result<(), StoreError> {
+        let shared = self.shared;
+        let index = shared.database.get_index();
+        // A retry seals no further memtable, so that the writer stops at its limit.
+        let checkpoint = match self.unwritten_checkpoint.take() {
+            Some(checkpoint) => checkpoint,
+            None => {
+                let mut engine = shared.engine.lock();
+                index.seal_memtable();
+                engine.replay_bytes = 0;
+                self.needs_checkpoint = false;
+                Checkpoint {
+                    index_generation: index.generation,
+                    totals: engine.totals.clone(),
+                    fingerprints: shared.state.lock().durable_fingerprints.clone(),
+                }
+            }
+        };
+        shared.checkpoint_started.notify_all();
+        if let Err(error) = checkpoint.write_file(&shared.database.log, &index) {
+            self.unwritten_checkpoint = Some(checkpoint);
+            return Err(error);
+        }
+        self.needs_compaction = true;
+        shared.state.lock().metrics.checkpoint_count += 1;
+        checkpoint.delete_obsolete_files(&shared.database.log, &index)
+    }
+
+    fn start_compaction(&mut self) {
+        let is_running = (self.compaction.as_ref()).is_some_and(|thread| !thread.is_finished());
+        if !self.needs_compaction || is_running {
+            return;
+        }
+        let shared = self.shared;
+        let compact_index = move || {
+            let index = shared.database.get_index();
+            while !shared.state.lock().is_closing {
+                match index.compact_tables() {
+                    Ok(true) => {}
+                    Ok(false) => return,
+                    // The next checkpoint starts another attempt.
+                    Err(error) => return tracing::warn!(%error, "index compaction failed"),
+                }
+            }
+        };
+        let builder = thread::Builder::new().name("store-compact".into());
+        self.compaction = builder.spawn_scoped(self.scope, compact_index).ok();
+        self.needs_compaction = self.compaction.is_none();
+    }
+
+    /// Replaces the index. Commits wait meanwhile, and reads use the old one.
+    fn rebuild_index(&mut self) -> Result<(), StoreError> {
+        tracing::warn!("the store's index is corrupt; rebuilding it from the log");
+        if let Some(thread) = self.compaction.take() {
+            let _ = thread.join();
+        }
+        self.cleaner = None;
+        let Shared {
+            database, options, ..
+        } = self.shared;
+        let mut engine = self.shared.engine.lock();
+        let recovery = Recovery {
+            log: &database.log,
+            community: database.community,
+            options,
+            // This also removes the frames of a failed append.
+            durable_end: engine.appender.prepare_append().map_err(convert_io_error)?,
+        };
+        let (index, checkpoint) = recovery.rebuild_index(Some(&database.get_index()))?;
+        database.replace_index(index);
+        self.unwritten_checkpoint = None;
+        engine.totals = checkpoint.totals;
+        engine.replay_bytes = 0;
+        // The next checkpoint deletes the old index.
+        self.needs_checkpoint = true;
+        let mut state = self.shared.state.lock();
+        state.durable_fingerprints = checkpoint.fingerprints;
+        state.update_totals(&engine, options);
+        state.metrics.index_rebuild_count += 1;
+        Ok(())
+    }
+}

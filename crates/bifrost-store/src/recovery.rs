@@ -1,0 +1,244 @@
+//! Opening a store: replaying the log since the last checkpoint, or rebuilding the index.
+
+use std::path::Path;
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{CommunityId, VideoKey};
+
+use crate::StoreOptions;
+use crate::appender::Appender;
+use crate::database::Database;
+use crate::directory::Format;
+use crate::engine::{Checkpoint, Engine, MAX_MEMTABLE_BYTES};
+use crate::error::convert_io_error;
+use crate::frame::WinnerEntry;
+use crate::index::{Index, Key, get_key_suffix};
+use crate::log::{Address, Log, Scanned, list_segments};
+use crate::staging::Shared;
+use crate::transaction::Transaction;
+
+/// The frames or winners in one transaction.
+const TRANSACTION_SIZE: usize = 256;
+
+/// What replaying and rebuilding need.
+pub(crate) struct Recovery<'a> {
+    pub log: &'a Log,
+    pub community: CommunityId,
+    pub options: &'a StoreOptions,
+    /// Invalid bytes before this address are corruption. From it on, they are a torn tail.
+    pub durable_end: Address,
+}
+
+/// How the frames' references to the index entries that they replace are treated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// They are valid only if no frame is missing.
+    Replay,
+    /// They are looked up again.
+    Rebuild,
+}
+
+pub(crate) fn recover_store(
+    directory: &Path,
+    format: Format,
+    options: StoreOptions,
+) -> Result<Shared, StoreError> {
+    let log = Log::new(directory, format.checksum_seed);
+    let segments = list_segments(directory)?;
+    let last_segment = segments.last().copied().unwrap_or(1);
+    let mut appender = Appender::open(&log, last_segment, options.get_segment_bytes())
+        .map_err(convert_io_error)?;
+    let mut recovery = Recovery {
+        log: &log,
+        community: format.community,
+        options: &options,
+        durable_end: appender.end,
+    };
+    let mut previous_index = None;
+    let mut replay_bytes = 0;
+    let replayed = Checkpoint::read_file(&log).and_then(|mut checkpoint| {
+        if checkpoint.totals.log_end.segment == appender.end.segment {
+            recovery.durable_end = recovery.durable_end.max(checkpoint.totals.log_end);
+        }
+        let index = previous_index.insert(Index::open(directory, checkpoint.index_generation)?);
+        checkpoint.delete_obsolete_files(&log, index)?;
+        check_segments(&checkpoint, &segments)?;
+        let checkpoint_log_bytes = checkpoint.totals.sum_log_bytes();
+        recovery.apply_log(index, &mut checkpoint, Mode::Replay)?;
+        replay_bytes = checkpoint.totals.sum_log_bytes() - checkpoint_log_bytes;
+        Ok(checkpoint)
+    });
+    let (index, checkpoint) = match (replayed, previous_index) {
+        (Ok(checkpoint), Some(index)) => (index, checkpoint),
+        (Err(error @ StoreError::Io(_)), _) => return Err(error),
+        (replayed, previous_index) => {
+            if let (Err(error), false) = (replayed, segments.is_empty()) {
+                tracing::warn!(%error, "rebuilding the store's index from its log");
+            }
+            recovery.rebuild_index(previous_index.as_ref())?
+        }
+    };
+    appender.end = recovery.durable_end.max(checkpoint.totals.log_end);
+    let engine = Engine::new(appender, checkpoint.totals, replay_bytes);
+    let database = Database::new(format.community, log, index);
+    Ok(Shared::new(
+        database,
+        engine,
+        checkpoint.fingerprints,
+        options,
+    ))
+}
+
+fn check_segments(checkpoint: &Checkpoint, segments: &[u64]) -> Result<(), StoreError> {
+    match (checkpoint.totals.segments.keys())
+        .find(|segment| segments.binary_search(segment).is_err())
+    {
+        Some(segment) => Err(StoreError::Corrupt(format!(
+            "log segment {segment} is missing"
+        ))),
+        None => Ok(()),
+    }
+}
+
+impl Recovery<'_> {
+    /// Builds a new index from the whole log, and writes its checkpoint.
+    pub fn rebuild_index(
+        &self,
+        previous: Option<&Index>,
+    ) -> Result<(Index, Checkpoint), StoreError> {
+        let mut checkpoint = Checkpoint {
+            index_generation: previous.map_or(0, |index| index.generation + 1),
+            ..Checkpoint::default()
+        };
+        if previous.is_none() {
+            // A crash must not leave an old checkpoint beside an incomplete index of its generation.
+            Checkpoint::delete_file(self.log)?;
+        }
+        let index = Index::create(&self.log.directory, checkpoint.index_generation)?;
+        self.apply_log(&index, &mut checkpoint, Mode::Rebuild)?;
+        if let Some(previous) = previous {
+            self.keep_lost_winners(previous, &index, &mut checkpoint)?;
+        }
+        index.seal_memtable();
+        checkpoint.write_file(self.log, &index)?;
+        Ok((index, checkpoint))
+    }
+
+    /// Applies all frames after `checkpoint.totals.log_end`.
+    fn apply_log(
+        &self,
+        index: &Index,
+        checkpoint: &mut Checkpoint,
+        mode: Mode,
+    ) -> Result<(), StoreError> {
+        let start = checkpoint.totals.log_end;
+        let segments = list_segments(&self.log.directory)?.into_iter();
+        for segment in
+            segments.filter(|segment| (start.segment..=self.durable_end.segment).contains(segment))
+        {
+            let mut scanner = self
+                .log
+                .scan_segment(start.max(Address { segment, offset: 0 }))?;
+            checkpoint.totals.segments.entry(segment).or_default();
+            let mut is_finished = false;
+            while !is_finished {
+                self.run_transaction(index, checkpoint, |transaction| {
+                    for _ in 0..TRANSACTION_SIZE {
+                        let scanned = scanner.read_next()?;
+                        is_finished = !self.apply_scanned(transaction, scanned, mode)?;
+                        if is_finished {
+                            break;
+                        }
+                    }
+                    Ok(())
+                })?;
+                if mode == Mode::Rebuild && index.get_memtable_bytes() > 4 * MAX_MEMTABLE_BYTES {
+                    index.seal_memtable();
+                    index.flush_memtables()?;
+                    while index.compact_tables()? {}
+                }
+            }
+        }
+        let log_end = &mut checkpoint.totals.log_end;
+        if mode == Mode::Replay && self.durable_end.offset > 0 && *log_end < self.durable_end {
+            return Err(StoreError::Corrupt("the log is truncated".into()));
+        }
+        *log_end = self.durable_end.max(*log_end);
+        Ok(())
+    }
+
+    /// Returns whether the scan continues.
+    fn apply_scanned(
+        &self,
+        transaction: &mut Transaction,
+        scanned: Option<Scanned>,
+        mode: Mode,
+    ) -> Result<bool, StoreError> {
+        match scanned {
+            // A complete frame past the durable end is kept, since the cause may be corruption of
+            // the write-ahead log.
+            Some(Scanned::Frame(location, mut frame)) => {
+                if mode == Mode::Rebuild {
+                    transaction.resolve_frame(&mut frame)?;
+                }
+                transaction.apply_frame(&frame, location)?;
+            }
+            Some(Scanned::Invalid(location)) if location.address < self.durable_end => {
+                if mode == Mode::Replay {
+                    return Err(StoreError::Corrupt(format!(
+                        "invalid frame at {location:?}"
+                    )));
+                }
+                tracing::warn!(?location, "skipping corrupt bytes in the store's log");
+                transaction.totals.add_frame(location);
+                transaction.totals.add_garbage(location);
+            }
+            _ => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    /// Where the frame of a winner is corrupt, the rebuilt index names an older version. This
+    /// restores the entry from the `previous` index, so that reads fail until it is repaired.
+    fn keep_lost_winners(
+        &self,
+        previous: &Index,
+        index: &Index,
+        checkpoint: &mut Checkpoint,
+    ) -> Result<(), StoreError> {
+        let all_keys = Key::Winner(VideoKey(0))..=Key::Winner(VideoKey(u128::MAX));
+        // A scan of `previous` ends at its first corrupt block, but lookups work past it.
+        let entries = (previous.scan_entries::<WinnerEntry>(all_keys.clone()).map_while(Result::ok))
+            .chain(index.scan_entries(all_keys).map_while(Result::ok));
+        for (encoded_key, _) in entries {
+            let key = VideoKey(u128::from_be_bytes(get_key_suffix(&encoded_key)));
+            let rebuilt = index.get_entry::<WinnerEntry>(Key::Winner(key))?;
+            if let Ok(Some(lost)) = previous.get_entry::<WinnerEntry>(Key::Winner(key))
+                && rebuilt.is_none_or(|rebuilt| rebuilt.version < lost.version)
+            {
+                self.run_transaction(index, checkpoint, |transaction| {
+                    transaction.replace_winner(key, rebuilt, lost, 0);
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run_transaction(
+        &self,
+        index: &Index,
+        checkpoint: &mut Checkpoint,
+        fill_transaction: impl FnOnce(&mut Transaction) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let (totals, epoch_bytes) = (checkpoint.totals.clone(), self.options.get_epoch_bytes());
+        let mut transaction = Transaction::new(index, self.community, epoch_bytes, totals);
+        fill_transaction(&mut transaction)?;
+        let replacements;
+        (checkpoint.totals, replacements) = transaction.publish_changes();
+        for replacement in replacements {
+            checkpoint.fingerprints.add_replacement(replacement);
+        }
+        Ok(())
+    }
+}

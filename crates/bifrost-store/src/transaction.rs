@@ -1,0 +1,233 @@
+//! The effect of frames on the index and the totals. Commits, replay and rebuilding share it.
+
+use std::collections::HashMap;
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{CommunityId, VideoKey, encode};
+use lsm_tree::Slice;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::frame::{Frame, WinnerEntry};
+use crate::index::{ChangeEntry, HistoryEntry, Index, Key, Mutation, decode_value};
+use crate::log::Location;
+use crate::totals::{Replacement, Totals};
+
+/// Changes that no reader sees yet. Dropping the transaction discards them.
+pub(crate) struct Transaction<'a> {
+    index: &'a Index,
+    community: CommunityId,
+    max_epoch_bytes: u64,
+    pub totals: Totals,
+    replacements: Vec<Replacement>,
+    mutations: Vec<Mutation>,
+    /// For each key, the index of its last element in `mutations`.
+    last_mutations: HashMap<Slice, usize>,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(
+        index: &'a Index,
+        community: CommunityId,
+        max_epoch_bytes: u64,
+        totals: Totals,
+    ) -> Self {
+        Self {
+            index,
+            community,
+            max_epoch_bytes,
+            totals,
+            replacements: Vec::new(),
+            mutations: Vec::new(),
+            last_mutations: HashMap::new(),
+        }
+    }
+
+    /// Reads the index with this transaction's changes applied.
+    pub fn get_entry<T: DeserializeOwned>(&self, key: Key) -> Result<Option<T>, StoreError> {
+        match self.last_mutations.get(&key.encode()) {
+            Some(index) => self.mutations[*index]
+                .1
+                .as_deref()
+                .map(decode_value)
+                .transpose(),
+            None => self.index.get_entry(key),
+        }
+    }
+
+    pub fn delete_entry(&mut self, key: Key) {
+        self.add_mutation(key, None);
+    }
+
+    /// Records in `frame` which index entry it replaces.
+    pub fn resolve_frame(&self, frame: &mut Frame) -> Result<(), StoreError> {
+        match frame {
+            Frame::Winner { edit, previous, .. } => {
+                *previous = self.get_entry(Key::Winner(edit.compute_key()))?;
+            }
+            Frame::History { .. } => {}
+            Frame::Retained { edit, previous } => {
+                let id = edit.compute_version(&self.community)?.id;
+                *previous = self.get_entry(Key::Retained(id))?;
+            }
+            Frame::Metadata {
+                table,
+                key,
+                previous,
+                ..
+            }
+            | Frame::MetadataDeletion {
+                table,
+                key,
+                previous,
+                ..
+            } => {
+                *previous = self.get_entry(Key::Metadata(*table, key))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies a resolved `frame`. Reads nothing, so it is idempotent on the index.
+    pub fn apply_frame(&mut self, frame: &Frame, location: Location) -> Result<(), StoreError> {
+        self.totals.add_frame(location);
+        let garbage = match frame {
+            Frame::Winner {
+                edit,
+                position,
+                stored_at_ms,
+                previous,
+            } => {
+                let entry = WinnerEntry {
+                    location,
+                    position: *position,
+                    is_deleted: edit.is_deleted,
+                    version: edit.compute_version(&self.community)?,
+                };
+                self.replace_winner(edit.compute_key(), *previous, entry, *stored_at_ms);
+                None
+            }
+            Frame::History {
+                edit,
+                position,
+                epoch,
+                ..
+            } => {
+                let id = edit.compute_version(&self.community)?.id;
+                self.put_entry(Key::Edit(id), &location);
+                self.add_history(edit.compute_key(), *position, location, *epoch);
+                self.totals.last_position = self.totals.last_position.max(*position);
+                None
+            }
+            Frame::Retained { edit, previous } => {
+                let id = edit.compute_version(&self.community)?.id;
+                self.put_entry(Key::Retained(id), &location);
+                *previous
+            }
+            Frame::Metadata {
+                table,
+                key,
+                previous,
+                ..
+            } => {
+                self.put_entry(Key::Metadata(*table, key), &location);
+                *previous
+            }
+            Frame::MetadataDeletion {
+                table,
+                key,
+                first_segment,
+                previous,
+            } => {
+                self.delete_entry(Key::Metadata(*table, key));
+                // A relocated deletion counts as live, or the cleaner could copy it endlessly.
+                if first_segment.is_none() {
+                    self.totals.add_garbage(location);
+                }
+                *previous
+            }
+        };
+        if let Some(garbage) = garbage {
+            self.totals.add_garbage(garbage);
+        }
+        Ok(())
+    }
+
+    /// Makes `entry` the winner. The order of the mutations keeps each version visible throughout.
+    pub fn replace_winner(
+        &mut self,
+        key: VideoKey,
+        previous: Option<WinnerEntry>,
+        entry: WinnerEntry,
+        stored_at_ms: u64,
+    ) {
+        let id = entry.version.id;
+        match previous {
+            Some(previous) if previous.version.id == id => {
+                self.totals.add_garbage(previous.location)
+            }
+            Some(previous) => self.add_history(key, previous.position, previous.location, None),
+            None => {}
+        }
+        self.put_entry(Key::Edit(id), &entry.location);
+        self.put_entry(Key::Winner(key), &entry);
+        // A relocation keeps the position.
+        if previous.is_none_or(|previous| previous.position != entry.position) {
+            let stored_at_seconds = stored_at_ms / 1000;
+            let change = ChangeEntry {
+                key,
+                id,
+                stored_at_seconds,
+            };
+            self.put_entry(Key::Change(entry.position), &change);
+            if let Some(previous) = previous {
+                self.delete_entry(Key::Change(previous.position));
+            }
+        }
+        let totals = &mut self.totals;
+        totals.video_count += u64::from(!entry.is_deleted);
+        totals.video_count -= u64::from(previous.is_some_and(|previous| !previous.is_deleted));
+        totals.last_position = totals.last_position.max(entry.position);
+        totals.last_winner_position = totals.last_winner_position.max(entry.position);
+        self.replacements.push(Replacement {
+            key,
+            previous_short_id: previous.map(|previous| previous.get_short_id()),
+            short_id: entry.get_short_id(),
+        });
+    }
+
+    /// Writes the changes to the index, and returns the new totals and the changes of winners.
+    pub fn publish_changes(self) -> (Totals, Vec<Replacement>) {
+        self.index.apply_mutations(self.mutations);
+        (self.totals, self.replacements)
+    }
+
+    fn add_history(
+        &mut self,
+        key: VideoKey,
+        position: u64,
+        location: Location,
+        epoch: Option<u64>,
+    ) {
+        let epoch = epoch.unwrap_or_else(|| {
+            self.totals
+                .assign_epoch(location.length, self.max_epoch_bytes)
+        });
+        self.totals.add_history(location, epoch);
+        self.put_entry(
+            Key::History(key, position),
+            &HistoryEntry { location, epoch },
+        );
+    }
+
+    fn put_entry(&mut self, key: Key, value: &impl Serialize) {
+        self.add_mutation(key, Some(encode(value).into()));
+    }
+
+    fn add_mutation(&mut self, key: Key, value: Option<Slice>) {
+        let key = key.encode();
+        self.last_mutations
+            .insert(key.clone(), self.mutations.len());
+        self.mutations.push((key, value));
+    }
+}

@@ -1,0 +1,152 @@
+//! The write-ahead log: a small circular file that makes an append to the main log durable.
+//!
+//! Synchronizing a growing file commits the file system's journal and rewrites whole pages. This
+//! file is fully allocated and written with direct I/O, so a commit is one write of a few sectors
+//! and one cache flush. An entry is a copy of bytes of the main log, with their address. Those
+//! bytes never change, so entries can be applied in any order and any number of times.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use crate::directory::replace_file;
+use crate::log::Address;
+
+const FILE_NAME: &str = "wal";
+/// Holds about 330 typical edits, so under 1% of commits are near a sync of the main log.
+const FILE_BYTES: usize = 512 << 10;
+/// The alignment of entries, and the unit that a disk is assumed to write independently.
+const SECTOR_BYTES: usize = 512;
+/// An alignment of memory that direct I/O accepts on every device.
+const PAGE_BYTES: usize = 4096;
+/// The checksum, the payload length, the segment and the offset.
+const HEADER_BYTES: usize = 4 + 4 + 8 + 8;
+/// Limit on a payload. A larger append is cheaper to synchronize in the main log.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 64 << 10;
+
+pub(crate) struct WriteAheadLog {
+    file: File,
+    checksum_seed: u32,
+    next_offset: usize,
+    /// The space taken by entries that are the only durable copy of their payload.
+    used_bytes: usize,
+}
+
+impl WriteAheadLog {
+    /// Opens the file, and creates it if there is none.
+    pub fn open(directory: &Path, checksum_seed: u32) -> io::Result<Self> {
+        let path = directory.join(FILE_NAME);
+        if !path.try_exists()? {
+            // Unlike `fallocate`, real zeros leave no extent to convert at commit time.
+            replace_file(directory, FILE_NAME, &vec![0; FILE_BYTES])?;
+        }
+        let mut options = File::options();
+        options.read(true).write(true);
+        let file = open_direct(&options, &path).or_else(|_| options.open(&path))?;
+        if file.metadata()?.len() < FILE_BYTES as u64 {
+            file.set_len(FILE_BYTES as u64)?;
+        }
+        Ok(Self {
+            file,
+            checksum_seed,
+            next_offset: 0,
+            used_bytes: 0,
+        })
+    }
+
+    /// Lists the address and payload of every valid entry.
+    pub fn read_entries(&self) -> io::Result<Vec<(Address, Vec<u8>)>> {
+        let mut storage = Vec::new();
+        let content = allocate_aligned(&mut storage, FILE_BYTES);
+        self.file.read_exact_at(content, 0)?;
+        let offsets = (0..FILE_BYTES).step_by(SECTOR_BYTES);
+        let entries = offsets.filter_map(|offset| self.parse_entry(&content[offset..]));
+        Ok(entries
+            .map(|(address, payload)| (address, payload.to_vec()))
+            .collect())
+    }
+
+    /// Returns whether the next entry could overwrite one that is still needed.
+    pub fn is_full(&self) -> bool {
+        // Wrapping around can skip up to the size of one entry.
+        self.used_bytes + 2 * compute_entry_bytes(MAX_PAYLOAD_BYTES) > FILE_BYTES
+    }
+
+    /// Frees all entries. The caller has synchronized the main log.
+    pub fn release_entries(&mut self) {
+        self.used_bytes = 0;
+    }
+
+    /// Writes an entry, and returns once it is durable. After a failure, the next entry overwrites
+    /// the header of the failed one.
+    pub fn commit_entry(&mut self, address: Address, payload: &[u8]) -> io::Result<()> {
+        let entry_bytes = compute_entry_bytes(payload.len());
+        if self.next_offset + entry_bytes > FILE_BYTES {
+            self.used_bytes += FILE_BYTES - self.next_offset;
+            self.next_offset = 0;
+        }
+        let mut storage = Vec::new();
+        let entry = allocate_aligned(&mut storage, entry_bytes);
+        let content_bytes = HEADER_BYTES + payload.len();
+        entry[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        entry[8..16].copy_from_slice(&address.segment.to_le_bytes());
+        entry[16..24].copy_from_slice(&address.offset.to_le_bytes());
+        entry[HEADER_BYTES..content_bytes].copy_from_slice(payload);
+        let checksum = self.compute_checksum(&entry[4..content_bytes]);
+        entry[..4].copy_from_slice(&checksum);
+        self.file.write_all_at(entry, self.next_offset as u64)?;
+        crate::appender::sync_file(&self.file)?;
+        self.next_offset += entry_bytes;
+        self.used_bytes += entry_bytes;
+        Ok(())
+    }
+
+    fn parse_entry<'a>(&self, bytes: &'a [u8]) -> Option<(Address, &'a [u8])> {
+        let (checksum, content) = bytes.split_first_chunk::<4>()?;
+        let (payload_length, rest) = content.split_first_chunk()?;
+        let (segment, rest) = rest.split_first_chunk()?;
+        let (offset, rest) = rest.split_first_chunk()?;
+        let payload = rest.get(..u32::from_le_bytes(*payload_length) as usize)?;
+        let address = Address {
+            segment: u64::from_le_bytes(*segment),
+            offset: u64::from_le_bytes(*offset),
+        };
+        let expected = self.compute_checksum(&content[..HEADER_BYTES - 4 + payload.len()]);
+        (*checksum == expected).then_some((address, payload))
+    }
+
+    fn compute_checksum(&self, content: &[u8]) -> [u8; 4] {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum_seed);
+        hasher.update(content);
+        hasher.finalize().to_le_bytes()
+    }
+}
+
+fn compute_entry_bytes(payload_bytes: usize) -> usize {
+    (HEADER_BYTES + payload_bytes).next_multiple_of(SECTOR_BYTES)
+}
+
+/// Returns `length` zeroed, page-aligned bytes inside `storage`.
+fn allocate_aligned(storage: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    *storage = vec![0; length + PAGE_BYTES];
+    let address = storage.as_ptr().addr();
+    &mut storage[address.next_multiple_of(PAGE_BYTES) - address..][..length]
+}
+
+/// Fails unless the file system offers direct I/O in units of [`SECTOR_BYTES`].
+#[cfg(target_os = "linux")]
+fn open_direct(options: &OpenOptions, path: &Path) -> io::Result<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let flags = rustix::fs::OFlags::DIRECT.bits().cast_signed();
+    let file = options.clone().custom_flags(flags).open(path)?;
+    let mut storage = Vec::new();
+    let sector = allocate_aligned(&mut storage, SECTOR_BYTES);
+    file.read_exact_at(sector, SECTOR_BYTES as u64)?;
+    Ok(file)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_options: &OpenOptions, _path: &Path) -> io::Result<File> {
+    Err(io::ErrorKind::Unsupported.into())
+}
