@@ -157,6 +157,9 @@ pub trait StoreReader: Send + Sync {
     fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
 
     /// Lists the first `limit` entries whose key is at least `first_key`, in key order.
+    ///
+    /// Corrupt values are left out, so that one of them cannot stop the peer. In
+    /// [`Table::Transfers`] they are an error, since a missing total could be spent twice.
     fn list_metadata(
         &self,
         table: Table,

@@ -211,7 +211,7 @@ impl Database {
         }
     }
 
-    /// Leaves out corrupt values, so that one of them does not keep the peer from starting.
+    /// See `StoreReader::list_metadata` for the treatment of corrupt values.
     pub fn list_metadata(
         &self,
         table: Table,
@@ -230,7 +230,7 @@ impl Database {
             let key = &encoded_key[METADATA_PREFIX_BYTES..];
             match self.get_metadata(table, key) {
                 Ok(value) => entries.extend(value.map(|value| (key.to_vec(), value))),
-                Err(error @ StoreError::Corrupt(_)) => {
+                Err(error @ StoreError::Corrupt(_)) if table != Table::Transfers => {
                     tracing::warn!(%error, ?table, "skipping a corrupt metadata value");
                 }
                 Err(error) => return Err(error),

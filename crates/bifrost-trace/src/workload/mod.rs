@@ -83,6 +83,11 @@ impl Workload {
         (0..self.catalog.size).map(|index| self.catalog.generate_seed(index))
     }
 
+    /// Generates element `index` of [`Self::generate_seeds`].
+    pub fn generate_seed(&self, index: usize) -> Seed {
+        self.catalog.generate_seed(index)
+    }
+
     /// Writes the trace as JSON Lines without holding the catalog in memory.
     pub fn write_trace(&self, writer: impl io::Write) -> io::Result<()> {
         crate::write_trace_parts(writer, &self.header, self.generate_seeds(), &self.events)
