@@ -74,11 +74,19 @@ fn main() -> Result<()> {
     let on_durable = move |sequence| _ = sender.send(sequence);
     let options = StoreOptions::default();
     let mut opened = bifrost_store::open(&arguments.directory, COMMUNITY, options, on_durable)?;
-    println!("{}", json!({"open_ms": started_at.elapsed().as_secs_f64() * 1e3}));
+    println!(
+        "{}",
+        json!({"open_ms": started_at.elapsed().as_secs_f64() * 1e3})
+    );
     let video_count = arguments.videos;
     match arguments.command {
         Command::Ingest { corpus } => run_ingest(&mut opened, video_count, corpus)?,
-        Command::Edit { count, uniform, interval_ms, crash } => {
+        Command::Edit {
+            count,
+            uniform,
+            interval_ms,
+            crash,
+        } => {
             let select_index = || {
                 let fraction: f64 = rand::random();
                 match uniform {
@@ -86,7 +94,13 @@ fn main() -> Result<()> {
                     false => (video_count as f64).powf(fraction) as usize - 1,
                 }
             };
-            run_edits(&mut opened, &durable_sequences, count, interval_ms, select_index)?;
+            run_edits(
+                &mut opened,
+                &durable_sequences,
+                count,
+                interval_ms,
+                select_index,
+            )?;
             if crash {
                 std::process::exit(0);
             }
@@ -97,7 +111,10 @@ fn main() -> Result<()> {
 }
 
 fn run_ingest(opened: &mut OpenedStore, video_count: usize, corpus: Option<PathBuf>) -> Result<()> {
-    let options = WorkloadOptions { corpus, ..WorkloadOptions::default() };
+    let options = WorkloadOptions {
+        corpus,
+        ..WorkloadOptions::default()
+    };
     let workload = &Workload::generate(&options)?;
     let sign_video = |index: usize| {
         let description = workload.generate_seed(index).description;
@@ -111,9 +128,14 @@ fn run_ingest(opened: &mut OpenedStore, video_count: usize, corpus: Option<PathB
     };
     let thread_count = thread::available_parallelism()?.get();
     let mut edits: Vec<_> = thread::scope(|scope| {
-        let sign_share = |first| Vec::from_iter((first..video_count).step_by(thread_count).map(sign_video));
-        let threads = Vec::from_iter((0..thread_count).map(|first| scope.spawn(move || sign_share(first))));
-        threads.into_iter().flat_map(|thread| thread.join().expect("signing failed")).collect()
+        let sign_share =
+            |first| Vec::from_iter((first..video_count).step_by(thread_count).map(sign_video));
+        let threads =
+            Vec::from_iter((0..thread_count).map(|first| scope.spawn(move || sign_share(first))));
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("signing failed"))
+            .collect()
     });
     edits.sort_by_key(VerifiedEdit::key);
     let body_bytes: usize = edits.iter().map(|edit| encode(&edit.body).len()).sum();
@@ -126,8 +148,14 @@ fn run_ingest(opened: &mut OpenedStore, video_count: usize, corpus: Option<PathB
             thread::sleep(Duration::from_millis(1));
         }
         let staging_started_at = Instant::now();
-        ensure!(reader.get_winner(edit.key())?.is_none(), "the store is not empty");
-        opened.store.write(Write::Winner { edit: edit.clone(), unix_ms: get_unix_ms() });
+        ensure!(
+            reader.get_winner(edit.key())?.is_none(),
+            "the store is not empty"
+        );
+        opened.store.write(Write::Winner {
+            edit: edit.clone(),
+            unix_ms: get_unix_ms(),
+        });
         staging_time += staging_started_at.elapsed();
     }
     opened.handle.flush(TIMEOUT)?;
@@ -157,14 +185,24 @@ fn run_edits(
     let mut cpu_before = measure_cpu_time();
     for number in 1..=edit_count {
         let video = get_video(select_index());
-        let parent = reader.get_winner(video.compute_key())?.context("a video is missing")?;
-        let body = Body { summary: format!("edit {number}"), ..parent.body.clone() };
+        let parent = reader
+            .get_winner(video.compute_key())?
+            .context("a video is missing")?;
+        let body = Body {
+            summary: format!("edit {number}"),
+            ..parent.body.clone()
+        };
         let edit = sign_edit(video, Some(&parent), body);
         if let Some(interval_ms) = interval_ms {
-            thread::sleep(Duration::from_millis(interval_ms - get_unix_ms() % interval_ms));
+            thread::sleep(Duration::from_millis(
+                interval_ms - get_unix_ms() % interval_ms,
+            ));
         }
         let started_at = Instant::now();
-        let sequence = opened.store.write(Write::Winner { edit, unix_ms: get_unix_ms() });
+        let sequence = opened.store.write(Write::Winner {
+            edit,
+            unix_ms: get_unix_ms(),
+        });
         while durable_sequences.recv_timeout(TIMEOUT)? < sequence {}
         latencies.push(started_at.elapsed());
         if number % (EDITS_PER_DAY / 2) == 0 || number == edit_count {
@@ -189,17 +227,25 @@ fn run_edits(
 fn run_reads(opened: &OpenedStore, video_count: usize) -> Result<()> {
     let reader = opened.store.get_reader();
     let select_key = || get_video(rand::random_range(0..video_count)).compute_key();
-    let measure_reads = |name: &str, sample_count: usize, read: &dyn Fn(VideoKey) -> Result<bool>| {
-        let mut latencies = Vec::new();
-        for _ in 0..sample_count {
-            let (key, started_at) = (select_key(), Instant::now());
-            ensure!(read(key)?, "{name} gave a wrong answer");
-            latencies.push(started_at.elapsed());
-        }
-        println!("{}", json!({format!("{name}_us"): summarize_latencies(latencies)}));
-        Ok(())
+    let measure_reads =
+        |name: &str, sample_count: usize, read: &dyn Fn(VideoKey) -> Result<bool>| {
+            let mut latencies = Vec::new();
+            for _ in 0..sample_count {
+                let (key, started_at) = (select_key(), Instant::now());
+                ensure!(read(key)?, "{name} gave a wrong answer");
+                latencies.push(started_at.elapsed());
+            }
+            println!(
+                "{}",
+                json!({format!("{name}_us"): summarize_latencies(latencies)})
+            );
+            Ok(())
+        };
+    let has_winner = |key| {
+        Ok(reader
+            .get_winner(key)?
+            .is_some_and(|edit| edit.key() == key))
     };
-    let has_winner = |key| Ok(reader.get_winner(key)?.is_some_and(|edit| edit.key() == key));
     measure_reads("get_winner", 2000, &has_winner)?;
     for (name, is_prefetched) in [("get_256_prefetched", true), ("get_256", false)] {
         measure_reads(name, 10, &|_| {
@@ -207,7 +253,8 @@ fn run_reads(opened: &OpenedStore, video_count: usize) -> Result<()> {
             if is_prefetched {
                 reader.prefetch_winners(&keys);
             }
-            keys.into_iter().try_fold(true, |is_right, key| Ok(is_right && has_winner(key)?))
+            keys.into_iter()
+                .try_fold(true, |is_right, key| Ok(is_right && has_winner(key)?))
         })?;
     }
     measure_reads("list_short_range", 2000, &|key| {
@@ -218,13 +265,20 @@ fn run_reads(opened: &OpenedStore, video_count: usize) -> Result<()> {
     measure_reads("get_missing_edit", 2000, &|_| {
         Ok(reader.get_edit(&RecordId(rand::rng().random()))?.is_none())
     })?;
-    measure_reads("list_versions", 2000, &|key| Ok(!reader.list_versions(key, 20)?.is_empty()))?;
+    measure_reads("list_versions", 2000, &|key| {
+        Ok(!reader.list_versions(key, 20)?.is_empty())
+    })?;
     measure_reads("list_4096_changes", 20, &|_| {
         let position = rand::random_range(0..reader.get_last_position());
         Ok(!reader.list_changes(position, 4096)?.is_empty())
     })?;
-    measure_reads("list_50_recent", 20, &|_| Ok(!opened.reader.list_recent_changes(None, 50)?.is_empty()))?;
-    println!("{}", json!({"private_kib": read_process_value("status", "RssAnon")?}));
+    measure_reads("list_50_recent", 20, &|_| {
+        Ok(!opened.reader.list_recent_changes(None, 50)?.is_empty())
+    })?;
+    println!(
+        "{}",
+        json!({"private_kib": read_process_value("status", "RssAnon")?})
+    );
     Ok(())
 }
 
@@ -234,13 +288,24 @@ fn get_video(index: usize) -> VideoId {
 }
 
 fn sign_edit(video: VideoId, parent: Option<&VerifiedEdit>, body: Body) -> VerifiedEdit {
-    static AUTHOR: std::sync::LazyLock<Identity> = std::sync::LazyLock::new(|| Identity::from_seed([2; 32]));
-    (AUTHOR.sign_edit(&COMMUNITY, video, parent, EditKind::Ordinary, body, get_unix_ms()))
-        .expect("generated descriptions are within the limits")
+    static AUTHOR: std::sync::LazyLock<Identity> =
+        std::sync::LazyLock::new(|| Identity::from_seed([2; 32]));
+    (AUTHOR.sign_edit(
+        &COMMUNITY,
+        video,
+        parent,
+        EditKind::Ordinary,
+        body,
+        get_unix_ms(),
+    ))
+    .expect("generated descriptions are within the limits")
 }
 
 fn get_unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as u64
 }
 
 fn summarize_latencies(mut latencies: Vec<Duration>) -> Value {
@@ -260,9 +325,13 @@ fn measure_cpu_time() -> Duration {
 /// Returns the number after `name` in `/proc/self/<file_name>`.
 fn read_process_value(file_name: &str, name: &str) -> Result<u64> {
     let text = fs::read_to_string(Path::new("/proc/self").join(file_name))?;
-    let rest = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+    let rest = text
+        .lines()
+        .find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
     let digits = rest.and_then(|rest| rest.split_whitespace().next());
-    Ok(digits.with_context(|| format!("{file_name} has no {name}"))?.parse()?)
+    Ok(digits
+        .with_context(|| format!("{file_name} has no {name}"))?
+        .parse()?)
 }
 
 fn evict_files(path: &Path) -> Result<()> {

@@ -208,8 +208,10 @@ impl Recovery<'_> {
     ) -> Result<(), StoreError> {
         let all_keys = Key::Winner(VideoKey(0))..=Key::Winner(VideoKey(u128::MAX));
         // A scan of `previous` ends at its first corrupt block, but lookups work past it.
-        let entries = (previous.scan_entries::<WinnerEntry>(all_keys.clone()).map_while(Result::ok))
-            .chain(index.scan_entries(all_keys).map_while(Result::ok));
+        let entries = (previous
+            .scan_entries::<WinnerEntry>(all_keys.clone())
+            .map_while(Result::ok))
+        .chain(index.scan_entries(all_keys).map_while(Result::ok));
         for (encoded_key, _) in entries {
             let key = VideoKey(u128::from_be_bytes(get_key_suffix(&encoded_key)));
             let rebuilt = index.get_entry::<WinnerEntry>(Key::Winner(key))?;

@@ -1,0 +1,214 @@
+//! Flipped bits and lost files.
+
+use std::fs;
+use std::path::Path;
+
+use bifrost_protocol::store::{Store, StoreError, Write, truncate_version};
+use bifrost_record::VerifiedEdit;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::{ALL_KEYS, Model, TABLES};
+use crate::{
+    SMALL_BUDGET_BYTES, TIMEOUT, copy_store, flip_bit, list_files, list_segments, open_store,
+    wait_until,
+};
+
+fn create_store(
+    model: &mut Model,
+    history_budget_bytes: u64,
+    write_count: usize,
+) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), history_budget_bytes);
+    model.commit_writes(&mut opened, write_count);
+    opened.handle.close(TIMEOUT).unwrap();
+    directory
+}
+
+/// Flips a bit in the signature of every copy of `edit`, where only the checksum can detect it.
+fn corrupt_edit(directory: &Path, edit: &VerifiedEdit) {
+    for path in list_segments(directory) {
+        for (offset, window) in fs::read(&path).unwrap().windows(32).enumerate() {
+            if window == edit.header.signature.0[0] {
+                flip_bit(&path, offset, 0);
+            }
+        }
+    }
+}
+
+/// Returns a winner that is old enough to have left the write-ahead log, and has a predecessor.
+fn select_old_winner(model: &Model) -> VerifiedEdit {
+    let winners = model
+        .winners
+        .values()
+        .filter(|(_, edit)| edit.parent().is_some());
+    winners
+        .min_by_key(|(write_number, _)| *write_number)
+        .unwrap()
+        .1
+        .clone()
+}
+
+#[test]
+fn corrupt_winner_is_reported_keeps_its_version_and_can_be_written_again() {
+    let mut model = Model::new(1, 100);
+    let directory = create_store(&mut model, u64::MAX, 1000);
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let (edit, reader) = (select_old_winner(&model), opened.store.get_reader());
+    // Once a write is durable, the start has finished rewriting the log's tail.
+    opened.store.write(Write::SetArchive(false));
+    opened.handle.flush(TIMEOUT).unwrap();
+    corrupt_edit(directory.path(), &edit);
+    let summary = opened.reader.get_summary();
+
+    assert!(matches!(
+        opened.reader.get_winner(&edit.video()),
+        Err(StoreError::Corrupt(_))
+    ));
+    assert_eq!(reader.list_corrupt_winners(), [edit.key()]);
+    assert_eq!(
+        reader.get_winner_version(edit.key()),
+        Ok(Some(truncate_version(edit.version())))
+    );
+
+    opened.store.write(Write::Winner {
+        edit: edit.clone(),
+        unix_ms: 0,
+    });
+    opened.handle.flush(TIMEOUT).unwrap();
+    assert_eq!(
+        opened
+            .reader
+            .get_winner(&edit.video())
+            .unwrap()
+            .unwrap()
+            .edit,
+        edit
+    );
+    assert_eq!(reader.list_corrupt_winners(), []);
+    assert_eq!(
+        opened.reader.get_summary().catalog_digest,
+        summary.catalog_digest
+    );
+}
+
+#[test]
+fn flipped_bit_outside_the_log_loses_nothing() {
+    let mut model = Model::new(2, 100);
+    let directory = create_store(&mut model, SMALL_BUDGET_BYTES, 1500);
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let segments = list_segments(directory.path());
+    for path in list_files(directory.path())
+        .iter()
+        .filter(|path| !segments.contains(path))
+    {
+        let length = path.metadata().unwrap().len() as usize;
+        for attempt in 0..length.min(6) {
+            let copy = copy_store(directory.path());
+            // Half of the flips hit the last bytes, where the index's tables describe themselves.
+            let first_offset = (attempt % 2) * length.saturating_sub(1000);
+            let copied_path = copy
+                .path()
+                .join(path.strip_prefix(directory.path()).unwrap());
+            flip_bit(
+                &copied_path,
+                rng.random_range(first_offset..length),
+                rng.random_range(0..8),
+            );
+            let opened = open_store(copy.path(), SMALL_BUDGET_BYTES);
+            let reader = opened.store.get_reader();
+            wait_until("every part of the index is readable", || {
+                let edits = model
+                    .winners
+                    .values()
+                    .map(|(_, edit)| edit)
+                    .chain(&model.retained);
+                let is_readable = |edit: &VerifiedEdit| {
+                    reader.get_edit(&edit.id()).is_ok()
+                        && reader.list_versions(edit.key(), 99).is_ok()
+                };
+                edits.into_iter().all(is_readable)
+                    && reader.list_changes(0, usize::MAX).is_ok()
+                    && reader.list_winners(ALL_KEYS, usize::MAX).is_ok()
+                    && TABLES
+                        .iter()
+                        .all(|table| reader.list_metadata(*table, &[], 99).is_ok())
+            });
+            model.assert_durable_reads(&opened);
+        }
+    }
+}
+
+#[test]
+fn flipped_bits_in_the_log_never_give_a_wrong_answer() {
+    let mut model = Model::new(3, 100);
+    let directory = create_store(&mut model, SMALL_BUDGET_BYTES, 1000);
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    for path in list_segments(directory.path()) {
+        let length = path.metadata().unwrap().len() as usize;
+        for _ in 0..length.min(3) {
+            flip_bit(&path, rng.random_range(0..length), rng.random_range(0..8));
+        }
+    }
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+    let reader = opened.store.get_reader();
+    let mut corrupt_count = 0;
+    // The writes make the cleaner pass over the corrupt frames.
+    for _ in 0..10 {
+        for (key, (_, edit)) in &model.winners {
+            match reader.get_winner(*key) {
+                Err(StoreError::Corrupt(_)) => corrupt_count += 1,
+                result => assert_eq!(result, Ok(Some(edit.clone()))),
+            }
+        }
+        assert_eq!(
+            reader.list_winners(ALL_KEYS, usize::MAX).unwrap(),
+            model.list_summaries()
+        );
+        model.commit_writes(&mut opened, 50);
+    }
+    assert!(corrupt_count > 0);
+}
+
+#[test]
+fn lost_index_is_rebuilt_from_a_cleaned_log() {
+    let mut model = Model::new(4, 300);
+    let directory = create_store(&mut model, SMALL_BUDGET_BYTES, 5000);
+    fs::remove_dir_all(directory.path().join("index-0")).unwrap();
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+    model.assert_durable_reads(&opened);
+    model.commit_writes(&mut opened, 500);
+    model.assert_durable_reads(&opened);
+}
+
+#[test]
+fn rebuild_does_not_replace_a_corrupt_winner_with_its_predecessor() {
+    let mut model = Model::new(5, 100);
+    let directory = create_store(&mut model, u64::MAX, 1000);
+    let mut opened = open_store(directory.path(), u64::MAX);
+    opened.store.write(Write::SetArchive(false));
+    opened.handle.flush(TIMEOUT).unwrap();
+    let edit = select_old_winner(&model);
+    corrupt_edit(directory.path(), &edit);
+    // The first block of each table has the lowest keys, which are the changes.
+    for path in list_files(&directory.path().join("index-0/tables")) {
+        flip_bit(&path, 100, 0);
+    }
+    let reader = opened.store.get_reader();
+    assert!(matches!(
+        reader.list_changes(0, usize::MAX),
+        Err(StoreError::Corrupt(_))
+    ));
+    wait_until("the index is rebuilt", || {
+        opened.reader.get_metrics().index_rebuild_count == 1
+    });
+    assert!(matches!(
+        reader.get_winner(edit.key()),
+        Err(StoreError::Corrupt(_))
+    ));
+    assert_eq!(
+        reader.list_winners(ALL_KEYS, usize::MAX).unwrap(),
+        model.list_summaries()
+    );
+}

@@ -1,0 +1,90 @@
+//! The history budget, and the reclaiming of space.
+
+use bifrost_protocol::store::{Store, Table, Write};
+use bifrost_record::{Edit, encode};
+
+use crate::model::Model;
+use crate::{SMALL_BUDGET_BYTES, TIMEOUT, list_segments, open_store, wait_until};
+
+fn measure_log_bytes(directory: &std::path::Path) -> u64 {
+    let sizes = list_segments(directory)
+        .into_iter()
+        .filter_map(|path| path.metadata().ok());
+    sizes.map(|metadata| metadata.len()).sum()
+}
+
+#[test]
+fn log_stays_within_the_budget_and_keeps_recent_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+    let mut model = Model::new(1, 100);
+    model.commit_writes(&mut opened, 6000);
+    model.assert_durable_reads(&opened);
+
+    // Compression saves more than framing adds, so the uncompressed size is an upper bound.
+    let live_edits = model
+        .winners
+        .values()
+        .map(|(_, edit)| edit)
+        .chain(&model.retained);
+    let live_bytes: usize = live_edits.map(|edit| encode::<Edit>(edit).len()).sum();
+    wait_until("the log is within the budget", || {
+        measure_log_bytes(directory.path()) <= live_bytes as u64 + SMALL_BUDGET_BYTES
+    });
+    let mut recent_bytes = 0;
+    for edit in model.history.iter().rev() {
+        recent_bytes += encode::<Edit>(edit).len() as u64 + 100;
+        if recent_bytes <= SMALL_BUDGET_BYTES / 8 {
+            assert_eq!(
+                opened.reader.get_edit(&edit.id()).unwrap().as_ref(),
+                Some(edit)
+            );
+        }
+    }
+    let is_evicted = |edit: &&bifrost_record::VerifiedEdit| {
+        opened.reader.get_edit(&edit.id()).unwrap().is_none()
+    };
+    assert!(model.history.iter().filter(is_evicted).count() > model.history.len() / 2);
+}
+
+#[test]
+fn archive_keeps_all_history_across_a_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut model = Model::new(2, 50);
+    for _ in 0..2 {
+        let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+        // Nothing may be evicted between the start and `SetArchive`.
+        let (table, key, value) = (Table::Sync, vec![1], Some(vec![2]));
+        opened.store.write(Write::Metadata { table, key, value });
+        opened.handle.flush(TIMEOUT).unwrap();
+        model.assert_durable_reads(&opened);
+        opened.store.write(Write::SetArchive(true));
+        model.commit_writes(&mut opened, 1500);
+        assert!(opened.reader.get_metrics().history_bytes > 2 * SMALL_BUDGET_BYTES);
+        for edit in &model.history {
+            assert_eq!(
+                opened.reader.get_edit(&edit.id()).unwrap().as_ref(),
+                Some(edit)
+            );
+        }
+    }
+}
+
+#[test]
+fn archive_reclaims_overwritten_metadata() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+    opened.store.write(Write::SetArchive(true));
+    for number in 0..=255 {
+        let (table, key, value) = (Table::Sync, vec![1], Some(vec![number; 10_000]));
+        opened.store.write(Write::Metadata { table, key, value });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    wait_until("the old values are deleted", || {
+        measure_log_bytes(directory.path()) < 100_000
+    });
+    assert_eq!(
+        opened.reader.get_metadata(Table::Sync, &[1]),
+        Ok(Some(vec![255; 10_000]))
+    );
+}

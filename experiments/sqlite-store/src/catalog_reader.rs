@@ -1,0 +1,143 @@
+//! The view that users get: durable state only.
+
+use std::sync::Arc;
+
+use bifrost_protocol::store::{MetadataEntry, StoreError, Table};
+use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
+
+use crate::staging::Shared;
+
+/// Reads durable state. Calls may block on the disk. Cloning is cheap.
+///
+/// Winners whose body is marked `deleted` are returned like any other.
+#[derive(Clone)]
+pub struct CatalogReader {
+    shared: Arc<Shared>,
+}
+
+/// An edit, and when this peer stored it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredEdit {
+    pub edit: VerifiedEdit,
+    /// The position in the order in which this store received edits.
+    pub position: u64,
+    /// This peer's clock, in Unix milliseconds.
+    pub stored_at_ms: u64,
+}
+
+/// Totals over the durable winners.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CatalogSummary {
+    /// The number of winners that are not marked `deleted`.
+    pub video_count: u64,
+    /// The number of all winners.
+    pub winner_count: u64,
+    /// Equal on two peers exactly when their winners are, barring a hash collision.
+    pub catalog_digest: [u8; 32],
+    /// The position of the newest winner, or 0.
+    pub last_position: u64,
+}
+
+/// Counters since the store was opened, and gauges.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoreMetrics {
+    pub commit_count: u64,
+    pub commit_duration_us: u64,
+    pub durable_write_count: u64,
+    pub write_error_count: u64,
+    pub staged_bytes: u64,
+    pub history_bytes: u64,
+    pub disk_bytes: u64,
+    /// Why writes currently fail, such as a full disk.
+    pub write_error: Option<String>,
+}
+
+impl StoreMetrics {
+    /// Returns Prometheus names and values. Names that end in `_total` are counters.
+    pub fn list_samples(&self) -> Vec<(&'static str, u64)> {
+        vec![
+            ("store_commits_total", self.commit_count),
+            ("store_commit_microseconds_total", self.commit_duration_us),
+            ("store_durable_writes_total", self.durable_write_count),
+            ("store_write_errors_total", self.write_error_count),
+            ("store_staged_bytes", self.staged_bytes),
+            ("store_history_bytes", self.history_bytes),
+            ("store_disk_bytes", self.disk_bytes),
+        ]
+    }
+}
+
+impl CatalogReader {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared }
+    }
+
+    /// Returns the winner of `video`.
+    pub fn get_winner(&self, video: &VideoId) -> Result<Option<StoredEdit>, StoreError> {
+        self.shared.database.get_winner(video.compute_key())
+    }
+
+    /// Returns a winner, a version in the history, or a retained edit.
+    pub fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
+        self.shared.database.get_edit(id)
+    }
+
+    /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
+    pub fn list_versions(
+        &self,
+        video: &VideoId,
+        limit: usize,
+    ) -> Result<Vec<StoredEdit>, StoreError> {
+        (self.shared.database).list_versions(video.compute_key(), limit)
+    }
+
+    /// Lists the first `limit` winners with a key above `after_key`, in key order.
+    pub fn list_winners(
+        &self,
+        after_key: Option<VideoKey>,
+        limit: usize,
+    ) -> Result<Vec<StoredEdit>, StoreError> {
+        self.shared.database.list_stored_winners(after_key, limit)
+    }
+
+    /// Lists the newest `limit` current winners with a position below `before_position`, newest
+    /// first.
+    pub fn list_recent_changes(
+        &self,
+        before_position: Option<u64>,
+        limit: usize,
+    ) -> Result<Vec<StoredEdit>, StoreError> {
+        (self.shared.database).list_recent_changes(before_position, limit)
+    }
+
+    /// Returns one value.
+    pub fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.shared.database.get_metadata(table, key)
+    }
+
+    /// Lists the first `limit` entries whose key is at least `first_key`, in key order.
+    pub fn list_metadata(
+        &self,
+        table: Table,
+        first_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<MetadataEntry>, StoreError> {
+        self.shared.database.list_metadata(table, first_key, limit)
+    }
+
+    /// Returns the totals over all winners, without reading the disk.
+    pub fn get_summary(&self) -> CatalogSummary {
+        self.shared.state.lock().summary
+    }
+
+    /// Returns the counters and gauges.
+    pub fn get_metrics(&self) -> StoreMetrics {
+        let disk_bytes = self.shared.database.measure_disk_bytes();
+        let state = self.shared.state.lock();
+        StoreMetrics {
+            staged_bytes: state.staged_bytes as u64,
+            disk_bytes,
+            ..state.metrics.clone()
+        }
+    }
+}
