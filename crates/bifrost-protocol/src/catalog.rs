@@ -33,6 +33,7 @@ impl Peer {
             return Acceptance::StoreBusy;
         }
         match self.reader.get_winner(edit.key()) {
+            Err(error @ StoreError::Corrupt(_)) => self.replace_corrupt_winner(edit, error),
             Err(error) => Acceptance::StoreFailed(error),
             Ok(Some(winner)) if winner.id() == edit.id() => Acceptance::AlreadyWinner,
             Ok(Some(winner)) if winner.version() > edit.version() => {

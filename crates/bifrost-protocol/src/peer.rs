@@ -53,6 +53,8 @@ pub struct Peer {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) metrics: Metrics,
     timers: TimerTable<Timer>,
+    /// The last value of [`Write::SetArchive`].
+    is_store_archive: bool,
     staged_sequence: WriteSequence,
     durable_sequence: WriteSequence,
     durable_continuations: VecDeque<(WriteSequence, Continuation)>,
@@ -78,6 +80,7 @@ pub(crate) enum Timer {
     Authority(authority::AuthorityTimer),
     Admission(admission::AdmissionTimer),
     Transfers(transfers::TransfersTimer),
+    Repair,
     Moderation(moderation::ModerationTimer),
 }
 
@@ -125,10 +128,13 @@ impl Peer {
             outputs: VecDeque::new(),
             metrics: Metrics::default(),
             timers: TimerTable::new(),
+            is_store_archive: false,
             staged_sequence: WriteSequence(0),
             durable_sequence: WriteSequence(0),
             durable_continuations: VecDeque::new(),
         };
+        peer.update_store_archive();
+        peer.start_repair();
         peer.start_overlay()?;
         peer.start_broadcast();
         peer.start_authority()?;
@@ -182,6 +188,7 @@ impl Peer {
                 Timer::Authority(timer) => self.handle_authority_timer(timer),
                 Timer::Admission(timer) => self.handle_admission_timer(timer),
                 Timer::Transfers(timer) => self.handle_transfers_timer(timer),
+                Timer::Repair => self.handle_repair_timer(),
                 Timer::Moderation(timer) => self.handle_moderation_timer(timer),
             }
         }
@@ -289,6 +296,13 @@ impl Peer {
         self.timers.cancel(timer);
     }
 
+    fn update_store_archive(&mut self) {
+        if self.is_store_archive != self.is_archive() {
+            self.is_store_archive = self.is_archive();
+            self.write(Write::SetArchive(self.is_store_archive));
+        }
+    }
+
     fn run_durable_continuations(&mut self) {
         loop {
             let durable_sequence = self.durable_sequence;
@@ -370,6 +384,7 @@ impl Peer {
     pub(crate) fn on_roles_changed(&mut self) {
         self.emit(Event::RolesChanged);
         self.update_link_trust();
+        self.update_store_archive();
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
         self.apply_roles_to_admission();

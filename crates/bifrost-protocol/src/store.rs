@@ -37,7 +37,8 @@ pub enum Write {
         key: Vec<u8>,
         value: Option<Vec<u8>>,
     },
-    /// Whether history is exempt from its size budget. Holds until the store is closed.
+    /// Whether history is exempt from its size budget. Holds until the store is closed. An archive
+    /// peer writes it before any edit.
     SetArchive(bool),
 }
 

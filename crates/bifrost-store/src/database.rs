@@ -107,6 +107,11 @@ impl Database {
         }
     }
 
+    pub fn get_stored_time(&self, id: &EditId) -> Result<Option<u64>, StoreError> {
+        let stored = self.read_edit(Key::Edit(shorten_id(id)), |location: &Location| *location)?;
+        Ok(stored.map(|stored| stored.stored_at_ms))
+    }
+
     /// Leaves out versions in the history that are corrupt.
     pub fn list_versions(
         &self,

@@ -35,9 +35,14 @@ impl StoreReader for Shared {
     }
 
     fn list_corrupt_winners(&self) -> Vec<VideoKey> {
-        let mut keys = Vec::from_iter(std::mem::take(&mut *self.database.corrupt_winners.lock()));
-        // A failed read adds its key to the set again.
-        keys.retain(|key| matches!(self.get_winner(*key), Err(StoreError::Corrupt(_))));
+        let mut keys = Vec::from_iter(self.database.corrupt_winners.lock().iter().copied());
+        keys.retain(|key| {
+            let is_corrupt = matches!(self.get_winner(*key), Err(StoreError::Corrupt(_)));
+            if !is_corrupt {
+                self.database.corrupt_winners.lock().remove(key);
+            }
+            is_corrupt
+        });
         keys
     }
 
@@ -67,7 +72,9 @@ impl StoreReader for Shared {
                 _ => None,
             })
             .collect();
-        let stored_versions = self.database.list_versions(key, limit)?;
+        let mut stored_versions = self.database.list_versions(key, limit.saturating_add(1))?;
+        // The durable winner belongs in the history if a staged one supersedes it.
+        stored_versions.sort_by_key(|stored| std::cmp::Reverse(stored.position));
         versions.extend(stored_versions.into_iter().map(|stored| stored.edit));
         versions.splice(..0, self.get_winner(key)?);
         let mut listed_ids = HashSet::new();

@@ -9,7 +9,6 @@ use super::REQUIRED_PARTNER_COUNT;
 use super::message::{RangePage, Request};
 use super::requests::RequestError;
 use crate::message::Violation;
-use crate::store::{StoreError, WinnerSummary};
 use crate::{Acceptance, LinkId, Peer};
 
 /// Limit on the lookups in progress. Further ones fail at once.
@@ -91,14 +90,8 @@ impl Peer {
     }
 
     /// Replaces the winner of `key`, which failed its checksum, with the neighbors' copy.
-    ///
-    /// The stored version is unknown, so a different one is taken only as a peer with a wiped disk
-    /// would take it: as the highest of those that ready, trusted neighbors hold.
     pub fn refetch_corrupt_winner(&mut self, key: VideoKey) {
         let mut sources = self.list_lookup_sources();
-        let has_preferred = sources
-            .first()
-            .is_some_and(|link| self.rank_partner(*link) == (true, true));
         sources.truncate(REQUIRED_PARTNER_COUNT);
         let repairing_keys = &mut self.sync.lookups.repairing_keys;
         if repairing_keys.len() >= MAX_LOOKUP_COUNT || !repairing_keys.insert(key) {
@@ -106,13 +99,8 @@ impl Peer {
         }
         let store_winner = move |peer: &mut Self, result: Option<Option<VerifiedEdit>>| {
             peer.sync.lookups.repairing_keys.remove(&key);
-            let Some(edit) = result.flatten() else { return };
-            let is_same_version =
-                peer.reader.list_winners(key..=key, 1) == Ok(vec![WinnerSummary::from_edit(&edit)]);
-            let is_corrupt = matches!(peer.reader.get_winner(key), Err(StoreError::Corrupt(_)));
-            if is_corrupt && (is_same_version || has_preferred) {
-                peer.metrics.add("winners", "repaired", 1);
-                peer.stage_winner(&edit);
+            if let Some(edit) = result.flatten() {
+                peer.accept_edit(&edit);
             }
         };
         self.find_highest_version(key, sources, None, Box::new(store_winner));

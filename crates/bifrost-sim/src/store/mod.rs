@@ -1,6 +1,6 @@
 //! A [`Store`] in memory that tells staged writes from durable ones.
 //!
-//! It keeps all history, and never reports corruption.
+//! It keeps all history, and reports corruption only where a test has placed it.
 
 mod seed;
 mod state;
@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use bifrost_protocol::store::{
     Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, Store, StoreError,
-    StoreReader, Table, WinnerSummary, Write, WriteSequence,
+    StoreReader, Table, WinnerSummary, Write, WriteSequence, truncate_version,
 };
-use bifrost_record::{EditId, RoleTable, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, RoleTable, VerifiedEdit, Version, VideoKey};
 use parking_lot::RwLock;
 
 use seed::EditPool;
@@ -109,6 +109,16 @@ impl MemoryStore {
         self.state.read().get_durable_log_length()
     }
 
+    /// Makes reads of the current winner of `key` fail, until a winner is written again.
+    pub fn corrupt_winner(&self, key: VideoKey) {
+        self.state.write().corrupt_keys.push(key);
+    }
+
+    /// Returns the last value of [`Write::SetArchive`].
+    pub fn is_archive(&self) -> bool {
+        self.state.read().is_archive
+    }
+
     /// Returns the role table of the seed catalog, if no authority record was written since.
     pub fn get_shared_roles(&self) -> Option<Arc<RoleTable>> {
         let state = self.state.read();
@@ -129,7 +139,10 @@ impl Store for MemoryStore {
             Write::History { edit, unix_ms } => append(edit, EntryKind::History, unix_ms),
             Write::Retain { edit } => append(edit, EntryKind::Retained, 0),
             Write::Metadata { table, key, value } => state.set_metadata(table, key, value),
-            Write::SetArchive(_) => state.skip_write(),
+            Write::SetArchive(is_archive) => {
+                state.is_archive = is_archive;
+                state.skip_write();
+            }
         }
         WriteSequence(state.get_staged_sequence())
     }
@@ -141,7 +154,20 @@ impl Store for MemoryStore {
 
 impl StoreReader for MemoryStore {
     fn get_winner(&self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError> {
-        Ok(self.state.read().get_winner(key).cloned())
+        let state = self.state.read();
+        if state.corrupt_keys.contains(&key) {
+            return Err(StoreError::Corrupt("simulated checksum mismatch".into()));
+        }
+        Ok(state.get_winner(key).cloned())
+    }
+
+    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Version>, StoreError> {
+        let state = self.state.read();
+        Ok((state.get_winner(key)).map(|winner| truncate_version(winner.version())))
+    }
+
+    fn list_corrupt_winners(&self) -> Vec<VideoKey> {
+        self.state.read().corrupt_keys.clone()
     }
 
     fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {

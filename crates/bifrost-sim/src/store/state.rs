@@ -54,6 +54,8 @@ enum Undo {
 #[derive(Clone, Default)]
 pub(super) struct State {
     pub seed: Arc<SeedCatalog>,
+    pub corrupt_keys: Vec<VideoKey>,
+    pub is_archive: bool,
     log: Vec<Entry>,
     durable_log_length: usize,
     videos: BTreeMap<VideoKey, VideoEntries>,
@@ -98,6 +100,7 @@ impl State {
         });
         let previous_index = std::mem::replace(&mut video.newest_index, index);
         if kind == EntryKind::Winner {
+            self.corrupt_keys.retain(|corrupt_key| *corrupt_key != key);
             let previous_winner_index = std::mem::replace(&mut video.winner_index, index);
             let previous_winner = match self.log.get_mut(previous_winner_index as usize) {
                 Some(entry) => {

@@ -31,7 +31,10 @@ fn versions_and_recent_changes_are_listed_newest_first() {
     let mut opened = open_store(directory.path(), u64::MAX);
     let mut model = Model::new(2, 20);
     let mut stored_edits = Vec::new();
-    for _ in 0..500 {
+    for number in 0..500 {
+        if number == 470 {
+            opened.handle.flush(TIMEOUT).unwrap();
+        }
         let write = model.generate_write();
         if let Write::Winner { edit, .. } | Write::History { edit, .. } = &write {
             stored_edits.retain(|stored| stored != edit);

@@ -1,0 +1,49 @@
+//! Replaces winners whose stored record is corrupt.
+//!
+//! The store keeps a winner's version apart from its record. So a corrupt winner is replaced only
+//! by the same version or a higher one, whatever the neighbors answer. Until then, reads of that
+//! video fail.
+
+use std::time::Duration;
+
+use bifrost_record::VerifiedEdit;
+use rand::seq::SliceRandom;
+
+use crate::peer::Timer;
+use crate::store::{StoreError, truncate_version};
+use crate::{Acceptance, Peer};
+
+/// How often the store is asked for corruption that any reader found, a user's included.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Peer {
+    pub(crate) fn start_repair(&mut self) {
+        self.set_timer(Timer::Repair, REPAIR_INTERVAL);
+    }
+
+    pub(crate) fn handle_repair_timer(&mut self) {
+        let mut keys = self.reader.list_corrupt_winners();
+        // Only the first keys get a lookup, and some may never be repaired.
+        keys.shuffle(&mut self.rng);
+        for key in keys {
+            self.refetch_corrupt_winner(key);
+        }
+        self.set_timer(Timer::Repair, REPAIR_INTERVAL);
+    }
+
+    /// Offers the valid `edit` in place of a winner whose read failed with `error`.
+    pub(crate) fn replace_corrupt_winner(
+        &mut self,
+        edit: &VerifiedEdit,
+        error: StoreError,
+    ) -> Acceptance {
+        match self.reader.get_winner_version(edit.key()) {
+            Ok(Some(version)) if truncate_version(edit.version()) >= version => {
+                self.metrics.add("winners", "repaired", 1);
+                self.stage_winner(edit);
+                Acceptance::Won { previous: None }
+            }
+            _ => Acceptance::StoreFailed(error),
+        }
+    }
+}
