@@ -1,0 +1,263 @@
+//! Endorsement of guests' edits, in quiet times and under attack.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bifrost_protocol::Channel;
+use bifrost_protocol::admission::{AdmissionMessage, EndorsementMessage};
+use bifrost_protocol::packing::AddressedEdit;
+use bifrost_record::{Basis, EndorsementKind};
+use bifrost_reputation::Transfer;
+use bifrost_sim::{Blueprint, Simulation};
+
+use crate::*;
+
+const PRICE_BYTES: u64 = 50_000_000;
+
+/// Submits `edits_per_minute` edits of new videos, by `authors` in turn, for `duration`.
+fn submit_steadily(
+    simulation: &mut Simulation,
+    authors: Range<usize>,
+    edits_per_minute: u32,
+    duration: Duration,
+    title: &str,
+) -> usize {
+    let interval = seconds(60) / edits_per_minute;
+    let edit_count = (duration.as_micros() / interval.as_micros()) as usize;
+    for index in authors.cycle().take(edit_count) {
+        submit_edit(
+            simulation,
+            index,
+            simulation.get_time().as_micros() as u64,
+            title,
+        );
+        simulation.run_for(interval);
+    }
+    edit_count
+}
+
+/// Returns the number of edits with `title` that any peer has shown.
+fn count_shown(simulation: &Simulation, title: &str) -> usize {
+    let edits = list_shown(simulation).filter(|(_, edit)| edit.body.title == title);
+    edits
+        .map(|(_, edit)| edit.id())
+        .collect::<BTreeSet<_>>()
+        .len()
+}
+
+fn record_upload(simulation: &mut Simulation, uploader: usize, recipient: usize, byte_count: u64) {
+    for (index, partner, uploaded_bytes, downloaded_bytes) in [
+        (uploader, recipient, byte_count, 0),
+        (recipient, uploader, 0, byte_count),
+    ] {
+        let transfer = Transfer {
+            partner: simulation.get_peer_id(partner),
+            uploaded_bytes,
+            downloaded_bytes,
+        };
+        simulation
+            .call(index, |peer| peer.record_transfers(&[transfer]))
+            .unwrap();
+    }
+}
+
+#[test]
+fn guest_edit_costs_one_request_with_no_moderator_online() {
+    let mut simulation = start_community(Blueprint::with_roles(1, 1, 30, 5).with_catalog(5));
+    simulation.stop(0);
+    simulation.run_for(seconds(5));
+    for number in 0..5 {
+        let edit = submit_edit(&mut simulation, 31 + number as usize, number, "By a guest");
+        simulation.wait_until_shown(seconds(1), &edit);
+    }
+    simulation.run_for(seconds(30));
+    assert_eq!(sum_counter(&simulation, "endorsements", "allowance"), 5);
+    assert!(sum_received_bytes(&simulation, "admission") < 5 * 200);
+}
+
+#[test]
+fn guest_asks_another_member_after_silence_and_waits_while_none_is_online() {
+    let mut simulation = start_community(Blueprint::with_roles(2, 1, 4, 3).with_catalog(2));
+    for index in 0..4 {
+        simulation.kill(index);
+    }
+    let edit = submit_edit(&mut simulation, 5, 0, "By a guest");
+    simulation.wait_until_shown(seconds(30), &edit);
+    simulation.stop(4);
+    simulation.run_for(seconds(60));
+    let edit = submit_edit(&mut simulation, 5, 1, "By a guest");
+    simulation.run_for(seconds(900));
+    simulation.kill(5);
+    simulation.start(5);
+    simulation.wait_until_ready();
+    assert_eq!(get_title(&simulation, 5, 1), "Video 1");
+    simulation.start(2);
+    simulation.wait_until_shown(seconds(60), &edit);
+}
+
+#[test]
+fn attack_gets_a_tenth_of_the_allowance_which_then_recovers() {
+    let mut simulation = start_community(Blueprint::with_roles(3, 1, 39, 61));
+    let spam_count = submit_steadily(&mut simulation, 41..101, 5000, seconds(60), "Spam");
+    simulation.kill(7);
+    simulation.start(7);
+    let spam_count =
+        spam_count + submit_steadily(&mut simulation, 41..101, 5000, seconds(60), "Spam");
+    let shown_count = count_shown(&simulation, "Spam");
+    println!("{shown_count} of {spam_count} shown in 2 minutes");
+    assert!(
+        shown_count <= spam_count / 100,
+        "{shown_count} of {spam_count} shown"
+    );
+    assert!((0..40).all(|index| simulation.call(index, |peer| peer.get_allowance_status().is_under_attack)));
+
+    simulation.run_for(seconds(120));
+    let edit = submit_edit(&mut simulation, 40, 0, "After the attack");
+    simulation.wait_until_shown(seconds(1), &edit);
+    simulation.run_for(seconds(300));
+    let later_count = count_shown(&simulation, "Spam") - shown_count;
+    assert!(
+        later_count <= 5 * 12 + 10,
+        "{later_count} edits of the backlog shown"
+    );
+    assert_eq!(sum_counter(&simulation, "links", "violation"), 0);
+}
+
+#[test]
+fn ring_that_asks_every_member_at_once_stays_near_the_allowance() {
+    let mut simulation = start_community(Blueprint::with_roles(4, 1, 199, 100));
+    for round in 0..240 {
+        for author in 200..300 {
+            for member in simulation
+                .list_neighbors(author)
+                .into_iter()
+                .filter(|index| *index < 200)
+            {
+                let video_number = (round * 300 + author as u64) * 300 + member as u64;
+                let edit = sign_with_basis(
+                    &simulation,
+                    author,
+                    video_number,
+                    Basis::Ordinary {
+                        anchor: None,
+                        edit_number: 1,
+                    },
+                    None,
+                    "Spam",
+                );
+                let request = EndorsementMessage::Request {
+                    id: [0; 8],
+                    edit: Box::new(AddressedEdit::pack_whole(&edit)),
+                    is_from_attack: false,
+                };
+                simulation.inject_message(
+                    author,
+                    member,
+                    Channel::Datagram,
+                    AdmissionMessage::Endorsement(request),
+                );
+            }
+        }
+        simulation.run_for(seconds(if round < 239 { 2 } else { 10 }));
+    }
+    let shown_count = count_shown(&simulation, "Spam");
+    println!("{shown_count} shown in 8 minutes");
+    assert!(shown_count <= 300 + 8 * 12, "{shown_count} shown");
+}
+
+#[test]
+fn slow_ring_gets_the_allowance_and_no_more() {
+    let mut simulation = start_community(Blueprint::with_roles(5, 1, 39, 40));
+    submit_steadily(&mut simulation, 40..80, 600, seconds(240), "Spam");
+    let shown_count = count_shown(&simulation, "Spam");
+    assert!(
+        (650..=300 + 4 * 120).contains(&shown_count),
+        "{shown_count} shown"
+    );
+}
+
+#[test]
+fn honest_tenfold_burst_is_no_attack() {
+    let mut simulation = start_community(Blueprint::with_roles(6, 1, 39, 40));
+    let mut edit_count = 0;
+    for step in 0..12 {
+        edit_count += submit_steadily(&mut simulation, 40..80, 570, seconds(5), "Honest");
+        assert!((0..40).all(|index| {
+            !simulation.call(index, |peer| peer.get_allowance_status().is_under_attack)
+        }));
+        if step == 4 {
+            simulation.run_for(Duration::from_millis(300));
+            assert_eq!(count_shown(&simulation, "Honest"), edit_count);
+        }
+    }
+    simulation.run_for(seconds(200));
+    assert_eq!(count_shown(&simulation, "Honest"), edit_count);
+}
+
+#[test]
+fn one_guests_bulk_edit_is_no_attack() {
+    let mut simulation = start_community(Blueprint::with_roles(7, 1, 9, 1));
+    for number in 0..200 {
+        submit_edit(&mut simulation, 10, number, "Honest");
+    }
+    simulation.run_for(seconds(90));
+    assert_eq!(count_shown(&simulation, "Honest"), 200);
+}
+
+#[test]
+fn uploads_pay_once_even_at_a_distant_member_and_across_restarts() {
+    let mut blueprint = Blueprint::with_roles(8, 1, 199, 1);
+    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+        spec.inbound = index % 3 == 0;
+    }
+    let mut simulation = start_community(blueprint);
+    let guest = 200;
+    let neighbors = simulation.list_neighbors(guest);
+    let member = (1..200)
+        .find(|index| index % 3 != 0 && !neighbors.contains(index))
+        .unwrap();
+    record_upload(&mut simulation, guest, member, PRICE_BYTES * 5 / 2);
+    simulation
+        .call(0, |peer| {
+            peer.block_target(bifrost_record::BlockTarget::GuestAllowance, "")
+        })
+        .unwrap();
+    simulation.run_for(seconds(2));
+    for number in 0..2 {
+        let edit = submit_edit(&mut simulation, guest, number, "Paid");
+        let duration = simulation.wait_until_shown(seconds(10), &edit);
+        println!("paid edit shown everywhere after {duration:?}");
+        let endorsement = simulation
+            .get_shown(0, edit.video())
+            .unwrap()
+            .endorsement
+            .clone()
+            .unwrap()
+            .payload;
+        assert_eq!(
+            (endorsement.endorser, endorsement.kind),
+            (simulation.get_peer_id(member), EndorsementKind::Paid)
+        );
+    }
+    simulation.kill(member);
+    simulation.start(member);
+    submit_edit(&mut simulation, guest, 2, "Unpaid");
+    simulation.run_for(seconds(400));
+    assert_eq!(count_shown(&simulation, "Unpaid"), 0);
+}
+
+#[test]
+fn uploader_gets_through_an_attack_and_second_hand_claims_buy_nothing() {
+    let mut simulation = start_community(Blueprint::with_roles(9, 1, 39, 41));
+    record_upload(&mut simulation, 40, 17, PRICE_BYTES);
+    record_upload(&mut simulation, 41, 18, 4 * PRICE_BYTES);
+    for index in 42..81 {
+        record_upload(&mut simulation, index, 41, 1 << 40);
+    }
+    submit_steadily(&mut simulation, 41..81, 5000, seconds(20), "Spam");
+    let edit = submit_edit(&mut simulation, 40, 0, "By an uploader");
+    submit_steadily(&mut simulation, 41..81, 5000, seconds(2), "Spam");
+    simulation.wait_until_shown(seconds(0), &edit);
+    submit_steadily(&mut simulation, 41..81, 5000, seconds(20), "Spam");
+    assert_eq!(sum_counter(&simulation, "endorsements", "paid"), 1 + 4);
+}

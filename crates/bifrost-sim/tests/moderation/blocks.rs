@@ -1,0 +1,356 @@
+//! Convergence after a block or a removal, with no peer going back.
+
+use bifrost_protocol::Channel;
+use bifrost_protocol::moderation::{ModerationMessage, WinnerReport};
+use bifrost_protocol::routing::{RoutedContent, RoutingMessage};
+use bifrost_record::{
+    AuthorityRecord, Basis, Block, BlockTarget, EditKind, Grant, Policy, Rate, Role,
+};
+use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation};
+
+use crate::*;
+
+/// Returns the permutation of 0 to 3 with the given `rank`.
+fn get_permutation(mut rank: usize) -> Vec<usize> {
+    let mut items = vec![0, 1, 2, 3];
+    let take_item = |remaining_count| {
+        let index = rank % remaining_count;
+        rank /= remaining_count;
+        items.remove(index)
+    };
+    (1..=4).rev().map(take_item).collect()
+}
+
+/// Gives 24 isolated pairs of peers the four records, each pair in another order. The pairs are
+/// members or guests.
+fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
+    let (member_count, guest_count) = if are_members { (50, 1) } else { (2, 49) };
+    let mut blueprint = Blueprint::with_roles(seed, 1, member_count, guest_count).with_catalog(1);
+    let vandal = 51;
+    blueprint.peers[vandal].online = false;
+    let mut simulation = start_community(blueprint);
+    let (community, owner) = (
+        simulation.get_community(),
+        simulation.get_identity(0).clone(),
+    );
+    let (issuer, member, timestamp_ms) = (
+        owner.peer_id(),
+        simulation.get_peer_id(vandal),
+        START_UNIX_MS,
+    );
+    let grant = Grant {
+        issuer,
+        member,
+        invite: None,
+        rate: Policy::default().member_rate,
+        timestamp_ms,
+    };
+    let block = Block {
+        issuer,
+        target: BlockTarget::Key(member),
+        reason: String::new(),
+        timestamp_ms,
+    };
+    let authority_records = [
+        AuthorityRecord::Grant(owner.sign(&community, grant).unwrap().into_signed()),
+        AuthorityRecord::Block(owner.sign(&community, block).unwrap().into_signed()),
+    ];
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    let kind = EditKind::Fix {
+        term: 1,
+        protected: false,
+    };
+    let fix = owner
+        .sign_edit(
+            &community,
+            make_video(0),
+            Some(&original),
+            kind,
+            make_body("Fixed"),
+            timestamp_ms,
+        )
+        .unwrap();
+    let parent = if is_edit_on_fix { &fix } else { &original };
+    let edit = simulation.get_identity(vandal).sign_edit(
+        &community,
+        make_video(0),
+        Some(parent),
+        EditKind::Ordinary,
+        make_body("Defaced"),
+        timestamp_ms,
+    );
+    let edits = [fix.clone(), edit.unwrap()];
+
+    let pairs: Vec<_> = (0..24)
+        .map(|rank| vec![3 + 2 * rank, 4 + 2 * rank])
+        .collect();
+    simulation.partition(&[pairs.clone(), vec![vec![0, 1, 2]]].concat());
+    for step in 0..4 {
+        for pair in &pairs {
+            let addresses = vec![simulation.get_address(pair[1])];
+            simulation.configure(pair[0], |_, ticket| ticket.addresses = addresses);
+            simulation.kill(pair[0]);
+            simulation.start(pair[0]);
+        }
+        simulation.wait_until_ready();
+        for (rank, pair) in pairs.iter().enumerate() {
+            match get_permutation(rank)[step] {
+                item @ ..2 => drop(
+                    simulation
+                        .call(pair[0], |peer| {
+                            peer.submit_authority_record(authority_records[item].clone())
+                        })
+                        .unwrap(),
+                ),
+                // The edit is refused before the grant and after the block.
+                item => drop(simulation.call(pair[0], |peer| {
+                    peer.submit_foreign_edit(Edit::clone(&edits[item - 2]))
+                })),
+            }
+        }
+        simulation.run_for(seconds(2));
+    }
+    let showing_count = pairs
+        .iter()
+        .filter(|pair| simulation.is_showing(pair[0], &edits[1]))
+        .count();
+    assert_eq!(showing_count, if is_edit_on_fix { 4 } else { 0 });
+
+    simulation.heal();
+    wait_until_converged(&mut simulation);
+    simulation.wipe(2);
+    simulation.start(2);
+    wait_until_converged(&mut simulation);
+    assert_no_version_decreased(&simulation);
+    wait_until_role(&mut simulation, seconds(0), vandal, Role::Blocked);
+    let expected_title = if are_members && is_edit_on_fix {
+        "Defaced"
+    } else {
+        "Fixed"
+    };
+    assert_eq!(get_title(&simulation, 0, 0), expected_title);
+}
+
+#[test]
+fn all_orders_converge_among_members() {
+    run_all_orders(1, true, true);
+    run_all_orders(2, true, false);
+}
+
+#[test]
+fn all_orders_converge_among_guests() {
+    run_all_orders(3, false, true);
+    run_all_orders(4, false, false);
+}
+
+#[test]
+fn new_peer_gets_the_earlier_winners_of_a_blocked_member() {
+    let mut simulation = start_community(Blueprint::with_roles(5, 1, 6, 3).with_catalog(5));
+    let edits: Vec<_> = (3..8)
+        .map(|number| submit_edit(&mut simulation, 2, number, "Before the block"))
+        .collect();
+    wait_until_converged(&mut simulation);
+    set_role(&mut simulation, 0, 2, Role::Blocked);
+    simulation.wipe(9);
+    simulation.start(9);
+    wait_until_converged(&mut simulation);
+    for edit in &edits {
+        simulation.wait_until_shown(seconds(0), edit);
+    }
+}
+
+/// Cuts `isolated_peers` off, runs `edit_videos` among them while the owner gives peer 1 `role`,
+/// then stops peer 1 and heals.
+fn diverge_from_role_change(
+    simulation: &mut Simulation,
+    isolated_peers: &[usize],
+    role: Role,
+    edit_videos: impl FnOnce(&mut Simulation),
+) {
+    let other_peers = (0..simulation.count_peers()).filter(|index| !isolated_peers.contains(index));
+    simulation.partition(&[isolated_peers.to_vec(), other_peers.collect()]);
+    let key = simulation.get_peer_id(1);
+    simulation.call(0, |peer| peer.set_role(key, role)).unwrap();
+    edit_videos(simulation);
+    simulation.run_for(seconds(60));
+    assert_eq!(get_title(simulation, isolated_peers[1], 0), "Defaced");
+    simulation.stop(1);
+    simulation.heal();
+}
+
+#[test]
+fn versions_that_only_guests_show_are_superseded() {
+    let mut simulation = start_community(Blueprint::with_roles(6, 1, 7, 2).with_catalog(2));
+    diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Blocked, |simulation| {
+        submit_edit(simulation, 1, 0, "Defaced");
+        submit_edit(simulation, 1, 50, "Defaced");
+        let edit = sign_with_basis(
+            simulation,
+            1,
+            1,
+            Basis::Ordinary {
+                anchor: None,
+                edit_number: u64::MAX,
+            },
+            None,
+            "Defaced",
+        );
+        simulation
+            .call(1, |peer| peer.submit_foreign_edit(edit))
+            .unwrap();
+    });
+    wait_until_converged(&mut simulation);
+    assert_eq!(
+        [get_title(&simulation, 8, 0), get_title(&simulation, 8, 1)],
+        ["Video 0", "Video 1"]
+    );
+    assert!(
+        simulation
+            .get_shown(8, make_video(50))
+            .unwrap()
+            .body
+            .deleted
+    );
+    assert!(
+        list_shown(&simulation)
+            .all(|(index, edit)| edit.body.title != "Defaced" || [1, 8, 9].contains(&index))
+    );
+    assert_no_version_decreased(&simulation);
+}
+
+#[test]
+fn unlisted_fix_of_a_removed_moderator_is_superseded_once_a_moderator_is_online() {
+    let mut simulation = start_community(Blueprint::with_roles(7, 2, 20, 1).with_catalog(1));
+    diverge_from_role_change(&mut simulation, &[1, 21, 22], Role::Guest, |simulation| {
+        submit_fix(simulation, 1, 0, "Defaced", true);
+    });
+    simulation.stop(0);
+    simulation.run_for(seconds(200));
+    assert_eq!(
+        [get_title(&simulation, 5, 0), get_title(&simulation, 22, 0)],
+        ["Video 0", "Defaced"]
+    );
+    simulation.start(0);
+    wait_until_converged(&mut simulation);
+    assert_eq!(get_title(&simulation, 22, 0), "Video 0");
+    assert!(
+        !simulation
+            .get_shown(22, make_video(0))
+            .unwrap()
+            .is_protected()
+    );
+    assert_no_version_decreased(&simulation);
+}
+
+#[test]
+fn edit_under_a_removed_moderators_unlisted_grant_is_superseded() {
+    let mut simulation = start_community(Blueprint::with_roles(8, 2, 6, 2).with_catalog(1));
+    diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Guest, |simulation| {
+        let key = simulation.get_peer_id(9);
+        simulation
+            .call(1, |peer| peer.set_role(key, Role::Member))
+            .unwrap();
+        simulation.run_for(seconds(30));
+        submit_edit(simulation, 9, 0, "Defaced");
+    });
+    wait_until_converged(&mut simulation);
+    assert_eq!(get_title(&simulation, 8, 0), "Video 0");
+    wait_until_role(&mut simulation, seconds(0), 9, Role::Guest);
+    assert_no_version_decreased(&simulation);
+}
+
+#[test]
+fn false_reports_bring_no_text_in_and_cause_bounded_work() {
+    let mut simulation = start_community(Blueprint::with_roles(9, 1, 10, 2).with_catalog(100));
+    set_role(&mut simulation, 0, 1, Role::Blocked);
+    let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
+    simulation.wait_until_shown(seconds(2), &fix);
+    let send_report = |simulation: &mut Simulation, author, video_number, edit_number| {
+        let edit = sign_with_basis(
+            simulation,
+            author,
+            video_number,
+            Basis::Ordinary {
+                anchor: None,
+                edit_number,
+            },
+            None,
+            "Defaced",
+        );
+        let report = WinnerReport {
+            header: edit.header,
+            anchor: None,
+            endorsement: None,
+            grant: None,
+        };
+        let content = RoutedContent::Moderation(ModerationMessage::Report(Box::new(report)));
+        let neighbors = simulation.list_neighbors(11);
+        let message = RoutingMessage::Forward {
+            path: Vec::new(),
+            return_path: Vec::new(),
+            content,
+        };
+        simulation.inject_message(
+            11,
+            neighbors[video_number as usize % neighbors.len()],
+            Channel::Control,
+            message,
+        );
+        simulation.run_for(Duration::from_millis(5));
+    };
+    for video_number in 0..100 {
+        send_report(&mut simulation, 12, video_number, 5);
+    }
+    assert_eq!(
+        sum_counter(&simulation, "winners", "republished"),
+        0,
+        "the author never was a member"
+    );
+    for number in 0..4000 {
+        send_report(&mut simulation, 1, number % 100, 5 + number);
+    }
+    wait_until_converged(&mut simulation);
+    let republished_count = sum_counter(&simulation, "winners", "republished");
+    assert!(
+        (1..=700).contains(&republished_count),
+        "{republished_count} republications"
+    );
+    assert!(list_shown(&simulation).all(|(_, edit)| edit.body.title != "Defaced"));
+    simulation.wait_until_shown(seconds(0), &fix);
+}
+
+#[test]
+fn moderator_blocks_a_clear_overrun_but_not_a_catch_up() {
+    let mut blueprint = Blueprint::with_members(10, 8);
+    blueprint.policy.member_rate = Rate {
+        per_minute: 60,
+        burst: 40,
+    };
+    let mut simulation = start_community(blueprint);
+    simulation.pause(0);
+    for number in 0..400 {
+        submit_edit(&mut simulation, 1, number, "Within the rate");
+        simulation.run_for(seconds(1));
+    }
+    simulation.resume(0);
+    wait_until_converged(&mut simulation);
+    simulation.run_for(seconds(30));
+    for number in 1000..1300 {
+        let edit = sign_with_basis(
+            &simulation,
+            2,
+            number,
+            Basis::Ordinary {
+                anchor: None,
+                edit_number: 1,
+            },
+            None,
+            "Over the rate",
+        );
+        let _ = simulation.call(2, |peer| peer.submit_foreign_edit(edit));
+        simulation.run_for(Duration::from_millis(50));
+    }
+    wait_until_role(&mut simulation, seconds(2), 2, Role::Blocked);
+    wait_until_role(&mut simulation, seconds(0), 1, Role::Member);
+    wait_until_converged(&mut simulation);
+}

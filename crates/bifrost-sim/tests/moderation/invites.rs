@@ -1,0 +1,176 @@
+//! Redemption of invites.
+
+use bifrost_protocol::authority::InviteRefusal;
+use bifrost_protocol::message::Message;
+use bifrost_record::{BlockTarget, Role, Ticket, encode};
+use bifrost_sim::{Blueprint, Simulation};
+
+use crate::*;
+
+/// Starts `member_count` members besides the owner. The `newcomer_count` guests stay offline.
+pub fn start_without_newcomers(
+    seed: u64,
+    member_count: usize,
+    newcomer_count: usize,
+    is_owner_inbound: bool,
+) -> Simulation {
+    let mut blueprint =
+        Blueprint::with_roles(seed, 2, member_count - 1, newcomer_count).with_catalog(300);
+    blueprint.peers[1].inbound = is_owner_inbound;
+    for spec in &mut blueprint.peers[member_count + 1..] {
+        spec.online = false;
+    }
+    start_community(blueprint)
+}
+
+pub fn create_invite(simulation: &mut Simulation, issuer: usize, uses: u32) -> Ticket {
+    let ticket = simulation
+        .call(issuer, |peer| peer.create_invite(Role::Member, uses))
+        .unwrap();
+    simulation.run_for(seconds(1));
+    ticket
+}
+
+pub fn join_with_ticket(simulation: &mut Simulation, index: usize, ticket: &Ticket) {
+    simulation.wipe(index);
+    simulation.configure(index, |_, own_ticket| *own_ticket = ticket.clone());
+    simulation.start(index);
+}
+
+fn wait_until_refused(simulation: &mut Simulation, index: usize, refusal: InviteRefusal) {
+    simulation.wait_until(seconds(10), "a refusal", |simulation| {
+        simulation.get_peer(index).get_invite_refusal() == Some(refusal)
+    });
+}
+
+#[test]
+fn invite_admits_exactly_its_uses_and_never_travels() {
+    let mut simulation = start_without_newcomers(1, 6, 4, true);
+    let ticket = create_invite(&mut simulation, 0, 2);
+    let secret = ticket.invite.as_ref().unwrap().secret;
+    simulation.set_filter(move |_, message: &Message| {
+        assert!(
+            !encode(message)
+                .windows(secret.len())
+                .any(|window| window == secret)
+        );
+        true
+    });
+    for index in [7, 8] {
+        join_with_ticket(&mut simulation, index, &ticket);
+        wait_until_role(&mut simulation, seconds(2), index, Role::Member);
+    }
+    simulation.kill(0);
+    simulation.start(0);
+    simulation.wait_until_ready();
+    join_with_ticket(&mut simulation, 9, &ticket);
+    wait_until_refused(&mut simulation, 9, InviteRefusal::Exhausted);
+    wait_until_role(&mut simulation, seconds(0), 9, Role::Guest);
+}
+
+#[test]
+fn wiped_member_uses_no_further_use() {
+    let mut simulation = start_without_newcomers(2, 6, 2, true);
+    let ticket = create_invite(&mut simulation, 0, 2);
+    for _ in 0..3 {
+        join_with_ticket(&mut simulation, 7, &ticket);
+        wait_until_role(&mut simulation, seconds(10), 7, Role::Member);
+        simulation.run_for(seconds(5));
+    }
+    assert_eq!(
+        simulation
+            .get_peer(0)
+            .get_roles()
+            .count_invite_uses(&ticket.invite.as_ref().unwrap().compute_id()),
+        1
+    );
+    join_with_ticket(&mut simulation, 8, &ticket);
+    wait_until_role(&mut simulation, seconds(2), 8, Role::Member);
+}
+
+#[test]
+fn issuer_restored_from_a_backup_keeps_its_count() {
+    let mut simulation = start_without_newcomers(3, 6, 2, true);
+    let ticket = create_invite(&mut simulation, 1, 1);
+    let snapshot = simulation.take_snapshot(1);
+    join_with_ticket(&mut simulation, 7, &ticket);
+    wait_until_role(&mut simulation, seconds(2), 7, Role::Member);
+    simulation.restore(1, &snapshot);
+    simulation.start(1);
+    join_with_ticket(&mut simulation, 8, &ticket);
+    wait_until_refused(&mut simulation, 8, InviteRefusal::Exhausted);
+}
+
+#[test]
+fn outbound_only_issuer_grants_to_distant_newcomers() {
+    let mut simulation = start_without_newcomers(4, 200, 10, false);
+    let mut ticket = create_invite(&mut simulation, 1, 10);
+    for index in 201..211 {
+        ticket.addresses = vec![simulation.get_address(index - 100)];
+        join_with_ticket(&mut simulation, index, &ticket);
+        let duration = wait_until_role(&mut simulation, seconds(5), index, Role::Member);
+        println!("member everywhere after {duration:?}");
+    }
+}
+
+#[test]
+fn newcomer_edits_as_a_guest_until_the_issuer_returns() {
+    let mut simulation = start_without_newcomers(5, 40, 1, false);
+    let ticket = create_invite(&mut simulation, 1, 1);
+    simulation.stop(1);
+    join_with_ticket(&mut simulation, 41, &ticket);
+    simulation.wait_until_ready();
+    let edit = submit_edit(&mut simulation, 41, 1, "By a newcomer");
+    simulation.wait_until_shown(seconds(2), &edit);
+    simulation.run_for(seconds(600));
+    wait_until_role(&mut simulation, seconds(0), 41, Role::Guest);
+    simulation.start(1);
+    wait_until_role(&mut simulation, seconds(25), 41, Role::Member);
+}
+
+#[test]
+fn blocked_invite_admits_nobody_and_one_key_can_be_readmitted() {
+    let mut simulation = start_without_newcomers(6, 6, 3, true);
+    let ticket = create_invite(&mut simulation, 0, 10);
+    for index in [7, 8] {
+        join_with_ticket(&mut simulation, index, &ticket);
+        wait_until_role(&mut simulation, seconds(2), index, Role::Member);
+    }
+    let target = BlockTarget::Invite(ticket.invite.as_ref().unwrap().compute_id());
+    simulation
+        .call(1, |peer| peer.block_target(target, "leaked"))
+        .unwrap();
+    wait_until_role(&mut simulation, seconds(2), 7, Role::Blocked);
+    join_with_ticket(&mut simulation, 9, &ticket);
+    wait_until_refused(&mut simulation, 9, InviteRefusal::Blocked);
+    set_role(&mut simulation, 1, 8, Role::Member);
+    wait_until_role(&mut simulation, seconds(0), 7, Role::Blocked);
+    simulation
+        .call(0, |peer| peer.unblock_target(target))
+        .unwrap();
+    wait_until_role(&mut simulation, seconds(2), 7, Role::Member);
+}
+
+#[test]
+fn three_hundred_peers_join_a_lone_owner_within_a_minute() {
+    let mut blueprint = Blueprint::with_roles(7, 1, 0, 300);
+    for (index, spec) in blueprint.peers.iter_mut().enumerate().skip(1) {
+        (spec.online, spec.inbound) = (false, index % 3 == 0);
+    }
+    let mut simulation = start_community(blueprint);
+    let ticket = create_invite(&mut simulation, 0, 300);
+    for index in 1..=300 {
+        join_with_ticket(&mut simulation, index, &ticket);
+        simulation.run_for(Duration::from_millis(60));
+    }
+    let duration = simulation.wait_until(seconds(40), "300 grants", |simulation| {
+        simulation.get_peer(0).get_roles().get_grant_count() == 300 && simulation.is_converged()
+    });
+    let byte_count =
+        sum_received_bytes(&simulation, "authority") + sum_received_bytes(&simulation, "routing");
+    println!(
+        "converged {duration:?} after the last start; {} bytes per peer and grant",
+        byte_count / 300 / 300
+    );
+    assert!(byte_count / 300 / 300 < 500, "{byte_count} bytes");
+}

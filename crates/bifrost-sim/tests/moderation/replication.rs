@@ -1,0 +1,232 @@
+//! The spread of authority records.
+
+use bifrost_protocol::Channel;
+use bifrost_protocol::authority::{AuthorityMessage, CommandError};
+use bifrost_protocol::message::Message;
+use bifrost_record::{AuthorityRecord, Grant, PeerId, Policy, Role};
+use bifrost_sim::{Blueprint, Simulation};
+
+use crate::*;
+
+fn make_key(number: u32) -> PeerId {
+    PeerId(blake3::hash(&number.to_be_bytes()).into())
+}
+
+fn grant_keys(simulation: &mut Simulation, issuer: usize, numbers: std::ops::Range<u32>) {
+    for number in numbers {
+        simulation
+            .call(issuer, |peer| peer.set_role(make_key(number), Role::Member))
+            .unwrap();
+    }
+}
+
+fn get_authority_bytes(simulation: &Simulation, index: usize) -> u64 {
+    ["received_message_bytes", "sent_message_bytes"]
+        .iter()
+        .map(|name| simulation.get_counter(index, name, "authority"))
+        .sum()
+}
+
+fn sign_grant(simulation: &Simulation, issuer: usize, member: PeerId) -> AuthorityRecord {
+    let issuer = simulation.get_identity(issuer);
+    let grant = Grant {
+        issuer: issuer.peer_id(),
+        member,
+        invite: None,
+        rate: Policy::default().member_rate,
+        timestamp_ms: 1,
+    };
+    AuthorityRecord::Grant(
+        issuer
+            .sign(&simulation.get_community(), grant)
+            .unwrap()
+            .into_signed(),
+    )
+}
+
+#[test]
+fn every_role_change_reaches_all_peers_and_survives_a_restart() {
+    let mut simulation = start_community(Blueprint::with_roles(1, 2, 20, 3));
+    for role in [
+        Role::Member,
+        Role::Moderator,
+        Role::Member,
+        Role::Blocked,
+        Role::Member,
+        Role::Guest,
+        Role::Blocked,
+        Role::Guest,
+        Role::Moderator,
+        Role::Blocked,
+    ] {
+        set_role(&mut simulation, 0, 23, role);
+    }
+    simulation.run_for(seconds(1));
+    let digest = simulation.get_peer(0).get_roles().get_digest();
+    simulation.kill(5);
+    simulation.start(5);
+    assert_eq!(simulation.get_peer(5).get_roles().get_digest(), digest);
+}
+
+#[test]
+fn commands_need_the_right_role() {
+    let mut simulation = start_community(Blueprint::with_roles(2, 2, 2, 1));
+    let (owner, guest) = (simulation.get_peer_id(0), simulation.get_peer_id(4));
+    assert_eq!(
+        simulation.call(2, |peer| peer.set_role(guest, Role::Member)),
+        Err(CommandError::NotModerator)
+    );
+    assert_eq!(
+        simulation.call(1, |peer| peer.set_role(guest, Role::Moderator)),
+        Err(CommandError::NotOwner)
+    );
+    assert_eq!(
+        simulation.call(1, |peer| peer.set_policy(Policy::default())),
+        Err(CommandError::NotOwner)
+    );
+    assert!(
+        simulation
+            .call(1, |peer| peer.set_role(owner, Role::Blocked))
+            .is_err()
+    );
+    let record = sign_grant(&simulation, 2, guest);
+    assert!(matches!(
+        simulation.call(0, |peer| peer.submit_authority_record(record.clone())),
+        Err(CommandError::UnauthorizedSigner(_))
+    ));
+    assert!(simulation.inject_message(
+        2,
+        3,
+        Channel::Control,
+        AuthorityMessage::Records(vec![record])
+    ));
+    simulation.run_for(seconds(5));
+    wait_until_role(&mut simulation, seconds(0), 4, Role::Guest);
+}
+
+#[test]
+fn forged_grant_is_rejected_and_its_sender_disconnected() {
+    let mut simulation = start_community(Blueprint::with_roles(3, 1, 3, 1));
+    let AuthorityRecord::Grant(mut grant) = sign_grant(&simulation, 0, make_key(1)) else {
+        unreachable!()
+    };
+    grant.payload.member = simulation.get_peer_id(4);
+    let neighbor = simulation.list_neighbors(4)[0];
+    let records = vec![
+        AuthorityRecord::Grant(grant),
+        sign_grant(&simulation, 0, make_key(2)),
+    ];
+    assert!(simulation.inject_message(
+        4,
+        neighbor,
+        Channel::Control,
+        AuthorityMessage::Records(records)
+    ));
+    simulation.run_for(seconds(1));
+    wait_until_role(&mut simulation, seconds(0), 4, Role::Guest);
+    assert!(!simulation.list_neighbors(neighbor).contains(&4));
+}
+
+#[test]
+fn reconciliation_cost_follows_the_difference_with_forty_thousand_grants() {
+    let mut simulation = start_community(Blueprint::with_members(4, 4));
+    for index in 1..4 {
+        simulation.stop(index);
+    }
+    grant_keys(&mut simulation, 0, 0..40_000);
+    let table_bytes = 40_000 * 142;
+    for index in 1..4 {
+        simulation.start(index);
+        wait_until_converged(&mut simulation);
+    }
+    let first_bytes = get_authority_bytes(&simulation, 3);
+    assert!(
+        first_bytes < table_bytes * 11 / 10,
+        "first download: {first_bytes} bytes"
+    );
+
+    for (numbers, max_bytes) in [
+        (0..0, 200),
+        (40_000..40_001, 1500),
+        (40_001..40_101, 50_000),
+    ] {
+        simulation.stop(3);
+        grant_keys(&mut simulation, 0, numbers.clone());
+        wait_until_converged(&mut simulation);
+        simulation.start(3);
+        let duration = wait_until_converged(&mut simulation);
+        let byte_count = get_authority_bytes(&simulation, 3);
+        println!(
+            "{} missing grants: {byte_count} bytes, ready in {duration:?}",
+            numbers.len()
+        );
+        assert!(byte_count < max_bytes, "{numbers:?}: {byte_count} bytes");
+    }
+}
+
+#[test]
+fn burst_of_grants_crosses_each_peer_about_once() {
+    let mut simulation = start_community(Blueprint::with_members(5, 60));
+    let initial_bytes = sum_received_bytes(&simulation, "authority");
+    for number in 0..1000 {
+        grant_keys(&mut simulation, 0, number..number + 1);
+        simulation.run_for(Duration::from_millis(60));
+    }
+    simulation.wait_until(seconds(3), "convergence", Simulation::is_converged);
+    let bytes_per_grant =
+        (sum_received_bytes(&simulation, "authority") - initial_bytes) / 60 / 1000;
+    println!("{bytes_per_grant} message bytes per peer and grant");
+    assert!(bytes_per_grant < 400, "{bytes_per_grant} bytes per grant");
+}
+
+#[test]
+fn records_spread_when_every_push_is_lost() {
+    let mut simulation = start_community(Blueprint::with_roles(6, 1, 12, 1));
+    simulation.set_filter(|_, message| {
+        !matches!(
+            message,
+            Message::Authority(AuthorityMessage::Records(_) | AuthorityMessage::Announce(_))
+        )
+    });
+    let key = simulation.get_peer_id(13);
+    simulation
+        .call(0, |peer| peer.set_role(key, Role::Member))
+        .unwrap();
+    wait_until_role(&mut simulation, seconds(300), 13, Role::Member);
+}
+
+#[test]
+fn neighbor_that_withholds_pulled_records_does_not_stall_a_new_peer() {
+    let mut simulation = start_community(Blueprint::with_members(7, 8));
+    grant_keys(&mut simulation, 0, 0..100);
+    wait_until_converged(&mut simulation);
+    simulation.set_filter(|envelope, message| {
+        envelope.source > 2
+            || !matches!(
+                message,
+                Message::Authority(
+                    AuthorityMessage::PulledRecords(_) | AuthorityMessage::PullEnd(_)
+                )
+            )
+    });
+    simulation.wipe(7);
+    simulation.start(7);
+    simulation.wait_until(seconds(10), "convergence", Simulation::is_converged);
+}
+
+#[test]
+fn grant_is_pushed_only_once_it_is_durable() {
+    let mut simulation = start_community(Blueprint::with_roles(8, 1, 4, 1));
+    let key = simulation.get_peer_id(5);
+    simulation.set_disk_full(0, true);
+    simulation
+        .call(0, |peer| peer.set_role(key, Role::Member))
+        .unwrap();
+    simulation.run_for(seconds(1));
+    assert_eq!(
+        simulation.get_peer(1).get_roles().get_role(&key),
+        Role::Guest
+    );
+    simulation.set_disk_full(0, false);
+    wait_until_role(&mut simulation, seconds(2), 5, Role::Member);
+}

@@ -1,0 +1,177 @@
+//! The review queue.
+
+use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::moderation::{ReviewFilter, ReviewItem};
+use bifrost_record::BlockTarget;
+use bifrost_sim::{Blueprint, Simulation};
+
+use crate::*;
+
+fn list_queue(simulation: &Simulation, index: usize) -> Vec<ReviewItem> {
+    simulation
+        .get_peer(index)
+        .list_review_queue(ReviewFilter::default(), 0, usize::MAX)
+        .unwrap()
+        .items
+}
+
+#[track_caller]
+fn wait_until_queued(
+    simulation: &mut Simulation,
+    timeout: Duration,
+    moderators: &[usize],
+    edits: &[&VerifiedEdit],
+) {
+    simulation.wait_until(timeout, "the review queues", |simulation| {
+        moderators.iter().all(|index| {
+            let items = list_queue(simulation, *index);
+            items.len() == edits.len()
+                && edits
+                    .iter()
+                    .all(|edit| items.iter().any(|item| item.edit.id() == edit.id()))
+        })
+    });
+}
+
+fn start_with_protected_video(seed: u64) -> Simulation {
+    let mut blueprint = Blueprint::with_roles(seed, 3, 90, 5).with_catalog(2);
+    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+        spec.inbound = index % 3 == 0;
+    }
+    let mut simulation = start_community(blueprint);
+    let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
+    simulation.wait_until_shown(seconds(2), &fix);
+    simulation
+}
+
+#[test]
+fn rejection_reaches_the_author_and_the_other_moderators() {
+    let mut simulation = start_with_protected_video(1);
+    let proposal = submit_edit(&mut simulation, 50, 0, "Proposed");
+    wait_until_queued(&mut simulation, seconds(10), &[0, 1, 2], &[&proposal]);
+    simulation.kill(1);
+    simulation.start(1);
+    simulation.wait_until_ready();
+    simulation
+        .call(1, |peer| {
+            peer.decide_review(&proposal.id(), false, "unsourced")
+        })
+        .unwrap();
+    wait_until_queued(&mut simulation, seconds(20), &[0, 1, 2], &[]);
+    simulation.run_for(seconds(2));
+    let decision = simulation
+        .get_peer(50)
+        .get_review_decision(&proposal.id())
+        .unwrap()
+        .unwrap();
+    assert_eq!(
+        (decision.accepted_as, decision.reason.as_str()),
+        (None, "unsourced")
+    );
+    assert_eq!(
+        simulation
+            .get_peer(2)
+            .list_moderation_log(10)
+            .unwrap()
+            .len(),
+        1
+    );
+    simulation.run_for(seconds(1200));
+    wait_until_queued(&mut simulation, seconds(0), &[0, 1, 2], &[]);
+    assert_eq!(get_title(&simulation, 50, 0), "Protected");
+}
+
+#[test]
+fn accepted_proposals_merge_and_keep_the_protection() {
+    let mut simulation = start_with_protected_video(2);
+    let changes = [
+        Change::Patch {
+            title: Some("New title".to_owned()),
+            tags: None,
+            synopsis: None,
+        },
+        Change::Patch {
+            title: None,
+            tags: Some(vec!["new".to_owned()]),
+            synopsis: None,
+        },
+    ];
+    let mut proposals = Vec::new();
+    for (index, change) in [50, 95].into_iter().zip(changes) {
+        proposals.push(
+            simulation
+                .call(index, |peer| {
+                    peer.submit_edit(EditRequest::new(make_video(0), change))
+                })
+                .unwrap(),
+        );
+    }
+    wait_until_queued(
+        &mut simulation,
+        seconds(10),
+        &[2],
+        &[&proposals[0], &proposals[1]],
+    );
+    simulation.stop(95);
+    for proposal in &proposals {
+        simulation
+            .call(2, |peer| peer.decide_review(&proposal.id(), true, ""))
+            .unwrap();
+    }
+    simulation.run_for(seconds(60));
+    let winner = simulation.get_shown(70, make_video(0)).unwrap();
+    assert_eq!(
+        (
+            winner.body.title.as_str(),
+            &winner.body.tags[..],
+            winner.is_protected()
+        ),
+        ("New title", &["new".to_owned()][..], true)
+    );
+    simulation.start(95);
+    simulation.wait_until(
+        seconds(60),
+        "the decision at the returning author",
+        |simulation| {
+            let decision = simulation
+                .get_peer(95)
+                .get_review_decision(&proposals[1].id())
+                .unwrap();
+            decision.is_some_and(|decision| decision.accepted_as == Some(winner.id()))
+        },
+    );
+}
+
+#[test]
+fn pending_edit_waits_for_a_moderator_that_was_offline() {
+    let mut simulation = start_with_protected_video(3);
+    simulation
+        .call(0, |peer| peer.block_target(BlockTarget::GuestAllowance, ""))
+        .unwrap();
+    simulation.run_for(seconds(2));
+    for index in 0..3 {
+        simulation.stop(index);
+    }
+    let edit = submit_edit(&mut simulation, 95, 1, "By a guest");
+    simulation.run_for(seconds(900));
+    assert_eq!(get_title(&simulation, 95, 1), "Video 1");
+    simulation.start(1);
+    wait_until_queued(&mut simulation, seconds(800), &[1], &[&edit]);
+    simulation
+        .call(1, |peer| peer.decide_review(&edit.id(), true, "thanks"))
+        .unwrap();
+    simulation.wait_until_shown(seconds(2), &edit);
+}
+
+#[test]
+fn queue_is_bounded_per_author_and_lists_members_first() {
+    let mut simulation = start_with_protected_video(4);
+    for number in 0..60 {
+        submit_edit(&mut simulation, 95, 0, &format!("Spam {number}"));
+    }
+    simulation.run_for(seconds(30));
+    let proposal = submit_edit(&mut simulation, 50, 0, "Proposed");
+    simulation.run_for(seconds(300));
+    let items = list_queue(&simulation, 0);
+    assert_eq!((items.len(), items[0].edit.id()), (21, proposal.id()));
+}
