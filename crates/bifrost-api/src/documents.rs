@@ -1,6 +1,7 @@
 //! The JSON forms of a version and of an edit's status.
 
 use bifrost_protocol::custody::{CustodyStatus, SaveState, Visibility};
+use bifrost_protocol::moderation::ReviewDecision;
 use bifrost_record::{EditId, PeerId, VerifiedEdit};
 use serde::Serialize;
 
@@ -34,6 +35,30 @@ pub(crate) struct EditStatusDocument {
     pub state: SaveState,
     acknowledged_by: Vec<PeerId>,
     pub visibility: Visibility,
+    /// A moderator's decision on a pending edit or a proposal.
+    review: Option<DecisionDocument>,
+}
+
+/// A moderator's decision on an edit of the review queue.
+#[derive(Serialize)]
+pub(crate) struct DecisionDocument {
+    decision: &'static str,
+    moderator: PeerId,
+    reason: String,
+    accepted_as: Option<EditId>,
+    timestamp_ms: u64,
+}
+
+impl From<ReviewDecision> for DecisionDocument {
+    fn from(decision: ReviewDecision) -> Self {
+        Self {
+            decision: decision.accepted_as.map_or("rejected", |_| "accepted"),
+            moderator: decision.moderator,
+            reason: decision.reason,
+            accepted_as: decision.accepted_as,
+            timestamp_ms: decision.timestamp_ms,
+        }
+    }
 }
 
 impl From<&VerifiedEdit> for VersionDocument {
@@ -61,8 +86,14 @@ impl EditStatusDocument {
     /// Returns the status of `edit`. Its visibility follows from the durable winner.
     pub async fn load(state: &ApiState, edit: &VerifiedEdit) -> ApiResult<Self> {
         let id = edit.id();
-        let (custody, roles) = state
-            .call(move |peer| (peer.get_custody_status(&id), peer.get_roles().clone()))
+        let (custody, decision, roles) = state
+            .call(move |peer| {
+                (
+                    peer.get_custody_status(&id),
+                    peer.get_review_decision(&id),
+                    peer.get_roles().clone(),
+                )
+            })
             .await?;
         let CustodyStatus {
             state: save_state,
@@ -75,6 +106,7 @@ impl EditStatusDocument {
             version: edit.into(),
             state: save_state,
             acknowledged_by,
+            review: decision?.map(Into::into),
             visibility: Visibility::compute(edit, winner.as_ref(), &roles),
         })
     }

@@ -13,5 +13,6 @@ mod server;
 mod state;
 mod video_id;
 
+pub use routes::Target;
 pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint};
 pub use video_id::{InvalidVideoId, parse_video_id};

@@ -225,6 +225,11 @@ impl Peer {
         &self.ticket.charter
     }
 
+    /// Returns the wall clock that the driver last reported, in Unix milliseconds.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.unix_ms
+    }
+
     /// Returns the current roles.
     pub fn get_roles(&self) -> &Arc<RoleTable> {
         &self.roles

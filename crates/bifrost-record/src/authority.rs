@@ -241,6 +241,17 @@ impl AuthorityRecord {
         matches!(self, Self::Roster(_) | Self::SurvivorList(_))
     }
 
+    /// Returns the signer's clock. A survivor list has none.
+    pub fn get_timestamp_ms(&self) -> Option<u64> {
+        match self {
+            Self::Roster(signed) => Some(signed.payload.timestamp_ms),
+            Self::SurvivorList(_) => None,
+            Self::Grant(signed) => Some(signed.payload.timestamp_ms),
+            Self::Block(signed) => Some(signed.payload.timestamp_ms),
+            Self::Revocation(signed) => Some(signed.payload.timestamp_ms),
+        }
+    }
+
     /// Returns the key that must have signed this record.
     pub fn get_signer(&self) -> PeerId {
         match_any_variant!(self, signed => signed.payload.get_signer())

@@ -39,7 +39,11 @@ async fn get_edit_record(
 }
 
 /// Asks neighbors for a version that this peer does not keep, unless the caller chose `local`.
-async fn find_edit(state: &ApiState, id: EditId, readable: Readable) -> ApiResult<VerifiedEdit> {
+pub(super) async fn find_edit(
+    state: &ApiState,
+    id: EditId,
+    readable: Readable,
+) -> ApiResult<VerifiedEdit> {
     let edit = match state.get_reader().get_edit(&id) {
         Ok(None) | Err(StoreError::Corrupt(_)) if !readable.is_local => {
             let fetch = state.call_deferred(move |peer, reply| {

@@ -2,6 +2,8 @@
 
 use axum::Router;
 
+pub use roles::Target;
+
 use crate::state::ApiState;
 
 macro_rules! merge_routers {
@@ -20,6 +22,9 @@ mod invites;
 mod metrics;
 mod records;
 mod reputation;
+mod review;
+mod roles;
+mod rollbacks;
 mod status;
 mod videos;
 
@@ -32,6 +37,9 @@ merge_routers! {
     metrics,
     records,
     reputation,
+    review,
+    roles,
+    rollbacks,
     status,
     videos,
 }

@@ -64,7 +64,7 @@ struct EditBody {
 }
 
 #[derive(Deserialize)]
-struct SaveQuery {
+pub(super) struct SaveQuery {
     timeout_ms: Option<u64>,
 }
 
@@ -82,7 +82,7 @@ struct StoredDocument {
     stored_at_ms: u64,
 }
 
-type EditReply = ApiResult<(StatusCode, Json<EditStatusDocument>)>;
+pub(super) type EditReply = ApiResult<(StatusCode, Json<EditStatusDocument>)>;
 
 impl EditBody {
     /// Refuses a misspelled field, which would otherwise erase or keep the wrong text.
@@ -188,7 +188,7 @@ async fn delete_video(
 
 /// Submits `request`, and waits until it is saved or the timeout ends. Even with no timeout, the
 /// reply waits until the edit is on this peer's disk.
-async fn save_edit(
+pub(super) async fn save_edit(
     state: &ApiState,
     mut request: EditRequest,
     query: SaveQuery,

@@ -11,13 +11,17 @@ use bifrost_record::{PeerId, Role, Validity, VerifiedEdit, decode, encode};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::{AdmissionMessage, AdmissionTimer, Answer, EndorsementMessage, Wait};
+use super::{
+    AdmissionMessage, AdmissionTimer, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
+    GUEST_REQUESTS_PER_SECOND, Wait,
+};
 use crate::authority::{ShortId, shorten_id};
 use crate::message::Violation;
 use crate::packing::AddressedEdit;
 use crate::peer::Timer;
 use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
 use crate::store::Table;
+use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// Automatic retries end this long after the first refusal.
@@ -57,6 +61,8 @@ pub(super) struct ApplicantState {
     unpaid_members: BTreeMap<PeerId, Instant>,
     next_search_at: Instant,
     search_count: u32,
+    /// Paces requests for the allowance, and reports of demand.
+    request_limit: Option<TokenBucket>,
 }
 
 struct Application {
@@ -125,6 +131,7 @@ impl Peer {
 
     pub(crate) fn apply_roles_to_admission(&mut self) {
         self.remove_applications(|peer, edit| !peer.is_endorsable(edit));
+        self.send_designated_distance();
         self.send_endorsement_requests();
     }
 
@@ -198,11 +205,22 @@ impl Peer {
         indexes.sort_by_key(|index| applications[*index].is_from_attack);
         for index in indexes {
             let state = &mut self.admission.applicant;
+            let is_waiting = state.next_poll_at.is_some();
+            let limit = state.request_limit.get_or_insert_with(|| {
+                TokenBucket::new(GUEST_REQUESTS_PER_SECOND * 0.9, GUEST_REQUEST_BURST)
+            });
+            let is_paced = match is_waiting {
+                true => payer.is_none() && state.applications[index].refused_at.is_none(),
+                false => outstanding_count < MAX_OUTSTANDING_COUNT,
+            };
+            if is_paced && !limit.try_take(now, 1.0) {
+                state.applications[index].deadline = now + limit.get_wait(now, 1.0);
+                continue;
+            }
             let inviting_link = state
                 .inviting_link
                 .take()
                 .filter(|link| self.links.contains_key(link));
-            let is_waiting = state.next_poll_at.is_some();
             let destination = match inviting_link {
                 Some(link) => Some((self.links[&link].peer, Route::from_link(link))),
                 None if is_waiting => payer.clone(),

@@ -8,7 +8,11 @@ use bifrost_record::{BlockTarget, EndorsementKind, PeerId, Role, Validity, Verif
 use rand::RngExt;
 
 use super::allowance::{AllowanceMeter, Applicant};
-use super::{AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, Wait};
+use super::delegation::MAX_HOP_COUNT;
+use super::{
+    AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
+    GUEST_REQUESTS_PER_SECOND, Wait,
+};
 use crate::authority::ShortId;
 use crate::message::Violation;
 use crate::packing::{AddressedEdit, UnpackError};
@@ -19,10 +23,6 @@ use crate::{Acceptance, Channel, Instant, LinkId, Peer};
 /// How far an edit's `edit_number` may exceed the winner's. It is above 1 because the guest can
 /// have seen versions that are still on their way to the member.
 const MAX_COUNTER_STEP: u64 = 4;
-/// The requests per second of one neighbor that the allowance serves or counts as demand, so that
-/// one guest's import does not look like an attack.
-const LINK_REQUESTS_PER_SECOND: f64 = 4.0;
-const LINK_REQUEST_BURST: f64 = 10.0;
 /// The refused requests after which a neighbor that ignores its waits is disconnected.
 const REFUSALS_PER_SECOND: f64 = 4.0;
 const REFUSAL_BURST: f64 = 40.0;
@@ -129,15 +129,7 @@ impl Peer {
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<Answer, Violation> {
-        let now = self.now;
-        let is_over_rate = self
-            .get_signing_bucket()
-            .is_some_and(|bucket| bucket.get_tokens(now) < 1.0);
-        if is_over_rate
-            || !self.is_ready()
-            || !self.store.is_accepting_writes()
-            || !self.roles.is_member(&self.peer_id())
-        {
+        if !self.can_endorse() {
             return Ok(Answer::Declined);
         }
         let neighbor = self
@@ -160,7 +152,42 @@ impl Peer {
         if neighbor != Some(edit.author()) {
             refusal = Some(Answer::Unpaid);
         }
-        Ok(self.endorse_verified_edit(route.link, &edit, refusal))
+        Ok(self.endorse_verified_edit(route.link, &edit, refusal, 0))
+    }
+
+    /// Treats an edit that another member passed on like a neighbor's, but gives no answer: the
+    /// guest sees the broadcast, or asks again.
+    pub(super) fn handle_delegated_edit(
+        &mut self,
+        link: LinkId,
+        edit: &AddressedEdit,
+        hop_count: u8,
+    ) -> Result<(), Violation> {
+        if !self.can_endorse()
+            || !self.is_member_link(link)
+            || !(1..=MAX_HOP_COUNT).contains(&hop_count)
+        {
+            return Ok(());
+        }
+        match self
+            .check_allowance(link, false)
+            .map(|()| self.unpack_edit(edit))
+        {
+            Ok(Ok(edit)) => drop(self.endorse_verified_edit(link, &edit, None, hop_count)),
+            Ok(Err(UnpackError::Violation(violation))) => return Err(violation),
+            Err(Answer::Wait(_)) => self.record_refused_demand(link),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn can_endorse(&mut self) -> bool {
+        let now = self.now;
+        self.get_signing_bucket()
+            .is_none_or(|bucket| bucket.get_tokens(now) >= 1.0)
+            && self.is_ready()
+            && self.store.is_accepting_writes()
+            && self.roles.is_member(&self.peer_id())
     }
 
     /// `refusal` is the answer if the author cannot pay; with `None` the allowance does.
@@ -169,6 +196,7 @@ impl Peer {
         link: LinkId,
         edit: &VerifiedEdit,
         refusal: Option<Answer>,
+        hop_count: u8,
     ) -> Answer {
         let Ok(winner) = self.reader.get_winner(edit.key()) else {
             return Answer::Declined;
@@ -202,6 +230,16 @@ impl Peer {
             Some(answer) => return answer,
             None => (EndorsementKind::Allowance, "allowance"),
         };
+        if kind == EndorsementKind::Allowance {
+            self.charge_own_burst(link);
+            if let Some(delegate) = self
+                .find_delegate()
+                .filter(|_| !self.get_allowance_meter().is_scarce())
+            {
+                self.delegate_edit(delegate, edit, hop_count + 1);
+                return Answer::Published;
+            }
+        }
         if self.take_signing_tokens(1).is_err() {
             return Answer::Declined;
         }
@@ -212,7 +250,7 @@ impl Peer {
             self.run_when_durable(move |peer| drop(peer.publish_edit(&edit)));
             return Answer::Published;
         }
-        self.record_own_allowance_use(link, &edit);
+        self.record_allowance_use(&edit);
         self.publish_for_author(&edit)
     }
 
@@ -248,9 +286,9 @@ impl Peer {
         Duration::from_secs_f64(BROADCAST_SECONDS / own_burst)
     }
 
-    fn record_own_allowance_use(&mut self, link: LinkId, edit: &VerifiedEdit) {
+    /// Accounts for serving the neighbor on `link` from the allowance.
+    fn charge_own_burst(&mut self, link: LinkId) {
         let (now, cost) = (self.now, self.get_own_burst_cost());
-        self.record_allowance_use(edit);
         self.get_guest_link(link).requests.try_take(now, 1.0);
         let state = &mut self.admission.endorser;
         state.own_burst_restored_at = state.own_burst_restored_at.max(now) + cost;
@@ -286,7 +324,7 @@ impl Peer {
             };
             wait = wait.clamp(min_wait, MAX_WAIT);
         } else if requests.get_tokens(now) < 1.0 {
-            wait = requests.get_wait(now, LINK_REQUEST_BURST);
+            wait = requests.get_wait(now, GUEST_REQUEST_BURST);
         }
         self.get_guest_link(link).next_poll_at = now + wait / 2;
         Wait {
@@ -423,7 +461,7 @@ impl Peer {
             .links
             .entry(link)
             .or_insert_with(|| GuestLink {
-                requests: TokenBucket::new(LINK_REQUESTS_PER_SECOND, LINK_REQUEST_BURST),
+                requests: TokenBucket::new(GUEST_REQUESTS_PER_SECOND, GUEST_REQUEST_BURST),
                 refusals: TokenBucket::new(REFUSALS_PER_SECOND, REFUSAL_BURST),
                 next_poll_at: Instant(0),
             })

@@ -1,8 +1,9 @@
 //! Endorsement of guests' edits: the guest's side (`applicant`), the member's side (`endorser`),
-//! and the community-wide guest allowance (`allowance`).
+//! and the community-wide guest allowance (`allowance`, `delegation`).
 
 mod allowance;
 mod applicant;
+mod delegation;
 mod endorser;
 
 use bifrost_record::{Endorsement, Signed};
@@ -37,6 +38,13 @@ pub enum AdmissionMessage {
     },
     /// A member's estimate, for a neighbor that has just started.
     Usage(AllowanceUsage),
+    /// The sender's distance to the nearest designated member, if it knows one.
+    DesignatedDistance(Option<u8>),
+    /// A guest's edit that a member found acceptable, on its way to a designated member.
+    Delegated {
+        edit: Box<AddressedEdit>,
+        hop_count: u8,
+    },
 }
 
 /// The messages about one edit. They also travel along routes, where only paid endorsement applies.
@@ -55,7 +63,7 @@ pub enum EndorsementMessage {
 /// A member's decision.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
-    /// The member endorsed and published the edit.
+    /// The member endorsed and published the edit, or passed it to a designated member.
     Published,
     /// The member already shows the edit with this endorsement.
     AlreadyEndorsed(Box<Signed<Endorsement>>),
@@ -76,6 +84,11 @@ pub struct Wait {
     pub is_under_attack: bool,
 }
 
+/// The requests per second of one guest that the allowance serves or counts as demand, so that one
+/// guest's import does not look like an attack. Guests keep to it, and members enforce it per link.
+const GUEST_REQUESTS_PER_SECOND: f64 = 8.0;
+const GUEST_REQUEST_BURST: f64 = 12.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AdmissionTimer {
     SendRequests,
@@ -85,6 +98,7 @@ pub(crate) enum AdmissionTimer {
 pub(crate) struct AdmissionState {
     applicant: applicant::ApplicantState,
     endorser: endorser::EndorserState,
+    delegation: delegation::DelegationState,
 }
 
 impl Peer {
@@ -109,6 +123,12 @@ impl Peer {
                 self.handle_demand_sample(Some(link), nonce, is_under_attack);
             }
             AdmissionMessage::Usage(usage) => self.handle_allowance_usage(link, usage),
+            AdmissionMessage::DesignatedDistance(distance) => {
+                self.handle_designated_distance(link, distance)
+            }
+            AdmissionMessage::Delegated { edit, hop_count } => {
+                self.handle_delegated_edit(link, &edit, hop_count)?
+            }
         }
         Ok(())
     }
@@ -138,15 +158,18 @@ impl Peer {
 
     pub(crate) fn update_admission_link(&mut self, link: LinkId) {
         self.send_allowance_usage(link);
+        self.send_designated_distance();
         self.send_endorsement_requests();
     }
 
     pub(crate) fn remove_admission_link(&mut self, link: LinkId) {
         self.remove_endorser_link(link);
+        self.remove_delegation_link(link);
         self.remove_applicant_link(link);
     }
 
     pub(crate) fn resume_admission(&mut self) {
+        self.send_designated_distance();
         self.send_endorsement_requests();
     }
 

@@ -47,8 +47,7 @@ impl Peer {
         self.apply_role(peer, role, "", SurvivorScan::new(peer, role))
     }
 
-    /// Like [`Self::set_role`]. A block states `reason`. `finish` runs once the change is on disk,
-    /// or with the error, possibly within this call.
+    /// Like [`Self::set_role`]. A block states `reason`. `finish` runs once the change is staged.
     pub fn set_role_in_background(
         &mut self,
         peer: PeerId,
@@ -68,10 +67,7 @@ impl Peer {
             Ok(scan)
         };
         self.run_job(scan_catalog, move |this, scan| {
-            match scan.and_then(|scan| this.apply_role(peer, role, &reason, scan)) {
-                Ok(()) => this.run_when_durable(|_| finish(Ok(()))),
-                Err(error) => finish(Err(error)),
-            }
+            finish(scan.and_then(|scan| this.apply_role(peer, role, &reason, scan)));
         });
     }
 
@@ -150,6 +146,17 @@ impl Peer {
     /// Lifts every block of `target`.
     pub fn unblock_target(&mut self, target: BlockTarget) -> Result<(), CommandError> {
         self.check_moderator()?;
+        if let BlockTarget::Key(key) = target
+            && let Some(invite) = (self
+                .roles
+                .list_grants(&key)
+                .filter_map(|(_, grant)| grant.invite))
+            .find(|invite| self.roles.is_blocked(BlockTarget::Invite(*invite)))
+        {
+            return Err(CommandError::Conflict(format!(
+                "the key is blocked through invite {invite}; unblock that, or set the key's role to member"
+            )));
+        }
         let revocations = self.sign_revocations(self.roles.list_blocks(target))?;
         self.publish_authority_records(revocations);
         Ok(())

@@ -8,6 +8,7 @@
 //! | `1`, edit id | the signed decision on that edit |
 //! | `2`, sequence number | an entry of this peer's moderation log |
 //! | `3`, rollback id | a rollback and its progress |
+//! | `4`, edit id | the time of an own proposal that has no decision |
 
 mod decision;
 mod log;
@@ -38,6 +39,7 @@ const QUEUE_PREFIX: u8 = 0;
 const DECISION_PREFIX: u8 = 1;
 const LOG_PREFIX: u8 = 2;
 const ROLLBACK_PREFIX: u8 = 3;
+const PROPOSAL_PREFIX: u8 = 4;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -54,6 +56,8 @@ pub enum ModerationMessage {
     Report(Box<WinnerReport>),
     /// The sender, a member, shows the reported winner too.
     Confirmation(VideoKey, Box<Signed<Endorsement>>),
+    /// The valid fix that a reported winner cites, in case the receiver lacks it.
+    Anchor(Box<Edit>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +84,7 @@ fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
 impl Peer {
     pub(crate) fn start_moderation(&mut self) -> Result<(), StoreError> {
         self.load_review_queue()?;
+        self.load_own_proposals()?;
         self.load_rollbacks()
     }
 
@@ -103,6 +108,7 @@ impl Peer {
             }
             ModerationMessage::Submit(edit) => self.handle_review_submission(*edit),
             ModerationMessage::Decision(decision) => self.handle_review_decision(*decision),
+            ModerationMessage::Anchor(fix) => self.handle_reported_anchor(*fix),
             ModerationMessage::Report(report) => self.handle_winner_report(route, *report),
             ModerationMessage::Confirmation(key, endorsement) => {
                 self.handle_winner_confirmation(key, *endorsement)

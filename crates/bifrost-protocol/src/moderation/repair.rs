@@ -12,11 +12,11 @@
 //! A report has no body. Its receiver publishes its own text one version higher, so a false report
 //! brings no text into the catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{
-    Basis, Body, Edit, EditHeader, EditKind, Endorsement, EndorsementKind, Grant, PeerId,
+    Basis, Body, Edit, EditHeader, EditId, EditKind, Endorsement, EndorsementKind, Grant, PeerId,
     RecordError, Signed, Validity, VerifiedEdit, Version, VideoId, VideoKey,
 };
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use super::{ModerationMessage, ModerationTimer};
 use crate::message::Violation;
 use crate::peer::Timer;
-use crate::routing::Route;
+use crate::routing::{Route, push_bounded};
 use crate::store::Write;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, Peer};
@@ -45,6 +45,10 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The reports to members before moderators get one too.
 const MEMBER_ATTEMPT_COUNT: u32 = 2;
+/// A moderator supersedes a reported version whose valid anchor has not arrived after this time.
+const MISSING_ANCHOR_TIMEOUT: Duration = Duration::from_secs(120);
+/// Limit on the anchors that a moderator awaits.
+const MAX_MISSING_ANCHOR_COUNT: usize = 256;
 /// The history that is searched for a version that is still valid.
 const MAX_HISTORY_LENGTH: usize = 256;
 
@@ -64,6 +68,8 @@ pub(super) struct RepairState {
     /// The reports for the next moderator that is reachable.
     escalated_reports: Vec<WinnerReport>,
     republications: TokenBucket,
+    /// The reported anchors that this moderator lacks, each with the time of the first report.
+    missing_anchors: VecDeque<(EditId, Instant)>,
 }
 
 impl Default for RepairState {
@@ -71,6 +77,7 @@ impl Default for RepairState {
         Self {
             reports: BTreeMap::new(),
             escalated_reports: Vec::new(),
+            missing_anchors: VecDeque::new(),
             republications: TokenBucket::new(REPUBLICATIONS_PER_SECOND, REPUBLICATION_BURST),
         }
     }
@@ -172,6 +179,15 @@ impl Peer {
             .choose_random_endorser_link()
             .filter(|_| validity == Validity::Pending)
         {
+            let anchor_id = winner
+                .version()
+                .anchor
+                .filter(|_| attempt_count > 0)
+                .map(|rank| rank.id);
+            if let Some(Ok(Some(fix))) = anchor_id.map(|id| self.reader.get_edit(&id)) {
+                let message = ModerationMessage::Anchor(Box::new(Edit::clone(&fix)));
+                self.send_moderation_message(&Route::from_link(link), message);
+            }
             self.send_moderation_message(
                 &Route::from_link(link),
                 ModerationMessage::Report(Box::new(report)),
@@ -227,7 +243,7 @@ impl Peer {
     /// Returns whether the reported `version` could once have been valid, is not valid now, and can
     /// be superseded by this peer without burying a fix that it has not seen.
     fn check_report(
-        &self,
+        &mut self,
         report: WinnerReport,
         version: &Version,
         winner: Option<&VerifiedEdit>,
@@ -238,7 +254,7 @@ impl Peer {
             endorsement,
             grant,
         } = report;
-        let roles = &self.roles;
+        let roles = self.roles.clone();
         let author = header.payload.author;
         let sponsor = endorsement
             .as_ref()
@@ -261,13 +277,19 @@ impl Peer {
         let is_proposal = version
             .anchor
             .is_some_and(|rank| rank.protected && rank.id != version.id);
+        let is_moderator = roles.is_moderator(&self.peer_id());
+        let missing_anchor = version.anchor.filter(|rank| {
+            lost_anchor.is_none()
+                && Some(*rank) != winner.and_then(|winner| winner.version().anchor)
+        });
         let is_repairable = match lost_anchor {
             Some(rank) => {
-                roles.is_moderator(&self.peer_id())
-                    && roles.get_last_moderator_term(&fix_author) >= Some(rank.term)
+                is_moderator && roles.get_last_moderator_term(&fix_author) >= Some(rank.term)
             }
             None => {
-                !has_sponsor && version.anchor == winner.and_then(|winner| winner.version().anchor)
+                !has_sponsor
+                    && missing_anchor
+                        .is_none_or(|rank| is_moderator && rank.term <= roles.get_term())
             }
         };
         if !had_sponsor || is_proposal || !is_repairable {
@@ -290,7 +312,34 @@ impl Peer {
         grant
             .map(|signed| signed.verify(&self.community))
             .transpose()?;
-        Ok(true)
+        Ok(missing_anchor.is_none_or(|rank| self.is_anchor_overdue(rank.id)))
+    }
+
+    /// Returns whether the fix `id` has had ample time to arrive since it was first reported.
+    fn is_anchor_overdue(&mut self, id: EditId) -> bool {
+        let anchors = &mut self.moderation.repair.missing_anchors;
+        let reported_at = anchors
+            .iter()
+            .find(|(other_id, _)| *other_id == id)
+            .map(|(_, time)| *time);
+        if reported_at.is_none() {
+            push_bounded(anchors, (id, self.now), MAX_MISSING_ANCHOR_COUNT);
+        }
+        reported_at.is_some_and(|time| self.now - time >= MISSING_ANCHOR_TIMEOUT)
+    }
+
+    pub(super) fn handle_reported_anchor(&mut self, fix: Edit) -> Result<(), Violation> {
+        let version = fix.compute_version(&self.community)?;
+        let winner = self
+            .reader
+            .get_winner(fix.header.payload.video.compute_key());
+        if winner.is_ok_and(|winner| winner.is_none_or(|winner| *winner.version() < version))
+            && version.edit_number == 0
+        {
+            let fix = fix.verify(&self.community)?;
+            self.publish_edit(&fix);
+        }
+        Ok(())
     }
 
     /// Publishes this peer's text of `video` as the version after `superseded`.

@@ -7,19 +7,24 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, PeerId, Validity, VerifiedEdit, Version, VideoKey};
+use bifrost_record::{
+    Edit, EditId, PeerId, RecordId, Validity, VerifiedEdit, Version, VideoKey, decode, encode,
+};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::{MAX_OFFER_COUNT, ModerationMessage, ModerationTimer};
+use super::{MAX_OFFER_COUNT, ModerationMessage, ModerationTimer, PROPOSAL_PREFIX, make_key};
 use crate::Peer;
-use crate::authority::{ShortId, shorten_id};
+use crate::authority::{ShortId, shorten_id, visit_metadata};
 use crate::peer::Timer;
 use crate::routing::{Route, push_bounded};
+use crate::store::{StoreError, Table};
 use crate::token_bucket::TokenBucket;
 
 /// Limit on the offered edits. Older ones stay saved, and are offered again after a restart.
 const MAX_SUBMISSION_COUNT: usize = 256;
+/// An own proposal older than this is not offered after a restart.
+const PROPOSAL_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// The time before the first round. Most pending edits are endorsed within it.
 const PENDING_DELAY: Duration = Duration::from_secs(5);
 const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
@@ -41,6 +46,8 @@ struct Submission {
     key: VideoKey,
     version: Version,
     has_member_author: bool,
+    /// An own proposal is offered even once it is outranked, so that its author gets the decision.
+    is_own_proposal: bool,
 }
 
 impl Default for SubmissionState {
@@ -73,7 +80,12 @@ impl Peer {
             key: edit.key(),
             version: *edit.version(),
             has_member_author: self.roles.is_member(&edit.author()),
+            is_own_proposal: validity == Validity::Proposal && edit.author() == self.peer_id(),
         };
+        let key = make_key(PROPOSAL_PREFIX, &edit.id().0);
+        if submission.is_own_proposal && self.reader.get_metadata(Table::Review, &key) == Ok(None) {
+            self.write_metadata(Table::Review, &key, Some(encode(&self.unix_ms)));
+        }
         // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
         let is_urgent =
             submission.has_member_author || self.moderation.submissions.submissions.is_empty();
@@ -91,6 +103,27 @@ impl Peer {
         }
     }
 
+    pub(super) fn load_own_proposals(&mut self) -> Result<(), StoreError> {
+        let reader = self.reader.clone();
+        visit_metadata(
+            &*reader,
+            Table::Review,
+            &[PROPOSAL_PREFIX],
+            |(key, value)| {
+                let age_ms = decode(&value).map(|unix_ms| self.unix_ms.abs_diff(unix_ms));
+                let id = key[1..]
+                    .try_into()
+                    .ok()
+                    .filter(|_| age_ms.is_ok_and(|age_ms| age_ms < PROPOSAL_LIFETIME_MS));
+                match id.map(|id| reader.get_edit(&RecordId(id))) {
+                    Some(Ok(Some(edit))) => self.submit_for_review(&edit),
+                    Some(Err(_)) => {}
+                    _ => self.write_metadata(Table::Review, &key, None),
+                }
+            },
+        )
+    }
+
     pub(super) fn restart_offer_rounds(&mut self, delay: Duration) {
         self.moderation.submissions.round_count = 0;
         self.advance_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
@@ -105,6 +138,7 @@ impl Peer {
     }
 
     pub(super) fn remove_submission(&mut self, id: &EditId) {
+        self.write_metadata(Table::Review, &make_key(PROPOSAL_PREFIX, &id.0), None);
         self.moderation
             .submissions
             .submissions
@@ -115,7 +149,8 @@ impl Peer {
         let state = &mut self.moderation.submissions;
         state.submissions.retain(|submission| {
             let winner = self.reader.get_winner(submission.key).ok().flatten();
-            winner.is_none_or(|winner| *winner.version() < submission.version)
+            submission.is_own_proposal
+                || winner.is_none_or(|winner| *winner.version() < submission.version)
         });
         if state.submissions.is_empty() && self.moderation.queue.is_empty() {
             return;

@@ -123,46 +123,80 @@ fn attack_gets_a_tenth_of_the_allowance_which_then_recovers() {
     assert_eq!(sum_counter(&simulation, "links", "violation"), 0);
 }
 
+/// Makes each of `authors` send a different edit to each of its member neighbors, in one instant.
+/// Returns the number of edits.
+fn ask_all_neighbors(simulation: &mut Simulation, authors: Range<usize>) -> usize {
+    let mut edit_count = 0;
+    for author in authors.clone() {
+        for member in simulation
+            .list_neighbors(author)
+            .into_iter()
+            .filter(|index| *index < authors.start)
+        {
+            edit_count += 1;
+            let video_number =
+                simulation.get_time().as_micros() as u64 * 100_000 + edit_count as u64;
+            let edit = sign_with_basis(
+                simulation,
+                author,
+                video_number,
+                Basis::Ordinary {
+                    anchor: None,
+                    edit_number: 1,
+                },
+                None,
+                "Spam",
+            );
+            let request = EndorsementMessage::Request {
+                id: [0; 8],
+                edit: Box::new(AddressedEdit::pack_whole(&edit)),
+                is_from_attack: false,
+            };
+            simulation.inject_message(
+                author,
+                member,
+                Channel::Datagram,
+                AdmissionMessage::Endorsement(request),
+            );
+        }
+    }
+    edit_count
+}
+
 #[test]
 fn ring_that_asks_every_member_at_once_stays_near_the_allowance() {
-    let mut simulation = start_community(Blueprint::with_roles(4, 1, 199, 100));
-    for round in 0..240 {
-        for author in 200..300 {
-            for member in simulation
-                .list_neighbors(author)
-                .into_iter()
-                .filter(|index| *index < 200)
-            {
-                let video_number = (round * 300 + author as u64) * 300 + member as u64;
-                let edit = sign_with_basis(
-                    &simulation,
-                    author,
-                    video_number,
-                    Basis::Ordinary {
-                        anchor: None,
-                        edit_number: 1,
-                    },
-                    None,
-                    "Spam",
-                );
-                let request = EndorsementMessage::Request {
-                    id: [0; 8],
-                    edit: Box::new(AddressedEdit::pack_whole(&edit)),
-                    is_from_attack: false,
-                };
-                simulation.inject_message(
-                    author,
-                    member,
-                    Channel::Datagram,
-                    AdmissionMessage::Endorsement(request),
-                );
-            }
-        }
-        simulation.run_for(seconds(if round < 239 { 2 } else { 10 }));
+    let mut blueprint = Blueprint::with_roles(4, 1, 99, 40);
+    blueprint.policy.guest_allowance.burst = 100;
+    let mut simulation = start_community(blueprint);
+    let mut request_count = 0;
+    for _ in 0..36 {
+        request_count += ask_all_neighbors(&mut simulation, 100..140);
+        simulation.run_for(seconds(5));
     }
     let shown_count = count_shown(&simulation, "Spam");
-    println!("{shown_count} shown in 8 minutes");
-    assert!(shown_count <= 300 + 8 * 12, "{shown_count} shown");
+    println!("{shown_count} of {request_count} shown in 3 minutes");
+    assert!(shown_count <= 100 + 3 * 12, "{shown_count} shown");
+}
+
+#[test]
+fn only_designated_members_endorse_in_a_community_far_larger_than_the_burst() {
+    let mut blueprint = Blueprint::with_roles(10, 1, 599, 100).with_catalog(10);
+    blueprint.policy.guest_allowance.burst = 20;
+    for (index, spec) in blueprint.peers.iter_mut().enumerate().take(600) {
+        spec.online = index % 5 < 2;
+    }
+    let mut simulation = start_community(blueprint);
+    for number in 0..10 {
+        let edit = submit_edit(&mut simulation, 600 + number as usize, number, "Honest");
+        simulation.wait_until_shown(seconds(1), &edit);
+    }
+    assert!(sum_counter(&simulation, "endorsements", "delegated") > 0);
+    simulation.run_for(seconds(10));
+    let request_count = ask_all_neighbors(&mut simulation, 600..700);
+    simulation.run_for(seconds(5));
+    let shown_count = count_shown(&simulation, "Spam");
+    println!("{shown_count} of {request_count} shown, with 240 members online");
+    assert!(shown_count <= 2 * 20, "{shown_count} shown");
 }
 
 #[test]
@@ -259,5 +293,7 @@ fn uploader_gets_through_an_attack_and_second_hand_claims_buy_nothing() {
     submit_steadily(&mut simulation, 41..81, 5000, seconds(2), "Spam");
     simulation.wait_until_shown(seconds(0), &edit);
     submit_steadily(&mut simulation, 41..81, 5000, seconds(20), "Spam");
+    let get_paid_count = |index| simulation.get_counter(index, "endorsements", "paid");
+    assert_eq!([17, 18].map(get_paid_count), [1, 4]);
     assert_eq!(sum_counter(&simulation, "endorsements", "paid"), 1 + 4);
 }

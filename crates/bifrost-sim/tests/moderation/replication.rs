@@ -17,6 +17,9 @@ fn grant_keys(simulation: &mut Simulation, issuer: usize, numbers: std::ops::Ran
         simulation
             .call(issuer, |peer| peer.set_role(make_key(number), Role::Member))
             .unwrap();
+        if number % 100 == 99 {
+            simulation.run_for(Duration::from_millis(5));
+        }
     }
 }
 

@@ -171,14 +171,7 @@ impl EditTarget {
         );
         let status = client.send_json(method, &path, &body)?;
         let status = wait_for_endorsement(&client, status, timeout.min(ENDORSEMENT_TIMEOUT));
-        context.print(&status, format_edit_status)?;
-        if status["state"] != "saved" {
-            return Err(Failure::Queued.with_message(
-                "the edit is not saved yet; the peer keeps asking for acknowledgements, so do not \
-                 submit it again",
-            ));
-        }
-        Ok(())
+        report_edit_status(context, &status)
     }
 }
 
@@ -215,6 +208,18 @@ fn wait_for_endorsement(client: &Client, mut status: Value, timeout: Duration) -
     status
 }
 
+/// Prints the status of a submitted edit, and fails if it is not saved.
+pub fn report_edit_status(context: &Context, status: &Value) -> anyhow::Result<()> {
+    context.print(status, format_edit_status)?;
+    if status["state"] != "saved" {
+        return Err(Failure::Queued.with_message(
+            "the edit is not saved yet; the peer keeps asking for acknowledgements, so do not \
+                 submit it again",
+        ));
+    }
+    Ok(())
+}
+
 /// Returns the progress of an edit, with the reason if it is not shown.
 pub fn format_edit_status(status: &Value) -> String {
     let visibility = format_value(&status["visibility"]);
@@ -223,6 +228,10 @@ pub fn format_edit_status(status: &Value) -> String {
         "pending" => ": a guest's edit is shown once a member's peer endorses it",
         "proposal" => ": the description is protected, so a moderator must accept the change",
         _ => "",
+    };
+    let explanation = match &status["review"] {
+        Value::Null => explanation.to_owned(),
+        decision => format!("\nReview      {}", super::review::format_decision(decision)),
     };
     format!(
         "Edit id     {}\nState       {}, {} of 3 acknowledgements\nVisibility  {visibility}{explanation}",

@@ -6,6 +6,9 @@ mod completions;
 mod edit;
 mod key;
 mod reputation;
+mod review;
+mod roles;
+mod rollback;
 mod run;
 mod setup;
 mod show;
@@ -46,6 +49,20 @@ define_commands! {
     Transfers(reputation::Transfers),
     LogTransfer(reputation::LogTransfer),
     Qbittorrent(reputation::Qbittorrent),
+    Revert(rollback::Revert),
+    Protect(rollback::Protect),
+    Unprotect(rollback::Unprotect),
+    Review(review::Review),
+    Accept(review::Accept),
+    Reject(review::Reject),
+    Rollback(rollback::Rollback),
+    Block(roles::Block),
+    Unblock(roles::Unblock),
+    Role(roles::Role),
+    Roles(roles::Roles),
+    Invites(roles::Invites),
+    Policy(roles::Policy),
+    Log(review::Log),
     Import(catalog::Import),
     Export(catalog::Export),
     Key(key::Key),

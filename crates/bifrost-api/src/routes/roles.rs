@@ -1,0 +1,373 @@
+//! Roles, blocks and the policy.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use axum::extract::{Path, Query, State};
+use axum::routing::{get, put};
+use axum::{Json, Router};
+use bifrost_protocol::Peer;
+use bifrost_protocol::authority::CommandError;
+use bifrost_record::{AuthorityRecord, BlockTarget, InviteId, PeerId, Rate, Role, RoleTable};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::{Value, json};
+
+use crate::extract::JsonBody;
+use crate::problem::{ApiResult, Problem};
+use crate::state::ApiState;
+
+const DEFAULT_PAGE_LENGTH: usize = 100;
+const MAX_PAGE_LENGTH: usize = 1000;
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new()
+        .route("/v1/roles", get(list_roles))
+        .route("/v1/roles/{peer_id}", get(get_role).put(set_role))
+        .route("/v1/invites", get(list_invites))
+        .route("/v1/blocks", get(list_blocks))
+        .route("/v1/blocks/{target}", put(add_block).delete(remove_block))
+        .route("/v1/policy", get(get_policy).patch(change_policy))
+}
+
+/// A [`BlockTarget`] as text: a peer id, an invite id, or `allowance`.
+#[derive(Clone, Copy, Debug)]
+pub struct Target(pub BlockTarget);
+
+/// An offset and a limit in a list.
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct PageQuery {
+    offset: Option<usize>,
+    limit: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct RoleQuery {
+    role: Option<Role>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RoleBody {
+    role: Role,
+    #[serde(default)]
+    reason: String,
+    rate: Option<Rate>,
+}
+
+/// The body of a call that takes only a reason.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ReasonBody {
+    #[serde(default)]
+    pub reason: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PolicyBody {
+    endorsement_price_bytes: Option<u64>,
+    guest_allowance: Option<RateChange>,
+    member_rate: Option<RateChange>,
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RateChange {
+    per_minute: Option<u32>,
+    burst: Option<u32>,
+}
+
+impl FromStr for Target {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let allowance = text
+            .eq_ignore_ascii_case("allowance")
+            .then_some(BlockTarget::GuestAllowance);
+        let target = allowance
+            .or_else(|| text.parse().ok().map(BlockTarget::Key))
+            .or_else(|| text.parse().ok().map(BlockTarget::Invite));
+        target.map(Self).ok_or("invalid target: expected a peer id (64 hex digits), an invite id (32) or \"allowance\"")
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            BlockTarget::Key(key) => key.fmt(formatter),
+            BlockTarget::Invite(invite) => invite.fmt(formatter),
+            BlockTarget::GuestAllowance => formatter.write_str("allowance"),
+        }
+    }
+}
+
+impl Serialize for Target {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Target {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?
+            .parse()
+            .map_err(serde::de::Error::custom)
+    }
+}
+
+impl PageQuery {
+    pub fn get_offset(self) -> usize {
+        self.offset.unwrap_or(0)
+    }
+
+    pub fn get_limit(self) -> usize {
+        self.limit
+            .unwrap_or(DEFAULT_PAGE_LENGTH)
+            .clamp(1, MAX_PAGE_LENGTH)
+    }
+
+    pub fn select<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
+        items
+            .into_iter()
+            .skip(self.get_offset())
+            .take(self.get_limit())
+    }
+}
+
+impl RateChange {
+    fn apply(self, rate: Rate) -> Rate {
+        Rate {
+            per_minute: self.per_minute.unwrap_or(rate.per_minute),
+            burst: self.burst.unwrap_or(rate.burst),
+        }
+    }
+}
+
+/// Runs a moderator's command once the peer is ready, and returns when its effect is on disk.
+pub(super) async fn run_command<T: Send + 'static>(
+    state: &ApiState,
+    command: impl FnOnce(&mut Peer) -> Result<T, CommandError> + Send + 'static,
+) -> ApiResult<T> {
+    state.wait_until_ready().await?;
+    let result = state.call(command).await??;
+    state.wait_until_durable().await?;
+    Ok(result)
+}
+
+/// Runs `read` on the role table, off the peer's thread.
+pub(super) async fn read_roles(
+    state: &ApiState,
+    read: impl FnOnce(&RoleTable) -> Value + Send + 'static,
+) -> ApiResult<Json<Value>> {
+    let roles = state.call(|peer| peer.get_roles().clone()).await?;
+    state
+        .read_blocking(move |_| ApiResult::Ok(Json(read(&roles))))
+        .await
+}
+
+fn describe_role(roles: &RoleTable, key: &PeerId) -> Value {
+    let role = roles.get_role(key);
+    let grant = roles.get_grant(key);
+    json!({
+        "peer_id": key,
+        "role": role.min(Role::Moderator),
+        "owner": role == Role::Owner,
+        "invite_id": roles.list_grants(key).find_map(|(_, grant)| grant.invite),
+        "granted_by": grant.map(|grant| grant.issuer),
+        "granted_at_ms": grant.map(|grant| grant.timestamp_ms),
+        "rate": grant.filter(|_| role == Role::Member).map(|grant| grant.rate),
+    })
+}
+
+async fn list_roles(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+    Query(query): Query<RoleQuery>,
+) -> ApiResult<Json<Value>> {
+    read_roles(&state, move |roles| {
+        let get_subject = |record: &AuthorityRecord| match record {
+            AuthorityRecord::Grant(grant) => Some(grant.payload.member),
+            AuthorityRecord::Block(block) => match block.payload.target {
+                BlockTarget::Key(key) => Some(key),
+                _ => None,
+            },
+            _ => None,
+        };
+        let keys = roles
+            .get_records()
+            .values()
+            .filter_map(|record| get_subject(record));
+        let keys = keys
+            .chain(roles.get_moderators().iter().copied())
+            .chain([roles.get_owner()]);
+        let mut entries: Vec<_> = keys
+            .map(|key| (roles.get_role(&key), key))
+            .filter(|(role, _)| *role != Role::Guest)
+            .filter(|(role, _)| {
+                query.role.is_none_or(|selected| {
+                    selected == *role || selected == Role::Moderator && *role == Role::Owner
+                })
+            })
+            .collect();
+        entries.sort_unstable_by_key(|(role, key)| (std::cmp::Reverse(*role), *key));
+        entries.dedup();
+        let documents: Vec<_> = page
+            .select(&entries)
+            .map(|(_, key)| describe_role(roles, key))
+            .collect();
+        json!({ "term": roles.get_term(), "total_count": entries.len(), "roles": documents })
+    })
+    .await
+}
+
+async fn get_role(
+    State(state): State<ApiState>,
+    Path(key): Path<PeerId>,
+) -> ApiResult<Json<Value>> {
+    Ok(Json(
+        state
+            .call(move |peer| describe_role(peer.get_roles(), &key))
+            .await?,
+    ))
+}
+
+async fn set_role(
+    State(state): State<ApiState>,
+    Path(key): Path<PeerId>,
+    JsonBody(body): JsonBody<RoleBody>,
+) -> ApiResult<Json<Value>> {
+    let RoleBody { role, reason, rate } = body;
+    if rate.is_some_and(|rate| role != Role::Member || rate.per_minute == 0 || rate.burst == 0) {
+        return Err(Problem::bad_request(
+            "rate needs the role member, and per_minute and burst of at least 1",
+        ));
+    }
+    state.wait_until_ready().await?;
+    let change = state.call_deferred(move |peer, reply| {
+        peer.set_role_in_background(key, role, reason, |result| reply.send(result))
+    });
+    change.await??;
+    run_command(&state, move |peer| {
+        rate.map_or(Ok(()), |rate| peer.set_member_rate(key, rate))
+    })
+    .await?;
+    get_role(State(state), Path(key)).await
+}
+
+/// Lists the invites that this peer issued, and those of others that have been used.
+async fn list_invites(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+) -> ApiResult<Json<Value>> {
+    let (own_key, own_invites) = state
+        .call(|peer| (peer.peer_id(), peer.list_invites()))
+        .await?;
+    let own_invites = own_invites?;
+    read_roles(&state, move |roles| {
+        let mut invites = BTreeMap::<InviteId, _>::new();
+        for record in roles.get_records().values() {
+            if let AuthorityRecord::Grant(grant) = &**record
+                && let Some(id) = grant.payload.invite
+            {
+                let (time_ms, ..) = invites.entry(id).or_insert((u64::MAX, grant.payload.issuer, None));
+                *time_ms = grant.payload.timestamp_ms.min(*time_ms);
+            }
+        }
+        invites.extend(own_invites.iter().map(|info| (info.id, (info.created_at_ms, own_key, Some(info.max_uses)))));
+        let mut invites: Vec<_> = invites.into_iter().collect();
+        invites.sort_by_key(|(_, (time_ms, ..))| std::cmp::Reverse(*time_ms));
+        let describe = |(id, (time_ms, issuer, max_uses)): &(InviteId, (u64, PeerId, Option<u32>))| {
+            json!({
+                "invite_id": id,
+                "issuer": issuer,
+                "timestamp_ms": time_ms,
+                "use_count": roles.count_invite_uses(id),
+                "max_uses": max_uses,
+                "blocked": roles.is_blocked(BlockTarget::Invite(*id)),
+            })
+        };
+        json!({ "total_count": invites.len(), "invites": page.select(&invites).map(describe).collect::<Vec<_>>() })
+    })
+    .await
+}
+
+async fn list_blocks(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+) -> ApiResult<Json<Value>> {
+    read_roles(&state, move |roles| {
+        let mut blocks = Vec::new();
+        for (id, record) in roles.get_records() {
+            if let AuthorityRecord::Block(block) = &**record
+                && !roles.is_revoked(id)
+            {
+                blocks.push(&block.payload);
+            }
+        }
+        blocks.sort_by_key(|block| std::cmp::Reverse(block.timestamp_ms));
+        let documents = page.select(&blocks).map(|block| {
+            json!({ "target": Target(block.target), "moderator": block.issuer, "reason": block.reason, "timestamp_ms": block.timestamp_ms })
+        });
+        json!({ "total_count": blocks.len(), "blocks": documents.collect::<Vec<_>>() })
+    })
+    .await
+}
+
+async fn add_block(
+    State(state): State<ApiState>,
+    Path(target): Path<Target>,
+    JsonBody(body): JsonBody<ReasonBody>,
+) -> ApiResult<Json<Value>> {
+    run_command(&state, move |peer| {
+        peer.block_target(target.0, &body.reason)
+    })
+    .await?;
+    Ok(Json(json!({ "target": target, "blocked": true })))
+}
+
+async fn remove_block(
+    State(state): State<ApiState>,
+    Path(target): Path<Target>,
+) -> ApiResult<Json<Value>> {
+    run_command(&state, move |peer| peer.unblock_target(target.0)).await?;
+    Ok(Json(json!({ "target": target, "blocked": false })))
+}
+
+async fn get_policy(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+    let describe_policy = |peer: &mut Peer| {
+        let status = peer.get_allowance_status();
+        let mut document = json!(peer.get_roles().get_policy());
+        document["term"] = json!(peer.get_roles().get_term());
+        document["allowance_status"] = json!({
+            "closed": status.is_closed,
+            "under_attack": status.is_under_attack,
+            "available_count": status.available_tokens,
+        });
+        document
+    };
+    Ok(Json(state.call(describe_policy).await?))
+}
+
+async fn change_policy(
+    State(state): State<ApiState>,
+    JsonBody(body): JsonBody<PolicyBody>,
+) -> ApiResult<Json<Value>> {
+    run_command(&state, move |peer| {
+        let mut policy = peer.get_roles().get_policy();
+        policy.endorsement_price_bytes = body
+            .endorsement_price_bytes
+            .unwrap_or(policy.endorsement_price_bytes);
+        policy.guest_allowance = body
+            .guest_allowance
+            .unwrap_or_default()
+            .apply(policy.guest_allowance);
+        policy.member_rate = body
+            .member_rate
+            .unwrap_or_default()
+            .apply(policy.member_rate);
+        peer.set_policy(policy)
+    })
+    .await?;
+    get_policy(State(state)).await
+}

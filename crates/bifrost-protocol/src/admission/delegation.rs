@@ -1,0 +1,124 @@
+//! In a large community, only *designated* members draw on a well-filled allowance.
+//!
+//! A ring that sends a different edit to each of 16,000 members in the same instant would get
+//! 16,000 endorsements before any member has heard of another's. So a hash of the key designates
+//! about as many online members as the allowance's burst, and each other member passes a guest's
+//! edit to the nearest of them. Members learn the direction from their neighbors' distances. When
+//! tokens are scarce, the random reserves already limit the willing members, and nothing is passed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{PeerId, VerifiedEdit};
+
+use super::AdmissionMessage;
+use crate::{Channel, LinkId, Peer};
+
+/// The members per token of the burst that are designated: 40% of them are online.
+const DESIGNATED_PER_TOKEN: f64 = 2.5;
+/// With up to this many members per token, all endorse, since a further hop would gain little.
+const MAX_UNDELEGATED_PER_TOKEN: f64 = 4.0;
+/// Each multiple of this round-trip time adds 1 to a link's length.
+const DISTANCE_UNIT: Duration = Duration::from_millis(30);
+/// A member with no designated member nearer than this endorses by itself.
+const MAX_DISTANCE: u8 = 16;
+/// Limit on the hops of one edit, in case distances are out of date.
+pub(super) const MAX_HOP_COUNT: u8 = 8;
+
+#[derive(Default)]
+pub(super) struct DelegationState {
+    /// The distance of each neighbor, and the one that this peer last sent to it.
+    links: BTreeMap<LinkId, (Option<u8>, Option<u8>)>,
+}
+
+impl Peer {
+    /// Returns the neighbor on the way to the nearest designated member, unless this peer should
+    /// decide by itself.
+    pub(super) fn find_delegate(&self) -> Option<LinkId> {
+        let is_designated = self.is_designated(&self.peer_id());
+        self.find_nearest_designated()
+            .filter(|_| !is_designated)
+            .map(|(_, link)| link)
+    }
+
+    pub(super) fn delegate_edit(&mut self, link: LinkId, edit: &VerifiedEdit, hop_count: u8) {
+        self.metrics.add("endorsements", "delegated", 1);
+        let edit = Box::new(self.pack_edit(edit));
+        self.send(
+            link,
+            Channel::Datagram,
+            AdmissionMessage::Delegated { edit, hop_count },
+        );
+    }
+
+    pub(super) fn handle_designated_distance(&mut self, link: LinkId, distance: Option<u8>) {
+        self.admission.delegation.links.entry(link).or_default().0 = distance;
+        self.send_designated_distance();
+    }
+
+    pub(super) fn remove_delegation_link(&mut self, link: LinkId) {
+        self.admission.delegation.links.remove(&link);
+        self.send_designated_distance();
+    }
+
+    /// Tells each member neighbor this peer's distance, if it has changed.
+    pub(super) fn send_designated_distance(&mut self) {
+        if self.get_designated_share() >= 1.0 {
+            return;
+        }
+        let distance = match self.is_ready() && self.roles.is_member(&self.peer_id()) {
+            false => None,
+            true if self.is_designated(&self.peer_id()) => Some(0),
+            true => self.find_nearest_designated().map(|(distance, _)| distance),
+        };
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            let sent_distance = self
+                .admission
+                .delegation
+                .links
+                .get(&link)
+                .and_then(|(_, sent)| *sent);
+            if sent_distance != distance && self.is_member_link(link) {
+                self.admission.delegation.links.entry(link).or_default().1 = distance;
+                self.send(
+                    link,
+                    Channel::Control,
+                    AdmissionMessage::DesignatedDistance(distance),
+                );
+            }
+        }
+    }
+
+    fn find_nearest_designated(&self) -> Option<(u8, LinkId)> {
+        let get_distance = |(id, (distance, _)): (&LinkId, &(Option<u8>, Option<u8>))| {
+            let link = self
+                .links
+                .get(id)
+                .filter(|link| link.is_responsive && self.roles.is_member(&link.peer))?;
+            let length = (link.round_trip.div_duration_f64(DISTANCE_UNIT) as u8).min(3) + 1;
+            Some(((*distance)?.saturating_add(length), *id))
+        };
+        let nearest = self
+            .admission
+            .delegation
+            .links
+            .iter()
+            .filter_map(get_distance)
+            .min();
+        nearest.filter(|(distance, _)| *distance < MAX_DISTANCE)
+    }
+
+    fn is_designated(&self, key: &PeerId) -> bool {
+        let hash = blake3::keyed_hash(&self.community.0, &key.0);
+        let value = u32::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+        f64::from(value) <= self.get_designated_share() * f64::from(u32::MAX)
+    }
+
+    fn get_designated_share(&self) -> f64 {
+        let burst = f64::from(self.roles.get_policy().guest_allowance.burst.max(1));
+        match self.roles.get_grant_count() as f64 / burst {
+            ..=MAX_UNDELEGATED_PER_TOKEN => 1.0,
+            members_per_token => DESIGNATED_PER_TOKEN / members_per_token,
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The review queue and the moderation log.
+
+use bifrost_record::{EditId, PeerId, VideoId};
+use serde_json::{Value, json};
+
+use super::roles::Page;
+use crate::Context;
+use crate::output::{format_short_id, format_time, format_value};
+use crate::video_argument::parse_video_argument;
+
+/// The characters of a changed field that the list shows, and those of them before the change.
+const EXCERPT_LENGTH: usize = 160;
+const EXCERPT_CONTEXT_LENGTH: usize = 30;
+
+/// As a moderator, list the pending edits and proposals
+#[derive(clap::Args)]
+pub struct Review {
+    /// List only this kind
+    #[arg(long, value_parser = ["pending", "proposal"])]
+    kind: Option<String>,
+    /// List only this author's edits
+    #[arg(long, value_name = "PEER_ID")]
+    author: Option<PeerId>,
+    /// List only the edits of this video
+    #[arg(long, value_parser = parse_video_argument)]
+    video: Option<VideoId>,
+    #[command(flatten)]
+    page: Page,
+}
+
+/// Accept an edit of the review queue
+#[derive(clap::Args)]
+pub struct Accept {
+    #[command(flatten)]
+    decision: Decision,
+}
+
+/// Reject an edit of the review queue
+#[derive(clap::Args)]
+pub struct Reject {
+    #[command(flatten)]
+    decision: Decision,
+}
+
+/// List the moderators' actions, newest first
+#[derive(clap::Args)]
+pub struct Log {
+    #[command(flatten)]
+    page: Page,
+}
+
+#[derive(clap::Args)]
+struct Decision {
+    edit_id: EditId,
+    /// The reason, which the author sees
+    #[arg(
+        long,
+        short = 'm',
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
+    reason: String,
+}
+
+/// Returns the fields that differ between two versions, each from just before its first change.
+pub fn format_changes(old: &Value, new: &Value) -> String {
+    let mut text = String::new();
+    for name in ["title", "tags", "synopsis"]
+        .into_iter()
+        .filter(|name| old[name] != new[name])
+    {
+        let (old_text, new_text) = (format_value(&old[name]), format_value(&new[name]));
+        let common_length = old_text
+            .chars()
+            .zip(new_text.chars())
+            .take_while(|(left, right)| left == right)
+            .count();
+        let start = common_length.saturating_sub(EXCERPT_CONTEXT_LENGTH);
+        for (sign, version, value) in [('-', old, old_text), ('+', new, new_text)] {
+            if !version.is_null() && !value.is_empty() {
+                let excerpt: String = value.chars().skip(start).take(EXCERPT_LENGTH).collect();
+                let prefix = if start > 0 { "…" } else { "" };
+                let suffix = if value.chars().count() > start + EXCERPT_LENGTH {
+                    "…"
+                } else {
+                    ""
+                };
+                text += &format!("  {sign} {name}: {prefix}{excerpt}{suffix}\n");
+            }
+        }
+    }
+    text
+}
+
+impl Review {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let filters = [
+            self.kind.map(|kind| format!("kind={kind}&")),
+            self.author.map(|author| format!("author={author}&")),
+            self.video.map(|video| format!("video={video}&")),
+        ];
+        let path = format!(
+            "/v1/review?{}",
+            filters.into_iter().flatten().collect::<String>()
+        );
+        self.page.print_list(context, &path, "items", |item| {
+            let edit = &item["edit"];
+            format!(
+                "{} {}\n  video {}, by {} ({}), {}{}\n{}",
+                format_value(&item["kind"]),
+                format_value(&edit["edit_id"]),
+                format_value(&edit["video_id"]),
+                format_short_id(&edit["author"]),
+                format_value(&item["author_class"]).replace('_', " "),
+                format_time(&item["received_at_ms"]),
+                if item["outdated"] == true {
+                    ", based on an older version"
+                } else {
+                    ""
+                },
+                format_changes(&item["winner"], edit),
+            )
+        })
+    }
+}
+
+impl Accept {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        self.decision.submit(context, "accept")
+    }
+}
+
+impl Reject {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        self.decision.submit(context, "reject")
+    }
+}
+
+impl Decision {
+    fn submit(self, context: &Context, action: &str) -> anyhow::Result<()> {
+        let path = format!("/v1/review/{}/{action}", self.edit_id);
+        let document =
+            context
+                .connect()?
+                .send_json("POST", &path, &json!({ "reason": self.reason }))?;
+        context.print(&document, |document| {
+            format!("Edit {} was {}", self.edit_id, format_decision(document))
+        })
+    }
+}
+
+/// Returns a moderator's decision as a phrase.
+pub fn format_decision(decision: &Value) -> String {
+    let reason = format_value(&decision["reason"]);
+    let separator = if reason.is_empty() { "" } else { ": " };
+    format!(
+        "{} by {}{separator}{reason}",
+        format_value(&decision["decision"]),
+        format_short_id(&decision["moderator"])
+    )
+}
+
+impl Log {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        self.page
+            .print_list(context, "/v1/moderation-log?", "entries", |entry| {
+                let subject = match entry["action"].as_str() {
+                    Some("roster") => format!(
+                        "term {}, moderators besides the owner: {}",
+                        entry["term"],
+                        entry["moderators"].as_array().map_or(0, Vec::len)
+                    ),
+                    Some("rollback") => format_value(&entry["targets"]),
+                    _ => format_value(&entry["target"]),
+                };
+                let reason = entry.get("reason").map(format_value).unwrap_or_default();
+                let line = format!(
+                    "{}  {}  {:8}  {subject}  {reason}",
+                    format_time(&entry["timestamp_ms"]),
+                    format_short_id(&entry["moderator"]),
+                    format_value(&entry["action"]),
+                );
+                line.trim_end().to_owned()
+            })
+    }
+}

@@ -1,0 +1,282 @@
+//! Roles, blocks and the policy.
+
+use bifrost_api::Target;
+use bifrost_record::PeerId;
+use bytesize::ByteSize;
+use serde_json::{Value, json};
+
+use crate::Context;
+use crate::output::{format_fields, format_time, format_value, list_items};
+
+const ROLE_NAMES: [&str; 4] = ["moderator", "member", "guest", "blocked"];
+
+/// Show or change the role of a key; only the owner appoints and removes moderators
+#[derive(clap::Args)]
+pub struct Role {
+    peer_id: PeerId,
+    /// The new role
+    #[arg(value_parser = ROLE_NAMES, ignore_case = true)]
+    role: Option<String>,
+    /// The reason for a block
+    #[arg(long, short = 'm', default_value = "", hide_default_value = true)]
+    reason: String,
+    /// A member's own limit on edits plus endorsements, as for a bot
+    #[arg(long, value_name = "COUNT", requires_all = ["role", "burst"])]
+    per_minute: Option<u32>,
+    /// The burst that goes with --per-minute
+    #[arg(long, value_name = "COUNT", requires = "per_minute")]
+    burst: Option<u32>,
+}
+
+/// List the moderators, members and blocked keys
+#[derive(clap::Args)]
+pub struct Roles {
+    /// List only this role
+    #[arg(long, value_parser = ROLE_NAMES)]
+    role: Option<String>,
+    #[command(flatten)]
+    page: Page,
+}
+
+/// List the member invites and their uses
+#[derive(clap::Args)]
+pub struct Invites {
+    #[command(flatten)]
+    page: Page,
+}
+
+/// Block a key or a whole invite, or close the guest allowance; without a target, list the blocks
+#[derive(clap::Args)]
+pub struct Block {
+    /// A peer id, an invite id, or "allowance"
+    target: Option<Target>,
+    /// The reason, which every peer can read
+    #[arg(long, short = 'm', default_value = "", hide_default_value = true)]
+    reason: String,
+    #[command(flatten)]
+    page: Page,
+}
+
+/// Lift the block of a key or an invite, or reopen the guest allowance
+#[derive(clap::Args)]
+pub struct Unblock {
+    /// A peer id, an invite id, or "allowance"
+    target: Target,
+}
+
+/// Show the community's policy, or as the owner change it
+#[derive(clap::Args)]
+pub struct Policy {
+    /// The upload that buys a guest one endorsement, such as "50 MB"
+    #[arg(long, value_name = "SIZE")]
+    endorsement_price: Option<ByteSize>,
+    /// The unpaid guest edits per minute, over the whole community
+    #[arg(long, value_name = "COUNT")]
+    allowance_per_minute: Option<u32>,
+    /// The burst of the guest allowance
+    #[arg(long, value_name = "COUNT")]
+    allowance_burst: Option<u32>,
+    /// The edits plus endorsements per minute that a new grant allows
+    #[arg(long, value_name = "COUNT")]
+    member_per_minute: Option<u32>,
+    /// The burst that a new grant allows
+    #[arg(long, value_name = "COUNT")]
+    member_burst: Option<u32>,
+}
+
+/// The part of a list to print.
+#[derive(clap::Args)]
+pub struct Page {
+    /// The number of entries to print
+    #[arg(long, default_value_t = 50, value_name = "COUNT")]
+    limit: usize,
+    /// The number of entries to skip
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    offset: usize,
+}
+
+impl Page {
+    /// Prints the list `name` of the reply to `GET path`. `path` ends with `?` or `&`.
+    pub fn print_list(
+        &self,
+        context: &Context,
+        path: &str,
+        name: &str,
+        format_item: impl Fn(&Value) -> String,
+    ) -> anyhow::Result<()> {
+        let document = context.connect()?.get(&format!(
+            "{path}limit={}&offset={}",
+            self.limit, self.offset
+        ))?;
+        context.print(&document, |document| {
+            format_list(document, name, format_item)
+        })
+    }
+}
+
+/// Returns one entry per item of the list `name`, and the total if the list is partial.
+pub fn format_list(document: &Value, name: &str, format_item: impl Fn(&Value) -> String) -> String {
+    let items = list_items(&document[name]);
+    let mut text: String = items.iter().map(|item| format_item(item) + "\n").collect();
+    match document["total_count"].as_u64() {
+        Some(total_count) if total_count > items.len() as u64 => {
+            text += &format!("{} of {total_count} listed", items.len())
+        }
+        _ if items.is_empty() => text += &format!("No {name}"),
+        _ => {}
+    }
+    text
+}
+
+fn format_rate(rate: &Value) -> String {
+    format!("{} a minute, burst {}", rate["per_minute"], rate["burst"])
+}
+
+impl Role {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        // Removing a moderator reads the whole catalog.
+        let client = context.connect()?.with_reply_timeout(None);
+        let path = format!("/v1/roles/{}", self.peer_id);
+        let rate = self
+            .per_minute
+            .map(|per_minute| json!({ "per_minute": per_minute, "burst": self.burst }));
+        let document = match self.role {
+            Some(role) => client.send_json(
+                "PUT",
+                &path,
+                &json!({ "role": role.to_lowercase(), "reason": self.reason, "rate": rate }),
+            )?,
+            None => client.get(&path)?,
+        };
+        context.print(&document, |document| {
+            let mut document = document.clone();
+            if !document["rate"].is_null() {
+                document["rate"] = json!(format_rate(&document["rate"]));
+            }
+            format_fields(
+                &document,
+                &[
+                    ("Peer id", "peer_id"),
+                    ("Role", "role"),
+                    ("Invite id", "invite_id"),
+                    ("Granted by", "granted_by"),
+                    ("Rate", "rate"),
+                ],
+            )
+        })
+    }
+}
+
+impl Roles {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let filter = self
+            .role
+            .map_or(String::new(), |role| format!("role={role}&"));
+        self.page
+            .print_list(context, &format!("/v1/roles?{filter}"), "roles", |item| {
+                let owner_label = if item["owner"] == true {
+                    " (owner)"
+                } else {
+                    ""
+                };
+                format!(
+                    "{}  {}{owner_label}",
+                    format_value(&item["peer_id"]),
+                    format_value(&item["role"])
+                )
+            })
+    }
+}
+
+impl Invites {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        self.page
+            .print_list(context, "/v1/invites?", "invites", |item| {
+                format!(
+                    "{}  {}  {} used{}{}",
+                    format_value(&item["invite_id"]),
+                    format_time(&item["timestamp_ms"]),
+                    item["use_count"],
+                    item["max_uses"]
+                        .as_u64()
+                        .map_or(String::new(), |count| format!(" of {count}")),
+                    if item["blocked"] == true {
+                        ", blocked"
+                    } else {
+                        ""
+                    },
+                )
+            })
+    }
+}
+
+impl Block {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let Some(target) = self.target else {
+            return self
+                .page
+                .print_list(context, "/v1/blocks?", "blocks", |item| {
+                    format!(
+                        "{}  {}  {}",
+                        format_time(&item["timestamp_ms"]),
+                        format_value(&item["target"]),
+                        format_value(&item["reason"])
+                    )
+                });
+        };
+        let document = context.connect()?.send_json(
+            "PUT",
+            &format!("/v1/blocks/{target}"),
+            &json!({ "reason": self.reason }),
+        )?;
+        context.print(&document, |_| format!("Blocked {target}. Its earlier edits stay; `bifrost rollback {target}` reverts them."))
+    }
+}
+
+impl Unblock {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let document = context.connect()?.send_json(
+            "DELETE",
+            &format!("/v1/blocks/{}", self.target),
+            &json!({}),
+        )?;
+        context.print(&document, |_| format!("Unblocked {}", self.target))
+    }
+}
+
+impl Policy {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let client = context.connect()?;
+        let counts = [
+            self.allowance_per_minute,
+            self.allowance_burst,
+            self.member_per_minute,
+            self.member_burst,
+        ];
+        let document = if self.endorsement_price.is_none() && counts == [None; 4] {
+            client.get("/v1/policy")?
+        } else {
+            let body = json!({
+                "endorsement_price_bytes": self.endorsement_price.map(|size| size.as_u64()),
+                "guest_allowance": { "per_minute": self.allowance_per_minute, "burst": self.allowance_burst },
+                "member_rate": { "per_minute": self.member_per_minute, "burst": self.member_burst },
+            });
+            client.send_json("PATCH", "/v1/policy", &body)?
+        };
+        context.print(&document, |document| {
+            let status = &document["allowance_status"];
+            let state = match (status["closed"] == true, status["under_attack"] == true) {
+                (true, _) => "closed".to_owned(),
+                (_, true) => "under attack, cut to a tenth".to_owned(),
+                _ => format!("{} available", status["available_count"]),
+            };
+            format!(
+                "Term               {}\nEndorsement price  {}\nGuest allowance    {} ({state})\nMember rate        {}",
+                document["term"],
+                ByteSize(document["endorsement_price_bytes"].as_u64().unwrap_or(0)).display().si(),
+                format_rate(&document["guest_allowance"]),
+                format_rate(&document["member_rate"]),
+            )
+        })
+    }
+}
