@@ -41,6 +41,8 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time between pulls on one link. It doubles after each pull that added nothing.
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(16);
+/// The time that a neighbor with fewer records gets to catch up, which usually ends the difference.
+const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
 /// The mean time between summaries to a random neighbor, which repair any lost push.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -224,8 +226,12 @@ impl Peer {
     }
 
     pub(super) fn handle_role_summary(&mut self, link: LinkId, summary: Summary) {
+        let is_neighbor_behind = self.is_ready()
+            && (summary.all_records.count as usize) < self.roles.get_records().len();
         if let Some(state) = self.authority.links.get_mut(&link) {
-            state.differing_summary = Some(summary);
+            if state.differing_summary.replace(summary).is_none() && is_neighbor_behind {
+                state.next_pull_at = state.next_pull_at.max(self.now + CATCH_UP_DELAY);
+            }
             self.start_role_pulls();
         }
     }
@@ -360,7 +366,7 @@ impl Peer {
             _ => MIN_PULL_INTERVAL,
         };
         state.next_pull_at = self.now + state.pull_interval;
-        if added_count > MAX_LISTED_ID_COUNT {
+        if added_count > MAX_LISTED_ID_COUNT || added_count > 0 && !self.is_ready() {
             self.announce_role_summary();
         }
         self.mark_roles_reconciled(link);
@@ -382,7 +388,7 @@ impl Peer {
         if !records.is_empty() {
             self.authority.pull_progress_at = self.now;
         }
-        if added_count <= MAX_LISTED_ID_COUNT {
+        if added_count <= MAX_LISTED_ID_COUNT && self.is_ready() {
             for record in records {
                 self.announce_authority_record(Some(link), record);
             }

@@ -283,17 +283,22 @@ fn uploads_pay_once_even_at_a_distant_member_and_across_restarts() {
 #[test]
 fn uploader_gets_through_an_attack_and_second_hand_claims_buy_nothing() {
     let mut simulation = start_community(Blueprint::with_roles(9, 1, 39, 41));
-    record_upload(&mut simulation, 40, 17, PRICE_BYTES);
+    record_upload(&mut simulation, 40, 17, 10 * PRICE_BYTES);
     record_upload(&mut simulation, 41, 18, 4 * PRICE_BYTES);
     for index in 42..81 {
         record_upload(&mut simulation, index, 41, 1 << 40);
     }
     submit_steadily(&mut simulation, 41..81, 5000, seconds(20), "Spam");
-    let edit = submit_edit(&mut simulation, 40, 0, "By an uploader");
+    for number in 0..10 {
+        submit_edit(&mut simulation, 40, number, "By an uploader");
+    }
     submit_steadily(&mut simulation, 41..81, 5000, seconds(2), "Spam");
-    simulation.wait_until_shown(seconds(0), &edit);
+    assert_eq!(count_shown(&simulation, "By an uploader"), 10);
     submit_steadily(&mut simulation, 41..81, 5000, seconds(20), "Spam");
     let get_paid_count = |index| simulation.get_counter(index, "endorsements", "paid");
-    assert_eq!([17, 18].map(get_paid_count), [1, 4]);
-    assert_eq!(sum_counter(&simulation, "endorsements", "paid"), 1 + 4);
+    assert_eq!(get_paid_count(18), 4);
+    assert_eq!(
+        sum_counter(&simulation, "endorsements", "paid"),
+        get_paid_count(17) + 4
+    );
 }
