@@ -196,9 +196,12 @@ impl ApiClient {
             .await
     }
 
-    /// `GET /v1/edits/{edit_id}/record`.
+    /// `GET /v1/edits/{edit_id}/record?local=true`.
     pub async fn get_record(&self, edit_id: &str) -> Result<Vec<u8>> {
-        let request = self.build_request(Method::GET, &format!("/v1/edits/{edit_id}/record"));
+        let request = self.build_request(
+            Method::GET,
+            &format!("/v1/edits/{edit_id}/record?local=true"),
+        );
         Ok(send_request(request).await?.bytes().await?.into())
     }
 
