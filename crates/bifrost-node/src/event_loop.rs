@@ -11,6 +11,7 @@ use bifrost_protocol::{Channel, Event, Input, LinkId, Output, Peer};
 use bifrost_record::PeerId;
 use bifrost_transport::{self as transport, Direction, SendError, Transport};
 use tokio::sync::broadcast;
+use tracing::Level;
 
 use crate::clock::SystemClock;
 use crate::data_directory::save_ticket;
@@ -88,16 +89,28 @@ impl EventLoop {
 
     /// Returns whether more packets may be waiting.
     fn receive_packets(&mut self) -> bool {
-        let deadline = Instant::now() + TIME_SLICE;
-        loop {
+        let start = Instant::now();
+        let metrics_before = tracing::enabled!(Level::TRACE).then(|| self.transport.get_metrics());
+        let has_more = loop {
             let has_more = self.transport.receive(Instant::now());
             self.deliver_transport_events();
-            if !has_more || Instant::now() >= deadline {
-                // Forward before any command runs.
-                self.execute_outputs();
-                return has_more;
+            if !has_more || start.elapsed() >= TIME_SLICE {
+                break has_more;
             }
+        };
+        // Forward before any command runs.
+        self.execute_outputs();
+        if let Some(before) = metrics_before {
+            let after = self.transport.get_metrics();
+            tracing::trace!(
+                elapsed_us = start.elapsed().as_micros() as u64,
+                received_bytes = after.sum_received_bytes() - before.sum_received_bytes(),
+                sent_bytes = after.sum_sent_bytes() - before.sum_sent_bytes(),
+                sent_datagrams = after.datagram.sent_packets - before.datagram.sent_packets,
+                "handled packets"
+            );
         }
+        has_more
     }
 
     /// Returns whether more commands may be waiting, or `None` to shut down.
