@@ -1,0 +1,277 @@
+//! Measures catch-up on real processes: after an absence, and from an empty disk.
+//!
+//! Several peers hold the catalog and receive the edits of the absence. One more then starts behind
+//! the testbed's link emulator while new edits arrive, and is timed until it is ready. Each run
+//! prints one JSON line. `docs/catch-up.md` has the command and its results.
+
+mod catalog;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use bifrost_record::VerifiedEdit;
+use bifrost_testbed::cluster::{Cluster, ClusterOptions, describe_peers, read_process_usage};
+use bifrost_trace::workload::{Workload, WorkloadOptions};
+use bifrost_trace::{Description, Role, StopMode};
+use clap::Parser;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde_json::json;
+
+use catalog::{Authors, Stores};
+
+const TIMEOUT: Duration = Duration::from_secs(3600);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// 300 edits a minute arrive during each run.
+const LIVE_EDIT_INTERVAL: Duration = Duration::from_millis(200);
+/// How many of the last missed edits are read back at the moment of readiness.
+const CHECKED_EDIT_COUNT: usize = 50;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Videos in the initial catalog
+    #[arg(long, default_value_t = 100_000)]
+    videos: usize,
+    /// Authors in the workload; 81% of them have a grant
+    #[arg(long, default_value_t = 40_000)]
+    authors: usize,
+    /// Absences to measure, one after the other, in hours; 0 means an empty disk
+    #[arg(long, value_delimiter = ',', default_value = "1,24,0")]
+    hours: Vec<u64>,
+    /// Caps on the returning peer's link in Mbit/s; 0 means none
+    #[arg(long, value_delimiter = ',', default_value = "20,0")]
+    mbit_s: Vec<u64>,
+    /// Runs of each absence at each cap
+    #[arg(long, default_value_t = 3)]
+    runs: usize,
+    /// Peers that hold the current catalog
+    #[arg(long, default_value_t = 3)]
+    sources: usize,
+    /// Cores of the returning peer
+    #[arg(long, default_value_t = 4)]
+    cores: usize,
+    /// Evict the returning peer's files from the page cache before each run
+    #[arg(long)]
+    cold: bool,
+    /// JSON Lines file of {"title", "tags", "synopsis"} that replaces the synthetic text
+    #[arg(long)]
+    corpus: Option<PathBuf>,
+    /// Keep data directories and logs here [default: a temporary directory]
+    #[arg(long)]
+    work_directory: Option<PathBuf>,
+    /// The bifrost executable to measure
+    #[arg(long, default_value = env!("CARGO_BIN_EXE_bifrost"))]
+    binary: PathBuf,
+    /// Set by `cargo bench`. Without it, as under `cargo test`, nothing runs
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+struct Benchmark {
+    arguments: Arguments,
+    cluster: Cluster,
+    /// The peer that is measured. All lower numbers are sources.
+    subject: usize,
+    live_edit_count: u64,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    if !arguments.bench {
+        return Ok(());
+    }
+    let workload = Workload::generate(&WorkloadOptions {
+        peer_count: arguments.authors,
+        online_share: 1.0,
+        uploaders_per_peer: 0,
+        catalog_size: arguments.videos,
+        duration_s: (3600 * arguments.hours.iter().sum::<u64>()).max(1),
+        corpus: arguments.corpus.clone(),
+        ..WorkloadOptions::default()
+    })?;
+    let options = ClusterOptions {
+        work_directory: arguments.work_directory.clone(),
+        setup_timeout: TIMEOUT,
+        ..ClusterOptions::new(&arguments.binary)
+    };
+    let specs = describe_peers(&[(Role::Moderator, 1), (Role::Member, arguments.sources)]);
+    let mut benchmark = Benchmark {
+        cluster: Cluster::launch(options, &specs, &[]).await?,
+        subject: arguments.sources,
+        live_edit_count: 0,
+        arguments,
+    };
+    benchmark.measure_absences(&workload).await
+}
+
+impl Benchmark {
+    async fn measure_absences(&mut self, workload: &Workload) -> Result<()> {
+        let all_peers: Vec<_> = (0..=self.subject).collect();
+        let sources = &all_peers[..self.subject];
+        self.cluster.stop_peers(&all_peers, StopMode::Term).await?;
+        let membership = bifrost_node::load(&self.cluster.get_data_directory(0))?;
+        let community = membership.ticket.charter.community_id();
+        let authors = Authors::new(membership.identity, community, workload);
+        let mut stores = Stores::open(self.list_directories(&all_peers), community)?;
+        authors.write_seeds(workload, &mut stores)?;
+        stores.close()?;
+
+        let (mut events, mut end_ms) = (&workload.events[..], 0);
+        for hours in self.arguments.hours.clone() {
+            end_ms += hours * 3_600_000;
+            let missed_events;
+            (missed_events, events) =
+                events.split_at(events.partition_point(|event| event.t_ms < end_ms));
+            let mut stores = Stores::open(self.list_directories(sources), community)?;
+            let last_edits = authors.write_edits(missed_events, &mut stores)?;
+            stores.close()?;
+            if hours > 0 {
+                self.cluster.snapshot_disk(self.subject)?;
+            }
+            for &peer in sources {
+                self.cluster.start_peer(peer).await?;
+            }
+            self.cluster.wait_for_convergence(TIMEOUT).await?;
+            for _ in 0..self.arguments.runs {
+                for mbit_s in self.arguments.mbit_s.clone() {
+                    match hours {
+                        0 => self.cluster.stop_peer(self.subject, StopMode::Wipe).await?,
+                        _ => self.cluster.restore_disk(self.subject)?,
+                    }
+                    let mut report = self.measure_catch_up(mbit_s, &last_edits).await?;
+                    report["absence_hours"] = hours.into();
+                    report["missed_edit_count"] = missed_events.len().into();
+                    println!("{report}");
+                }
+            }
+            self.cluster.stop_peers(sources, StopMode::Term).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts the subject, times it until it is ready, checks its catalog and stops it.
+    async fn measure_catch_up(
+        &mut self,
+        mbit_s: u64,
+        last_edits: &[VerifiedEdit],
+    ) -> Result<serde_json::Value> {
+        let (cluster, subject) = (&self.cluster, self.subject);
+        flush_files(&cluster.get_data_directory(subject), self.arguments.cold)?;
+        let emulator = cluster.get_emulator();
+        emulator.set_bandwidth(Some(subject), mbit_s * 1_000_000);
+        emulator.take_byte_counts(subject);
+        let source_cpu_us = self.sum_source_cpu_us();
+
+        // A child inherits the affinity of the thread that starts it.
+        let all_cores = sched_getaffinity(None)?;
+        let mut cores = CpuSet::new();
+        let available = (0..CpuSet::MAX_CPU).filter(|core| all_cores.is_set(*core));
+        available
+            .take(self.arguments.cores)
+            .for_each(|core| cores.set(core));
+        sched_setaffinity(None, &cores)?;
+        let started_at = Instant::now();
+        let client = cluster.start_peer(subject).await;
+        sched_setaffinity(None, &all_cores)?;
+        let (client, listening_after) = (client?, started_at.elapsed());
+
+        let editor = cluster.get_client(0)?;
+        let (mut next_edit_at, mut peak_private_bytes) = (started_at, 0);
+        let read_usage = || cluster.get_process_id(subject).and_then(read_process_usage);
+        while !client.get_status().await?.is_ready() {
+            ensure!(
+                started_at.elapsed() < TIMEOUT,
+                "peer {subject} is not ready after {TIMEOUT:?}"
+            );
+            if Instant::now() >= next_edit_at {
+                next_edit_at += LIVE_EDIT_INTERVAL;
+                self.live_edit_count += 1;
+                let video = format!("{:040x}", self.live_edit_count % 500);
+                let description = Description {
+                    title: format!("Live edit {}", self.live_edit_count),
+                    tags: Vec::new(),
+                    synopsis: String::new(),
+                };
+                editor
+                    .put_video(&video, &description, Some(false), Duration::ZERO)
+                    .await?;
+                let private_bytes = read_usage().unwrap_or_default().private_bytes;
+                peak_private_bytes = peak_private_bytes.max(private_bytes);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let seconds = started_at.elapsed().as_secs_f64();
+        let (bytes, usage) = (
+            emulator.take_byte_counts(subject),
+            read_usage().unwrap_or_default(),
+        );
+        let source_cpu_us = self.sum_source_cpu_us() - source_cpu_us;
+        let counters: BTreeMap<_, _> = (client.get_counters().await?.into_iter())
+            .filter(|(name, _)| name.contains("pull") || name.contains("sync_"))
+            .collect();
+
+        let winners: BTreeMap<_, _> = last_edits.iter().map(|edit| (edit.key(), edit)).collect();
+        for edit in winners.into_values().take(CHECKED_EDIT_COUNT) {
+            let shown = client.get_video(&edit.video().to_string()).await?;
+            let shown_id = shown.map(|winner| winner.id.edit_id);
+            ensure!(
+                shown_id == Some(edit.id().to_string()),
+                "{} is stale",
+                edit.video()
+            );
+        }
+        cluster
+            .wait_for_convergence(Duration::from_secs(60))
+            .await?;
+        cluster.stop_peer(subject, StopMode::Term).await?;
+
+        let won_counts = counters.iter().filter(|(name, _)| name.contains("\"won\""));
+        let won_count: f64 = won_counts.map(|(_, count)| count).sum();
+        let transfer_seconds = (mbit_s > 0).then(|| bytes.received as f64 * 8e-6 / mbit_s as f64);
+        Ok(json!({
+            "mbit_s": mbit_s,
+            "seconds": seconds,
+            "seconds_until_listening": listening_after.as_secs_f64(),
+            "transfer_seconds": transfer_seconds,
+            "fetched_count": won_count,
+            "records_per_second": won_count / seconds,
+            "received_bytes": bytes.received,
+            "sent_bytes": bytes.sent,
+            "cpu_seconds": usage.cpu_us as f64 / 1e6,
+            "run_queue_seconds": usage.run_queue_us as f64 / 1e6,
+            "source_cpu_seconds": source_cpu_us as f64 / 1e6,
+            "peak_private_bytes": peak_private_bytes,
+            "counters": counters,
+        }))
+    }
+
+    fn list_directories(&self, peers: &[usize]) -> Vec<PathBuf> {
+        peers
+            .iter()
+            .map(|peer| self.cluster.get_data_directory(*peer))
+            .collect()
+    }
+
+    fn sum_source_cpu_us(&self) -> u64 {
+        let process_ids = (0..self.subject).filter_map(|peer| self.cluster.get_process_id(peer));
+        process_ids
+            .filter_map(read_process_usage)
+            .map(|usage| usage.cpu_us)
+            .sum()
+    }
+}
+
+/// Writes the files under `directory` to disk, so that their copy does not delay the run's fsync.
+fn flush_files(directory: &Path, should_evict: bool) -> Result<()> {
+    for entry in walkdir::WalkDir::new(directory) {
+        let file = File::open(entry?.path())?;
+        file.sync_all()?;
+        if should_evict {
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+    }
+    Ok(())
+}
