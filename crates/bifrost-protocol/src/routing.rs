@@ -16,6 +16,7 @@ use crate::admission::EndorsementMessage;
 use crate::authority::InviteMessage;
 use crate::message::Violation;
 use crate::moderation::ModerationMessage;
+use crate::sync::ArchiveMessage;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
@@ -71,6 +72,7 @@ pub enum RoutedContent {
     Invite(InviteMessage),
     Endorsement(EndorsementMessage),
     Moderation(ModerationMessage),
+    Archive(ArchiveMessage),
 }
 
 /// The answer to a search.
@@ -259,6 +261,7 @@ impl Peer {
             RoutedContent::Invite(message) => self.handle_invite_message(route, message),
             RoutedContent::Endorsement(message) => self.handle_endorsement_message(route, message),
             RoutedContent::Moderation(message) => self.handle_moderation_message(route, message),
+            RoutedContent::Archive(message) => self.handle_archive_message(route, message),
         }
     }
 
@@ -364,6 +367,7 @@ impl Peer {
         self.redeem_invite_at(peer);
         self.send_endorsement_requests();
         self.send_moderation_backlog(peer);
+        self.send_archive_requests(peer);
     }
 
     fn is_search_target(&self, target: &SearchTarget, peer: &PeerId) -> bool {

@@ -23,7 +23,7 @@ pub(super) struct Lookups {
     repairing_keys: BTreeSet<VideoKey>,
 }
 
-type Callback<T> = Box<dyn FnOnce(&mut Peer, T) + Send>;
+pub(super) type Callback<T> = Box<dyn FnOnce(&mut Peer, T) + Send>;
 
 impl Peer {
     /// Makes the local winner of one video current while the peer is `syncing`.
@@ -63,8 +63,8 @@ impl Peer {
         self.find_highest_version(key, sources, None, Box::new(store_winner));
     }
 
-    /// Asks neighbors for the edit `id`, archive peers first. The result is authentic, but not
-    /// necessarily valid, and is not stored. `finish` may run within this call.
+    /// Asks neighbors for the edit `id`, archive peers first, and then distant moderators. The result
+    /// is authentic, but not necessarily valid, and is not stored. `finish` may run within this call.
     pub fn fetch_version(
         &mut self,
         id: EditId,
@@ -149,7 +149,7 @@ impl Peer {
         finish: Callback<Option<VerifiedEdit>>,
     ) {
         let Some(link) = sources.pop() else {
-            return finish(self, None);
+            return self.ask_archives(id, finish);
         };
         self.send_sync_request(link, Request::Version(id), move |peer, response| {
             let edit = response.map(|payload| Ok(decode(&payload)?));

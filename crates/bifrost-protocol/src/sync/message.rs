@@ -6,6 +6,7 @@ use bifrost_record::{Edit, EditId, RecordError, VerifiedEdit, VideoKey, decode, 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::load::Load;
 use super::prefix::{CHILD_COUNT, Prefix, Reference, Salt, ShortHash, ShortKey};
 use crate::packing::PackedEdit;
 use crate::store::WinnerSummary;
@@ -48,6 +49,8 @@ pub enum SyncMessage {
     Advertise {
         after_position: Option<u64>,
     },
+    /// Sent once on each new link.
+    Load(Load),
 }
 
 /// A question about the neighbor's catalog.

@@ -4,9 +4,11 @@
 //! on each new link, when a neighbor becomes ready or advertises winners that it did not push, and
 //! periodically with a random neighbor. `docs/catch-up.md` describes the protocol.
 
+mod archive;
 mod changes;
 mod descent;
 mod fetch;
+mod load;
 mod lookup;
 pub mod message;
 pub mod prefix;
@@ -22,9 +24,10 @@ mod turn;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use bifrost_record::PeerId;
+use bifrost_record::{EditId, PeerId};
 use serde::{Deserialize, Serialize};
 
+pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
 pub use message::SyncMessage;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
@@ -66,6 +69,8 @@ pub(crate) enum SyncTimer {
     Resume,
     /// The oldest request on this link has timed out.
     Response(LinkId),
+    /// No archive peer has supplied this edit.
+    Archive(EditId),
 }
 
 #[derive(Default)]
@@ -85,6 +90,8 @@ pub(crate) struct SyncState {
     readiness: readiness::Readiness,
     serving: serve::ServeQueue,
     lookups: lookup::Lookups,
+    archives: archive::ArchiveLookups,
+    load: load::LoadMeter,
 }
 
 /// The sync module's state for one link.
@@ -92,6 +99,8 @@ struct SyncLink {
     peer: PeerId,
     was_ready: bool,
     schedule: schedule::LinkSchedule,
+    /// The neighbor's report, plus what it has since served this peer.
+    load: load::Load,
     next_request_id: u32,
     requests: VecDeque<requests::OutstandingRequest>,
 }
@@ -120,6 +129,11 @@ impl Peer {
                 self.handle_sync_response(link, id, payload);
             }
             SyncMessage::Receipt { token } => self.handle_receipt(link, token),
+            SyncMessage::Load(load) => {
+                if let Some(state) = self.sync.links.get_mut(&link) {
+                    state.load = load;
+                }
+            }
             SyncMessage::Advertise { after_position } => {
                 self.handle_advertisement(link, after_position);
             }
@@ -140,6 +154,7 @@ impl Peer {
                     self.advance_pull(id);
                 }
             }
+            SyncTimer::Archive(id) => self.finish_archive_lookup(id, None),
             SyncTimer::Response(link) => self.abandon_sync_requests(link),
         }
     }
@@ -154,10 +169,15 @@ impl Peer {
             peer,
             was_ready: false,
             schedule: schedule::LinkSchedule::new(backoff.unwrap_or_default()),
+            load: load::Load::default(),
             next_request_id: 0,
             requests: VecDeque::new(),
         };
         self.sync.links.insert(link, state);
+        if self.is_ready() {
+            let load = self.measure_load();
+            self.send(link, Channel::Control, SyncMessage::Load(load));
+        }
     }
 
     pub(crate) fn update_sync_link(&mut self, link: LinkId) {

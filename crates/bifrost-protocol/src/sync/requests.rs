@@ -72,13 +72,14 @@ impl Peer {
         let Some(request) = index.and_then(|index| state.requests.remove(index)) else {
             return;
         };
+        let byte_count = payload.as_ref().map_or(0, Bytes::len);
+        state.load.add_bytes(byte_count);
         let timer = Timer::Sync(SyncTimer::Response(link));
         if state.requests.is_empty() {
             self.cancel_timer(timer);
         } else if index == Some(0) {
             self.set_timer(timer, RESPONSE_TIMEOUT);
         }
-        let byte_count = payload.as_ref().map_or(0, Bytes::len);
         self.metrics
             .add("sync_response_bytes", request.kind, byte_count);
         (request.handler)(self, payload.ok_or(RequestError::Busy));

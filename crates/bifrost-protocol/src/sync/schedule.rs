@@ -293,6 +293,7 @@ impl Peer {
 
     pub(super) fn run_anti_entropy(&mut self) {
         self.set_anti_entropy_timer();
+        self.measure_load();
         let candidates = self.sync.links.iter().filter(|(link, state)| {
             !state.schedule.is_pull_due && self.links.get(link).is_some_and(|link| link.is_ready())
         });

@@ -26,6 +26,11 @@ const MAX_WINDOW: usize = 48;
 const TARGET_LATENCY: Duration = Duration::from_millis(400);
 /// After this many rounds with secondary sources the partner is used alone, so that the pull ends.
 const MAX_PARALLEL_ROUND_COUNT: u32 = 2;
+/// A lightly loaded source gets at most this many more outstanding requests than another, so that a
+/// slow one cannot occupy the window.
+const MAX_REQUEST_IMBALANCE: usize = 6;
+/// The assumed size of a response that has not arrived.
+const TYPICAL_RESPONSE_BYTES: usize = 48 * 1024;
 /// The least wait for the last responses of secondary sources.
 const MIN_TAIL_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -97,7 +102,7 @@ impl Sources {
 }
 
 impl Peer {
-    /// Returns the least busy neighbor for the next transfer. Secondary sources serve only a
+    /// Returns the least loaded neighbor for the next transfer. Secondary sources serve only a
     /// catch-up, and only if `is_bulk`.
     pub(super) fn choose_source(&self, id: PullId, is_bulk: bool) -> LinkId {
         let Some(pull) = self.sync.pulls.get(&id) else {
@@ -117,20 +122,21 @@ impl Peer {
                 && self.rank_partner(link) >= self.rank_partner(id.link).max((true, false))
                 && self.is_usable_partner(link)
         };
-        // A neighbor without inbound links has few others to serve, so it is preferred.
-        let get_cost = |link: LinkId, request_count| {
-            let accepts_inbound = self
-                .links
-                .get(&link)
-                .is_some_and(|link| link.accepts_inbound());
-            (request_count, accepts_inbound, link != id.link)
-        };
         let links = self.sync.links.iter();
-        links
-            .map(|(link, state)| (*link, state.requests.len()))
-            .filter(|(link, _)| *link == id.link || is_secondary(*link))
-            .min_by_key(|(link, request_count)| get_cost(*link, *request_count))
-            .map_or(id.link, |(link, _)| link)
+        let candidates: Vec<_> = links
+            .filter(|(link, _)| **link == id.link || is_secondary(**link))
+            .collect();
+        let request_counts = candidates.iter().map(|(_, state)| state.requests.len());
+        let max_request_count = request_counts.min().unwrap_or(0) + MAX_REQUEST_IMBALANCE;
+        candidates
+            .into_iter()
+            .filter(|(_, state)| state.requests.len() <= max_request_count)
+            .min_by_key(|(_, state)| {
+                state
+                    .load
+                    .project_rate((state.requests.len() + 1) * TYPICAL_RESPONSE_BYTES)
+            })
+            .map_or(id.link, |(link, _)| *link)
     }
 
     /// Sends `request`, which asks for `work`, to `source`. If a secondary source gives no answer,

@@ -1,5 +1,8 @@
 //! How ready peers converge.
 
+use bifrost_protocol::Channel;
+use bifrost_record::{Role, VideoKey};
+
 use super::*;
 
 #[test]
@@ -68,4 +71,84 @@ fn neighbor_that_serves_a_forged_edit_is_disconnected() {
     for index in 0..3 {
         assert_eq!(simulation.get_store(index).get_fingerprint(0, 0).count, 0);
     }
+}
+
+#[test]
+fn refused_edits_are_fetched_once_their_author_is_a_member() {
+    let mut simulation = start_community(Blueprint::with_roles(6, 1, 3, 1));
+    let edits = sign_successors(&simulation, 4, 4, 0..2000);
+    write_winners(&simulation, 4, &edits);
+    // The holder serves them as valid, because only it has the grant.
+    simulation.set_filter(|envelope, message| {
+        !matches!(message, Message::Authority(_))
+            || (envelope.source, envelope.destination) == (0, 4)
+            || (envelope.source, envelope.destination) == (4, 0)
+    });
+    let author = simulation.get_peer_id(4);
+    simulation
+        .call(0, |peer| peer.set_role(author, Role::Member))
+        .unwrap();
+    simulation.wait_until(seconds(120), "a refusal", |simulation| {
+        simulation.get_counter(1, "pulled_edits", "refused") >= 2000
+    });
+    simulation.run_for(seconds(600));
+    let initial_bytes = get_sync_bytes(&simulation, 1);
+    simulation.run_for(seconds(600));
+    assert!(get_sync_bytes(&simulation, 1) - initial_bytes < 600 * 50);
+    simulation.clear_filter();
+    simulation.wait_until(seconds(600), "equal roles", |simulation| {
+        simulation.get_peer(1).get_roles().is_member(&author)
+    });
+    simulation.wait_until(seconds(5), "the refused edits", |simulation| {
+        edits.iter().all(|edit| simulation.is_showing(1, edit))
+    });
+}
+
+#[test]
+fn neighbors_of_a_woken_peer_do_not_descend_against_it() {
+    let mut simulation = start_community(Blueprint::with_members(7, 8).with_catalog(20_000));
+    simulation.pause(7);
+    simulation.run_for(seconds(900));
+    edit_on_active_peers(&simulation, 0..3000);
+    simulation.run_for(seconds(900));
+    let sum_sync_bytes = |simulation: &Simulation| -> u64 {
+        (0..7)
+            .map(|index| simulation.get_counter(index, "sync_response_bytes", "references"))
+            .sum()
+    };
+    let initial_bytes = sum_sync_bytes(&simulation);
+    simulation.resume(7);
+    simulation.wait_until(seconds(10), "convergence", Simulation::is_converged);
+    simulation.run_for(seconds(30));
+    assert_eq!(sum_sync_bytes(&simulation), initial_bytes);
+}
+
+#[test]
+fn neighbor_that_confirms_no_response_is_sent_a_bounded_amount() {
+    let mut simulation = start_community(Blueprint::with_members(8, 2).with_catalog(1000));
+    simulation
+        .set_filter(|_, message| !matches!(message, Message::Sync(SyncMessage::Receipt { .. })));
+    let initial_bytes = simulation.get_traffic(0).sent_bytes;
+    for id in 1000..2000 {
+        let request = Request::Range(VideoKey(0)..=VideoKey(u128::MAX));
+        simulation.inject_message(1, 0, Channel::Control, SyncMessage::Request { id, request });
+        simulation.run_for(Duration::from_millis(20));
+    }
+    let sent_bytes = simulation.get_traffic(0).sent_bytes - initial_bytes;
+    assert!((2_000_000..3_000_000).contains(&sent_bytes), "{sent_bytes}");
+}
+
+#[test]
+fn malformed_request_closes_the_link() {
+    let mut simulation = start_community(Blueprint::with_members(9, 2));
+    let request = Request::Range(VideoKey(1)..=VideoKey(0));
+    simulation.inject_message(
+        1,
+        0,
+        Channel::Control,
+        SyncMessage::Request { id: 0, request },
+    );
+    simulation.wait_until(seconds(1), "the disconnection", |simulation| {
+        simulation.list_neighbors(0).is_empty()
+    });
 }

@@ -1,6 +1,9 @@
 //! What a returning or new peer fetches, and at what cost.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
+
+use bifrost_protocol::sync::prefix::ShortKey;
 
 use super::*;
 
@@ -100,4 +103,125 @@ fn old_version_is_fetched_from_the_one_neighbor_that_has_it() {
         simulation.run_for(seconds(5));
         assert_eq!(receiver.try_recv().unwrap().as_ref(), expected);
     }
+}
+
+#[test]
+fn old_version_is_fetched_from_an_archive_that_is_no_neighbor() {
+    let mut simulation = start_community(Blueprint::with_members(7, 80));
+    let old_edits = sign_successors(&simulation, 1, 1, 0..1);
+    write_winners(&simulation, 0, &old_edits);
+    edit_on_active_peers(&simulation, 0..1);
+    let neighbors = simulation.list_neighbors(0);
+    let index = (1..80).find(|index| !neighbors.contains(index)).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    simulation.call(index, |peer| {
+        peer.fetch_version(old_edits[0].id(), move |_, edit| sender.send(edit).unwrap());
+    });
+    simulation.run_for(seconds(5));
+    assert_eq!(receiver.try_recv(), Ok(Some(old_edits[0].clone())));
+}
+
+#[test]
+fn each_missed_video_is_fetched_once_as_a_delta_from_several_neighbors() {
+    let mut simulation = start_community(Blueprint::with_members(8, 6).with_catalog(20_000));
+    simulation.stop(5);
+    edit_on_active_peers(&simulation, 0..2000);
+    let edits = edit_on_active_peers(&simulation, 0..5000);
+    simulation.run_for(seconds(3600));
+    let get_sent_bytes = |simulation: &Simulation, index| simulation.get_traffic(index).sent_bytes;
+    let initial_bytes: Vec<_> = (0..5)
+        .map(|index| get_sent_bytes(&simulation, index))
+        .collect();
+    simulation.start(5);
+    assert_current_when_ready(&mut simulation, 5, seconds(3), &edits);
+    assert_eq!(simulation.get_counter(5, "pulled_deltas", "verified"), 5000);
+    assert_eq!(simulation.get_counter(5, "pulled_edits", "duplicate"), 0);
+    assert!(simulation.get_counter(5, "sync_response_bytes", "fingerprints") < 1000);
+    let total_bytes = get_sync_bytes(&simulation, 5);
+    assert!(total_bytes < 5000 * 130);
+    for (index, initial_bytes) in initial_bytes.into_iter().enumerate() {
+        assert!(get_sent_bytes(&simulation, index) - initial_bytes < total_bytes / 2);
+    }
+}
+
+#[test]
+fn wrong_clocks_cost_bytes_but_no_winner() {
+    const FOUR_MONTHS_MS: i64 = 120 * 86_400_000;
+    for offset_ms in [-FOUR_MONTHS_MS, FOUR_MONTHS_MS] {
+        let mut simulation = start_community(Blueprint::with_members(9, 5).with_catalog(5000));
+        simulation.stop(4);
+        let edits = edit_on_active_peers(&simulation, 4000..5500);
+        simulation.run_for(seconds(600));
+        simulation.set_clock_offset(4, offset_ms);
+        simulation.start(4);
+        assert_current_when_ready(&mut simulation, 4, seconds(5), &edits);
+    }
+}
+
+#[test]
+fn stale_and_withholding_secondary_sources_cost_no_winner() {
+    let mut simulation = start_community(Blueprint::with_members(10, 7).with_catalog(8000));
+    simulation.stop(6);
+    let edits = sign_successors(&simulation, 0, 0, 0..6000);
+    (0..4).for_each(|index| write_winners(&simulation, index, &edits));
+    // Peers 4 and 5 stay stale. Peers 2 and 3 list their winners, but never send an edit.
+    simulation.set_filter(|envelope, message| match message {
+        Message::Sync(SyncMessage::Request { request, .. }) => {
+            let is_transfer = matches!(request, Request::Edits { .. } | Request::Range(_));
+            envelope.source == 6 && !(is_transfer && [2, 3].contains(&envelope.destination))
+        }
+        _ => true,
+    });
+    simulation.start(6);
+    simulation.wait_until(seconds(10), "all winners", |simulation| {
+        simulation.get_store(6).get_fingerprint(0, 0)
+            == simulation.get_store(0).get_fingerprint(0, 0)
+    });
+    assert!(simulation.get_counter(6, "pull_transfers", "reassigned") > 0);
+}
+
+#[test]
+fn videos_that_share_a_short_key_are_both_updated() {
+    let mut numbers_by_key = BTreeMap::new();
+    let find_collision = |number| {
+        let short_key = ShortKey::from_key(make_video(number).compute_key());
+        Some([numbers_by_key.insert(short_key, number)?, number])
+    };
+    let numbers = (0..).find_map(find_collision).unwrap();
+    let mut blueprint = Blueprint::with_members(11, 5).with_catalog(500);
+    (blueprint.catalog).extend(numbers.map(|number| (make_video(number), make_body("Twin"))));
+    let mut simulation = start_community(blueprint);
+    simulation.stop(4);
+    let edits = numbers.map(|number| edit_on_active_peers(&simulation, number..number + 1));
+    simulation.start(4);
+    assert_current_when_ready(&mut simulation, 4, seconds(5), &edits.concat());
+}
+
+#[test]
+fn half_of_the_community_returns_at_once() {
+    let mut blueprint = Blueprint::with_members(12, 40).with_catalog(3000);
+    (1..40).for_each(|index| blueprint.peers[index].inbound = index % 3 == 0);
+    let mut simulation = start_community(blueprint);
+    simulation.run_for(seconds(120));
+    (20..40).for_each(|index| simulation.kill(index));
+    let edits = edit_on_active_peers(&simulation, 0..1500);
+    simulation.run_for(seconds(600));
+    (0..40).for_each(|index| simulation.set_bandwidth(index, 20_000_000));
+    (20..40).for_each(|index| simulation.start(index));
+    simulation.wait_until(seconds(10), "convergence", |simulation| {
+        for index in (20..40).filter(|index| simulation.is_ready(*index)) {
+            assert!(edits.iter().all(|edit| simulation.is_showing(index, edit)));
+        }
+        simulation.is_converged()
+    });
+}
+
+#[test]
+fn download_on_a_slow_link_fetches_little_twice() {
+    let mut simulation = start_community(Blueprint::with_members(13, 6).with_catalog(20_000));
+    simulation.wipe(5);
+    simulation.set_bandwidth(5, 200_000);
+    simulation.start(5);
+    simulation.wait_until(seconds(180), "convergence", Simulation::is_converged);
+    assert!(simulation.get_counter(5, "pulled_edits", "duplicate") < 2000);
 }

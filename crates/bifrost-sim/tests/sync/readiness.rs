@@ -1,8 +1,5 @@
 //! When a peer leaves the `syncing` state.
 
-use bifrost_protocol::message::Message;
-use bifrost_protocol::sync::SyncMessage;
-
 use super::*;
 
 #[test]

@@ -1,0 +1,66 @@
+//! How much each peer has been sending, so that a catch-up can prefer the idle ones.
+//!
+//! Only a third of the peers accept inbound links, and they also relay most pushes. Without this
+//! feedback, those with many links would serve most of the catch-up as well.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Instant, Peer};
+
+/// Traffic and time lose weight with this time constant.
+const HORIZON: Duration = Duration::from_secs(1800);
+/// A longer time between two updates was spent asleep.
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(60);
+/// Added to a neighbor's time online, so that its first seconds do not make its rate erratic.
+const PRIOR_SECONDS: f64 = 120.0;
+
+/// The bytes that a peer has recently sent, and its time online meanwhile.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    kilobytes: u32,
+    seconds: u16,
+}
+
+/// The exponentially weighted sums behind this peer's own [`Load`].
+#[derive(Default)]
+pub(super) struct LoadMeter {
+    bytes: f64,
+    seconds: f64,
+    /// The time and the byte counter of the last update.
+    previous: Option<(Instant, u64)>,
+}
+
+impl Load {
+    /// Returns the bytes per second that the peer has sent once it has served `added_bytes` more.
+    pub fn project_rate(self, added_bytes: usize) -> u64 {
+        let bytes = f64::from(self.kilobytes) * 1000.0 + added_bytes as f64;
+        (bytes / (f64::from(self.seconds) + PRIOR_SECONDS)) as u64
+    }
+
+    /// Accounts for a response of `byte_count` since the report.
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.kilobytes = self.kilobytes.saturating_add((byte_count / 1000) as u32);
+    }
+}
+
+impl Peer {
+    /// Updates and returns this peer's load.
+    pub(super) fn measure_load(&mut self) -> Load {
+        let counters = self.metrics.list_counters();
+        let sent_counters = counters.filter(|(name, ..)| *name == "sent_message_bytes");
+        let total_bytes: u64 = sent_counters.map(|(.., value)| value).sum();
+        let meter = &mut self.sync.load;
+        let previous = meter.previous.replace((self.now, total_bytes));
+        let (updated_at, previous_bytes) = previous.unwrap_or((self.started_at, 0));
+        let elapsed = (self.now - updated_at).min(MAX_UPDATE_INTERVAL);
+        let weight = 1.0 - elapsed.div_duration_f64(HORIZON);
+        meter.bytes = meter.bytes * weight + (total_bytes - previous_bytes) as f64;
+        meter.seconds = meter.seconds * weight + elapsed.as_secs_f64();
+        Load {
+            kilobytes: (meter.bytes / 1000.0) as u32,
+            seconds: meter.seconds as u16,
+        }
+    }
+}
