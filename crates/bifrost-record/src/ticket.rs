@@ -27,7 +27,7 @@ pub struct Ticket {
 }
 
 /// A secret that its issuer's peer recognizes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invite {
     pub issuer: PeerId,
     pub secret: [u8; 32],
@@ -42,6 +42,18 @@ impl Invite {
     /// the secret. A holder can thus prove possession by signing, without revealing the secret.
     pub fn compute_id(&self) -> InviteId {
         InviteId::from_key(&crate::Identity::from_seed(self.secret).peer_id())
+    }
+}
+
+/// Omits the secret, so that a logged ticket admits nobody.
+impl fmt::Debug for Invite {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "Invite({:?} by {:?})",
+            self.compute_id(),
+            self.issuer
+        )
     }
 }
 

@@ -1,0 +1,244 @@
+//! The version order, and the protection of fixes.
+
+use bifrost_record::{
+    AnchorRank, EditKind, EndorsementKind, RoleTable, Validity, VerifiedEdit, Version,
+};
+
+use crate::*;
+
+const VIDEOS: [VideoId; 2] = [VideoId::V1([1; 20]), VideoId::V1([2; 20])];
+const TERM: u64 = 2;
+const MODERATOR: u8 = 1;
+const MEMBER: u8 = 2;
+/// Keys from here on have no role.
+const GUEST: u8 = 3;
+
+fn make_roles() -> RoleTable {
+    let records = [
+        sign_roster(OWNER, TERM, &[MODERATOR]),
+        sign_grant(OWNER, MEMBER, None),
+    ];
+    RoleTable::from_records(
+        make_key(OWNER),
+        records
+            .map(|record| record.verify(&COMMUNITY).unwrap())
+            .to_vec(),
+    )
+}
+
+fn generate_version() -> impl Strategy<Value = Version> {
+    let id = || prop_oneof![Just([0; 32]), any::<[u8; 32]>()].prop_map(RecordId);
+    let anchor = (
+        generate_counter(),
+        generate_counter(),
+        any::<bool>(),
+        generate_counter(),
+        id(),
+    )
+        .prop_map(
+            |(term, fix_number, protected, timestamp_ms, id)| AnchorRank {
+                term,
+                fix_number,
+                protected,
+                timestamp_ms,
+                id,
+            },
+        );
+    (
+        prop::option::of(anchor),
+        generate_counter(),
+        generate_counter(),
+        id(),
+    )
+        .prop_map(|(anchor, edit_number, timestamp_ms, id)| Version {
+            anchor,
+            edit_number,
+            timestamp_ms,
+            id,
+        })
+}
+
+/// Returns fixes by anyone, of either video, in any term, and ordinary edits of the first video
+/// that cite any of them or nothing. The first is a moderator's protected fix of that video.
+fn generate_edits() -> impl Strategy<Value = Vec<Edit>> {
+    let fix = (
+        0..=GUEST,
+        0..2usize,
+        0..=TERM + 1,
+        generate_counter(),
+        any::<bool>(),
+        generate_counter(),
+    );
+    let edit = (
+        0..=GUEST,
+        any::<Option<prop::sample::Index>>(),
+        generate_counter(),
+        generate_counter(),
+        any::<bool>(),
+    );
+    let parts = (
+        0..=TERM,
+        generate_counter(),
+        prop::collection::vec(fix, 0..6),
+        prop::collection::vec(edit, 1..8),
+    );
+    parts.prop_map(|(term, fix_number, fixes, ordinary_edits)| {
+        let sign_fix = |(author, video_index, term, fix_number, protected, timestamp_ms): (
+            u8,
+            usize,
+            u64,
+            u64,
+            bool,
+            u64,
+        )| {
+            sign_raw_edit(
+                author,
+                VIDEOS[video_index],
+                Basis::Fix {
+                    term,
+                    fix_number,
+                    protected,
+                },
+                None,
+                timestamp_ms,
+                Body::default(),
+            )
+        };
+        let mut edits: Vec<_> = [(MODERATOR, 0, term, fix_number, true, 1)]
+            .into_iter()
+            .chain(fixes)
+            .map(sign_fix)
+            .collect();
+        for (author, anchor_index, edit_number, timestamp_ms, is_endorsed) in ordinary_edits {
+            let anchor = anchor_index.map(|index| index.get(&edits));
+            let basis = Basis::Ordinary {
+                anchor: anchor.map(|fix| fix.header.payload.compute_id(&COMMUNITY)),
+                edit_number: edit_number.max(1),
+            };
+            let edit = sign_raw_edit(
+                author,
+                VIDEOS[0],
+                basis,
+                anchor,
+                timestamp_ms,
+                Body::default(),
+            );
+            let endorsed_edit = edit.clone().verify(&COMMUNITY).ok().filter(|_| is_endorsed);
+            let endorsed_edit = endorsed_edit.map(|edit| {
+                make_identity(MEMBER).endorse_edit(&COMMUNITY, &edit, EndorsementKind::Allowance)
+            });
+            edits.push(endorsed_edit.map_or(edit, |edit| Edit::clone(&edit)));
+        }
+        edits
+    })
+}
+
+/// Returns each version of the first video that a peer shows when `edits` arrive in this order.
+fn list_shown_versions(edits: &[Edit]) -> Vec<VerifiedEdit> {
+    let roles = make_roles();
+    let mut shown_versions: Vec<VerifiedEdit> = Vec::new();
+    for edit in edits
+        .iter()
+        .filter_map(|edit| edit.clone().verify(&COMMUNITY).ok())
+    {
+        let is_higher = Some(edit.version()) > shown_versions.last().map(VerifiedEdit::version);
+        if edit.video() == VIDEOS[0] && roles.check_edit(&edit) == Validity::Valid && is_higher {
+            shown_versions.push(edit);
+        }
+    }
+    shown_versions
+}
+
+proptest! {
+    #![proptest_config(make_config(512))]
+
+    #[test]
+    fn no_ordinary_edit_displaces_a_protected_fix(
+        (edits, shuffled_edits) in generate_edits().prop_flat_map(|edits| (Just(edits.clone()), Just(edits).prop_shuffle()))
+    ) {
+        let shown_versions = list_shown_versions(&shuffled_edits);
+        let winner = shown_versions.last().unwrap();
+        prop_assert_eq!(list_shown_versions(&edits).last().map(VerifiedEdit::id), Some(winner.id()));
+
+        // Stated on the headers alone: the winner is, or cites, a moderator's best fix of the video.
+        let get_rank = |header: &EditHeader| match header.basis {
+            Basis::Fix { term, fix_number, protected } => {
+                let has_authority = [OWNER, MODERATOR].map(make_key).contains(&header.author) && term <= TERM;
+                (has_authority && header.video == VIDEOS[0]).then(|| (term, fix_number, protected, header.timestamp_ms, header.compute_id(&COMMUNITY)))
+            }
+            Basis::Ordinary { .. } => None,
+        };
+        let (.., is_protected, _, best_fix_id) = edits.iter().filter_map(|edit| get_rank(&edit.header.payload)).max().unwrap();
+        prop_assert_eq!(winner.get_fix_header().unwrap().payload.compute_id(&COMMUNITY), best_fix_id);
+        prop_assert!(!is_protected || winner.id() == best_fix_id);
+        for pair in shown_versions.windows(2).filter(|pair| pair[0].is_protected()) {
+            let next_fix = &pair[1].get_fix_header().unwrap().payload;
+            prop_assert!(get_rank(next_fix) > get_rank(&pair[0].header.payload));
+        }
+    }
+
+    #[test]
+    fn version_strings_sort_like_versions(left in generate_version(), mut right in generate_version(), has_same_anchor: bool) {
+        if has_same_anchor {
+            right.anchor = left.anchor;
+        }
+        prop_assert_eq!(left.to_string().cmp(&right.to_string()), left.cmp(&right));
+    }
+
+    #[test]
+    fn successor_outranks_its_parent_whatever_the_clock(
+        steps in prop::collection::vec((any::<Option<bool>>(), 0..2u64, generate_counter()), 1..6)
+    ) {
+        let (mut parent, mut term) = (None::<VerifiedEdit>, 0);
+        for (protection, term_step, timestamp_ms) in steps {
+            term += term_step;
+            let kind = protection.map_or(EditKind::Ordinary, |protected| EditKind::Fix { term, protected });
+            let edit = make_identity(MODERATOR).sign_edit(&COMMUNITY, VIDEOS[0], parent.as_ref(), kind, Body::default(), timestamp_ms).unwrap();
+            prop_assert!(Some(edit.version()) > parent.as_ref().map(VerifiedEdit::version));
+            parent = Some(edit);
+        }
+    }
+}
+
+#[test]
+fn exhausted_counters_give_an_error_and_are_reset_from_above() {
+    let sign_successor = |parent: &VerifiedEdit, kind| {
+        make_identity(MODERATOR).sign_edit(
+            &COMMUNITY,
+            VIDEOS[0],
+            Some(parent),
+            kind,
+            Body::default(),
+            0,
+        )
+    };
+    let make_fix_kind = |term| EditKind::Fix {
+        term,
+        protected: false,
+    };
+    for (basis, exhausted_kind, resetting_kind) in [
+        (
+            Basis::Ordinary {
+                anchor: None,
+                edit_number: u64::MAX,
+            },
+            EditKind::Ordinary,
+            make_fix_kind(1),
+        ),
+        (
+            Basis::Fix {
+                term: 1,
+                fix_number: u64::MAX,
+                protected: true,
+            },
+            make_fix_kind(1),
+            make_fix_kind(2),
+        ),
+    ] {
+        let parent = sign_raw_edit(MODERATOR, VIDEOS[0], basis, None, u64::MAX, Body::default())
+            .verify(&COMMUNITY)
+            .unwrap();
+        assert!(sign_successor(&parent, exhausted_kind).is_err());
+        assert!(sign_successor(&parent, resetting_kind).unwrap().version() > parent.version());
+    }
+}
