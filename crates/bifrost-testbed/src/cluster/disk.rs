@@ -27,6 +27,14 @@ pub(crate) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Syncs `directory` and everything in it to disk.
+pub(crate) fn sync_directory(directory: &Path) -> Result<()> {
+    for entry in walkdir::WalkDir::new(directory).contents_first(true) {
+        fs::File::open(entry?.path())?.sync_all()?;
+    }
+    Ok(())
+}
+
 /// Deletes everything in `directory` but the identity.
 pub(crate) fn wipe_directory(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(directory)? {

@@ -194,7 +194,8 @@ pub async fn replay_shard(
         replay.rebuild_peers(&plan, plan_directory).await?;
         replay.prepare_initial_state().await?;
         fs::write(&marker_path, marker)?;
-        rustix::fs::syncfs(File::open(&marker_path)?)?;
+        File::open(&marker_path)?.sync_all()?;
+        File::open(replay.cluster.get_work_directory())?.sync_all()?;
         let now = Instant::now();
         ensure!(
             now < origin,
@@ -215,6 +216,8 @@ impl Replay {
             let source = plan_directory.join(format!("peers/{peer}"));
             disk::copy_directory(&source, &self.cluster.get_data_directory(peer))?;
         }
+        // A power loss must only be able to take what the peers themselves failed to sync.
+        disk::sync_directory(&self.cluster.get_work_directory().join("peers"))?;
         let bootstrap_peer = plan.bootstrap_peers[self.shard_index];
         let client = self.cluster.start_peer(bootstrap_peer).await?;
         // It stays `syncing` until it has reached another peer, which is one of those below.
