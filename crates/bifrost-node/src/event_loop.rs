@@ -13,6 +13,7 @@ use bifrost_transport::{self as transport, Direction, SendError, Transport};
 use tokio::sync::broadcast;
 use tracing::Level;
 
+use crate::allocator::{TRIM_INTERVAL, trim_heap};
 use crate::clock::SystemClock;
 use crate::data_directory::save_ticket;
 use crate::handle::Command;
@@ -52,6 +53,7 @@ impl EventLoop {
     pub fn run(mut self) -> Peer {
         let mut readiness_events = mio::Events::with_capacity(4);
         let mut has_packets = true;
+        let mut trimmed_at = Instant::now();
         loop {
             if has_packets {
                 has_packets = self.receive_packets();
@@ -63,6 +65,10 @@ impl EventLoop {
             self.deliver_transport_events();
             self.peer.handle_timeouts();
             self.execute_outputs();
+            if trimmed_at.elapsed() >= TRIM_INTERVAL {
+                trimmed_at = Instant::now();
+                self.workers.run_maintenance(trim_heap);
+            }
 
             let timeout = if has_packets || has_commands {
                 Duration::ZERO

@@ -3,6 +3,7 @@
 //! One thread owns the [`bifrost_protocol::Peer`] and the socket, so a packet is verified and
 //! forwarded without a lock or a context switch. Other threads reach it through a [`NodeHandle`].
 
+mod allocator;
 mod clock;
 mod data_directory;
 mod error;

@@ -12,6 +12,7 @@ use bifrost_store::{StoreHandle, StoreOptions};
 use bifrost_transport::Transport;
 use tokio::sync::{Semaphore, broadcast};
 
+use crate::allocator::configure_allocator;
 use crate::clock::SystemClock;
 use crate::data_directory::generate_seed;
 use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
@@ -77,6 +78,7 @@ pub struct Node {
 impl Node {
     /// Locks the data directory, binds the socket, and starts the event loop's thread.
     pub fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
+        configure_allocator();
         let Membership { identity, ticket } = load(&config.data_directory)?;
         let (peer_id, community) = (identity.peer_id(), ticket.charter.community_id());
         let clock = SystemClock::from_environment()?;

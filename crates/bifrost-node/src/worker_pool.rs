@@ -15,7 +15,8 @@ const MIN_THREAD_LIMIT: usize = 4;
 /// Each thread has its own allocator arena, and 16 already verify faster than the store writes.
 const MAX_THREAD_LIMIT: usize = 16;
 
-const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the interval between heap trims, so that one thread serves them all.
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(15);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The queue holds what the protocol has issued; each module limits its own outstanding jobs.
@@ -43,6 +44,11 @@ impl WorkerPool {
             let _guard = AbortOnUnwind;
             commands.send(Command::Input(Input::JobFinished(job.run())));
         });
+    }
+
+    /// Runs `task`, which has no result.
+    pub fn run_maintenance(&self, task: fn()) {
+        self.runtime.spawn_blocking(task);
     }
 
     /// Discards the queued jobs, and waits for the running ones, which hold the store open.

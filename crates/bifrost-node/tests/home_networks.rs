@@ -13,7 +13,7 @@ use std::sync::mpsc;
 
 use bifrost_node::NodeConfig;
 use bifrost_record::Ticket;
-use common::{TestNode, wait_until};
+use common::{TestNode, block_on, wait_until};
 use nix::sched::{CloneFlags, setns, unshare};
 
 const INNER_RUN_VARIABLE: &str = "BIFROST_TEST_IN_NAMESPACE";
@@ -254,5 +254,37 @@ fn mapped_port_is_listed_in_tickets_announced_and_released() {
         assert!(mapped.call(|peer| peer.accepts_inbound()));
         mapped.node.shut_down().unwrap();
         wait_until("the mapping is released", || lifetimes.try_recv() == Ok(0));
+    });
+}
+
+#[test]
+fn dual_stack_socket_replies_from_the_ipv4_address_that_was_dialed() {
+    run_isolated(|| {
+        if UdpSocket::bind("[::]:0").is_err() {
+            return eprintln!("skipped: this kernel has no IPv6");
+        }
+        run_script("ip address add 203.0.113.99/24 dev internet");
+        let secondary_address = "203.0.113.99:7000".parse().unwrap();
+        let home = Home::create(2, "");
+        let owner = TestNode::create(None, "[::]:7000", |_| {});
+        let mut ticket = owner.create_ticket();
+        assert_eq!(ticket.addresses, [PUBLIC_ADDRESS.parse().unwrap()]);
+        ticket.addresses = vec![secondary_address];
+        let guest = home.start_node(Some(&ticket), |_| {});
+        wait_until("the link is open", || {
+            guest.find_neighbor(&owner) == Some(secondary_address)
+        });
+        let edit = owner.submit_edit(1);
+        wait_until("the edit arrives", || guest.has_edit(&edit));
+        assert_eq!(owner.find_neighbor(&guest).unwrap().ip(), home.public_ip);
+        let metrics = block_on(guest.handle.get_transport_metrics()).unwrap();
+        assert!(metrics.probe.received_packets > 0);
+        wait_until("a datagram arrives", || {
+            block_on(guest.handle.get_transport_metrics())
+                .unwrap()
+                .datagram
+                .received_packets
+                > 0
+        });
     });
 }

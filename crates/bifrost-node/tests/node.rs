@@ -2,6 +2,9 @@
 
 mod common;
 
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+
 use bifrost_node::{Node, NodeConfig, NodeError, NodeStopped};
 use bifrost_protocol::Event;
 use common::{TestNode, block_on, wait_until};
@@ -103,4 +106,28 @@ fn locked_directory_busy_port_and_low_cap_are_errors() {
     config.upload_bytes_per_second = Some(10);
     let error = Node::start(config).err().unwrap();
     assert!(error.to_string().contains("below the minimum"), "{error}");
+}
+
+#[test]
+fn panic_on_the_event_loop_aborts_the_process() {
+    const DIRECTORY_VARIABLE: &str = "BIFROST_TEST_PANIC_DIRECTORY";
+    if let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) {
+        let node = Node::start(NodeConfig::new(directory, LOOPBACK.parse().unwrap())).unwrap();
+        let _: Result<(), _> = block_on(node.get_handle().call(|_| panic!("planted failure")));
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    bifrost_node::init(directory.path(), "Test").unwrap();
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args([
+            "--exact",
+            "panic_on_the_event_loop_aborts_the_process",
+            "--nocapture",
+        ])
+        .env(DIRECTORY_VARIABLE, directory.path())
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    assert_eq!(output.status.signal(), Some(libc::SIGABRT));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("planted failure"));
 }
