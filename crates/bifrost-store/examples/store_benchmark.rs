@@ -62,6 +62,8 @@ enum Command {
         #[arg(long)]
         cold: bool,
     },
+    /// Times building the search index, then queries drawn from random descriptions.
+    Search,
 }
 
 fn main() -> Result<()> {
@@ -105,6 +107,7 @@ fn main() -> Result<()> {
                 std::process::exit(0);
             }
         }
+        Command::Search => run_searches(&mut opened, video_count)?,
         Command::Read { .. } => run_reads(&opened, video_count)?,
     }
     Ok(opened.handle.close(TIMEOUT)?)
@@ -275,6 +278,74 @@ fn run_reads(opened: &OpenedStore, video_count: usize) -> Result<()> {
     measure_reads("list_50_recent", 20, &|_| {
         Ok(!opened.reader.list_recent_changes(None, 50)?.is_empty())
     })?;
+    println!(
+        "{}",
+        json!({"private_kib": read_process_value("status", "RssAnon")?})
+    );
+    Ok(())
+}
+
+/// Each query is consecutive words of a random description, so frequent words are frequent queries.
+fn run_searches(opened: &mut OpenedStore, video_count: usize) -> Result<()> {
+    let (started_at, mut peak_kib) = (Instant::now(), 0);
+    while let Err(error) = opened.reader.search("a", 0, 20, Duration::from_millis(200)) {
+        ensure!(
+            matches!(error, bifrost_store::SearchError::Indexing { .. }),
+            error
+        );
+        peak_kib = peak_kib.max(read_process_value("status", "RssAnon")?);
+    }
+    println!(
+        "{}",
+        json!({"first_search_ms": started_at.elapsed().as_millis(), "peak_private_kib": peak_kib})
+    );
+    for (source, word_count) in [
+        ("title", 1),
+        ("title", 3),
+        ("title", 99),
+        ("synopsis", 1),
+        ("synopsis", 2),
+        ("synopsis", 4),
+    ] {
+        let mut latencies = Vec::new();
+        for _ in 0..500 {
+            let video = get_video(rand::random_range(0..video_count));
+            let parent = opened
+                .reader
+                .get_winner(&video)?
+                .context("a video is missing")?
+                .edit;
+            let text = if source == "title" {
+                &parent.body.title
+            } else {
+                &parent.body.synopsis
+            };
+            let words = Vec::from_iter(
+                text.split(' ')
+                    .filter(|word| word.contains(char::is_alphanumeric)),
+            );
+            let first_index = rand::random_range(0..=words.len().saturating_sub(word_count));
+            let query = words[first_index..words.len().min(first_index + word_count)].join(" ");
+            // Every search has a new winner to take into account.
+            let edit = sign_edit(video, Some(&parent), parent.body.clone());
+            opened.store.write(Write::Winner {
+                edit,
+                unix_ms: get_unix_ms(),
+            });
+            opened.handle.flush(TIMEOUT)?;
+            let started_at = Instant::now();
+            let page = opened.reader.search(&query, 0, 20, TIMEOUT)?;
+            latencies.push(started_at.elapsed());
+            ensure!(
+                query.is_empty() || !page.winners.is_empty(),
+                "{query:?} found nothing"
+            );
+        }
+        println!(
+            "{}",
+            json!({format!("{source}_{word_count}_words_us"): summarize_latencies(latencies)})
+        );
+    }
     println!(
         "{}",
         json!({"private_kib": read_process_value("status", "RssAnon")?})

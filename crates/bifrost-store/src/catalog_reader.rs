@@ -1,10 +1,12 @@
 //! The view that users get: durable state only.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bifrost_protocol::store::{Fingerprint, MetadataEntry, StoreError, Table};
 use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey, encode};
 
+use crate::search::{SearchError, SearchPage, search_winners};
 use crate::staging::Shared;
 
 /// Reads durable state. Calls may block on the disk. Cloning is cheap.
@@ -136,6 +138,20 @@ impl CatalogReader {
         let mut positions = changes.iter().map(|change| change.position);
         winners.retain(|winner| positions.next() == Some(winner.position));
         Ok(winners)
+    }
+
+    /// Returns the winners that contain all words of `query`, best first, without deleted ones.
+    ///
+    /// The result reflects every write that was durable before the call. The first search builds
+    /// the index, and waits for that for at most `timeout`.
+    pub fn search(
+        &self,
+        query: &str,
+        offset: usize,
+        limit: usize,
+        timeout: Duration,
+    ) -> Result<SearchPage, SearchError> {
+        search_winners(&self.shared, query, offset, limit, timeout)
     }
 
     /// Returns one value.

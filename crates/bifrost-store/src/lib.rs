@@ -19,6 +19,7 @@ mod index;
 mod log;
 mod maintenance;
 mod recovery;
+mod search;
 mod staged_reader;
 mod staging;
 mod totals;
@@ -34,6 +35,7 @@ use bifrost_record::CommunityId;
 
 pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};
 pub use error::{FlushError, OpenError};
+pub use search::{MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage};
 pub use writer::{DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of another version is refused, and left unchanged.
@@ -85,6 +87,7 @@ pub fn open(
     let shared = Arc::new(recovery::recover_store(directory, format, options)?);
     let handle = writer::start_threads(&shared, lock_file, Box::new(on_durable))
         .map_err(|source| OpenError::from_io(directory, source))?;
+    search::resume_indexing(&shared);
     Ok(OpenedStore {
         store: DiskStore::new(&shared),
         reader: CatalogReader::new(shared),

@@ -8,6 +8,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::database::Database;
 use crate::engine::Engine;
+use crate::search::Search;
 use crate::totals::{Fingerprints, Replacement};
 use crate::{StoreMetrics, StoreOptions};
 
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     pub write_staged: Condvar,
     pub write_finished: Condvar,
     pub maintenance_requested: Condvar,
+    pub search: Search,
 }
 
 #[derive(Clone)]
@@ -89,6 +91,7 @@ impl Shared {
             write_staged: Condvar::new(),
             write_finished: Condvar::new(),
             maintenance_requested: Condvar::new(),
+            search: Search::default(),
         }
     }
 }

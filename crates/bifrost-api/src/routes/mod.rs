@@ -25,6 +25,7 @@ mod reputation;
 mod review;
 mod roles;
 mod rollbacks;
+mod search;
 mod status;
 mod videos;
 
@@ -40,6 +41,7 @@ merge_routers! {
     review,
     roles,
     rollbacks,
+    search,
     status,
     videos,
 }

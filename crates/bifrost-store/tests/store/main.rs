@@ -6,6 +6,7 @@ mod full_disk;
 mod history;
 mod model;
 mod reads;
+mod search;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -10,6 +10,7 @@ mod review;
 mod roles;
 mod rollback;
 mod run;
+mod search;
 mod setup;
 mod show;
 mod status;
@@ -41,6 +42,7 @@ define_commands! {
     Invite(setup::Invite),
     Show(show::Show),
     History(show::History),
+    Search(search::Search),
     Edit(edit::Edit),
     Fix(edit::Fix),
     Delete(edit::Delete),

@@ -4,6 +4,7 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod search;
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;

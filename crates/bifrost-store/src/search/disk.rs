@@ -1,0 +1,195 @@
+//! The inverted index on disk. It covers the winners up to a position, and stores no text.
+
+use std::path::Path;
+
+use bifrost_record::VideoKey;
+use serde::{Deserialize, Serialize};
+use tantivy::collector::TopDocs;
+use tantivy::directory::MmapDirectory;
+use tantivy::indexer::IndexWriterOptions;
+use tantivy::query::{BooleanQuery, Occur, Query, TermQuery};
+use tantivy::schema::{
+    FAST, Field, INDEXED, IndexRecordOption, Schema, TextFieldIndexing, TextOptions,
+};
+use tantivy::{
+    Index, IndexWriter, ReloadPolicy, Score, Searcher, TantivyDocument, TantivyError, Term,
+};
+
+use super::analyzer::{Analysis, TIER_COUNT};
+
+/// Raise this when the analyzer changes; an index of another version is built again.
+const FORMAT_VERSION: u32 = 1;
+/// The field by which documents are deleted. The two halves of the key follow it.
+const KEY_FIELD: Field = Field::from_field_id(TIER_COUNT as u32);
+const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
+/// The memory of one indexing thread. The library's minimum is 15 MB.
+const WRITER_THREAD_BYTES: usize = 20_000_000;
+
+pub(super) struct DiskIndex {
+    index: Index,
+    pub progress: Progress,
+}
+
+/// What each commit records.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    format_version: u32,
+    /// All winners up to this position are indexed.
+    pub position: u64,
+    /// The last position when the index was created. Winners up to it replace no document.
+    initial_position: u64,
+}
+
+/// Adds winners in the order of their positions.
+pub(super) struct DiskWriter {
+    writer: IndexWriter,
+    progress: Progress,
+}
+
+impl DiskIndex {
+    /// Opens or creates the index, and checks its checksums, which searches do not.
+    pub fn open(path: &Path, last_position: u64) -> tantivy::Result<Self> {
+        std::fs::create_dir_all(path)?;
+        let index = Index::open_or_create(MmapDirectory::open(path)?, build_schema())?;
+        let progress = match index.load_metas()?.payload {
+            Some(payload) => serde_json::from_str(&payload)?,
+            None => Progress {
+                format_version: FORMAT_VERSION,
+                position: 0,
+                initial_position: last_position,
+            },
+        };
+        let is_valid = progress.format_version == FORMAT_VERSION
+            && progress.position <= last_position
+            && index.validate_checksum()?.is_empty();
+        if !is_valid {
+            return Err(TantivyError::SchemaError(
+                "the index is outdated or corrupt".into(),
+            ));
+        }
+        Ok(Self { index, progress })
+    }
+
+    pub fn create_searcher(&self) -> tantivy::Result<Searcher> {
+        let builder = self
+            .index
+            .reader_builder()
+            .reload_policy(ReloadPolicy::Manual);
+        Ok(builder.try_into()?.searcher())
+    }
+
+    pub fn create_writer(&self, thread_count: usize) -> tantivy::Result<DiskWriter> {
+        let options = IndexWriterOptions::builder()
+            .memory_budget_per_thread(WRITER_THREAD_BYTES)
+            .num_worker_threads(thread_count)
+            .num_merge_threads(1);
+        let writer = self.index.writer_with_options(options.build())?;
+        Ok(DiskWriter {
+            writer,
+            progress: self.progress,
+        })
+    }
+}
+
+impl DiskWriter {
+    pub fn add_winner(
+        &self,
+        key: VideoKey,
+        position: u64,
+        analysis: &Analysis,
+    ) -> tantivy::Result<()> {
+        let key_bytes = key.0.to_be_bytes();
+        if position > self.progress.initial_position {
+            self.writer
+                .delete_term(Term::from_field_bytes(KEY_FIELD, &key_bytes));
+        }
+        let mut document = TantivyDocument::new();
+        for tier in 0..TIER_COUNT {
+            document.add_text(get_tier_field(tier), analysis.get_tier(tier));
+        }
+        document.add_bytes(KEY_FIELD, &key_bytes);
+        for (field_offset, half) in [(1, (key.0 >> 64) as u64), (2, key.0 as u64)] {
+            document.add_u64(
+                Field::from_field_id(KEY_FIELD.field_id() + field_offset),
+                half,
+            );
+        }
+        self.writer.add_document(document).map(drop)
+    }
+
+    /// Makes the winners up to `position` durable and searchable.
+    pub fn commit_winners(&mut self, position: u64) -> tantivy::Result<Progress> {
+        self.progress.position = position;
+        let mut commit = self.writer.prepare_commit()?;
+        commit.set_payload(&serde_json::to_string(&self.progress)?);
+        commit.commit()?;
+        Ok(self.progress)
+    }
+
+    pub fn finish_merges(self) -> tantivy::Result<()> {
+        self.writer.wait_merging_threads()
+    }
+}
+
+pub(super) fn make_term(tier: usize, text: &str) -> Term {
+    Term::from_field_text(get_tier_field(tier), text)
+}
+
+/// Returns the best `limit` documents that have all `terms` in `tier`, best first.
+pub(super) fn search_tier(
+    searcher: &Searcher,
+    tier: usize,
+    terms: &[String],
+    limit: usize,
+) -> tantivy::Result<Vec<(Score, VideoKey)>> {
+    let make_clause = |text: &String| -> (Occur, Box<dyn Query>) {
+        let query = TermQuery::new(make_term(tier, text), IndexRecordOption::WithFreqs);
+        (Occur::Must, Box::new(query))
+    };
+    let query = BooleanQuery::new(terms.iter().map(make_clause).collect());
+    let mut hits = searcher.search(&query, &TopDocs::with_limit(limit).order_by_score())?;
+    // Opening a column costs more than reading a value, so it is done once per segment.
+    let mut order = Vec::from_iter(0..hits.len());
+    order.sort_by_key(|index| hits[*index].1);
+    let mut keys = vec![0; hits.len()];
+    for indices in
+        order.chunk_by(|left, right| hits[*left].1.segment_ord == hits[*right].1.segment_ord)
+    {
+        let segment = searcher.segment_reader(hits[indices[0]].1.segment_ord);
+        for name in KEY_HALF_NAMES {
+            let column = segment.fast_fields().u64(name)?;
+            for index in indices {
+                let half = column.first(hits[*index].1.doc_id).unwrap_or(0);
+                keys[*index] = keys[*index] << 64 | u128::from(half);
+            }
+        }
+    }
+    Ok(hits
+        .drain(..)
+        .zip(keys)
+        .map(|((score, _), key)| (score, VideoKey(key)))
+        .collect())
+}
+
+fn get_tier_field(tier: usize) -> Field {
+    Field::from_field_id(tier as u32)
+}
+
+/// Without positions the index is less than half as large; in return there are no phrase queries.
+fn build_schema() -> Schema {
+    let indexing = TextFieldIndexing::default()
+        .set_tokenizer("whitespace")
+        .set_index_option(IndexRecordOption::WithFreqs);
+    let mut builder = Schema::builder();
+    for name in ["title", "title_and_tags", "all_text"] {
+        builder.add_text_field(
+            name,
+            TextOptions::default().set_indexing_options(indexing.clone()),
+        );
+    }
+    builder.add_bytes_field("key", INDEXED);
+    for name in KEY_HALF_NAMES {
+        builder.add_u64_field(name, FAST);
+    }
+    builder.build()
+}

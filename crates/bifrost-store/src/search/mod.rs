@@ -1,0 +1,234 @@
+//! Full-text search over the durable winners.
+//!
+//! The index follows the store's list of changes, so commits never wait for it, and it can be
+//! deleted at any time that the store is closed. Until the first search it has no thread, no
+//! memory and no file.
+
+mod analyzer;
+mod disk;
+mod updater;
+mod view;
+
+use std::fs::File;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use bifrost_protocol::store::{Change, StoreError};
+use bifrost_record::VideoKey;
+use parking_lot::{Condvar, Mutex};
+
+use crate::StoredEdit;
+use crate::database::Database;
+use crate::staging::Shared;
+use analyzer::{Analysis, analyze_query};
+use view::View;
+
+/// Limit on the UTF-8 length of a query: the longest title.
+pub const MAX_QUERY_BYTES: usize = bifrost_record::MAX_TITLE_BYTES;
+/// Limit on `offset + limit` of a search.
+pub const MAX_SEARCH_RESULT_COUNT: usize = 1000;
+
+/// The file whose modification time is the last day on which the user searched.
+const USAGE_FILE_NAME: &str = "search-used";
+const USAGE_RESOLUTION: Duration = Duration::from_secs(24 * 60 * 60);
+/// After a search, each start within this time keeps the index current in the background.
+const USAGE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+/// How long that background work leaves the disk and the CPU to the catch-up after a start.
+const START_DELAY: Duration = Duration::from_secs(10);
+
+/// The reason why a search has no result.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SearchError {
+    #[error("the query has {query_bytes} bytes, which exceeds the limit of {MAX_QUERY_BYTES}")]
+    QueryTooLong { query_bytes: usize },
+    #[error(
+        "offset plus limit is {result_count}, which exceeds the limit of {MAX_SEARCH_RESULT_COUNT}"
+    )]
+    TooManyResults { result_count: usize },
+    /// The index did not become current within the timeout. The work continues.
+    #[error(
+        "the search index is being updated: {indexed_count} of at most {total_count} descriptions"
+    )]
+    Indexing {
+        indexed_count: u64,
+        total_count: u64,
+    },
+    #[error("the search index failed: {0}")]
+    Index(String),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// One page of search results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SearchPage {
+    /// Current winners, best first.
+    pub winners: Vec<StoredEdit>,
+    /// The `offset` of the next page, if there is one.
+    pub next_offset: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Search {
+    state: Mutex<SearchState>,
+    update_requested: Condvar,
+    view_updated: Condvar,
+}
+
+#[derive(Default)]
+struct SearchState {
+    /// `None` until the updater has opened the index.
+    view: Option<View>,
+    has_updater: bool,
+    is_update_due: bool,
+    usage_recorded_at: Option<Instant>,
+    /// The winners that the current update of the disk index has added.
+    indexed_count: u64,
+    /// Why the last update failed.
+    error: Option<SearchError>,
+}
+
+impl From<tantivy::TantivyError> for SearchError {
+    fn from(error: tantivy::TantivyError) -> Self {
+        Self::Index(error.to_string())
+    }
+}
+
+/// Starts the updater if the disk index was in recent use.
+pub(crate) fn resume_indexing(shared: &Arc<Shared>) {
+    let directory = &shared.database.log.directory;
+    let used_at = directory
+        .join(USAGE_FILE_NAME)
+        .metadata()
+        .and_then(|metadata| metadata.modified());
+    let is_in_use = used_at.is_ok_and(|time| time.elapsed().unwrap_or_default() < USAGE_LIFETIME);
+    if is_in_use && updater::get_index_path(directory).exists() {
+        // The first search tries again.
+        let _ = start_updater(shared, &mut shared.search.state.lock());
+    }
+}
+
+/// See [`crate::CatalogReader::search`].
+pub(crate) fn search_winners(
+    shared: &Arc<Shared>,
+    query: &str,
+    offset: usize,
+    limit: usize,
+    timeout: Duration,
+) -> Result<SearchPage, SearchError> {
+    let result_count = offset.saturating_add(limit);
+    if query.len() > MAX_QUERY_BYTES {
+        return Err(SearchError::QueryTooLong {
+            query_bytes: query.len(),
+        });
+    } else if result_count > MAX_SEARCH_RESULT_COUNT {
+        return Err(SearchError::TooManyResults { result_count });
+    }
+    let terms = analyze_query(query);
+    if terms.is_empty() {
+        return Ok(SearchPage::default());
+    }
+    let keys = find_keys(shared, &terms, result_count + 1, Instant::now() + timeout)?;
+    let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
+    let keys = &keys[offset.min(keys.len())..result_count.min(keys.len())];
+    shared.database.prefetch_winners(keys);
+    let mut winners = Vec::new();
+    for key in keys {
+        // The winner may have changed since the lookup.
+        let winner = read_intact_winner(&shared.database, *key)?;
+        winners.extend(
+            winner.filter(|winner| Analysis::from_body(&winner.edit.body).contains_all(&terms)),
+        );
+    }
+    Ok(SearchPage {
+        winners,
+        next_offset: has_next_page.then_some(result_count),
+    })
+}
+
+/// Searches a view that includes every winner that was durable at the time of the call.
+fn find_keys(
+    shared: &Arc<Shared>,
+    terms: &[String],
+    limit: usize,
+    deadline: Instant,
+) -> Result<Vec<VideoKey>, SearchError> {
+    let (last_position, total_count) = {
+        let state = shared.state.lock();
+        (
+            state.durable_winner_position,
+            state.durable_fingerprints.total.count,
+        )
+    };
+    let search = &shared.search;
+    let mut state = search.state.lock();
+    start_updater(shared, &mut state)?;
+    if state
+        .usage_recorded_at
+        .is_none_or(|time| time.elapsed() > USAGE_RESOLUTION)
+    {
+        state.usage_recorded_at = Some(Instant::now());
+        // Without this file, the first search after the next start merely waits longer.
+        let file = File::create(shared.database.log.directory.join(USAGE_FILE_NAME));
+        let _ = file.and_then(|file| file.set_modified(SystemTime::now()));
+    }
+    loop {
+        if let Some(view) = &mut state.view
+            && view.catch_up(&shared.database, last_position)?
+        {
+            return view.find_keys(terms, limit);
+        }
+        state.is_update_due = true;
+        search.update_requested.notify_one();
+        if search
+            .view_updated
+            .wait_until(&mut state, deadline)
+            .timed_out()
+        {
+            let indexed_count = state.indexed_count;
+            return Err((state.error.clone()).unwrap_or(SearchError::Indexing {
+                indexed_count,
+                total_count,
+            }));
+        }
+    }
+}
+
+/// Closing the store does not wait for this thread, whose merges cannot be interrupted. The disk
+/// index has its own lock, and an interrupted update loses nothing.
+fn start_updater(shared: &Arc<Shared>, state: &mut SearchState) -> Result<(), SearchError> {
+    if !state.has_updater {
+        let shared = shared.clone();
+        let builder = std::thread::Builder::new().name("store-search".into());
+        let thread = builder.spawn(move || updater::run_updater(&shared, START_DELAY));
+        thread.map_err(|error| SearchError::Index(error.to_string()))?;
+        state.has_updater = true;
+    }
+    Ok(())
+}
+
+/// Analyzes the current winners of `changes`. One that is newer than its change is listed again
+/// later, and so is a corrupt one once it is repaired.
+fn analyze_changes<'a>(
+    database: &'a Database,
+    changes: &'a [Change],
+) -> impl Iterator<Item = Result<(&'a Change, Analysis), StoreError>> {
+    database.prefetch_winners(&Vec::from_iter(
+        changes.iter().map(|change| change.winner.key),
+    ));
+    changes.iter().filter_map(|change| {
+        let winner = read_intact_winner(database, change.winner.key).transpose()?;
+        Some(winner.map(|winner| (change, Analysis::from_body(&winner.edit.body))))
+    })
+}
+
+/// Leaves out a winner whose record is corrupt. A corrupt index of the log is an error.
+fn read_intact_winner(
+    database: &Database,
+    key: VideoKey,
+) -> Result<Option<StoredEdit>, StoreError> {
+    match database.get_winner(key) {
+        Err(StoreError::Corrupt(_)) => database.get_winner_entry(key).map(|_| None),
+        result => result,
+    }
+}

@@ -1,0 +1,208 @@
+//! Full-text search, in memory and with the index on disk.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use bifrost_protocol::store::{Store, Write};
+use bifrost_record::{Body, EditKind, Identity, VideoId};
+use bifrost_store::{OpenedStore, SearchError};
+
+use crate::{COMMUNITY, TIMEOUT, copy_store, flip_bit, list_files, open_store, wait_until};
+
+/// More than the search keeps in memory.
+const LARGE_VIDEO_COUNT: u32 = 9000;
+
+fn make_body(title: &str, tag: &str, synopsis: &str) -> Body {
+    Body {
+        title: title.into(),
+        tags: vec![tag.into()],
+        synopsis: synopsis.into(),
+        ..Body::default()
+    }
+}
+
+fn write_bodies(opened: &mut OpenedStore, bodies: impl IntoIterator<Item = (u32, Body)>) {
+    let (author, reader) = (Identity::from_seed([3; 32]), opened.store.get_reader());
+    for (number, body) in bodies {
+        let video = VideoId::V1(std::array::from_fn(|index| number.to_be_bytes()[index % 4]));
+        let parent = reader.get_winner(video.compute_key()).unwrap();
+        let edit = author.sign_edit(
+            &COMMUNITY,
+            video,
+            parent.as_ref(),
+            EditKind::Ordinary,
+            body,
+            0,
+        );
+        opened.store.write(Write::Winner {
+            edit: edit.unwrap(),
+            unix_ms: 0,
+        });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+}
+
+/// Returns the titles on all pages.
+fn search_titles(opened: &OpenedStore, query: &str) -> Vec<String> {
+    let (mut titles, mut next_offset) = (Vec::new(), Some(0));
+    while let Some(offset) = next_offset {
+        let page = opened.reader.search(query, offset, 25, TIMEOUT).unwrap();
+        assert!(page.winners.len() == 25 || page.next_offset.is_none());
+        titles.extend(
+            page.winners
+                .iter()
+                .map(|winner| winner.edit.body.title.clone()),
+        );
+        next_offset = page.next_offset;
+    }
+    titles
+}
+
+fn create_large_store(directory: &Path) -> OpenedStore {
+    let mut opened = open_store(directory, u64::MAX);
+    let make_video = |number| {
+        (
+            number,
+            make_body(
+                &format!("Film {number}"),
+                &format!("shelf{}", number % 100),
+                "old text",
+            ),
+        )
+    };
+    write_bodies(&mut opened, (0..LARGE_VIDEO_COUNT).map(make_video));
+    opened
+}
+
+/// Writes three videos, then changes them, and checks the results after each write.
+fn assert_ranking_and_freshness(opened: &mut OpenedStore) {
+    let in_synopsis = make_body(
+        "Harbor",
+        "sea",
+        "A lighthouse, a lighthouse keeper, a lighthouse.",
+    );
+    let in_tags = make_body("Keeper", "lighthouse", "");
+    let in_long_title = make_body("The old lighthouse keeper of the north", "sea", "");
+    let in_title = make_body("Lighthouse keeper", "sea", "");
+    write_bodies(
+        opened,
+        [
+            (1, in_synopsis),
+            (2, in_tags),
+            (3, in_long_title),
+            (4, in_title.clone()),
+        ],
+    );
+    let expected = [
+        "Lighthouse keeper",
+        "The old lighthouse keeper of the north",
+        "Keeper",
+        "Harbor",
+    ];
+    assert_eq!(search_titles(opened, "KEEPER lighthouse"), expected);
+
+    let deletion = Body {
+        deleted: true,
+        ..in_title
+    };
+    write_bodies(
+        opened,
+        [(2, make_body("灯台守の歌", "", "")), (4, deletion)],
+    );
+    assert_eq!(
+        search_titles(opened, "keeper lighthouse"),
+        [expected[1], expected[3]]
+    );
+    assert_eq!(search_titles(opened, "灯台"), ["灯台守の歌"]);
+}
+
+#[test]
+fn small_catalog_is_searched_without_an_index_on_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    assert_ranking_and_freshness(&mut opened);
+    assert!(!directory.path().join("search").exists());
+    let search = |query: &str, offset| opened.reader.search(query, offset, 10, TIMEOUT);
+    assert!(search("title:( \"* OR", 0).unwrap().winners.is_empty());
+    assert_eq!(
+        search(&"a".repeat(501), 0),
+        Err(SearchError::QueryTooLong { query_bytes: 501 })
+    );
+    assert!(matches!(
+        search("harbor", usize::MAX),
+        Err(SearchError::TooManyResults { .. })
+    ));
+}
+
+#[test]
+fn large_catalog_is_indexed_on_the_first_search_and_stays_current() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = create_large_store(directory.path());
+    assert!(!directory.path().join("search").exists());
+    let list_expected = |numbers: std::ops::Range<u32>| {
+        BTreeSet::from_iter(
+            numbers
+                .filter(|number| number % 100 == 7)
+                .map(|number| format!("Film {number}")),
+        )
+    };
+    let titles = search_titles(&opened, "shelf7 old");
+    assert_eq!(
+        (titles.len(), BTreeSet::from_iter(titles)),
+        (90, list_expected(0..LARGE_VIDEO_COUNT))
+    );
+    assert_ranking_and_freshness(&mut opened);
+
+    // The first changes stay in memory and hide documents on disk; the later ones replace them.
+    for changed_count in [3000, 8500] {
+        let change_video = |number| {
+            (
+                number,
+                make_body(
+                    &format!("Film {number}"),
+                    &format!("shelf{}", number % 100),
+                    "new text",
+                ),
+            )
+        };
+        write_bodies(&mut opened, (0..changed_count).map(change_video));
+        for (query, numbers) in [
+            ("shelf7 new", 0..changed_count),
+            ("shelf7 old", changed_count..LARGE_VIDEO_COUNT),
+        ] {
+            assert_eq!(
+                BTreeSet::from_iter(search_titles(&opened, query)),
+                list_expected(numbers)
+            );
+        }
+    }
+}
+
+#[test]
+fn index_resumes_after_a_restart_and_is_rebuilt_if_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = create_large_store(directory.path());
+    assert_eq!(search_titles(&opened, "4321"), ["Film 4321"]);
+    write_bodies(&mut opened, [(4321, make_body("Renamed", "", ""))]);
+    opened.handle.close(TIMEOUT).unwrap();
+    // The updater holds a file lock until it has finished.
+    let writer_lock =
+        std::fs::File::open(directory.path().join("search/.tantivy-writer.lock")).unwrap();
+    wait_until("the updater has stopped", || writer_lock.try_lock().is_ok());
+
+    for corrupt_extension in ["none", "idx", "term", "json"] {
+        let copy = copy_store(directory.path());
+        for path in list_files(&copy.path().join("search")) {
+            if path
+                .extension()
+                .is_some_and(|extension| extension == corrupt_extension)
+            {
+                flip_bit(&path, 0, 0);
+            }
+        }
+        let opened = open_store(copy.path(), u64::MAX);
+        assert_eq!(search_titles(&opened, "4321"), [""; 0]);
+        assert_eq!(search_titles(&opened, "renamed"), ["Renamed"]);
+        assert_eq!(search_titles(&opened, "shelf21").len(), 89);
+    }
+}
