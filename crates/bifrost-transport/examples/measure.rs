@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bifrost_transport::{Channel, Config, Event, LinkId, Transport};
 
 const MESSAGE: [u8; 250] = [0; 250];
-const BULK_FRAME: [u8; 100_000] = [0; 100_000];
+static BULK_FRAME: [u8; 100_000] = [0; 100_000];
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The first byte of a message that the listener sends back on the same channel.
