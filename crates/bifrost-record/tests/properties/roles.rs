@@ -19,9 +19,11 @@ fn generate_records() -> impl Strategy<Value = Vec<VerifiedAuthority>> {
     prop::collection::vec(step, 1..24).prop_map(|steps| {
         let mut records: Vec<VerifiedAuthority> = Vec::new();
         for (kind, signer, subject, number, index) in steps {
-            let earlier_id = (!records.is_empty())
-                .then(|| index.get(&records).id())
-                .unwrap_or_default();
+            let earlier_id = if records.is_empty() {
+                RecordId::default()
+            } else {
+                index.get(&records).id()
+            };
             let record = match kind {
                 0 => sign_roster(signer / 2, number, &[1 + subject % 2]),
                 1 => sign_survivor_list(signer / 2, vec![earlier_id]),
