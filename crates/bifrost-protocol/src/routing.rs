@@ -37,6 +37,8 @@ const RELAY_BYTES_PER_SECOND: [f64; 2] = [200.0, 20_000.0];
 const RELAY_BURST_BYTES: f64 = 100_000.0;
 /// Limit on the searches, own or answered, and on the routes that a peer remembers.
 const MAX_REMEMBERED_COUNT: usize = 64;
+/// The round-trip time that is assumed for a link between two other peers.
+const HOP_ROUND_TRIP: Duration = Duration::from_millis(90);
 /// A route of four hops breaks after about 10 minutes, because each peer on it can leave.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(300);
 
@@ -148,6 +150,15 @@ impl Peer {
             let (_, route, found_at) = routes.iter().find(|(key, ..)| key == peer)?;
             (self.now - *found_at < ROUTE_LIFETIME).then(|| route.clone())
         })
+    }
+
+    /// Returns a round-trip time that `route` is unlikely to exceed.
+    pub(crate) fn estimate_round_trip(&self, route: &Route) -> Duration {
+        let first_hop = self
+            .links
+            .get(&route.link)
+            .map_or(HOP_ROUND_TRIP, |link| link.round_trip);
+        first_hop + HOP_ROUND_TRIP * route.path.len() as u32
     }
 
     /// Drops the route to `peer`, which did not answer.

@@ -77,11 +77,17 @@ fn count_admitted(rule: Rule, load: Load, member_count: usize, seed: u64) -> usi
             }
         }
         meter.advance_clock(Instant(time_us), rate);
-        if rule == Rule::DesignatedMembers && !meter.is_scarce() && member_count > 500 {
+        // Requests travel on to a designated member, and those have the lowest lottery values.
+        let mut lottery_scale = 1.0;
+        if rule == Rule::DesignatedMembers && member_count > 500 {
             member %= rate.burst as usize;
+            lottery_scale = f64::from(rate.burst) / member_count as f64;
         }
         if lotteries[member].1 <= time_us {
-            lotteries[member] = (rng.random(), time_us + LOTTERY_INTERVAL_US);
+            lotteries[member] = (
+                rng.random::<f64>() * lottery_scale,
+                time_us + LOTTERY_INTERVAL_US,
+            );
         }
         let has_token = match rule {
             Rule::LocalBuckets => true,

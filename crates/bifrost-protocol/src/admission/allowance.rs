@@ -107,11 +107,6 @@ impl AllowanceMeter {
         self.usage.excess_demand_seconds > ATTACK_EXCESS_SECONDS
     }
 
-    /// Returns whether the reserves keep some members from endorsing.
-    pub fn is_scarce(&self) -> bool {
-        self.is_under_attack() || self.get_available_tokens() < self.capacity * RESERVE_SHARE * 0.7
-    }
-
     /// Returns whether a peer that has just started would be wrong to assume an unused allowance.
     pub fn is_usage_significant(&self) -> bool {
         self.is_under_attack() || self.usage.spent_tokens > self.capacity * RESERVE_SHARE

@@ -2,9 +2,9 @@
 //!
 //! The guest sends an edit to its nearest member neighbor, and to the next one only after a refusal
 //! or a timeout. Once told to wait, it sends no more edits: it polls with a few bytes, and turns to
-//! the members that it has uploaded to, wherever they are.
+//! the members that it has uploaded to.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bifrost_record::{PeerId, Role, Validity, VerifiedEdit, decode, encode};
@@ -19,7 +19,7 @@ use crate::authority::{ShortId, shorten_id};
 use crate::message::Violation;
 use crate::packing::AddressedEdit;
 use crate::peer::Timer;
-use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
+use crate::routing::Route;
 use crate::store::Table;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
@@ -30,9 +30,9 @@ const RETRY_PERIOD: Duration = Duration::from_secs(300);
 const MAX_APPLICATION_COUNT: usize = 2000;
 /// Limit on the requests without an answer.
 const MAX_OUTSTANDING_COUNT: usize = 4;
-/// A neighbor's answer is overdue after two round trips and this time.
+/// An answer is overdue after two round trips and this time.
 const ANSWER_MARGIN: Duration = Duration::from_millis(50);
-/// The timeout of a request along a route, of a poll, and of the arrival of a published edit.
+/// The timeout of a poll, and of the arrival of a published edit.
 const LONG_TIMEOUT: Duration = Duration::from_secs(2);
 /// The members that are asked in a row before a pause.
 const MAX_ASKED_COUNT: usize = 4;
@@ -40,12 +40,8 @@ const MAX_ASKED_COUNT: usize = 4;
 const MIN_ROUND_PAUSE: Duration = Duration::from_millis(250);
 /// Limit on any wait, so that one member cannot silence a guest.
 const MAX_WAIT: Duration = Duration::from_secs(30);
-/// The time for which a member that found no unspent bytes is not asked to be paid.
+/// The time for which a member that found no unspent bytes is not offered a payment.
 const UNPAID_PERIOD: Duration = Duration::from_secs(120);
-/// The time between searches for trade partners doubles from this value, up to `MAX_WAIT`.
-const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
-/// The upload recipients among which members are looked for.
-const MAX_RECIPIENT_COUNT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct ApplicantState {
@@ -58,9 +54,6 @@ pub(super) struct ApplicantState {
     inviting_link: Option<LinkId>,
     /// Whether the last wait was due to an attack.
     is_under_attack: bool,
-    unpaid_members: BTreeMap<PeerId, Instant>,
-    next_search_at: Instant,
-    search_count: u32,
     /// Paces requests for the allowance, and reports of demand.
     request_limit: Option<TokenBucket>,
 }
@@ -186,13 +179,18 @@ impl Peer {
         let silent_members: Vec<_> = expired_requests
             .filter_map(|application| application.request.take())
             .collect();
-        for (member, _) in silent_members {
+        for (member, route) in silent_members {
             self.remove_route(&member);
+            if route.is_direct() {
+                self.suspend_payable_member(member, LONG_TIMEOUT);
+            }
         }
         if !self.is_ready() {
             return;
         }
-        let payer = self.find_payer();
+        let is_paying =
+            self.admission.applicant.next_poll_at.is_some() || self.is_attack_reported();
+        let payer = is_paying.then(|| self.find_payable_member()).flatten();
         let applications = &self.admission.applicant.applications;
         let mut outstanding_count = applications
             .iter()
@@ -209,10 +207,11 @@ impl Peer {
             let limit = state.request_limit.get_or_insert_with(|| {
                 TokenBucket::new(GUEST_REQUESTS_PER_SECOND * 0.9, GUEST_REQUEST_BURST)
             });
-            let is_paced = match is_waiting {
-                true => payer.is_none() && state.applications[index].refused_at.is_none(),
-                false => outstanding_count < MAX_OUTSTANDING_COUNT,
-            };
+            let is_paced = payer.is_none()
+                && match is_waiting {
+                    true => state.applications[index].refused_at.is_none(),
+                    false => outstanding_count < MAX_OUTSTANDING_COUNT,
+                };
             if is_paced && !limit.try_take(now, 1.0) {
                 state.applications[index].deadline = now + limit.get_wait(now, 1.0);
                 continue;
@@ -223,7 +222,7 @@ impl Peer {
                 .filter(|link| self.links.contains_key(link));
             let destination = match inviting_link {
                 Some(link) => Some((self.links[&link].peer, Route::from_link(link))),
-                None if is_waiting => payer.clone(),
+                None if is_waiting || payer.is_some() => payer.clone(),
                 None => self.choose_member_neighbor(index),
             };
             match destination {
@@ -243,7 +242,7 @@ impl Peer {
             .map(|application| application.deadline);
         let deadlines = deadlines
             .chain(state.next_poll_at)
-            .chain([state.next_search_at]);
+            .chain([self.admission.payment.next_search_at]);
         let deadline = deadlines
             .filter(|deadline| *deadline > now)
             .min()
@@ -255,8 +254,7 @@ impl Peer {
     }
 
     fn send_endorsement_request(&mut self, index: usize, member: PeerId, route: Route) {
-        let link = self.links.get(&route.link).filter(|_| route.is_direct());
-        let timeout = link.map_or(LONG_TIMEOUT, |link| 2 * link.round_trip + ANSWER_MARGIN);
+        let timeout = 2 * self.estimate_round_trip(&route) + ANSWER_MARGIN;
         let application = &mut self.admission.applicant.applications[index];
         application.deadline = self.now + timeout;
         application.request = Some((member, route.clone()));
@@ -313,38 +311,6 @@ impl Peer {
         links
             .map(|(id, _)| *id)
             .filter(|link| self.is_member_link(*link))
-    }
-
-    /// Returns a reachable member that may hold unspent bytes from this peer, while the allowance
-    /// has no token or no neighbor is a member. Searches for one if none is reachable.
-    fn find_payer(&mut self) -> Option<(PeerId, Route)> {
-        let now = self.now;
-        self.admission.applicant.next_poll_at?;
-        self.admission
-            .applicant
-            .unpaid_members
-            .retain(|_, time| now - *time < UNPAID_PERIOD);
-        let mut members = self.list_upload_recipients(MAX_RECIPIENT_COUNT);
-        members.retain(|peer| {
-            self.roles.is_member(peer)
-                && !self.admission.applicant.unpaid_members.contains_key(peer)
-        });
-        let routes = members
-            .iter()
-            .filter_map(|member| Some((*member, self.find_route(member)?)));
-        let payer = routes.min_by_key(|(_, route)| !route.is_direct());
-        let state = &mut self.admission.applicant;
-        if payer.is_none() && !members.is_empty() && state.next_search_at <= now {
-            let search_count = state.search_count;
-            state.search_count = search_count.saturating_add(1);
-            state.next_search_at =
-                now + (MIN_SEARCH_INTERVAL * (1 << search_count.min(8))).min(MAX_WAIT);
-            // Successive searches cover all members, those with the largest amounts first.
-            let offset = search_count as usize * MAX_SEARCH_KEYS % members.len();
-            members.rotate_left(offset);
-            self.start_search(SearchTarget::from_keys(&members), search_count);
-        }
-        payer
     }
 
     /// Reports a new edit as demand, without sending it.
@@ -456,7 +422,6 @@ impl Peer {
         match answer {
             Answer::Published => {
                 application.deadline = self.now + LONG_TIMEOUT;
-                state.search_count = 0;
                 if !state.is_under_attack && route.is_direct() {
                     state.next_poll_at = None;
                 }
@@ -469,26 +434,26 @@ impl Peer {
                 self.publish_edit(&edit);
             }
             Answer::Wait(wait) => {
-                state.unpaid_members.insert(member, self.now);
                 application.asked_members.clear();
+                self.suspend_payable_member(member, UNPAID_PERIOD);
                 self.start_allowance_wait(wait);
                 self.record_refusal(index);
             }
             Answer::Unpaid => {
-                state.unpaid_members.insert(member, self.now);
-                state.next_search_at = self.now;
-                self.record_refusal(index);
+                self.suspend_payable_member(member, UNPAID_PERIOD);
             }
             Answer::Unresolved if !application.is_base_missing => {
                 application.is_base_missing = true;
                 self.send_endorsement_request(index, member, route.clone());
             }
-            Answer::Declined | Answer::Unresolved if is_waiting => {
+            Answer::Declined | Answer::Unresolved if is_waiting || !route.is_direct() => {
                 application.deadline = self.now + LONG_TIMEOUT;
                 self.remove_route(&member);
                 self.record_refusal(index);
             }
-            Answer::Declined | Answer::Unresolved => {}
+            Answer::Declined | Answer::Unresolved => {
+                self.suspend_payable_member(member, LONG_TIMEOUT)
+            }
         }
         self.send_endorsement_requests();
         Ok(())

@@ -1,12 +1,12 @@
-//! In a large community, only *designated* members draw on a well-filled allowance.
+//! In a large community, only *designated* members draw on the allowance.
 //!
 //! A ring that sends a different edit to each of 16,000 members in the same instant would get
 //! 16,000 endorsements before any member has heard of another's. So a hash of the key designates
 //! about as many online members as the allowance's burst, and each other member passes a guest's
-//! edit to the nearest of them. Members learn the direction from their neighbors' distances. When
-//! tokens are scarce, the random reserves already limit the willing members, and nothing is passed.
+//! edit to the nearest of them. Members learn the direction from their neighbors' distances.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bifrost_record::{PeerId, VerifiedEdit};
@@ -39,6 +39,15 @@ impl Peer {
         self.find_nearest_designated()
             .filter(|_| !is_designated)
             .map(|(_, link)| link)
+    }
+
+    /// Returns the range of this member's lottery value. Designated members have the smallest
+    /// reserves, so they are willing whenever a member that passes an edit to them is.
+    pub(super) fn get_lottery_range(&self) -> Range<f64> {
+        match self.get_designated_share() {
+            share if self.is_designated(&self.peer_id()) => 0.0..share,
+            share => share..1.0,
+        }
     }
 
     pub(super) fn delegate_edit(&mut self, link: LinkId, edit: &VerifiedEdit, hop_count: u8) {

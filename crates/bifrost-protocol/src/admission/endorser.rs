@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::allowance::{AllowanceMeter, Applicant};
 use super::delegation::MAX_HOP_COUNT;
+use super::payment::NOTICE_INTERVAL;
 use super::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
     GUEST_REQUESTS_PER_SECOND, Wait,
@@ -58,6 +59,7 @@ pub(super) struct EndorserState {
     own_burst_restored_at: Instant,
     links: BTreeMap<LinkId, GuestLink>,
     sample_nonces: VecDeque<[u8; 4]>,
+    next_notice_at: Instant,
     /// The authors of the latest unpaid endorsements by any member.
     recent_authors: VecDeque<PeerId>,
     /// The source addresses of the latest unpaid endorsements by this member.
@@ -232,10 +234,7 @@ impl Peer {
         };
         if kind == EndorsementKind::Allowance {
             self.charge_own_burst(link);
-            if let Some(delegate) = self
-                .find_delegate()
-                .filter(|_| !self.get_allowance_meter().is_scarce())
-            {
+            if let Some(delegate) = self.find_delegate() {
                 self.delegate_edit(delegate, edit, hop_count + 1);
                 return Answer::Published;
             }
@@ -305,7 +304,9 @@ impl Peer {
     fn compute_allowance_wait(&mut self, link: LinkId, is_from_attack: bool) -> Wait {
         let now = self.now;
         if self.admission.endorser.lottery.1 <= now {
-            self.admission.endorser.lottery = (self.rng.random(), now + LOTTERY_INTERVAL);
+            let range = self.get_lottery_range();
+            self.admission.endorser.lottery =
+                (self.rng.random_range(range), now + LOTTERY_INTERVAL);
         }
         let applicant = self.describe_applicant(link, is_from_attack);
         let lottery_value = self.admission.endorser.lottery.0;
@@ -396,7 +397,9 @@ impl Peer {
             nonce,
             4 * HISTORY_LENGTH,
         );
-        if !self.get_allowance_meter().record_sample(is_under_attack) {
+        let is_informative = self.get_allowance_meter().record_sample(is_under_attack);
+        self.send_attack_notices();
+        if !is_informative {
             return;
         }
         let links = self.links.keys().copied();
@@ -413,6 +416,19 @@ impl Peer {
                 self.send_deferred(link, message);
             } else {
                 self.send(link, Channel::Datagram, message);
+            }
+        }
+    }
+
+    fn send_attack_notices(&mut self) {
+        let state = &mut self.admission.endorser;
+        if !state.meter.is_under_attack() || self.now < state.next_notice_at {
+            return;
+        }
+        state.next_notice_at = self.now + NOTICE_INTERVAL;
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            if !self.is_member_link(link) {
+                self.send_deferred(link, AdmissionMessage::AttackNotice);
             }
         }
     }

@@ -1,10 +1,11 @@
-//! Endorsement of guests' edits: the guest's side (`applicant`), the member's side (`endorser`),
+//! Endorsement of guests' edits: the guest's side (`applicant`, `payment`), the member's side (`endorser`),
 //! and the community-wide guest allowance (`allowance`, `delegation`).
 
 mod allowance;
 mod applicant;
 mod delegation;
 mod endorser;
+mod payment;
 
 use bifrost_record::{Endorsement, Signed};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub enum AdmissionMessage {
     },
     /// A member's estimate, for a neighbor that has just started.
     Usage(AllowanceUsage),
+    /// A member tells a guest that the allowance is under attack.
+    AttackNotice,
     /// The sender's distance to the nearest designated member, if it knows one.
     DesignatedDistance(Option<u8>),
     /// A guest's edit that a member found acceptable, on its way to a designated member.
@@ -98,6 +101,7 @@ pub(crate) enum AdmissionTimer {
 pub(crate) struct AdmissionState {
     applicant: applicant::ApplicantState,
     endorser: endorser::EndorserState,
+    payment: payment::PaymentState,
     delegation: delegation::DelegationState,
 }
 
@@ -111,6 +115,7 @@ impl Peer {
             AdmissionMessage::Endorsement(message) => {
                 self.handle_endorsement_message(&Route::from_link(link), message)?
             }
+            AdmissionMessage::AttackNotice => self.handle_attack_notice(link),
             AdmissionMessage::Demand => self.record_refused_demand(link),
             AdmissionMessage::Poll { is_from_attack } => {
                 self.answer_allowance_poll(link, is_from_attack)

@@ -26,11 +26,13 @@ const MAX_SUBMISSION_COUNT: usize = 256;
 /// An own proposal older than this is not offered after a restart.
 const PROPOSAL_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// The time before the first round. Most pending edits are endorsed within it.
-const PENDING_DELAY: Duration = Duration::from_secs(5);
+const PENDING_DELAY: Duration = Duration::from_secs(10);
 const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
 /// The interval between rounds triples from the first value to the second.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(600);
+/// The rounds after which the interval is at its maximum.
+const BACKOFF_ROUND_COUNT: u32 = 5;
 /// The offered edits that this peer sends per second, whoever asks for them.
 const SENT_EDITS_PER_SECOND: f64 = 2.0;
 
@@ -146,6 +148,7 @@ impl Peer {
     }
 
     pub(super) fn run_offer_round(&mut self) {
+        let is_throttled = self.is_attack_reported();
         let state = &mut self.moderation.submissions;
         state.submissions.retain(|submission| {
             let winner = self.reader.get_winner(submission.key).ok().flatten();
@@ -155,8 +158,14 @@ impl Peer {
         if state.submissions.is_empty() && self.moderation.queue.is_empty() {
             return;
         }
-        let interval =
-            (MIN_ROUND_INTERVAL * 3u32.pow(state.round_count.min(6))).min(MAX_ROUND_INTERVAL);
+        // During an attack, hundreds of guests have pending edits. Their rounds are spread out.
+        if is_throttled && state.round_count < BACKOFF_ROUND_COUNT {
+            state.round_count = BACKOFF_ROUND_COUNT;
+            let delay = MAX_ROUND_INTERVAL.mul_f64(self.rng.random());
+            return self.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+        }
+        let interval = (MIN_ROUND_INTERVAL * 3u32.pow(state.round_count.min(BACKOFF_ROUND_COUNT)))
+            .min(MAX_ROUND_INTERVAL);
         let failure_count = state.failure_count;
         state.round_count = state.round_count.saturating_add(1);
         state.failure_count = failure_count.saturating_add(1);

@@ -101,16 +101,22 @@ impl Peer {
         is_spent
     }
 
-    /// Lists up to `limit` partners that this peer uploaded to, the largest amount first.
-    pub(crate) fn list_upload_recipients(&self, limit: usize) -> Vec<PeerId> {
-        self.list_largest_partners(limit, |counters| counters.uploaded_bytes)
+    /// Lists up to `limit` partners that got at least `min_bytes` from this peer, the largest first.
+    pub(crate) fn list_upload_recipients(&self, limit: usize, min_bytes: u64) -> Vec<PeerId> {
+        self.list_largest_partners(limit, |counters| {
+            if counters.uploaded_bytes >= min_bytes {
+                counters.uploaded_bytes
+            } else {
+                0
+            }
+        })
     }
 
     /// Lists up to `limit` partners for which `get_bytes` is positive, the largest value first.
     pub(super) fn list_largest_partners(
         &self,
         limit: usize,
-        get_bytes: fn(&Counters) -> u64,
+        get_bytes: impl Fn(&Counters) -> u64,
     ) -> Vec<PeerId> {
         let pairs = self.get_reputation().get_log().iter_pairs();
         let mut ranks: Vec<_> = pairs
