@@ -65,6 +65,8 @@ pub struct ReviewPage {
 pub(super) struct ReviewQueue {
     entries: BTreeMap<ShortId, Entry>,
     request_limits: [TokenBucket; 2],
+    /// The same limits on arriving edits, since a sender need not wait for a request.
+    intake_limits: [TokenBucket; 2],
 }
 
 struct Entry {
@@ -80,6 +82,7 @@ impl Default for ReviewQueue {
     fn default() -> Self {
         Self {
             entries: BTreeMap::new(),
+            intake_limits: REQUESTS_PER_SECOND.map(|rate| TokenBucket::new(rate, REQUEST_BURST)),
             request_limits: REQUESTS_PER_SECOND.map(|rate| TokenBucket::new(rate, REQUEST_BURST)),
         }
     }
@@ -221,8 +224,11 @@ impl Peer {
 
     pub(super) fn handle_review_submission(&mut self, edit: Edit) -> Result<(), Violation> {
         let id = edit.compute_version(&self.community)?.id;
+        let author = edit.header.payload.author;
+        let limit_index = usize::from(self.classify_author(&author) > AuthorClass::Guest);
         if self.roles.is_moderator(&self.peer_id())
-            && self.has_review_capacity(&id, &edit.header.payload.author)
+            && self.has_review_capacity(&id, &author)
+            && self.moderation.queue.intake_limits[limit_index].try_take(self.now, 1.0)
         {
             let edit = edit.verify(&self.community)?;
             self.add_to_review_queue(&edit);

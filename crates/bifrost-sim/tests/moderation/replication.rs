@@ -170,6 +170,12 @@ fn reconciliation_cost_follows_the_difference_with_forty_thousand_grants() {
 #[test]
 fn burst_of_grants_crosses_each_peer_about_once() {
     let mut simulation = start_community(Blueprint::with_members(5, 60));
+    let key = make_key(u32::MAX);
+    simulation
+        .call(0, |peer| peer.set_role(key, Role::Member))
+        .unwrap();
+    let duration = simulation.wait_until(seconds(3), "one grant", Simulation::is_converged);
+    println!("one grant reached all peers in {duration:?}");
     let initial_bytes = sum_received_bytes(&simulation, "authority");
     for number in 0..1000 {
         grant_keys(&mut simulation, 0, number..number + 1);
