@@ -32,6 +32,8 @@ pub(super) struct Descent {
 
     /// Whether work of this round was dropped, or given to another neighbor than the partner.
     pub needs_another_round: bool,
+    /// Whether the last comparison of the root showed a large difference.
+    pub is_difference_large: bool,
     /// Whether the change stream has had its chance in this round.
     has_streamed: bool,
     /// Whether the root is compared again only once the turn is available.
@@ -45,6 +47,7 @@ impl Descent {
             listings: Vec::new(),
 
             needs_another_round: false,
+            is_difference_large: false,
             has_streamed,
             awaits_turn: false,
         }
@@ -59,8 +62,11 @@ impl Descent {
     pub fn start_next_round(&mut self) -> bool {
         let is_needed = self.needs_another_round;
         if is_needed {
-            *self = Self::new(true, false);
-            self.awaits_turn = true;
+            *self = Self {
+                awaits_turn: true,
+                is_difference_large: self.is_difference_large,
+                ..Self::new(true, false)
+            };
         }
         is_needed
     }
@@ -146,6 +152,7 @@ impl Peer {
             return Ok(false);
         };
         pull.remote_video_count = page.video_count;
+        pull.descent.is_difference_large = is_large;
         let can_stream =
             !pull.descent.has_streamed && local_count > page.video_count / DOWNLOAD_RATIO;
         if is_large && (!has_turn || (can_stream && stream.is_some())) {

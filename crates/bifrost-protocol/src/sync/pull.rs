@@ -25,6 +25,8 @@ use crate::{Acceptance, Instant, LinkId, Peer};
 
 /// Received bytes that one fetched winner justifies beyond its own synopsis.
 const JUSTIFIED_BYTES_PER_WINNER: usize = 1024;
+/// What one request and its response cost besides the payload, in headers and acknowledgements.
+const EXCHANGE_OVERHEAD_BYTES: usize = 256;
 /// A pull fails beyond this many unjustified bytes: more than the listing of 2 million winners.
 const MAX_WASTED_BYTES: usize = 64 << 20;
 /// The wait before writing again to a store that has too many staged writes.
@@ -85,7 +87,7 @@ pub(super) struct Pull {
     /// When a request or job last finished.
     pub progress_at: Instant,
     pub won_count: usize,
-    /// Payload bytes from the partner.
+    /// Bytes from the partner.
     pub received_bytes: usize,
     justified_bytes: usize,
     pub refused_bytes: usize,
@@ -181,6 +183,7 @@ impl Peer {
             self.end_pull(id, Err(PullError::TooWasteful));
             false
         } else if !pull.fetched.is_empty() {
+            self.renew_turn(id);
             self.advance_timer(Timer::Sync(SyncTimer::Resume), STORE_RETRY_DELAY);
             false
         } else if is_page_due {
@@ -225,7 +228,7 @@ impl Peer {
             peer.finish_step(id, |peer| {
                 let payload = response.map_err(PullError::Request)?;
                 if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.received_bytes += payload.len();
+                    pull.received_bytes += payload.len() + EXCHANGE_OVERHEAD_BYTES;
                 }
                 handler(peer, payload)
             });

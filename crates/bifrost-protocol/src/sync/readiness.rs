@@ -24,6 +24,13 @@ const MAX_GRACE_PERIOD: Duration = Duration::from_secs(15);
 const SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The same for any other neighbor.
 const PARTNER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a further ready, trusted neighbor whose catalog differs widely can delay readiness
+/// without supplying winners.
+const DISSENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each winner that it supplies adds this, so it is awaited while it yields 50 a second.
+const DISSENT_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
+/// A longer time between two evaluations means that the process was suspended.
+const MAX_POLL_GAP: Duration = Duration::from_secs(2);
 /// How often a syncing peer evaluates the conditions that depend on time and on the overlay.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Limit on the remembered partners.
@@ -49,7 +56,11 @@ pub(super) struct Readiness {
     /// When the search for neighbors began or last had to resume.
     searching_since: Instant,
     all_addresses_tried_at: Option<Instant>,
-    /// When a pull last fetched a winner.
+    /// When the rule was last evaluated.
+    evaluated_at: Instant,
+    /// When the required number of ready, trusted partners was reached.
+    quorum_at: Option<Instant>,
+    /// When a pull last fetched a winner, or waited for the store.
     progress_at: Instant,
     progress_count: u64,
     /// Since when neighbors of every kind count as partners.
@@ -86,6 +97,7 @@ impl Readiness {
         self.searching_since = now;
         self.all_addresses_tried_at = None;
         self.grace_ended_at = None;
+        self.quorum_at = None;
     }
 }
 
@@ -161,12 +173,19 @@ impl Peer {
     fn update_grace_period(&mut self) {
         let has_tried_all_addresses = self.has_tried_all_addresses();
         let (readiness, now) = (&mut self.sync.readiness, self.now);
-        if readiness.progress_count != self.sync.fetched_count {
+        let is_store_busy = self
+            .sync
+            .pulls
+            .values()
+            .any(|pull| !pull.fetched.is_empty());
+        if readiness.progress_count != self.sync.fetched_count || is_store_busy {
             readiness.progress_count = self.sync.fetched_count;
             readiness.progress_at = now;
         }
+        let was_suspended =
+            now - std::mem::replace(&mut readiness.evaluated_at, now) > MAX_POLL_GAP;
         // The first neighbor after a time alone may know of better ones.
-        if self.links.is_empty() {
+        if self.links.is_empty() || was_suspended {
             readiness.resume_search(now);
         } else if has_tried_all_addresses {
             readiness.all_addresses_tried_at.get_or_insert(now);
@@ -179,14 +198,26 @@ impl Peer {
         }
     }
 
-    fn has_reconciled_enough(&self) -> bool {
+    /// Returns whether a ready, trusted neighbor has shown that the partners so far may be stale.
+    fn has_dissenting_neighbor(&self, quorum_at: Instant) -> bool {
+        self.sync.pulls.iter().any(|(id, pull)| {
+            let timeout =
+                DISSENT_TIMEOUT + DISSENT_TIMEOUT_PER_WINNER.mul_f64(pull.won_count as f64);
+            let is_awaited = (pull.descent.is_difference_large || pull.won_count > 0)
+                && (self.now - quorum_at < timeout || !pull.fetched.is_empty());
+            self.rank_partner(id.link) == (true, true) && is_awaited
+        })
+    }
+
+    fn has_reconciled_enough(&mut self) -> bool {
         let readiness = &self.sync.readiness;
         let partners = readiness.partners.iter();
         let preferred_count = partners
             .filter(|(peer, was_ready)| **was_ready && self.is_trusted(peer))
             .count();
         if preferred_count >= REQUIRED_PARTNER_COUNT {
-            return true;
+            let quorum_at = *self.sync.readiness.quorum_at.get_or_insert(self.now);
+            return !self.has_dissenting_neighbor(quorum_at);
         }
         let Some(grace_ended_at) = readiness.grace_ended_at else {
             return false;

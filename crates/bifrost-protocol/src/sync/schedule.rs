@@ -37,6 +37,8 @@ const TOLERATED_DESCENT_BYTES: usize = 32 * 1024;
 const TOLERATED_STREAM_BYTES: usize = 256 * 1024;
 /// Limit on the backoff. It leaves time for a pull within the 10 minutes promised for convergence.
 const MAX_BACKOFF: Duration = Duration::from_secs(256);
+/// The backoff after a pull that was ended for its waste, which no honest neighbor causes.
+const WASTE_BACKOFF: Duration = Duration::from_secs(86_400);
 /// The long-term rate at which one neighbor may supply edits that this peer refuses.
 const REFUSED_BYTES_PER_SECOND: u64 = 100;
 /// The burst and the long-term rate of one link's pulls that yield no winner.
@@ -129,7 +131,10 @@ impl LinkSchedule {
         if is_ready && pull.won_count == 0 && !self.empty_pulls.try_take(now, 1.0) {
             delay = delay.max(self.empty_pulls.get_wait(now, 1.0));
         }
-        self.not_before = now + delay.min(MAX_BACKOFF);
+        self.not_before = match result {
+            Err(PullError::TooWasteful) => now + WASTE_BACKOFF,
+            _ => now + delay.min(MAX_BACKOFF),
+        };
 
         let refusal_delay =
             Duration::from_secs(pull.refused_bytes as u64 / REFUSED_BYTES_PER_SECOND);
@@ -189,9 +194,9 @@ impl Peer {
 
     /// Orders neighbors as sources: by readiness, then by trust.
     pub(super) fn rank_partner(&self, link: LinkId) -> (bool, bool) {
-        self.links.get(&link).map_or((false, false), |state| {
-            (state.is_ready(), self.is_trusted(&state.peer))
-        })
+        self.links
+            .get(&link)
+            .map_or((false, false), |state| (state.is_ready(), state.is_trusted))
     }
 
     pub(super) fn is_pulling_from(&self, link: LinkId) -> bool {
@@ -224,7 +229,7 @@ impl Peer {
             (Err(PullError::Deferred), _) => "deferred",
             (Err(_), _) => "failed",
         };
-        self.metrics.add("pulls", outcome, 1);
+        self.metrics.add("sync_pulls", outcome, 1);
         let is_ready = self.is_ready();
         if let Some(state) = self.sync.links.get_mut(&id.link) {
             (state.schedule).record_result(self.now, &pull, &result, is_ready);

@@ -74,6 +74,13 @@ impl Peer {
         }
     }
 
+    /// Keeps the turn of the pull `id` from expiring while this peer's own store is the delay.
+    pub(super) fn renew_turn(&mut self, id: PullId) {
+        if let Some(turn) = self.sync.turn.as_mut().filter(|turn| turn.holder == id) {
+            turn.expires_at = turn.expires_at.max(self.now + INITIAL_DURATION);
+        }
+    }
+
     /// Frees the turn if the pull `id` holds it.
     pub(super) fn release_turn(&mut self, id: PullId) {
         if self.sync.turn.take_if(|turn| turn.holder == id).is_some() {

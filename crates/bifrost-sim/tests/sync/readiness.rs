@@ -83,3 +83,21 @@ fn peer_with_a_full_disk_stays_syncing_until_the_fetched_winners_are_durable() {
     simulation.set_disk_full(4, false);
     assert_current_when_ready(&mut simulation, 4, seconds(20), &edits);
 }
+
+#[test]
+fn three_stale_members_do_not_confirm_a_peer_that_has_reached_a_current_one() {
+    for seed in 0..8 {
+        let mut simulation = start_community(Blueprint::with_members(seed, 5).with_catalog(100));
+        simulation.wipe(4);
+        simulation.set_filter(|envelope, message| {
+            !matches!(message, Message::Sync(_))
+                || [envelope.source, envelope.destination].contains(&4)
+        });
+        let edits = sign_successors(&simulation, 0, 0, 0..3000);
+        let holder = seed as usize % 4;
+        write_winners(&simulation, holder, &edits);
+        simulation.set_bandwidth(holder, 500_000);
+        simulation.start(4);
+        assert_current_when_ready(&mut simulation, 4, seconds(60), &edits);
+    }
+}
