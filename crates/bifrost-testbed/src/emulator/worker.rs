@@ -53,6 +53,8 @@ pub(super) struct Worker {
     next_sequence_number: u64,
     /// The kernel's cumulative drop counter of each socket, the tunnel last.
     kernel_drop_counts: Vec<u32>,
+    /// The arrival time of each socket's latest packet.
+    last_arrivals: Vec<Instant>,
     control_buffer: Vec<u8>,
 }
 
@@ -83,6 +85,7 @@ impl Worker {
             queue: BTreeMap::new(),
             next_sequence_number: 0,
             kernel_drop_counts: vec![0; socket_count],
+            last_arrivals: vec![Instant::now(); socket_count],
             control_buffer: nix::cmsg_space!(nix::sys::time::TimeSpec, u32),
         })
     }
@@ -151,9 +154,13 @@ impl Worker {
         if new_drop_count > 0 {
             self.lock_statistics().overflow_count += u64::from(new_drop_count);
         }
+        // The two clocks are read at different moments, which must not reorder the packets of a burst:
+        // QUIC takes reordering for loss.
         let arrival = now
             .checked_sub(unix_now.saturating_sub(unix_arrival))
-            .unwrap_or(now);
+            .unwrap_or(now)
+            .max(self.last_arrivals[token]);
+        self.last_arrivals[token] = arrival;
         let peer_count = self.network.sockets.len();
         if token == peer_count {
             self.handle_tunnel_frame(&buffer[..length], arrival, unix_arrival);
