@@ -1,0 +1,117 @@
+//! Real processes under every kind of fault keep all five promises.
+
+use std::time::Duration;
+
+use bifrost_testbed::replay::{ReplayOptions, replay_trace};
+use bifrost_testbed::report::build_report;
+use bifrost_trace::workload::{WorkloadOptions, generate_trace};
+use bifrost_trace::{Action, Event, StopMode, Trace};
+
+/// Peers 0 to 11 are honest, and 12 and 13 are a ring.
+fn build_trace() -> Trace {
+    let mut trace = generate_trace(&WorkloadOptions {
+        peer_count: 12,
+        online_share: 1.0,
+        outbound_only_share: 0.5,
+        catalog_size: 40,
+        duration_s: 20,
+        sybil_count: 2,
+        spam_per_sybil_per_minute: 60.0,
+        ring_upload_bytes: 200_000_000,
+        ..Default::default()
+    })
+    .unwrap();
+    let stop = |peer, mode| Action::Stop { peer, mode };
+    let partition = |one_way| Action::Partition {
+        sides: vec![(0..14).step_by(2).collect(), (1..14).step_by(2).collect()],
+        one_way,
+    };
+    let faults = [
+        (
+            500,
+            Action::Loss {
+                peer: None,
+                ratio: 0.03,
+            },
+        ),
+        (
+            500,
+            Action::Bandwidth {
+                peer: Some(8),
+                bits_per_second: 256_000,
+            },
+        ),
+        (1000, stop(2, StopMode::Term)),
+        (1000, Action::Snapshot { peer: 2 }),
+        (
+            1000,
+            Action::ClockSkew {
+                peer: 2,
+                offset_ms: 120 * 86_400_000,
+            },
+        ),
+        (1500, Action::Start { peer: 2 }),
+        (2000, stop(0, StopMode::Kill)),
+        (3000, Action::Pause { peer: 3 }),
+        (3000, Action::DiskFull { peer: 4 }),
+        (5000, stop(5, StopMode::Wipe)),
+        (6000, Action::Start { peer: 5 }),
+        (6000, stop(2, StopMode::Kill)),
+        (6000, Action::Restore { peer: 2 }),
+        (
+            6000,
+            Action::ClockSkew {
+                peer: 2,
+                offset_ms: 0,
+            },
+        ),
+        (7000, Action::Start { peer: 2 }),
+        (8000, Action::DiskFree { peer: 4 }),
+        (9000, Action::Start { peer: 0 }),
+        (10_000, partition(false)),
+        (12_000, stop(6, StopMode::Kill)),
+        (13_000, Action::Resume { peer: 3 }),
+        (15_000, partition(true)),
+        (18_000, Action::Heal),
+    ];
+    trace
+        .events
+        .extend(faults.map(|(t_ms, action)| Event { t_ms, action }));
+    trace.events.sort_by_key(|event| event.t_ms);
+    trace
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_under_every_kind_of_fault() {
+    let options = ReplayOptions {
+        warm_up: Duration::from_secs(1),
+        ..ReplayOptions::new(env!("CARGO_BIN_EXE_bifrost"))
+    };
+    let report = build_report(&replay_trace(build_trace(), options).await.unwrap());
+    assert!(
+        report.verdict.violations.is_empty(),
+        "{:#?}",
+        report.verdict.violations
+    );
+    for check in [
+        "saved_edits",
+        "holdings",
+        "version_observations",
+        "altered_records",
+        "control_records_accepted",
+        "ring_views_with_credit",
+        "audited_videos",
+    ] {
+        assert!(
+            report.verdict.check_counts.contains_key(check),
+            "{check} is missing from {report:#?}"
+        );
+    }
+    for operation in ["holding", "reputation"] {
+        assert!(
+            !report.failures.contains_key(operation),
+            "{:#?}",
+            report.failures
+        );
+    }
+}
