@@ -52,6 +52,9 @@ enum Command {
         /// Commits at multiples of this wall-clock interval, so that processes commit together.
         #[arg(long)]
         interval_ms: Option<u64>,
+        /// First writes this many edits in bulk, to reach the steady state of the history budget.
+        #[arg(long, default_value_t = 0)]
+        warm_up_count: u64,
         /// Exits without closing the store.
         #[arg(long)]
         crash: bool,
@@ -87,6 +90,7 @@ fn main() -> Result<()> {
             count,
             uniform,
             interval_ms,
+            warm_up_count,
             crash,
         } => {
             let select_index = || {
@@ -96,6 +100,15 @@ fn main() -> Result<()> {
                     false => (video_count as f64).powf(fraction) as usize - 1,
                 }
             };
+            for number in 0..warm_up_count {
+                let edit = sign_successor(&opened, select_index(), number)?;
+                wait_for_capacity(&opened);
+                opened.store.write(Write::Winner {
+                    edit,
+                    unix_ms: get_unix_ms(),
+                });
+            }
+            opened.handle.flush(TIMEOUT)?;
             run_edits(
                 &mut opened,
                 &durable_sequences,
@@ -147,9 +160,7 @@ fn run_ingest(opened: &mut OpenedStore, video_count: usize, corpus: Option<PathB
     let (started_at, cpu_before) = (Instant::now(), measure_cpu_time());
     let mut staging_time = Duration::ZERO;
     for edit in &edits {
-        while !opened.store.is_accepting_writes() {
-            thread::sleep(Duration::from_millis(1));
-        }
+        wait_for_capacity(opened);
         let staging_started_at = Instant::now();
         ensure!(
             reader.get_winner(edit.key())?.is_none(),
@@ -182,20 +193,11 @@ fn run_edits(
     interval_ms: Option<u64>,
     select_index: impl Fn() -> usize,
 ) -> Result<()> {
-    let reader = opened.store.get_reader();
     let mut latencies = Vec::new();
     let mut written_before = read_process_value("io", "write_bytes")?;
     let mut cpu_before = measure_cpu_time();
     for number in 1..=edit_count {
-        let video = get_video(select_index());
-        let parent = reader
-            .get_winner(video.compute_key())?
-            .context("a video is missing")?;
-        let body = Body {
-            summary: format!("edit {number}"),
-            ..parent.body.clone()
-        };
-        let edit = sign_edit(video, Some(&parent), body);
+        let edit = sign_successor(opened, select_index(), number)?;
         if let Some(interval_ms) = interval_ms {
             thread::sleep(Duration::from_millis(
                 interval_ms - get_unix_ms() % interval_ms,
@@ -351,6 +353,26 @@ fn run_searches(opened: &mut OpenedStore, video_count: usize) -> Result<()> {
         json!({"private_kib": read_process_value("status", "RssAnon")?})
     );
     Ok(())
+}
+
+fn wait_for_capacity(opened: &OpenedStore) {
+    while !opened.store.is_accepting_writes() {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn sign_successor(opened: &OpenedStore, index: usize, number: u64) -> Result<VerifiedEdit> {
+    let video = get_video(index);
+    let parent = opened
+        .store
+        .get_reader()
+        .get_winner(video.compute_key())?
+        .context("a video is missing")?;
+    let body = Body {
+        summary: format!("edit {number}"),
+        ..parent.body.clone()
+    };
+    Ok(sign_edit(video, Some(&parent), body))
 }
 
 fn get_video(index: usize) -> VideoId {

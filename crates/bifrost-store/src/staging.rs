@@ -37,6 +37,7 @@ pub(crate) struct Shared {
 pub(crate) struct StagedWrite {
     pub position: u64,
     pub write: Write,
+    pub memory_bytes: usize,
     /// What this write contributes to [`State::staged_fingerprints`].
     replacement: Option<Replacement>,
 }
@@ -126,10 +127,12 @@ impl State {
         if let Write::Metadata { table, key, value } = &write {
             (self.metadata).insert((*table, key.clone()), (position, value.clone()));
         }
-        self.staged_bytes += estimate_staged_bytes(&write);
+        let memory_bytes = estimate_staged_bytes(&write);
+        self.staged_bytes += memory_bytes;
         self.queue.push_back(StagedWrite {
             position,
             write,
+            memory_bytes,
             replacement,
         });
         self.staged_sequence.0 += 1;
@@ -141,10 +144,11 @@ impl State {
         for StagedWrite {
             position,
             write,
+            memory_bytes,
             replacement,
         } in self.queue.drain(..write_count)
         {
-            self.staged_bytes -= estimate_staged_bytes(&write);
+            self.staged_bytes -= memory_bytes;
             if let Some(replacement) = replacement {
                 self.staged_fingerprints.subtract_replacement(replacement);
             }
@@ -175,7 +179,7 @@ fn get_written_edit(write: &Write) -> Option<&VerifiedEdit> {
     }
 }
 
-pub(crate) fn estimate_staged_bytes(write: &Write) -> usize {
+fn estimate_staged_bytes(write: &Write) -> usize {
     let content_bytes = match (write, get_written_edit(write)) {
         (_, Some(edit)) => {
             let tag_bytes: usize = edit.body.tags.iter().map(|tag| tag.len() + 32).sum();

@@ -17,7 +17,7 @@ use crate::frame::{Frame, shorten_id};
 use crate::index::Key;
 use crate::log::Location;
 use crate::maintenance::run_maintenance;
-use crate::staging::{Shared, StagedWrite, estimate_staged_bytes};
+use crate::staging::{Shared, StagedWrite, State};
 use crate::totals::Replacement;
 
 /// Limit on the staged size of one commit: about 2,000 edits, which amortize its two syncs.
@@ -143,40 +143,60 @@ pub(crate) fn start_threads(
 }
 
 fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
+    let mut prepared = None;
     loop {
         // Work that precedes an append is done before an edit waits for it. The commit reports
         // a failure.
         let _ = shared.engine.lock().appender.prepare_append();
-        let Some(writes) = wait_for_writes(shared) else {
+        let next = prepared
+            .take()
+            .or_else(|| wait_for_writes(shared).map(prepare_commit));
+        let Some((writes, mut frames)) = next else {
             return;
         };
-        let started_at = Instant::now();
-        let mut frames = build_frames(&writes);
-        while let Err(error) = commit_frames(shared, &writes, &mut frames) {
-            let mut state = shared.state.lock();
-            if state.is_closing {
-                return;
+        // With a backlog, the next commit is compressed while this one waits for the disk.
+        let next_writes = select_writes(shared, &shared.state.lock(), writes.len());
+        let is_durable = thread::scope(|scope| {
+            let preparation = (next_writes.len() >= MIN_WRITES_PER_THREAD).then(|| {
+                thread::Builder::new().spawn_scoped(scope, || prepare_commit(next_writes))
+            });
+            let sequence = commit_until_durable(shared, &writes, &mut frames);
+            if let Some(sequence) = sequence {
+                on_durable(sequence);
             }
-            state.metrics.write_error_count += 1;
-            if (state.metrics.write_error.replace(error.to_string())).is_none() {
-                tracing::warn!(%error, "cannot write to the store; retrying");
-            }
-            (shared.write_staged).wait_while_for(
-                &mut state,
-                |state| !state.is_closing,
-                RETRY_INTERVAL,
-            );
+            shared.write_finished.notify_all();
+            prepared = preparation.and_then(|thread| thread.ok()?.join().ok());
+            sequence.is_some()
+        });
+        if !is_durable || shared.state.lock().is_closing {
+            return;
         }
-        let mut state = shared.state.lock();
-        state.metrics.write_error = None;
-        state.metrics.commit_count += 1;
-        state.metrics.commit_duration_us += started_at.elapsed().as_micros() as u64;
-        state.metrics.durable_write_count += writes.len() as u64;
-        let sequence = state.durable_sequence;
-        drop(state);
-        on_durable(sequence);
-        shared.write_finished.notify_all();
     }
+}
+
+/// Returns the sequence of the last of `writes`, or `None` if the store closes first.
+fn commit_until_durable(
+    shared: &Shared,
+    writes: &[StagedWrite],
+    frames: &mut [Option<Frame>],
+) -> Option<WriteSequence> {
+    let started_at = Instant::now();
+    while let Err(error) = commit_frames(shared, writes, frames) {
+        let mut state = shared.state.lock();
+        if state.is_closing {
+            return None;
+        }
+        state.metrics.write_error_count += 1;
+        if (state.metrics.write_error.replace(error.to_string())).is_none() {
+            tracing::warn!(%error, "cannot write to the store; retrying");
+        }
+        (shared.write_staged).wait_while_for(&mut state, |state| !state.is_closing, RETRY_INTERVAL);
+    }
+    let mut state = shared.state.lock();
+    state.metrics.write_error = None;
+    state.metrics.commit_count += 1;
+    state.metrics.commit_duration_us += started_at.elapsed().as_micros() as u64;
+    Some(state.durable_sequence)
 }
 
 /// Returns the writes of the next commit, or `None` once the store closes.
@@ -185,21 +205,28 @@ fn wait_for_writes(shared: &Shared) -> Option<Vec<StagedWrite>> {
     (shared.write_staged).wait_while(&mut state, |state| {
         state.queue.is_empty() && !state.is_closing
     });
+    (!state.is_closing).then(|| select_writes(shared, &state, 0))
+}
+
+/// Returns as many writes from `first_index` of the queue as fit in one commit.
+fn select_writes(shared: &Shared, state: &State, first_index: usize) -> Vec<StagedWrite> {
     let mut remaining_bytes = MAX_COMMIT_BYTES.min(shared.options.get_segment_bytes());
     let fits_in_commit = |staged: &&StagedWrite| {
         let has_space = remaining_bytes > 0;
-        remaining_bytes =
-            remaining_bytes.saturating_sub(estimate_staged_bytes(&staged.write) as u64);
+        remaining_bytes = remaining_bytes.saturating_sub(staged.memory_bytes as u64);
         has_space
     };
-    (!state.is_closing).then(|| {
-        state
-            .queue
-            .iter()
-            .take_while(fits_in_commit)
-            .cloned()
-            .collect()
-    })
+    state
+        .queue
+        .range(first_index..)
+        .take_while(fits_in_commit)
+        .cloned()
+        .collect()
+}
+
+fn prepare_commit(writes: Vec<StagedWrite>) -> (Vec<StagedWrite>, Vec<Option<Frame>>) {
+    let frames = build_frames(&writes);
+    (writes, frames)
 }
 
 /// Compresses `writes`, on several threads if there are many.
@@ -263,6 +290,7 @@ fn commit_frames(
         state.durable_fingerprints.add_replacement(replacement);
     }
     state.release_writes(writes.len());
+    state.metrics.durable_write_count += writes.len() as u64;
     state.update_totals(&engine, &shared.options);
     state.needs_maintenance |= needs_checkpoint;
     if state.needs_maintenance {
