@@ -185,6 +185,7 @@ impl Document {
     }
 }
 
+/// The tier is not the seed, because XXH3 gives short terms equal hashes under nearby seeds.
 fn hash_term(tier: usize, term: &str) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(term.as_bytes(), tier as u64) & !FREQUENCY_MASK
+    (xxhash_rust::xxh3::xxh3_64(term.as_bytes()) << 2 | tier as u64) << FREQUENCY_MASK.count_ones()
 }

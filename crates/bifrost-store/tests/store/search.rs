@@ -135,6 +135,19 @@ fn small_catalog_is_searched_without_an_index_on_disk() {
 }
 
 #[test]
+fn word_in_one_tier_is_not_confused_with_a_similar_word_in_another() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let words = Vec::from_iter(('a'..='z').map(|letter| format!("bu{letter}")));
+    let make_video = |(number, word): (u32, &String)| (number, make_body(word, word, word));
+    write_bodies(&mut opened, (0..).zip(&words).map(make_video));
+    for word in &words {
+        let page = opened.reader.search(word, 0, 1, TIMEOUT).unwrap();
+        assert_eq!((page.winners.len(), page.next_offset), (1, None), "{word}");
+    }
+}
+
+#[test]
 fn large_catalog_is_indexed_on_the_first_search_and_stays_current() {
     let directory = tempfile::tempdir().unwrap();
     let mut opened = create_large_store(directory.path());
