@@ -119,11 +119,9 @@ impl Peer {
     /// Adds `message` to the next datagram on `link`, at the latest the next heartbeat.
     /// It causes no packet of its own, which saves about 50 bytes.
     pub(crate) fn send_deferred(&mut self, link: LinkId, message: impl Into<Message>) {
-        let was_due = self.links_to_flush.contains(&link);
+        let due_count = self.links_to_flush.len();
         self.send(link, Channel::Datagram, message);
-        if !was_due {
-            self.links_to_flush.remove(&link);
-        }
+        self.links_to_flush.truncate(due_count);
     }
 
     /// Like [`Self::send`], for an encoded [`Message`] whose bytes count under `kind`.
@@ -156,7 +154,7 @@ impl Peer {
         }
         if let Some(state) = self.links.get_mut(&link) {
             state.datagram.extend_from_slice(bytes);
-            self.links_to_flush.insert(link);
+            self.links_to_flush.push(link);
         }
     }
 

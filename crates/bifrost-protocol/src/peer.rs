@@ -1,6 +1,6 @@
 //! The state of one peer, and the dispatch of inputs to its modules.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,7 +49,8 @@ pub struct Peer {
     pub(crate) unix_ms: u64,
     pub(crate) started_at: Instant,
     pub(crate) links: BTreeMap<LinkId, Link>,
-    pub(crate) links_to_flush: BTreeSet<LinkId>,
+    /// Links with a datagram that is due, in the order of their first message.
+    pub(crate) links_to_flush: Vec<LinkId>,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) metrics: Metrics,
     timers: TimerTable<Timer>,
@@ -124,7 +125,7 @@ impl Peer {
             unix_ms: clock.unix_ms,
             started_at: clock.now,
             links: BTreeMap::new(),
-            links_to_flush: BTreeSet::new(),
+            links_to_flush: Vec::new(),
             outputs: VecDeque::new(),
             metrics: Metrics::default(),
             timers: TimerTable::new(),
@@ -197,7 +198,7 @@ impl Peer {
     /// Returns the next action for the driver.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.run_durable_continuations();
-        while let Some(link) = self.links_to_flush.pop_first() {
+        for link in std::mem::take(&mut self.links_to_flush) {
             self.flush_datagram(link);
         }
         self.outputs.pop_front()

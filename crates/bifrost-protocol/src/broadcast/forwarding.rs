@@ -1,5 +1,6 @@
 //! Receiving an edit, and sending it on along its stripe.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use bifrost_record::{VerifiedEdit, encode};
@@ -265,6 +266,11 @@ impl Peer {
             self.links
                 .get(link)
                 .is_some_and(|state| state.is_responsive)
+        });
+        // Each packet takes some microseconds to send, so the longest paths go first.
+        children.sort_by_key(|link| {
+            let state = &self.links[link];
+            Reverse((state.is_trusted, state.round_trip))
         });
         self.send_edit(tag, children, |edit| BroadcastMessage::Push {
             stripe: stripe as u8,

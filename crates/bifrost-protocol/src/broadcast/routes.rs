@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::{STRIPE_COUNT, list_stripes};
+use crate::link::Link;
 use crate::{Instant, LinkId, Peer};
 
 /// The time that a peer takes to verify and forward an edit.
@@ -308,15 +309,28 @@ impl Peer {
         let live_stripes =
             (0..STRIPE_COUNT).filter(|index| self.broadcast.stripes[*index].route.generation != 0);
         let live_mask = live_stripes.fold(0u64, |mask, index| mask | 1 << index);
-        let neighbors = self.broadcast.neighbors.values();
-        let child_count: u32 = neighbors
-            .map(|neighbor| (neighbor.routes.subscriptions & live_mask).count_ones())
-            .sum();
-        let load = child_count as f32
-            / live_mask.count_ones().max(1) as f32
-            / self.config.broadcast.target_copy_count;
-
-        let target_cost_ms = (7.0 * load + 20.0 * (load - 1.0).max(0.0)).min(100.0);
+        let compute_load = |is_counted: fn(&Link) -> bool| {
+            let neighbors = self
+                .broadcast
+                .neighbors
+                .iter()
+                .filter(|(link, _)| self.links.get(link).is_some_and(is_counted));
+            let child_count: u32 = neighbors
+                .map(|(_, neighbor)| (neighbor.routes.subscriptions & live_mask).count_ones())
+                .sum();
+            child_count as f32
+                / live_mask.count_ones().max(1) as f32
+                / self.config.broadcast.target_copy_count
+        };
+        // A crowd of untrusted subscribers must not push trusted ones onto longer paths.
+        let excess_load = (compute_load(|link| link.is_trusted) - 0.9).max(0.0);
+        let queue_cost_ms = if self.broadcast.queue.is_empty() {
+            0.0
+        } else {
+            30.0
+        };
+        let target_cost_ms =
+            (7.0 * compute_load(|_| true).min(1.2) + 20.0 * excess_load + queue_cost_ms).min(100.0);
         let difference = target_cost_ms - f32::from(self.broadcast.relay_cost_ms);
         if difference.abs() >= 1.0 {
             self.broadcast.relay_cost_ms = self

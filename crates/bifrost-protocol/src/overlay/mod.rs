@@ -51,7 +51,7 @@ impl Default for OverlayConfig {
             outbound_only_near_link_count: 4,
             random_link_count: 6,
             outbound_only_random_link_count: 2,
-            max_inbound_link_count: 48,
+            max_inbound_link_count: 56,
             heartbeat_interval_ms: 6000,
         }
     }
@@ -103,6 +103,7 @@ pub(crate) enum OverlayTimer {
 
 #[derive(Default)]
 pub(crate) struct OverlayState {
+    probe_budget: selection::ProbeBudget,
     book: AddressBook,
     dials: BTreeMap<SocketAddr, selection::Dial>,
     banned_until: BTreeMap<PeerId, Instant>,

@@ -9,6 +9,7 @@ use rand::{Rng, RngExt};
 use super::OverlayTimer;
 use super::address_book::Entry;
 use crate::link::Link;
+use crate::token_bucket::TokenBucket;
 use crate::{Instant, LinkId, Output, Peer};
 
 const SELECTION_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,6 +26,10 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_DIAL_COUNT: usize = 32;
 /// Mean time between replacements of a random link, which keep the overlay mixed.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(600);
+/// A guest leaves this many slots free, so that it is not displaced by the next member.
+const GUEST_SLOT_MARGIN: u8 = 4;
+/// A peer that has this many usable trusted links looks for the rest only now and then.
+const SUFFICIENT_LINK_COUNT: usize = 3;
 /// Makes any trusted peer a better neighbor than any untrusted one.
 const UNTRUSTED_COST: Duration = Duration::from_secs(10);
 /// A new peer's role table is empty, so it does not hold a neighbor's unknown role against it yet.
@@ -37,6 +42,15 @@ pub(crate) enum LinkPurpose {
     Random,
     /// An inbound link, or one that another module asked for and keeps with `pin_link`.
     Other,
+}
+
+/// Limits the rounds of probes of a peer that has enough links to work, but wants more.
+pub(super) struct ProbeBudget(TokenBucket);
+
+impl Default for ProbeBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(1.0 / 15.0, 8.0))
+    }
 }
 
 pub(super) struct Dial {
@@ -182,10 +196,12 @@ impl Peer {
 
     fn get_link_target(&self, purpose: LinkPurpose) -> usize {
         let config = &self.config.overlay;
+        // A guest relays nothing, so further links would only use up members' slots.
+        let is_relay = self.accepts_inbound() && self.roles.is_member(&self.peer_id());
         match purpose {
-            LinkPurpose::Near if self.accepts_inbound() => config.near_link_count,
+            LinkPurpose::Near if is_relay => config.near_link_count,
             LinkPurpose::Near => config.outbound_only_near_link_count,
-            LinkPurpose::Random if self.accepts_inbound() => config.random_link_count,
+            LinkPurpose::Random if is_relay => config.random_link_count,
             LinkPurpose::Random => config.outbound_only_random_link_count,
             LinkPurpose::Other => 0,
         }
@@ -262,7 +278,7 @@ impl Peer {
             let occupied_count = if is_member {
                 load.trusted_inbound_count
             } else {
-                load.inbound_count
+                load.inbound_count.saturating_add(GUEST_SLOT_MARGIN)
             };
             let has_slot = usize::from(occupied_count) < self.config.overlay.max_inbound_link_count;
             let is_available = entry.backoff_until <= self.now && !self.is_connected(*address);
@@ -351,6 +367,17 @@ impl Peer {
     fn probe_for_missing_links(&mut self) -> bool {
         let missing_count = self.count_missing_links();
         if missing_count == 0 || self.is_probe_round_open() {
+            return false;
+        }
+        let trusted_count = self
+            .links
+            .values()
+            .filter(|link| link.is_trusted && link.is_usable())
+            .count();
+        if self.is_ready()
+            && trusted_count >= SUFFICIENT_LINK_COUNT
+            && !self.overlay.probe_budget.0.try_take(self.now, 1.0)
+        {
             return false;
         }
         let is_isolated = !self.links.values().any(Link::is_usable);

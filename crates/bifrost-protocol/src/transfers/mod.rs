@@ -250,7 +250,7 @@ impl Peer {
             TransfersTimer::Flush => {
                 for (link, state) in &mut self.transfers.links {
                     if std::mem::take(&mut state.has_urgent_message) {
-                        self.links_to_flush.insert(*link);
+                        self.links_to_flush.push(*link);
                     }
                 }
             }
