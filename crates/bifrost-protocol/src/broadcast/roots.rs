@@ -41,6 +41,17 @@ impl Peer {
             .collect()
     }
 
+    /// Returns whether this peer is the root of a stripe.
+    pub(crate) fn is_root(&self) -> bool {
+        self.find_own_stripe().is_some()
+    }
+
+    /// Returns whether the neighbor on `link` says that it is the root of a stripe.
+    pub(crate) fn is_root_link(&self, link: LinkId) -> bool {
+        let neighbor = self.broadcast.neighbors.get(&link);
+        neighbor.is_some_and(|neighbor| neighbor.routes.offers.iter().any(Route::starts_here))
+    }
+
     pub(super) fn maintain_root(&mut self) {
         match self.find_own_stripe() {
             Some(index) if !self.can_be_root() => self.retire_stripe(index),
@@ -107,8 +118,7 @@ impl Peer {
         };
         let is_rooted_there = |index: &usize| {
             let offer = neighbor.routes.offers[*index];
-            offer.generation != 0
-                && offer.delay_ms == 0
+            offer.starts_here()
                 && offer.generation == self.broadcast.stripes[*index].route.generation
         };
         if let Some(index) = (0..STRIPE_COUNT).find(is_rooted_there) {

@@ -113,9 +113,16 @@ impl NeighborRoutes {
     }
 }
 
+impl Route {
+    /// Returns whether the peer that has this route is the root.
+    pub(super) fn starts_here(&self) -> bool {
+        self.generation != 0 && self.delay_ms == 0
+    }
+}
+
 impl Stripe {
     pub fn is_root(&self) -> bool {
-        self.route.generation != 0 && self.route.delay_ms == 0
+        self.route.starts_here()
     }
 }
 

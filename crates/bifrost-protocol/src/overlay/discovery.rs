@@ -29,7 +29,7 @@ const MAX_REACHABILITY_INTERVAL: Duration = Duration::from_secs(300);
 pub enum Probe {
     Ping {
         nonce: [u8; 4],
-        community_prefix: [u8; 5],
+        community_prefix: [u8; 6],
     },
     Pong {
         nonce: [u8; 4],
@@ -41,6 +41,7 @@ pub enum Probe {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PeerLoad {
     pub is_member: bool,
+    pub is_root: bool,
     pub inbound_count: u8,
     pub trusted_inbound_count: u8,
     /// Seconds since the start, little-endian, saturating.
@@ -203,6 +204,7 @@ impl Peer {
         let saturate = |count: usize| u8::try_from(count).unwrap_or(u8::MAX);
         PeerLoad {
             is_member: self.roles.is_member(&self.peer_id()),
+            is_root: self.is_root(),
             inbound_count: saturate(inbound_links().count()),
             trusted_inbound_count: saturate(inbound_links().filter(|link| link.is_trusted).count()),
             uptime_seconds: u16::try_from((self.now - self.started_at).as_secs())
@@ -262,15 +264,19 @@ impl Peer {
         else {
             return;
         };
-        self.overlay.discovery.sampled_link = Some(link);
-        self.send(link, Channel::Datagram, OverlayMessage::SampleRequest);
+        self.request_sample_from(link);
         let interval = ((self.now - self.started_at) / 3)
             .clamp(Duration::from_millis(400), MAX_SAMPLING_INTERVAL);
         self.advance_overlay_timer(OverlayTimer::Sampling, interval);
     }
 
+    pub(super) fn request_sample_from(&mut self, link: LinkId) {
+        self.overlay.discovery.sampled_link = Some(link);
+        self.send(link, Channel::Datagram, OverlayMessage::SampleRequest);
+    }
+
     /// Lists the usable links to trusted neighbors or, if there are none, all usable links.
-    fn list_preferred_links(&self) -> Vec<LinkId> {
+    pub(super) fn list_preferred_links(&self) -> Vec<LinkId> {
         let usable_links = self.links.iter().filter(|(_, link)| link.is_usable());
         let (trusted, untrusted): (Vec<_>, Vec<_>) =
             usable_links.partition(|(_, link)| link.is_trusted);
@@ -282,7 +288,7 @@ impl Peer {
         links.into_iter().map(|(id, _)| *id).collect()
     }
 
-    /// Answers with near and random neighbors in equal parts. Untrusted ones, and those not known
+    /// Answers with near neighbors, roots first, and as many random ones. Untrusted ones, and those not known
     /// to be reachable, only fill a sample that would otherwise be short.
     pub(super) fn send_sample(&mut self, link: LinkId) {
         let mut neighbors: Vec<_> = self
@@ -303,7 +309,18 @@ impl Peer {
             .map(|(_, round_trip, _)| *round_trip)
             .min()
             .unwrap_or_default();
-        neighbors.sort_by_key(|(rank, round_trip, _)| (*rank, *round_trip > nearest * 2));
+        let root_links = self
+            .links
+            .iter()
+            .filter(|(link, _)| self.is_root_link(**link));
+        let root_addresses: Vec<_> = root_links.map(|(_, state)| state.address).collect();
+        neighbors.sort_by_key(|(rank, round_trip, address)| {
+            (
+                *rank,
+                *round_trip > nearest * 2,
+                !root_addresses.contains(address),
+            )
+        });
         let rest_start = neighbors.len().min(SAMPLE_SIZE / 2);
         neighbors[rest_start..].shuffle(&mut self.rng);
         neighbors[rest_start..].sort_by_key(|(rank, ..)| *rank);

@@ -38,6 +38,8 @@ pub struct OverlayConfig {
     pub random_link_count: usize,
     /// The same, for a peer that accepts none.
     pub outbound_only_random_link_count: usize,
+    /// The same, for the root of a stripe, whose links begin every path.
+    pub root_random_link_count: usize,
     /// Inbound links beyond this count are closed after a few seconds.
     pub max_inbound_link_count: usize,
     /// The longest silence towards a neighbor. All peers of a community need the same value.
@@ -51,6 +53,7 @@ impl Default for OverlayConfig {
             outbound_only_near_link_count: 4,
             random_link_count: 6,
             outbound_only_random_link_count: 2,
+            root_random_link_count: 12,
             max_inbound_link_count: 56,
             heartbeat_interval_ms: 6000,
         }
@@ -103,7 +106,7 @@ pub(crate) enum OverlayTimer {
 
 #[derive(Default)]
 pub(crate) struct OverlayState {
-    probe_budget: selection::ProbeBudget,
+    budgets: selection::SearchBudgets,
     book: AddressBook,
     dials: BTreeMap<SocketAddr, selection::Dial>,
     banned_until: BTreeMap<PeerId, Instant>,

@@ -40,16 +40,24 @@ const ROLE_GRACE: Duration = Duration::from_secs(3);
 pub(crate) enum LinkPurpose {
     Near,
     Random,
+    /// To a near root, which saves this peer's edits a hop.
+    Root,
     /// An inbound link, or one that another module asked for and keeps with `pin_link`.
     Other,
 }
 
-/// Limits the rounds of probes of a peer that has enough links to work, but wants more.
-pub(super) struct ProbeBudget(TokenBucket);
+/// Limits on the search of a peer that has enough links to work, but could use better ones.
+pub(super) struct SearchBudgets {
+    probe_rounds: TokenBucket,
+    root_samples: TokenBucket,
+}
 
-impl Default for ProbeBudget {
+impl Default for SearchBudgets {
     fn default() -> Self {
-        Self(TokenBucket::new(1.0 / 15.0, 8.0))
+        Self {
+            probe_rounds: TokenBucket::new(1.0 / 15.0, 8.0),
+            root_samples: TokenBucket::new(1.0 / 120.0, 5.0),
+        }
     }
 }
 
@@ -63,6 +71,7 @@ struct Candidate {
     address: SocketAddr,
     round_trip: Duration,
     is_trusted: bool,
+    is_root: bool,
     inbound_count: u8,
 }
 
@@ -121,6 +130,7 @@ impl Peer {
         self.send_status_to_all();
         self.dial_near_candidates();
         self.dial_random_candidates();
+        self.seek_root_link();
         self.retire_surplus_outbound_links();
         self.retire_surplus_inbound_links();
         let has_probed = self.probe_for_missing_links();
@@ -160,7 +170,10 @@ impl Peer {
         let could_be_nearer = entry
             .round_trip
             .is_none_or(|time| self.is_better_than_near_links(time));
+        let could_be_root =
+            entry.round_trip <= Some(self.get_near_limit()) && self.needs_root_link();
         let is_useful = could_be_nearer
+            || could_be_root
             || self.count_missing_links() > 0
             || self.now >= self.overlay.rotation_at;
         if is_useful && !is_probed_recently && !self.is_connected(address) {
@@ -201,6 +214,8 @@ impl Peer {
         match purpose {
             LinkPurpose::Near if is_relay => config.near_link_count,
             LinkPurpose::Near => config.outbound_only_near_link_count,
+            LinkPurpose::Root => 1,
+            LinkPurpose::Random if self.is_root() => config.root_random_link_count,
             LinkPurpose::Random if is_relay => config.random_link_count,
             LinkPurpose::Random => config.outbound_only_random_link_count,
             LinkPurpose::Other => 0,
@@ -288,6 +303,7 @@ impl Peer {
                 is_trusted: entry
                     .peer
                     .map_or(load.is_member, |peer| self.is_trusted(&peer)),
+                is_root: load.is_root,
                 inbound_count: load.inbound_count,
             })
         };
@@ -332,12 +348,7 @@ impl Peer {
             self.advance_overlay_timer(OverlayTimer::Selection, PROBE_ROUND_DURATION);
             return;
         }
-        let near_links = self.list_outbound_links(LinkPurpose::Near);
-        let near_limit = near_links
-            .map(|(_, link)| link.round_trip)
-            .min()
-            .unwrap_or_default()
-            * 2;
+        let near_limit = self.get_near_limit();
         let mut candidates = self.list_candidates();
         candidates.sort_by_cached_key(|candidate| {
             let load_rank = u32::from(candidate.inbound_count) + self.rng.random_range(0..16);
@@ -354,6 +365,50 @@ impl Peer {
             } else if candidate.is_trusted && self.now >= self.overlay.rotation_at {
                 self.schedule_rotation();
                 self.dial_for(candidate.address, LinkPurpose::Random);
+            }
+        }
+    }
+
+    /// Returns the longest round trip that counts as near.
+    fn get_near_limit(&self) -> Duration {
+        self.links
+            .values()
+            .map(|link| link.round_trip)
+            .min()
+            .unwrap_or_default()
+            * 2
+            + Duration::from_millis(5)
+    }
+
+    fn needs_root_link(&self) -> bool {
+        let near_limit = self.get_near_limit();
+        let is_near_root = |(id, link): (&LinkId, &Link)| {
+            link.round_trip <= near_limit && link.is_usable() && self.is_root_link(*id)
+        };
+        self.is_ready()
+            && !self.is_root()
+            && self.count_dials(LinkPurpose::Root) == 0
+            && !self.links.iter().any(is_near_root)
+    }
+
+    /// Dials a near root, or asks the neighbor that is nearest to one for its address. In a large
+    /// community the roots have no free slots, and the attempts become rare.
+    fn seek_root_link(&mut self) {
+        if !self.needs_root_link() {
+            return;
+        }
+        let near_limit = self.get_near_limit();
+        let roots = self.list_candidates().into_iter().filter(|candidate| {
+            candidate.is_root && candidate.is_trusted && candidate.round_trip <= near_limit
+        });
+        if let Some(root) = roots.min_by_key(Candidate::get_near_cost) {
+            self.dial_for(root.address, LinkPurpose::Root);
+        } else if !self.is_probe_round_open()
+            && self.overlay.budgets.root_samples.try_take(self.now, 1.0)
+        {
+            let links = self.list_preferred_links().into_iter();
+            if let Some(link) = links.min_by_key(|link| self.estimate_publishing_delay(*link)) {
+                self.request_sample_from(link);
             }
         }
     }
@@ -376,7 +431,7 @@ impl Peer {
             .count();
         if self.is_ready()
             && trusted_count >= SUFFICIENT_LINK_COUNT
-            && !self.overlay.probe_budget.0.try_take(self.now, 1.0)
+            && !self.overlay.budgets.probe_rounds.try_take(self.now, 1.0)
         {
             return false;
         }
@@ -445,7 +500,12 @@ impl Peer {
     }
 
     fn retire_surplus_outbound_links(&mut self) {
-        for purpose in [LinkPurpose::Near, LinkPurpose::Random, LinkPurpose::Other] {
+        for purpose in [
+            LinkPurpose::Near,
+            LinkPurpose::Random,
+            LinkPurpose::Root,
+            LinkPurpose::Other,
+        ] {
             let mut links: Vec<_> = self.list_outbound_links(purpose).collect();
             match purpose {
                 LinkPurpose::Near => links.sort_by_key(|(_, link)| self.get_near_link_cost(link)),
