@@ -182,6 +182,15 @@ impl Peer {
         self.send_route_update(link, true);
     }
 
+    pub(super) fn send_urgent_route_updates(&mut self) {
+        if self.broadcast.urgent_budget.try_take(self.now, 1.0) {
+            self.send_route_updates(false);
+        } else {
+            let wait = self.broadcast.urgent_budget.get_wait(self.now, 1.0);
+            self.advance_broadcast_timer(BroadcastTimer::UrgentRoutes, wait);
+        }
+    }
+
     pub(super) fn send_route_updates(&mut self, includes_deferred: bool) {
         let neighbors = self.broadcast.neighbors.iter();
         let links: Vec<_> = neighbors
@@ -364,7 +373,7 @@ impl Peer {
             self.send(link, Channel::Datagram, BroadcastMessage::RoutesRequest);
         }
         if changed != 0 {
-            self.select_parents(changed);
+            self.select_parents(changed, false);
         }
         Ok(())
     }

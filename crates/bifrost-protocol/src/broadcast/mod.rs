@@ -100,6 +100,7 @@ pub enum BroadcastMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum BroadcastTimer {
     Maintenance,
+    Detour,
     UrgentRoutes,
     DeferredRoutes,
     Claim,
@@ -127,6 +128,8 @@ pub(crate) struct BroadcastState {
     relay_cost_ms: u8,
     /// Whether this peer offers its routes.
     is_relay: bool,
+    /// Bounds the rounds of urgent route updates, whatever the neighbors send.
+    urgent_budget: TokenBucket,
     recent: recent::RecentEdits,
     forwarding: forwarding::ForwardingState,
     repair: repair::RepairState,
@@ -140,6 +143,7 @@ impl BroadcastState {
             stripes: [routes::Stripe::default(); STRIPE_COUNT],
             relay_cost_ms: 0,
             is_relay: false,
+            urgent_budget: TokenBucket::new(4.0, 24.0),
             recent: recent::RecentEdits::default(),
             forwarding: forwarding::ForwardingState::default(),
             repair: repair::RepairState::default(),
@@ -181,7 +185,7 @@ impl Peer {
     /// Reconsiders every choice that depends on links, roles or readiness.
     pub(crate) fn refresh_broadcast(&mut self) {
         self.broadcast.is_relay = self.is_relay();
-        self.select_parents(u64::MAX);
+        self.select_parents(u64::MAX, false);
         self.select_announcers();
     }
 
@@ -221,12 +225,15 @@ impl Peer {
             BroadcastTimer::Maintenance => {
                 self.broadcast.recent.expire(self.now);
                 self.adjust_relay_cost();
-                self.refresh_broadcast();
+                self.broadcast.is_relay = self.is_relay();
+                self.select_parents(u64::MAX, true);
+                self.select_announcers();
                 self.maintain_root();
                 self.send_route_updates(true);
                 self.advance_broadcast_timer(timer, MAINTENANCE_INTERVAL);
             }
-            BroadcastTimer::UrgentRoutes => self.send_route_updates(false),
+            BroadcastTimer::Detour => self.select_parents(u64::MAX, true),
+            BroadcastTimer::UrgentRoutes => self.send_urgent_route_updates(),
             BroadcastTimer::DeferredRoutes => self.send_route_updates(true),
             BroadcastTimer::Claim => self.claim_stripe(),
             BroadcastTimer::RootTimeout(link) => self.retire_stripe_rooted_at(link),

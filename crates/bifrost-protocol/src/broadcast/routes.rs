@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use rand::Rng;
+use rand::{Rng, RngExt};
 
-use super::{STRIPE_COUNT, list_stripes};
+use super::{BroadcastTimer, STRIPE_COUNT, list_stripes};
 use crate::link::Link;
 use crate::{Instant, LinkId, Peer};
 
@@ -14,6 +14,8 @@ const HOP_COST_US: u32 = 1000;
 const SWITCH_MARGIN_US: u32 = 2500;
 /// A peer that costs nothing to create is a parent only if there is no other.
 const UNTRUSTED_COST_US: u32 = 500_000;
+/// The longest random wait before a detour replaces a lost parent.
+const MAX_DETOUR_DELAY: Duration = Duration::from_millis(100);
 /// A longer route is the result of a loop.
 const MAX_DELAY_MS: u16 = 1500;
 /// A missed delivery is forgiven after this time.
@@ -128,7 +130,11 @@ impl Stripe {
 
 impl Peer {
     /// Chooses the parent, and so the route, of each stripe in `mask`.
-    pub(super) fn select_parents(&mut self, mask: u64) {
+    ///
+    /// A new parent must be nearer to the root than this peer claimed to be, which rules out its own
+    /// descendants. Any other is a detour. Detours are taken only from timers, so that two peers
+    /// cannot keep choosing each other in answer to each other's messages.
+    pub(super) fn select_parents(&mut self, mask: u64, allows_detour: bool) {
         let candidates = self.list_parent_candidates();
         // A peer that has just started finds trees that are most likely old.
         let is_first_table = self
@@ -138,7 +144,14 @@ impl Peer {
             .all(|stripe| stripe.route.generation == 0);
         for index in list_stripes(mask) {
             let stripe = self.broadcast.stripes[index];
-            let best = self.find_best_parent(index, &candidates);
+            let best = self.find_best_parent(index, &candidates, allows_detour);
+            let is_downgrade =
+                best.is_none_or(|(_, route)| route.generation < stripe.route.generation);
+            if !allows_detour && !stripe.is_root() && stripe.route.generation != 0 && is_downgrade {
+                let delay = MAX_DETOUR_DELAY.mul_f64(self.rng.random_range(0.2..1.0));
+                self.advance_broadcast_timer(BroadcastTimer::Detour, delay);
+                continue;
+            }
             let (parent, route) = match best {
                 _ if stripe.is_root()
                     && best
@@ -202,7 +215,12 @@ impl Peer {
             .collect()
     }
 
-    fn find_best_parent(&self, index: usize, candidates: &[Candidate]) -> Option<(LinkId, Route)> {
+    fn find_best_parent(
+        &self,
+        index: usize,
+        candidates: &[Candidate],
+        allows_detour: bool,
+    ) -> Option<(LinkId, Route)> {
         let stripe = &self.broadcast.stripes[index];
         let retired_generation = stripe
             .retired
@@ -220,6 +238,12 @@ impl Peer {
                 || is_child
                 || offer.delay_ms > MAX_DELAY_MS
             {
+                return None;
+            }
+            let is_detour = stripe.parent != Some(candidate.link)
+                && offer.generation == stripe.advertised.generation
+                && offer.delay_ms >= stripe.advertised.delay_ms;
+            if is_detour && !allows_detour {
                 return None;
             }
             let delay_us = u32::from(offer.delay_ms) * 1000 + candidate.delay_us;
@@ -262,8 +286,13 @@ impl Peer {
     ) -> Option<usize> {
         let rank_stripe = |index: usize| {
             let stripe = &self.broadcast.stripes[index];
-            let is_usable = stripe.route.generation != 0
-                && (stripe.is_root() || stripe.parent != excluded_link);
+            let is_usable = stripe.is_root()
+                || stripe.route.generation != 0
+                    && stripe.parent != excluded_link
+                    && stripe
+                        .parent
+                        .and_then(|link| self.links.get(&link))
+                        .is_some_and(|link| link.is_responsive);
             let jitter_ms = self.rng.next_u32() as u16 % ROOT_DELAY_TOLERANCE_MS;
             is_usable.then_some((
                 (

@@ -40,6 +40,9 @@ pub struct OverlayConfig {
     pub outbound_only_random_link_count: usize,
     /// The same, for the root of a stripe, whose links begin every path.
     pub root_random_link_count: usize,
+    /// How many inbound links of a candidate for a random link are outweighed by 100 ms of round
+    /// trip. The farthest regions have no time for a detour, so they need the most direct links.
+    pub far_preference_percent: i32,
     /// Inbound links beyond this count are closed after a few seconds.
     pub max_inbound_link_count: usize,
     /// The longest silence towards a neighbor. All peers of a community need the same value.
@@ -49,12 +52,13 @@ pub struct OverlayConfig {
 impl Default for OverlayConfig {
     fn default() -> Self {
         Self {
-            near_link_count: 6,
-            outbound_only_near_link_count: 4,
+            near_link_count: 8,
+            outbound_only_near_link_count: 6,
             random_link_count: 6,
-            outbound_only_random_link_count: 2,
-            root_random_link_count: 12,
-            max_inbound_link_count: 56,
+            outbound_only_random_link_count: 3,
+            root_random_link_count: 24,
+            far_preference_percent: 50,
+            max_inbound_link_count: 112,
             heartbeat_interval_ms: 6000,
         }
     }

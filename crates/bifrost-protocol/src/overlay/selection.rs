@@ -30,6 +30,8 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(600);
 const GUEST_SLOT_MARGIN: u8 = 4;
 /// A peer that has this many usable trusted links looks for the rest only now and then.
 const SUFFICIENT_LINK_COUNT: usize = 3;
+/// A longer round trip is more likely a slow link than a distant region.
+const MAX_REWARDED_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// Makes any trusted peer a better neighbor than any untrusted one.
 const UNTRUSTED_COST: Duration = Duration::from_secs(10);
 /// A new peer's role table is empty, so it does not hold a neighbor's unknown role against it yet.
@@ -351,7 +353,14 @@ impl Peer {
         let near_limit = self.get_near_limit();
         let mut candidates = self.list_candidates();
         candidates.sort_by_cached_key(|candidate| {
-            let load_rank = u32::from(candidate.inbound_count) + self.rng.random_range(0..16);
+            let distance_bonus = candidate
+                .round_trip
+                .min(MAX_REWARDED_ROUND_TRIP)
+                .as_millis() as i32
+                * self.config.overlay.far_preference_percent
+                / 100;
+            let load_rank =
+                i32::from(candidate.inbound_count) + self.rng.random_range(0..16) - distance_bonus;
             (
                 !candidate.is_trusted,
                 candidate.round_trip < near_limit,
