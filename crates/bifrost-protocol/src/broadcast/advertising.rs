@@ -37,18 +37,18 @@ pub enum RouteEntry {
     Route {
         stripe: u8,
         #[serde(with = "postcard::fixint::le")]
-        generation: u16,
+        generation: u32,
         delay_ms: u16,
     },
     Delay {
         stripe: u8,
         delay_ms: u16,
     },
-    /// The root of this generation is gone.
+    /// The sender has no route, and the roots of all generations up to this one are gone.
     Retired {
         stripe: u8,
         #[serde(with = "postcard::fixint::le")]
-        generation: u16,
+        generation: u32,
     },
     /// The stripes that the sender takes from the receiver, as a bit mask.
     Subscriptions(#[serde(with = "postcard::fixint::le")] u64),
@@ -252,34 +252,24 @@ impl Peer {
                     delay_ms,
                 },
             ) = (index as u8, self.broadcast.stripes[index].advertised);
-            match self.broadcast.stripes[index].retired {
+            match self.broadcast.stripes[index].get_retired_generation(self.now) {
                 _ if changed_generations >> index & 1 == 0 => {
-                    vec![RouteEntry::Delay { stripe, delay_ms }]
+                    RouteEntry::Delay { stripe, delay_ms }
                 }
-                Some((retired, until)) if until > self.now => {
-                    let route = (generation != 0).then_some(RouteEntry::Route {
-                        stripe,
-                        generation,
-                        delay_ms,
-                    });
-                    [RouteEntry::Retired {
-                        stripe,
-                        generation: retired,
-                    }]
-                    .into_iter()
-                    .chain(route)
-                    .collect()
-                }
-                _ => vec![RouteEntry::Route {
+                retired if generation == 0 && retired != 0 => RouteEntry::Retired {
+                    stripe,
+                    generation: retired,
+                },
+                _ => RouteEntry::Route {
                     stripe,
                     generation,
                     delay_ms,
-                }],
+                },
             }
         };
         let mut entries: Vec<_> =
             list_stripes(changed_generations | std::mem::take(&mut state.changed_delays))
-                .flat_map(describe_stripe)
+                .map(describe_stripe)
                 .collect();
         if std::mem::replace(&mut state.sent_subscriptions, state.subscriptions)
             != state.subscriptions
@@ -361,12 +351,14 @@ impl Peer {
             routes.apply_relay_cost(u64::MAX);
         }
         for (index, generation) in retired {
-            let stripe = &self.broadcast.stripes[index];
-            if generation != 0
-                && stripe.route.generation == generation
-                && (is_trusted || stripe.parent == Some(link))
-            {
-                self.retire_stripe(index);
+            let stripe = &mut self.broadcast.stripes[index];
+            let is_believed =
+                is_trusted || stripe.parent == Some(link) && stripe.route.generation == generation;
+            if is_believed && generation > stripe.get_retired_generation(self.now) {
+                stripe.retire_up_to(generation, self.now);
+                if (1..=generation).contains(&stripe.route.generation) {
+                    self.retire_stripe(index);
+                }
             }
         }
         if needs_whole_state {

@@ -10,8 +10,8 @@ use super::{BroadcastTimer, Route, STRIPE_COUNT};
 use crate::peer::Timer;
 use crate::{LinkId, Peer};
 
-/// Longer than any neighbor keeps offering a route of a retired generation.
-const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
+/// Two simultaneous claims have equal generations once in this many times.
+const MAX_GENERATION_STEP: u32 = 1 << 16;
 /// How long a root may stay unresponsive before its stripe is retired.
 const ROOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait before a claim, per millisecond of delay from the former root. Its neighbors claim
@@ -78,7 +78,11 @@ impl Peer {
         }
         if let Some(index) = self.list_vacant_stripes().into_iter().choose(&mut self.rng) {
             self.metrics.add("routes", "root_claimed", 1);
-            let generation = self.rng.random_range(1..=u16::MAX);
+            let retired_generation = self.broadcast.stripes[index].get_retired_generation(self.now);
+            let step = self.rng.random_range(2..=MAX_GENERATION_STEP);
+            let Some(generation) = retired_generation.checked_add(step) else {
+                return;
+            };
             self.set_route(
                 index,
                 None,
@@ -129,7 +133,7 @@ impl Peer {
     /// Drops the current generation of a stripe, and tells the neighbors to do the same.
     pub(super) fn retire_stripe(&mut self, index: usize) {
         let stripe = &mut self.broadcast.stripes[index];
-        stripe.retired = Some((stripe.route.generation, self.now + RETIREMENT_DURATION));
+        stripe.retire_up_to(stripe.route.generation, self.now);
         let parent = stripe.parent.filter(|link| self.links.contains_key(link));
         self.set_route(index, parent, Route::default());
     }

@@ -16,8 +16,10 @@ const SWITCH_MARGIN_US: u32 = 2500;
 const UNTRUSTED_COST_US: u32 = 500_000;
 /// The longest random wait before a detour replaces a lost parent.
 const MAX_DETOUR_DELAY: Duration = Duration::from_millis(100);
+/// Longer than any neighbor keeps offering a route of a retired generation.
+const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 /// A longer route is the result of a loop.
-const MAX_DELAY_MS: u16 = 1500;
+const MAX_DELAY_MS: u16 = 1000;
 /// A missed delivery is forgiven after this time.
 const STRIKE_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_STRIKE_COUNT: u32 = 6;
@@ -33,9 +35,9 @@ const ROOT_DELAY_TOLERANCE_MS: u16 = 3;
 /// A way to the root of a stripe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Route {
-    /// A random number that the root chose. Of two roots of one stripe, the higher one stays.
+    /// A random number that the root chose, above those of its predecessors. The highest one stays.
     /// Zero means that there is no route.
-    pub generation: u16,
+    pub generation: u32,
     /// The one-way delay from the root.
     pub delay_ms: u16,
 }
@@ -49,8 +51,11 @@ pub(super) struct Stripe {
     pub parent_changed_at: Instant,
     /// Authors avoid the stripe until this time.
     pub settled_at: Instant,
-    /// A generation whose root is gone, and the time until which its routes are ignored.
-    pub retired: Option<(u16, Instant)>,
+    /// Generations up to this one have no root any more. Their routes would circulate with
+    /// growing delays, so they are ignored.
+    retired_generation: u32,
+    /// While there is no route, `retired_generation` expires, so that no value is exhausted for good.
+    retired_until: Instant,
     /// What the neighbors were told, or are about to be.
     pub advertised: Route,
 }
@@ -123,6 +128,21 @@ impl Route {
 }
 
 impl Stripe {
+    pub fn get_retired_generation(&self, now: Instant) -> u32 {
+        if now < self.retired_until {
+            self.retired_generation
+        } else {
+            0
+        }
+    }
+
+    pub fn retire_up_to(&mut self, generation: u32, now: Instant) {
+        if generation >= self.get_retired_generation(now) {
+            self.retired_generation = generation;
+            self.retired_until = now + RETIREMENT_DURATION;
+        }
+    }
+
     pub fn is_root(&self) -> bool {
         self.route.starts_here()
     }
@@ -173,7 +193,12 @@ impl Peer {
     }
 
     pub(super) fn set_route(&mut self, index: usize, parent: Option<LinkId>, route: Route) {
+        let is_trusted =
+            parent.is_none_or(|link| self.links.get(&link).is_some_and(|state| state.is_trusted));
         let stripe = &mut self.broadcast.stripes[index];
+        if route.generation != 0 && is_trusted {
+            stripe.retire_up_to(route.generation - 1, self.now);
+        }
         let previous = *stripe;
         stripe.route = route;
         stripe.parent = parent;
@@ -222,10 +247,7 @@ impl Peer {
         allows_detour: bool,
     ) -> Option<(LinkId, Route)> {
         let stripe = &self.broadcast.stripes[index];
-        let retired_generation = stripe
-            .retired
-            .filter(|(_, until)| *until > self.now)
-            .map(|(generation, _)| generation);
+        let retired_generation = stripe.get_retired_generation(self.now);
         let rank_offer = |candidate: &Candidate| {
             let routes = &self.broadcast.neighbors[&candidate.link].routes;
             let offer = routes.offers[index];
@@ -233,11 +255,7 @@ impl Peer {
             if offer.delay_ms == 0 && routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT {
                 return None;
             }
-            if offer.generation == 0
-                || Some(offer.generation) == retired_generation
-                || is_child
-                || offer.delay_ms > MAX_DELAY_MS
-            {
+            if offer.generation <= retired_generation || is_child || offer.delay_ms > MAX_DELAY_MS {
                 return None;
             }
             let is_detour = stripe.parent != Some(candidate.link)
@@ -287,6 +305,11 @@ impl Peer {
         let rank_stripe = |index: usize| {
             let stripe = &self.broadcast.stripes[index];
             let is_usable = stripe.is_root()
+                && self
+                    .broadcast
+                    .neighbors
+                    .values()
+                    .any(|neighbor| neighbor.routes.subscriptions >> index & 1 == 1)
                 || stripe.route.generation != 0
                     && stripe.parent != excluded_link
                     && stripe
