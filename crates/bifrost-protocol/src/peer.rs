@@ -351,8 +351,8 @@ impl Peer {
 
     /// `link` is now in `self.links`. Its status is still unknown.
     pub(crate) fn on_link_opened(&mut self, link: LinkId) {
-        self.add_authority_link(link);
         self.add_broadcast_link(link);
+        self.add_authority_link(link);
         self.add_sync_link(link);
         self.add_transfers_link(link);
     }
@@ -367,8 +367,8 @@ impl Peer {
 
     /// `link` is no longer in `self.links`.
     pub(crate) fn on_link_closed(&mut self, link: LinkId) {
-        self.remove_authority_link(link);
         self.remove_broadcast_link(link);
+        self.remove_authority_link(link);
         self.remove_sync_link(link);
         self.remove_custody_link(link);
         self.remove_admission_link(link);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{BroadcastMessage, BroadcastTimer, Route, check_stripe, list_stripes};
 use crate::message::Violation;
+use crate::peer::Timer;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// Smaller changes of a route's delay are not advertised.
@@ -16,6 +17,8 @@ const MIN_DELAY_CHANGE_MS: u16 = 3;
 const MIN_URGENT_DELAY_CHANGE_MS: u16 = 15;
 /// Urgent route changes are batched this long. Subscriptions leave at once.
 const URGENT_DELAY: Duration = Duration::from_millis(30);
+/// The former parent delivers until the new one has certainly begun.
+const UNSUBSCRIBE_DELAY: Duration = Duration::from_millis(250);
 const DEFERRED_DELAY: Duration = Duration::from_secs(1);
 /// An update is followed by an empty one after this time, which reveals its loss.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
@@ -72,6 +75,8 @@ pub(super) struct AdvertisingState {
     changed_generations: u64,
     changed_delays: u64,
     subscriptions: u64,
+    /// Stripes that have just moved to another parent.
+    lingering_subscriptions: u64,
     sent_subscriptions: u64,
     announcement_interval_ms: u16,
     sent_announcement_interval_ms: u16,
@@ -141,11 +146,28 @@ impl Peer {
     ) {
         for link in old_parent.into_iter().chain(new_parent) {
             if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
-                neighbor.advertising.subscriptions ^= 1 << index;
-                neighbor.advertising.is_urgent = true;
+                let state = &mut neighbor.advertising;
+                state.subscriptions ^= 1 << index;
+                if Some(link) == new_parent {
+                    state.is_urgent = true;
+                } else {
+                    state.lingering_subscriptions |= 1 << index;
+                    self.set_timer(
+                        Timer::Broadcast(BroadcastTimer::Unsubscribe(link)),
+                        UNSUBSCRIBE_DELAY,
+                    );
+                }
             }
         }
         self.advance_broadcast_timer(BroadcastTimer::UrgentRoutes, Duration::ZERO);
+    }
+
+    pub(super) fn end_lingering_subscriptions(&mut self, link: LinkId) {
+        if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
+            neighbor.advertising.lingering_subscriptions = 0;
+            neighbor.advertising.is_urgent = true;
+            self.advance_broadcast_timer(BroadcastTimer::UrgentRoutes, Duration::ZERO);
+        }
     }
 
     /// Asks the neighbor on `link` to announce edits every `interval_ms`, or never if it is zero.
@@ -271,10 +293,9 @@ impl Peer {
             list_stripes(changed_generations | std::mem::take(&mut state.changed_delays))
                 .map(describe_stripe)
                 .collect();
-        if std::mem::replace(&mut state.sent_subscriptions, state.subscriptions)
-            != state.subscriptions
-        {
-            entries.push(RouteEntry::Subscriptions(state.subscriptions));
+        let subscriptions = state.subscriptions | state.lingering_subscriptions;
+        if std::mem::replace(&mut state.sent_subscriptions, subscriptions) != subscriptions {
+            entries.push(RouteEntry::Subscriptions(subscriptions));
         }
         let interval_ms = state.announcement_interval_ms;
         if std::mem::replace(&mut state.sent_announcement_interval_ms, interval_ms) != interval_ms {

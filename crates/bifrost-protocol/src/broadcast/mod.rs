@@ -101,6 +101,7 @@ pub enum BroadcastMessage {
 pub(crate) enum BroadcastTimer {
     Maintenance,
     Detour,
+    Unsubscribe(LinkId),
     UrgentRoutes,
     DeferredRoutes,
     Claim,
@@ -122,6 +123,7 @@ struct Neighbor {
 }
 
 pub(crate) struct BroadcastState {
+    /// Has the same keys as `Peer::links`.
     neighbors: BTreeMap<LinkId, Neighbor>,
     stripes: [routes::Stripe; STRIPE_COUNT],
     /// The extra delay that this peer asks its neighbors to assume, in order to shed load.
@@ -235,6 +237,7 @@ impl Peer {
             BroadcastTimer::Detour => self.select_parents(u64::MAX, true),
             BroadcastTimer::UrgentRoutes => self.send_urgent_route_updates(),
             BroadcastTimer::DeferredRoutes => self.send_route_updates(true),
+            BroadcastTimer::Unsubscribe(link) => self.end_lingering_subscriptions(link),
             BroadcastTimer::Claim => self.claim_stripe(),
             BroadcastTimer::RootTimeout(link) => self.retire_stripe_rooted_at(link),
             BroadcastTimer::Acknowledgement(tag) => self.handle_missing_acknowledgement(tag),

@@ -76,8 +76,9 @@ pub(super) struct NeighborRoutes {
 }
 
 /// A neighbor that can be a parent.
-struct Candidate {
+struct Candidate<'a> {
     link: LinkId,
+    routes: &'a NeighborRoutes,
     is_trusted: bool,
     delay_us: u32,
     penalty_us: u32,
@@ -162,9 +163,16 @@ impl Peer {
             .stripes
             .iter()
             .all(|stripe| stripe.route.generation == 0);
-        for index in list_stripes(mask) {
+        let choices: Vec<_> = list_stripes(mask)
+            .map(|index| {
+                (
+                    index,
+                    self.find_best_parent(index, &candidates, allows_detour),
+                )
+            })
+            .collect();
+        for (index, best) in choices {
             let stripe = self.broadcast.stripes[index];
-            let best = self.find_best_parent(index, &candidates, allows_detour);
             let is_downgrade =
                 best.is_none_or(|(_, route)| route.generation < stripe.route.generation);
             if !allows_detour && !stripe.is_root() && stripe.route.generation != 0 && is_downgrade {
@@ -216,28 +224,29 @@ impl Peer {
         self.update_advertised_route(index);
     }
 
-    fn list_parent_candidates(&self) -> Vec<Candidate> {
-        let convert_neighbor = |(id, neighbor): (&LinkId, &super::Neighbor)| {
-            let link = self.links.get(id).filter(|link| link.is_usable())?;
-            let is_trusted = link.is_trusted;
-            // One missed delivery may be packet loss; each further one counts fourfold.
-            let strike_cost_us = 1000 * (4u32.pow(neighbor.routes.count_strikes(self.now)) - 1);
-            let trust_cost_us = if is_trusted { 0 } else { UNTRUSTED_COST_US };
-            Some(Candidate {
-                link: *id,
-                is_trusted,
-                delay_us: (link.round_trip / 2)
-                    .min(Duration::from_secs(1))
-                    .as_micros() as u32
-                    + HOP_COST_US,
-                penalty_us: strike_cost_us + trust_cost_us,
-            })
-        };
-        self.broadcast
-            .neighbors
-            .iter()
-            .filter_map(convert_neighbor)
-            .collect()
+    fn list_parent_candidates(&self) -> Vec<Candidate<'_>> {
+        let neighbors = self.links.iter().zip(self.broadcast.neighbors.values());
+        let candidates =
+            neighbors
+                .filter(|((_, link), _)| link.is_usable())
+                .map(|((id, link), neighbor)| {
+                    let is_trusted = link.is_trusted;
+                    // One missed delivery may be packet loss; each further one counts fourfold.
+                    let strike_cost_us =
+                        1000 * (4u32.pow(neighbor.routes.count_strikes(self.now)) - 1);
+                    let trust_cost_us = if is_trusted { 0 } else { UNTRUSTED_COST_US };
+                    Candidate {
+                        link: *id,
+                        routes: &neighbor.routes,
+                        is_trusted,
+                        delay_us: (link.round_trip / 2)
+                            .min(Duration::from_secs(1))
+                            .as_micros() as u32
+                            + HOP_COST_US,
+                        penalty_us: strike_cost_us + trust_cost_us,
+                    }
+                });
+        candidates.collect()
     }
 
     fn find_best_parent(
@@ -249,7 +258,7 @@ impl Peer {
         let stripe = &self.broadcast.stripes[index];
         let retired_generation = stripe.get_retired_generation(self.now);
         let rank_offer = |candidate: &Candidate| {
-            let routes = &self.broadcast.neighbors[&candidate.link].routes;
+            let routes = candidate.routes;
             let offer = routes.offers[index];
             let is_child = routes.subscriptions >> index & 1 == 1;
             if offer.delay_ms == 0 && routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT {

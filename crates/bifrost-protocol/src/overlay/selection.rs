@@ -217,7 +217,11 @@ impl Peer {
             LinkPurpose::Near if is_relay => config.near_link_count,
             LinkPurpose::Near => config.outbound_only_near_link_count,
             LinkPurpose::Root => 1,
-            LinkPurpose::Random if self.is_root() => config.root_random_link_count,
+            // In a small community, a few links already reach every region.
+            LinkPurpose::Random if self.is_root() => config
+                .root_random_link_count
+                .min(self.overlay.book.entries.len() / 4)
+                .max(config.random_link_count),
             LinkPurpose::Random if is_relay => config.random_link_count,
             LinkPurpose::Random => config.outbound_only_random_link_count,
             LinkPurpose::Other => 0,
