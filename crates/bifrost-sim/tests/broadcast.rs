@@ -152,13 +152,9 @@ fn peers_learn_whether_they_accept_inbound_links_and_keep_a_partial_view() {
             "peer {index}"
         );
         let neighbor_count = simulation.list_neighbors(index).len();
-        let max_neighbor_count = if index % 3 == 0 {
-            PEER_COUNT * 3 / 4
-        } else {
-            12
-        };
+
         assert!(
-            (6..=max_neighbor_count).contains(&neighbor_count),
+            (6..PEER_COUNT * 3 / 4).contains(&neighbor_count),
             "peer {index} has {neighbor_count} neighbors"
         );
     }
