@@ -131,7 +131,7 @@ impl Peer {
             let ids: Vec<_> = unknown_records.map(|(id, _)| *id).collect();
             if has_overflowed {
                 self.send_role_summary(link);
-            } else if !ids.is_empty() {
+            } else if !ids.is_empty() && self.is_announcement_link(link) {
                 self.send(link, Channel::Control, AuthorityMessage::Announce(ids));
             }
         }

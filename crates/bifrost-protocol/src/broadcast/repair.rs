@@ -135,6 +135,17 @@ impl Peer {
         }
     }
 
+    /// Returns whether either end of `link` announces edits to the other. These links, four per
+    /// peer on average, form a connected graph that is much sparser than the overlay.
+    pub(crate) fn is_announcement_link(&self, link: LinkId) -> bool {
+        self.broadcast.repair.announcers.contains(&Some(link))
+            || self
+                .broadcast
+                .neighbors
+                .get(&link)
+                .is_some_and(|neighbor| neighbor.announcements.interval.is_some())
+    }
+
     pub(super) fn queue_announcements(&mut self, tag: Tag, source: Option<LinkId>) {
         let mut timers = Vec::new();
         for (link, neighbor) in &mut self.broadcast.neighbors {
