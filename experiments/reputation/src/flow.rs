@@ -1,0 +1,157 @@
+//! The flow formulas. `Shared` calls the production code; the others are the options that lost.
+
+use bifrost_reputation::{DEFAULT_MEMORY_BUDGET_BYTES, MAX_PAIRS_PER_DIRECTION, VerdictRule};
+
+use crate::graph::{Edges, Graph, make_peer_id, sum_bytes};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Method {
+    /// BarterCast: two-hop maxflow to the viewer minus that from the viewer, for each peer alone.
+    Classic,
+    /// One two-hop flow shared by all sources.
+    Shared,
+    /// The same, with this many pairs in each direction of a report.
+    SharedWithPairLimit(usize),
+    /// The same, but second-hand peers in turn keep half of their flow and pass on half.
+    ThreeHop,
+    /// The same as `Shared`, but partners that only downloaded from the viewer pass on flow too.
+    AllPartners,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Evidence {
+    pub credit: f64,
+    pub debit: f64,
+    /// The largest part of `debit` that rests on one report. Only `Shared` sets it.
+    pub largest_accusation: f64,
+}
+
+impl Evidence {
+    pub fn is_present(&self) -> bool {
+        self.credit + self.debit >= 1.0
+    }
+}
+
+impl Method {
+    pub fn compute_score(self, evidence: &Evidence) -> f64 {
+        match self {
+            Self::Classic => evidence.credit - evidence.debit,
+            _ => {
+                VerdictRule::default().compute_score(evidence.credit as u64, evidence.debit as u64)
+            }
+        }
+    }
+
+    /// Returns the viewer's evidence on every peer.
+    pub fn compute_evidence(self, graph: &Graph, viewer: usize) -> Vec<Evidence> {
+        let mut evidence = match self {
+            Self::Classic => compute_classic(graph, viewer),
+            Self::Shared => compute_production(graph, viewer),
+            _ => compute_variant(graph, viewer, self),
+        };
+        evidence[viewer] = Evidence::default();
+        evidence
+    }
+}
+
+fn list_reported_edges(edges: &Edges, limit: usize) -> impl Iterator<Item = (usize, f64)> {
+    edges
+        .iter()
+        .take(limit)
+        .map(|&(partner, bytes)| (partner, bytes as f64))
+}
+
+fn compute_classic(graph: &Graph, viewer: usize) -> Vec<Evidence> {
+    let [credits, debits] = [&graph.received, &graph.sent].map(|edges| {
+        let mut flows = vec![0.0; edges.len()];
+        for (partner, first_hand_bytes) in list_reported_edges(&edges[viewer], usize::MAX) {
+            flows[partner] += first_hand_bytes;
+            for (peer, bytes) in list_reported_edges(&edges[partner], MAX_PAIRS_PER_DIRECTION) {
+                flows[peer] += bytes.min(first_hand_bytes);
+            }
+        }
+        flows
+    });
+    credits
+        .into_iter()
+        .zip(debits)
+        .map(|(credit, debit)| Evidence {
+            credit,
+            debit,
+            ..Evidence::default()
+        })
+        .collect()
+}
+
+fn compute_production(graph: &Graph, viewer: usize) -> Vec<Evidence> {
+    let mut view = graph.build_first_hand_view(viewer, DEFAULT_MEMORY_BUDGET_BYTES);
+    for &(uploader, _) in &graph.received[viewer] {
+        view.insert_report(&graph.build_report(uploader));
+    }
+    let assess_peer = |peer| {
+        let assessment = view.assess_peer(&make_peer_id(peer));
+        let accusation = assessment
+            .debit_paths
+            .iter()
+            .find(|path| path.via.is_some());
+        Evidence {
+            credit: assessment.credit_bytes as f64,
+            debit: assessment.debit_bytes as f64,
+            largest_accusation: accusation.map_or(0.0, |path| path.flow_bytes as f64),
+        }
+    };
+    (0..graph.received.len()).map(assess_peer).collect()
+}
+
+fn compute_variant(graph: &Graph, viewer: usize, method: Method) -> Vec<Evidence> {
+    let pair_limit = match method {
+        Method::SharedWithPairLimit(limit) => limit,
+        _ => MAX_PAIRS_PER_DIRECTION,
+    };
+    // Spreads each peer's capacity over the pairs of its report.
+    let spread_flow = |capacities: &[f64], edges: &[Edges]| {
+        let mut flows = vec![0.0; edges.len()];
+        for (reporter, capacity) in capacities
+            .iter()
+            .enumerate()
+            .filter(|(_, capacity)| **capacity > 0.0)
+        {
+            let scale = (capacity / sum_bytes(&edges[reporter]) as f64).min(1.0);
+            list_reported_edges(&edges[reporter], pair_limit)
+                .for_each(|(peer, bytes)| flows[peer] += bytes * scale);
+        }
+        flows[viewer] = 0.0;
+        flows
+    };
+    let mut evidence = vec![Evidence::default(); graph.received.len()];
+    let mut capacities = vec![0.0; evidence.len()];
+    for (partner, bytes) in list_reported_edges(&graph.received[viewer], usize::MAX) {
+        evidence[partner].credit = bytes / 2.0;
+        capacities[partner] = bytes / 2.0;
+    }
+    for (partner, bytes) in list_reported_edges(&graph.sent[viewer], usize::MAX) {
+        evidence[partner].debit = bytes / 2.0;
+        capacities[partner] += if method == Method::AllPartners {
+            bytes / 2.0
+        } else {
+            0.0
+        };
+    }
+    let hop_weights: &[f64] = if method == Method::ThreeHop {
+        &[0.5, 1.0]
+    } else {
+        &[1.0]
+    };
+    for weight in hop_weights {
+        let (credits, debits) = (
+            spread_flow(&capacities, &graph.received),
+            spread_flow(&capacities, &graph.sent),
+        );
+        for (peer, entry) in evidence.iter_mut().enumerate() {
+            entry.credit += weight * credits[peer];
+            entry.debit += weight * debits[peer];
+            capacities[peer] = (1.0 - weight) * credits[peer];
+        }
+    }
+    evidence
+}
