@@ -57,9 +57,10 @@ pub struct Assessment {
 /// their calibration.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct VerdictRule {
-    /// Evidence well below this many bytes leaves the score near zero. Also the least credit of a
-    /// fair peer. Must be positive.
+    /// Evidence well below this many bytes leaves the score near zero. Must be positive.
     pub prior_bytes: u64,
+    /// The least credit of a fair peer, and the least corroborated debit of an unfair one.
+    pub min_evidence_bytes: u64,
     /// A fair peer scores at least this. An even trader scores 0, so it is slightly negative.
     pub min_fair_score: f64,
     /// An unfair peer scores at most this, even without its largest second-hand debit.
@@ -69,9 +70,10 @@ pub struct VerdictRule {
 impl Default for VerdictRule {
     fn default() -> Self {
         Self {
-            prior_bytes: 1_000_000,
+            prior_bytes: 10_000,
+            min_evidence_bytes: 1_000_000,
             min_fair_score: -0.2,
-            max_unfair_score: -0.5,
+            max_unfair_score: -0.6,
         }
     }
 }
@@ -80,7 +82,9 @@ impl VerdictRule {
     /// Returns `(credit − debit) / (credit + debit + prior)`, strictly between −1 and 1.
     pub fn compute_score(&self, credit_bytes: u64, debit_bytes: u64) -> f64 {
         let (credit, debit) = (credit_bytes as f64, debit_bytes as f64);
-        (credit - debit) / (credit + debit + self.prior_bytes as f64)
+        let score = (credit - debit) / (credit + debit + self.prior_bytes as f64);
+        // Beside exabytes, the prior is lost to rounding.
+        score.clamp((-1.0_f64).next_up(), 1.0_f64.next_down())
     }
 
     /// Returns the verdict. `largest_accusation_bytes` is the largest part of `debit_bytes` that
@@ -92,9 +96,11 @@ impl VerdictRule {
         largest_accusation_bytes: u64,
     ) -> Verdict {
         let corroborated_debit_bytes = debit_bytes.saturating_sub(largest_accusation_bytes);
-        if self.compute_score(credit_bytes, corroborated_debit_bytes) <= self.max_unfair_score {
+        if corroborated_debit_bytes >= self.min_evidence_bytes
+            && self.compute_score(credit_bytes, corroborated_debit_bytes) <= self.max_unfair_score
+        {
             Verdict::Unfair
-        } else if credit_bytes >= self.prior_bytes
+        } else if credit_bytes >= self.min_evidence_bytes
             && self.compute_score(credit_bytes, debit_bytes) >= self.min_fair_score
         {
             Verdict::Fair

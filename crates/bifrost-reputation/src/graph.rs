@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::PeerId;
 
-use crate::peer_table::{BYTES_PER_PEER, PeerTable};
+use crate::peer_table::{BYTES_PER_PEER, PeerTable, push_with_small_reserve};
 use crate::report::MAX_PAIR_COUNT;
-use crate::row::{INDEX_LIMIT, Row};
+use crate::row::{INDEX_LIMIT, Row, SEARCH_LANE_COUNT};
 use crate::{Counters, FlowPath, ReportVersion, TransferReport};
 
-/// An upper estimate of the tree nodes and allocation headers of one reporter.
-const BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, Reporter)>() + 2 * size_of::<RowRank>());
+/// An upper estimate of one reporter's tree entries, which allows for half-full nodes.
+const TREE_BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, u32)>() + 2 * size_of::<RowRank>());
 
 /// The peer table may take a third of the budget: 74,000 peers by default.
 const PEER_TABLE_SHARE_DIVISOR: usize = 3;
@@ -37,6 +37,7 @@ impl Direction {
 
 #[derive(Clone, Debug, Default)]
 struct Reporter {
+    id: PeerId,
     version: ReportVersion,
     /// `c(reporter→viewer)`.
     first_hand_bytes: u64,
@@ -50,14 +51,16 @@ struct Reporter {
 struct RowRank {
     is_rounded: bool,
     smallest_flow_bytes: u64,
-    reporter: PeerId,
+    reporter_index: u32,
     direction: Direction,
 }
 
 /// Every change costs time in proportion to one report, and a credit lookup is one hash probe.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Graph {
-    reporters: BTreeMap<PeerId, Reporter>,
+    /// An uploader never stops being one, so entries are only appended.
+    reporters: Vec<Reporter>,
+    reporter_indexes: BTreeMap<PeerId, u32>,
     peers: PeerTable,
     /// One entry for each row that has pairs.
     pruning_order: BTreeSet<RowRank>,
@@ -79,11 +82,14 @@ impl Graph {
                 .peers
                 .get_memory_bytes()
                 .min(budget_bytes / PEER_TABLE_SHARE_DIVISOR)
-            + self.reporters.len() * BYTES_PER_REPORTER
+            + self.reporters.capacity() * size_of::<Reporter>()
+            + self.reporters.len() * TREE_BYTES_PER_REPORTER
     }
 
     pub fn get_version(&self, reporter: &PeerId) -> Option<ReportVersion> {
-        self.reporters.get(reporter).map(|entry| entry.version)
+        self.reporter_indexes
+            .get(reporter)
+            .map(|&index| self.reporters[index as usize].version)
     }
 
     pub fn get_credit_bytes(&self, peer: &PeerId) -> u64 {
@@ -99,17 +105,22 @@ impl Graph {
         let Some(peer_index) = self.peers.find_index(peer) else {
             return Vec::new();
         };
-        let paths = self.reporters.iter().filter_map(|(&via, reporter)| {
-            let row = &reporter.rows[direction as usize];
-            let amount = row.find_amount(peer_index)?;
-            Some(FlowPath {
-                via: Some(via),
-                reported_bytes: amount,
-                first_hand_bytes: reporter.first_hand_bytes,
-                flow_bytes: row.compute_flow(amount, reporter.first_hand_bytes / 2),
-            })
-        });
-        paths.collect()
+        let mut paths = Vec::new();
+        for reporters in self.reporters.chunks(SEARCH_LANE_COUNT) {
+            let rows = reporters
+                .iter()
+                .map(|reporter| &reporter.rows[direction as usize]);
+            for (reporter, amount) in reporters.iter().zip(Row::find_amounts(rows, peer_index)) {
+                let row = &reporter.rows[direction as usize];
+                paths.extend(amount.map(|amount| FlowPath {
+                    via: Some(reporter.id),
+                    reported_bytes: amount,
+                    first_hand_bytes: reporter.first_hand_bytes,
+                    flow_bytes: row.compute_flow(amount, reporter.first_hand_bytes / 2),
+                }));
+            }
+        }
+        paths
     }
 
     /// Replaces all pairs of `report.reporter`. Pairs with `viewer` count in the reporter's totals,
@@ -135,12 +146,16 @@ impl Graph {
                 pairs,
             )
         });
-        self.reporters.entry(report.reporter).or_default();
-        self.update_reporter(report.reporter, &Direction::ALL, |entry, peers| {
+        let index = *self
+            .reporter_indexes
+            .entry(report.reporter)
+            .or_insert_with(|| push_with_small_reserve(&mut self.reporters, Reporter::default()));
+        self.update_reporter(index, &Direction::ALL, |entry, peers| {
             for (peer_index, _) in entry.rows.iter().flat_map(Row::iter_pairs) {
                 peers.release(peer_index);
             }
             *entry = Reporter {
+                id: report.reporter,
                 version: report.get_version(),
                 first_hand_bytes,
                 rows,
@@ -150,12 +165,10 @@ impl Graph {
 
     /// Rescales the flows through `reporter` after it uploaded more to the viewer.
     pub fn set_first_hand_bytes(&mut self, reporter: &PeerId, first_hand_bytes: u64) {
-        if self
-            .reporters
-            .get(reporter)
-            .is_some_and(|old| old.first_hand_bytes != first_hand_bytes)
+        if let Some(&index) = self.reporter_indexes.get(reporter)
+            && self.reporters[index as usize].first_hand_bytes != first_hand_bytes
         {
-            self.update_reporter(*reporter, &Direction::ALL, |entry, _| {
+            self.update_reporter(index, &Direction::ALL, |entry, _| {
                 entry.first_hand_bytes = first_hand_bytes;
             });
         }
@@ -172,7 +185,7 @@ impl Graph {
             let Some(&rank) = self.pruning_order.first() else {
                 return;
             };
-            self.update_reporter(rank.reporter, &[rank.direction], |entry, peers| {
+            self.update_reporter(rank.reporter_index, &[rank.direction], |entry, peers| {
                 entry.rows[rank.direction as usize].shrink(|peer_index| peers.release(peer_index));
             });
         }
@@ -182,39 +195,37 @@ impl Graph {
     /// the counts and the pruning order in step.
     fn update_reporter(
         &mut self,
-        reporter: PeerId,
+        reporter_index: u32,
         directions: &[Direction],
         update: impl FnOnce(&mut Reporter, &mut PeerTable),
     ) {
-        let Some(mut entry) = self.reporters.remove(&reporter) else {
-            return;
-        };
+        let mut entry = std::mem::take(&mut self.reporters[reporter_index as usize]);
         for &direction in directions {
-            self.detach_row(reporter, direction, &entry);
+            self.detach_row(reporter_index, direction, &entry);
         }
         update(&mut entry, &mut self.peers);
         for &direction in directions {
-            self.attach_row(reporter, direction, &entry);
+            self.attach_row(reporter_index, direction, &entry);
         }
-        self.reporters.insert(reporter, entry);
+        self.reporters[reporter_index as usize] = entry;
     }
 
-    fn attach_row(&mut self, reporter: PeerId, direction: Direction, entry: &Reporter) {
+    fn attach_row(&mut self, reporter_index: u32, direction: Direction, entry: &Reporter) {
         let row = &entry.rows[direction as usize];
         self.pair_count += row.get_pair_count();
         self.row_memory_bytes += row.get_memory_bytes();
         self.pruning_order
-            .extend(entry.rank_row(reporter, direction));
+            .extend(entry.rank_row(reporter_index, direction));
         for (peer_index, flow_bytes) in entry.iter_credit_flows(direction) {
             self.peers.replace_flow(peer_index, 0, flow_bytes);
         }
     }
 
-    fn detach_row(&mut self, reporter: PeerId, direction: Direction, entry: &Reporter) {
+    fn detach_row(&mut self, reporter_index: u32, direction: Direction, entry: &Reporter) {
         let row = &entry.rows[direction as usize];
         self.pair_count -= row.get_pair_count();
         self.row_memory_bytes -= row.get_memory_bytes();
-        if let Some(rank) = entry.rank_row(reporter, direction) {
+        if let Some(rank) = entry.rank_row(reporter_index, direction) {
             self.pruning_order.remove(&rank);
         }
         for (peer_index, flow_bytes) in entry.iter_credit_flows(direction) {
@@ -224,13 +235,13 @@ impl Graph {
 }
 
 impl Reporter {
-    fn rank_row(&self, reporter: PeerId, direction: Direction) -> Option<RowRank> {
+    fn rank_row(&self, reporter_index: u32, direction: Direction) -> Option<RowRank> {
         let row = &self.rows[direction as usize];
         (row.get_pair_count() > 0).then(|| RowRank {
             is_rounded: row.is_rounded(),
             smallest_flow_bytes: row
                 .compute_flow(row.get_smallest_amount(), self.first_hand_bytes / 2),
-            reporter,
+            reporter_index,
             direction,
         })
     }

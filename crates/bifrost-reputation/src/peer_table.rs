@@ -132,12 +132,7 @@ impl PeerTable {
 
     fn insert(&mut self, peer: PeerId) -> u32 {
         let index = self.free_index.unwrap_or_else(|| {
-            // Doubling would spend up to a fifth of the memory budget on spare capacity.
-            if self.slots.len() == self.slots.capacity() {
-                self.slots.reserve_exact(self.slots.len() / 16 + 4);
-            }
-            self.slots.push(Slot::Free { next_index: None });
-            self.slots.len() as u32 - 1
+            push_with_small_reserve(&mut self.slots, Slot::Free { next_index: None })
         });
         let slot = Slot::Occupied {
             peer,
@@ -153,4 +148,13 @@ impl PeerTable {
             .insert_unique(hash_slot(&index), index, hash_slot);
         index
     }
+}
+
+/// Appends `item` and returns its index. Doubling would spend much of the budget on spare capacity.
+pub(crate) fn push_with_small_reserve<T>(items: &mut Vec<T>, item: T) -> u32 {
+    if items.len() == items.capacity() {
+        items.reserve_exact(items.len() / 16 + 2);
+    }
+    items.push(item);
+    items.len() as u32 - 1
 }

@@ -1,5 +1,10 @@
 //! The pairs of one report in one direction, packed for binary search.
 
+use std::hint::select_unpredictable;
+
+/// The rows that one call of [`Row::find_amounts`] searches.
+pub(crate) const SEARCH_LANE_COUNT: usize = 32;
+
 /// A packed pair is a peer index above a rounded byte count of this many bits.
 const AMOUNT_BITS: u32 = 14;
 
@@ -57,12 +62,35 @@ impl Row {
         (u128::from(amount) * u128::from(capacity_bytes) / self.total_bytes) as u64
     }
 
-    pub fn find_amount(&self, peer_index: u32) -> Option<u64> {
-        let position = self
-            .packed_pairs
-            .binary_search_by_key(&peer_index, |pair| pair >> AMOUNT_BITS)
-            .ok()?;
-        Some(self.get_amount(position))
+    /// Looks `peer_index` up in at most [`SEARCH_LANE_COUNT`] rows. The binary searches advance in
+    /// lockstep, so that their cache misses overlap.
+    pub fn find_amounts<'a>(
+        rows: impl Iterator<Item = &'a Self> + Clone,
+        peer_index: u32,
+    ) -> impl Iterator<Item = Option<u64>> {
+        // Each lane is the pairs of a row, and the start and length of the range that is left.
+        let mut lanes: [(&[u32], usize, usize); SEARCH_LANE_COUNT] = [(&[0], 0, 1); _];
+        for (lane, row) in lanes.iter_mut().zip(rows.clone()) {
+            if row.get_pair_count() > 0 {
+                *lane = (&row.packed_pairs, 0, row.get_pair_count());
+            }
+        }
+        let max_length = lanes.iter().map(|&(.., length)| length).max().unwrap_or(1);
+        for _ in 0..max_length.next_power_of_two().ilog2() {
+            for (pairs, start, length) in &mut lanes {
+                let middle = *start + *length / 2;
+                *start = select_unpredictable(
+                    pairs[middle] >> AMOUNT_BITS <= peer_index,
+                    middle,
+                    *start,
+                );
+                *length -= *length / 2;
+            }
+        }
+        rows.zip(lanes).map(move |(row, (_, position, _))| {
+            let is_found = row.packed_pairs.get(position)? >> AMOUNT_BITS == peer_index;
+            is_found.then(|| row.get_amount(position))
+        })
     }
 
     /// Returns `(peer index, bytes)` pairs.

@@ -122,37 +122,30 @@ pub fn print_calibration(model: Model, seed: u64) {
     }
     println!("\n{}: all viewers pooled\n", model.name);
     println!(
-        "| Prior | Fair from | Unfair to | AUC | Fair peers: fair / unfair | Free riders: fair / unfair |\n|---|---|---|---|---|---|"
+        "| Prior | Least evidence | Fair from | Unfair to | AUC | Fair peers: fair / unfair | Free riders: fair / unfair |\n|---|---|---|---|---|---|---|"
     );
     let default_rule = VerdictRule::default();
-    let rules = [
-        10_000,
-        100_000,
-        300_000,
-        1_000_000,
-        3_000_000,
-        10_000_000,
-        100_000_000,
-    ]
-    .map(|prior_bytes| VerdictRule {
-        prior_bytes,
-        ..default_rule
-    })
-    .into_iter()
-    .chain(
-        [
-            (0.0, -0.3),
-            (-0.2, -0.5),
-            (0.2, -0.7),
-            (-0.2, -0.8),
-            (-0.2, -0.9),
-        ]
-        .map(|(min_fair_score, max_unfair_score)| VerdictRule {
-            min_fair_score,
-            max_unfair_score,
+    let class_sizes =
+        [false, true].map(|is_fair| samples.iter().filter(|sample| sample.1 == is_fair).count());
+    samples.retain(|(evidence, _)| evidence.is_present());
+    let priors =
+        [100, 1000, 10_000, 100_000, 1_000_000, 100_000_000].map(|prior_bytes| VerdictRule {
+            prior_bytes,
             ..default_rule
-        }),
-    );
+        });
+    let minimums = [100_000, 3_000_000, 10_000_000].map(|min_evidence_bytes| VerdictRule {
+        min_evidence_bytes,
+        ..default_rule
+    });
+    let thresholds =
+        [(0.2, -0.3), (-0.5, -0.9), (-0.8, -0.99)].map(|(min_fair_score, max_unfair_score)| {
+            VerdictRule {
+                min_fair_score,
+                max_unfair_score,
+                ..default_rule
+            }
+        });
+    let rules = priors.into_iter().chain(minimums).chain(thresholds);
     for rule in rules {
         let get_percent = |is_fair: bool, verdict: Verdict| {
             let class = || samples.iter().filter(|sample| sample.1 == is_fair);
@@ -167,18 +160,19 @@ pub fn print_calibration(model: Model, seed: u64) {
                 * class()
                     .filter(|(evidence, _)| decide(evidence) == verdict)
                     .count() as f64
-                / class().count() as f64
+                / class_sizes[usize::from(is_fair)] as f64
         };
-        let known_samples = samples.iter().filter(|(evidence, _)| evidence.is_present());
-        let auc = compute_auc(known_samples.map(|(evidence, is_fair)| {
+
+        let auc = compute_auc(samples.iter().map(|(evidence, is_fair)| {
             (
                 rule.compute_score(evidence.credit as u64, evidence.debit as u64),
                 *is_fair,
             )
         }));
         println!(
-            "| {} MB | {} | {} | {auc:.3} | {:.1}% / {:.2}% | {:.2}% / {:.1}% |",
-            rule.prior_bytes as f64 / 1e6,
+            "| {} kB | {} MB | {} | {} | {auc:.3} | {:.1}% / {:.2}% | {:.2}% / {:.1}% |",
+            rule.prior_bytes as f64 / 1e3,
+            rule.min_evidence_bytes as f64 / 1e6,
             rule.min_fair_score,
             rule.max_unfair_score,
             get_percent(true, Verdict::Fair),

@@ -16,6 +16,9 @@ pub enum Method {
     ThreeHop,
     /// The same as `Shared`, but partners that only downloaded from the viewer pass on flow too.
     AllPartners,
+    /// Counts the two-hop paths and ignores their bytes. It shows how much the same reports can tell
+    /// when the ring promise is dropped.
+    PathCount,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,6 +39,7 @@ impl Method {
     pub fn compute_score(self, evidence: &Evidence) -> f64 {
         match self {
             Self::Classic => evidence.credit - evidence.debit,
+            Self::PathCount => (evidence.credit + 0.5) / (evidence.debit + 5.0),
             _ => {
                 VerdictRule::default().compute_score(evidence.credit as u64, evidence.debit as u64)
             }
@@ -47,6 +51,7 @@ impl Method {
         let mut evidence = match self {
             Self::Classic => compute_classic(graph, viewer),
             Self::Shared => compute_production(graph, viewer),
+            Self::PathCount => count_paths(graph, viewer),
             _ => compute_variant(graph, viewer, self),
         };
         evidence[viewer] = Evidence::default();
@@ -81,6 +86,21 @@ fn compute_classic(graph: &Graph, viewer: usize) -> Vec<Evidence> {
             ..Evidence::default()
         })
         .collect()
+}
+
+fn count_paths(graph: &Graph, viewer: usize) -> Vec<Evidence> {
+    let mut evidence = vec![Evidence::default(); graph.received.len()];
+    for reporter in graph.received[viewer]
+        .iter()
+        .map(|&(uploader, _)| uploader)
+        .chain([viewer])
+    {
+        list_reported_edges(&graph.received[reporter], MAX_PAIRS_PER_DIRECTION)
+            .for_each(|(peer, _)| evidence[peer].credit += 1.0);
+        list_reported_edges(&graph.sent[reporter], MAX_PAIRS_PER_DIRECTION)
+            .for_each(|(peer, _)| evidence[peer].debit += 1.0);
+    }
+    evidence
 }
 
 fn compute_production(graph: &Graph, viewer: usize) -> Vec<Evidence> {

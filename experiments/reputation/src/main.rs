@@ -53,7 +53,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     match std::env::args().nth(1).as_deref() {
         Some("accuracy") => {
             for model in [SPARSE, EVEN, SKEWED, CLUSTERED, DENSE] {
-                accuracy::print_comparison(model, &METHODS, seed);
+                accuracy::print_comparison(
+                    model,
+                    &[&METHODS[..], &[Method::PathCount]].concat(),
+                    seed,
+                );
             }
             accuracy::print_comparison(
                 SKEWED,

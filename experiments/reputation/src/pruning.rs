@@ -96,13 +96,10 @@ fn build_view(sources: &[Source], memory_budget_bytes: usize) -> (Reputation, Ve
     (view, durations)
 }
 
-/// Returns the second-hand credit and debit of all honest peers.
+/// Returns the second-hand credit of all honest peers. Debit is pruned by the same order.
 fn sum_second_hand_flow(view: &Reputation) -> f64 {
-    let get_flow = |peer| {
-        let assessment = view.assess_peer(&peer);
-        (assessment.credit_bytes + assessment.debit_bytes - view.get_first_hand_bytes(&peer) / 2)
-            as f64
-    };
+    let get_flow =
+        |peer| (view.get_credit_bytes(&peer) - view.get_first_hand_bytes(&peer) / 2) as f64;
     (0..PEER_COUNT).map(make_peer_id).map(get_flow).sum()
 }
 
@@ -118,7 +115,7 @@ fn print_production_rows(sources: &[Source], attacked_sources: &[Source]) {
         let (view, insertions) = build_view(sources, budget_bytes);
         let heap_bytes =
             ALLOCATOR.allocated() - heap_before - insertions.capacity() * size_of::<f64>();
-        let peers = || (0..PEER_COUNT).step_by(7).map(make_peer_id);
+        let peers = || (0..PEER_COUNT).step_by(37).map(make_peer_id);
         let credits: Vec<_> = peers()
             .map(|peer| time_microseconds(|| view.get_credit_bytes(&peer)))
             .collect();

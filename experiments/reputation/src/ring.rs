@@ -10,8 +10,10 @@ const GIGABYTE: u64 = 1_000_000_000;
 /// The one identity that trades with honest peers. It claims 1 TB from each of the others.
 const FRONT: usize = PEER_COUNT;
 
-/// Returns a description, the bound that the promise sets in GB, and the real transfers.
-fn list_attacks(graph: &Graph) -> [(&'static str, u64, Vec<(usize, usize)>); 4] {
+/// A description, the bound that the promise sets in GB, and the real transfers of 1 GB.
+type Attack = (&'static str, u64, Vec<(usize, usize)>);
+
+fn list_attacks(graph: &Graph) -> [Attack; 4] {
     let partner = graph.received[VIEWER][0].0;
     let is_stranger = |peer: &usize| {
         *peer != VIEWER
