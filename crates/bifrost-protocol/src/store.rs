@@ -159,8 +159,7 @@ pub trait StoreReader: Send + Sync {
 
     /// Lists the first `limit` entries whose key is at least `first_key`, in key order.
     ///
-    /// Corrupt values are left out, so that one of them cannot stop the peer. In
-    /// [`Table::Transfers`] they are an error, since a missing total could be spent twice.
+    /// Corrupt values are left out, so that one of them cannot stop the peer.
     fn list_metadata(
         &self,
         table: Table,

@@ -46,6 +46,7 @@ pub struct AdapterStatus {
     #[serde(flatten)]
     pub totals: Totals,
     /// Bytes of the torrents that no poll saw on a connection, mostly just before it closed.
+    /// It is a lower bound, because pausing a torrent resets the counters that it comes from.
     pub unobserved: Bytes,
 }
 

@@ -70,7 +70,7 @@ pub struct VerdictRule {
 impl Default for VerdictRule {
     fn default() -> Self {
         Self {
-            prior_bytes: 10_000,
+            prior_bytes: 1000,
             min_evidence_bytes: 1_000_000,
             min_fair_score: -0.2,
             max_unfair_score: -0.6,

@@ -12,8 +12,8 @@ use crate::{Counters, FlowPath, ReportVersion, TransferReport};
 /// An upper estimate of one reporter's tree entries, which allows for half-full nodes.
 const TREE_BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, u32)>() + 2 * size_of::<RowRank>());
 
-/// The peer table may take a third of the budget: 74,000 peers by default.
-const PEER_TABLE_SHARE_DIVISOR: usize = 3;
+/// The peer table may take half of the budget: about 110,000 peers by default.
+const PEER_TABLE_SHARE_DIVISOR: usize = 2;
 
 /// The direction of a reporter's pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_protocol::Channel;
 use bifrost_protocol::message::Message;
 use bifrost_protocol::store::Table;
-use bifrost_protocol::transfers::{Offer, ReporterKey, TransfersMessage};
+use bifrost_protocol::transfers::{HostIdentity, Offer, ReporterKey, TransfersMessage};
 use bifrost_record::PeerId;
 use bifrost_reputation::{Counters, Pair, ReportVersion, Transfer, TransferReport};
 use bifrost_sim::{Blueprint, Simulation};
@@ -307,4 +307,31 @@ fn forged_report_is_rejected_and_its_sender_disconnected() {
         !simulation.list_neighbors(VIEWER).contains(&2)
     });
     assert_eq!(get_credit(&simulation, VIEWER, &SOURCE), 0);
+}
+
+#[test]
+fn host_is_identified_only_through_a_link_and_the_binding_expires() {
+    let mut simulation = start_cluster(1, 100);
+    let neighbors = simulation.list_neighbors(VIEWER);
+    let host = (0..100)
+        .step_by(3)
+        .find(|index| !neighbors.contains(index))
+        .unwrap();
+    let address = simulation.get_address(host);
+    let identify_host = |simulation: &mut Simulation| {
+        simulation.call(VIEWER, |peer| {
+            peer.identify_hosts(&[address.ip()], &[address.port()])
+        })[0]
+    };
+    assert_eq!(identify_host(&mut simulation), HostIdentity::Unknown);
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(
+        identify_host(&mut simulation),
+        HostIdentity::Peer(simulation.get_peer_id(host))
+    );
+    simulation.stop(host);
+    simulation.run_for(Duration::from_secs(600));
+    identify_host(&mut simulation);
+    simulation.run_for(Duration::from_secs(400));
+    assert_eq!(identify_host(&mut simulation), HostIdentity::Unknown);
 }

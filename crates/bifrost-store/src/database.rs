@@ -235,7 +235,7 @@ impl Database {
             let key = &encoded_key[METADATA_PREFIX_BYTES..];
             match self.get_metadata(table, key) {
                 Ok(value) => entries.extend(value.map(|value| (key.to_vec(), value))),
-                Err(error @ StoreError::Corrupt(_)) if table != Table::Transfers => {
+                Err(error @ StoreError::Corrupt(_)) => {
                     tracing::warn!(%error, ?table, "skipping a corrupt metadata value");
                 }
                 Err(error) => return Err(error),

@@ -134,3 +134,22 @@ impl Peer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn address_is_shared_until_the_other_peers_binding_expires() {
+        let [first, second] = [1, 2].map(|byte| PeerId([byte; 32]));
+        let mut host = Host::default();
+        host.record_link(first, Instant(0));
+        host.record_link(second, Instant(1));
+        host.record_link(second, Instant(2));
+        assert_eq!(host.get_identity(Instant(2)), HostIdentity::Shared);
+        assert_eq!(
+            host.get_identity(Instant(1) + BINDING_LIFETIME),
+            HostIdentity::Peer(second)
+        );
+    }
+}

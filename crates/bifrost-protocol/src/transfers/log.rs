@@ -132,16 +132,11 @@ impl Peer {
     }
 
     pub(super) fn load_transfer_log(&mut self) -> Result<(), StoreError> {
-        let entries = match self.reader.list_metadata(Table::Transfers, &[], usize::MAX) {
-            Err(StoreError::Corrupt(reason)) => {
-                tracing::warn!(
-                    reason,
-                    "the transfer log is corrupt; recovering it from the own report"
-                );
-                Vec::new()
-            }
-            entries => entries?,
-        };
+        // A corrupt entry is skipped. It takes its received and spent bytes with it, so nothing can
+        // be spent twice, and the own report restores it.
+        let entries = self
+            .reader
+            .list_metadata(Table::Transfers, &[], usize::MAX)?;
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {

@@ -278,6 +278,26 @@ fn uploads_pay_once_even_at_a_distant_member_and_across_restarts() {
     submit_edit(&mut simulation, guest, 2, "Unpaid");
     simulation.run_for(seconds(400));
     assert_eq!(count_shown(&simulation, "Unpaid"), 0);
+
+    simulation.wipe(member);
+    simulation.start(member);
+    let guest_id = simulation.get_peer_id(guest);
+    simulation.wait_until(
+        seconds(60),
+        "the recovery of the spent bytes",
+        |simulation| {
+            let counters = simulation
+                .get_peer(member)
+                .get_reputation()
+                .get_log()
+                .get_counters(&guest_id);
+            (counters.downloaded_bytes, counters.spent_bytes)
+                == (PRICE_BYTES * 5 / 2, PRICE_BYTES * 2)
+        },
+    );
+    submit_edit(&mut simulation, guest, 3, "Unpaid");
+    simulation.run_for(seconds(60));
+    assert_eq!(count_shown(&simulation, "Unpaid"), 0);
 }
 
 #[test]

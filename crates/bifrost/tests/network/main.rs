@@ -3,6 +3,7 @@
 mod durability;
 mod moderation;
 mod recovery;
+mod reputation;
 mod small_communities;
 
 use std::time::Duration;

@@ -4,6 +4,8 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod qbittorrent;
+mod reputation;
 mod search;
 
 use std::io::{BufRead, BufReader};
@@ -65,7 +67,11 @@ impl TestPeer {
     }
 
     fn start(&mut self) {
-        let mut command = self.build_command(&RUN_ARGUMENTS);
+        self.start_with(&RUN_ARGUMENTS);
+    }
+
+    fn start_with(&mut self, arguments: &[&str]) {
+        let mut command = self.build_command(arguments);
         command.arg("--stop-on-stdin-close").stdin(Stdio::piped());
         self.process = Some(command.stderr(Stdio::null()).spawn().unwrap());
         let path = self.get_path("data/api.json");
