@@ -1,10 +1,11 @@
 //! Measures the bytes and the coverage of the gossip of transfer reports.
 //!
-//! Usage: `report_gossip PEER_COUNT UPLOADERS_PER_PEER TRANSFERS_PER_PEER_PER_HOUR [SEED]`
+//! Usage: `report_gossip PEER_COUNT UPLOADERS_PER_PEER TRANSFERS_PER_PEER_PER_HOUR STEADY_MINUTES [SEED]`
 //!
-//! All peers log their whole history at once. After 5 minutes follow 40 minutes in which each
-//! restarts once on average, and trades at the given rate. The IP bytes are the difference from a
-//! run without any transfers, plus the message bytes of that run.
+//! All peers log their whole history at once. After 5 minutes follows the steady phase, in which
+//! each restarts every 40 minutes on average, and trades at the given rate.
+//! The IP bytes are the difference from a run without any transfers,
+//! plus the message bytes of that run.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const STEADY_SECONDS: u64 = 2400;
+const MEAN_SESSION_SECONDS: f64 = 2400.0;
 const EDITS_PER_SECOND: f64 = 5.0;
 
 struct Run {
@@ -95,6 +96,7 @@ fn measure_run(
     peer_count: usize,
     uploader_count: usize,
     hourly_rate: f64,
+    steady_seconds: u64,
     seed: u64,
 ) -> [[f64; 2]; 2] {
     let mut blueprint = Blueprint::with_members(seed, peer_count);
@@ -127,9 +129,9 @@ fn measure_run(
         run.print_coverage(label);
     }
     let initial_bytes = run.get_mean_bytes();
-    for _ in 0..STEADY_SECONDS {
+    for _ in 0..steady_seconds {
         for index in 0..peer_count {
-            if restart_rng.random_bool(1.0 / STEADY_SECONDS as f64) {
+            if restart_rng.random_bool(1.0 / MEAN_SESSION_SECONDS) {
                 run.retired_message_bytes += run.get_message_bytes(index);
                 run.simulation.stop(index);
                 run.simulation.start(index);
@@ -145,7 +147,7 @@ fn measure_run(
         run.simulation.run_for(Duration::from_secs(1));
         run.simulation.take_observations();
     }
-    run.print_coverage("after 45 min");
+    run.print_coverage("at the end");
     let subtract = |end: [f64; 2], start: [f64; 2]| [end[0] - start[0], end[1] - start[1]];
     [
         subtract(initial_bytes, start_bytes),
@@ -155,26 +157,36 @@ fn measure_run(
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [peer_count, uploader_count, hourly_rate, rest @ ..] = &arguments[..] else {
+    let [
+        peer_count,
+        uploader_count,
+        hourly_rate,
+        steady_minutes,
+        rest @ ..,
+    ] = &arguments[..]
+    else {
         return Err(
-            "usage: report_gossip PEER_COUNT UPLOADERS_PER_PEER TRANSFERS_PER_PEER_PER_HOUR [SEED]"
+            "usage: report_gossip PEER_COUNT UPLOADERS_PER_PEER TRANSFERS_PER_PEER_PER_HOUR STEADY_MINUTES [SEED]"
                 .into(),
         );
     };
+    let steady_seconds = 60 * steady_minutes.parse::<u64>()?;
     let seed = rest.first().map_or(Ok(1), |text| text.parse())?;
     let [initial, steady] = measure_run(
         peer_count.parse()?,
         uploader_count.parse()?,
         hourly_rate.parse()?,
+        steady_seconds,
         seed,
     );
-    let [idle_initial, idle_steady] = measure_run(peer_count.parse()?, 0, 0.0, seed);
+    let [idle_initial, idle_steady] =
+        measure_run(peer_count.parse()?, 0, 0.0, steady_seconds, seed);
     println!(
         "initial phase, per peer: {:.1} kB of messages, {:.1} kB of IP",
         initial[0] / 1e3,
         (initial[1] - idle_initial[1] + idle_initial[0]) / 1e3
     );
-    let edit_count = EDITS_PER_SECOND * STEADY_SECONDS as f64;
+    let edit_count = EDITS_PER_SECOND * steady_seconds as f64;
     println!(
         "steady phase, per peer and edit: {:.1} B of messages, {:.1} B of IP",
         steady[0] / edit_count,
