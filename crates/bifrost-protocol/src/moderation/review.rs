@@ -22,6 +22,8 @@ const MAX_COUNT_PER_AUTHOR: [usize; 3] = [20, 100, 200];
 /// The edits per second that a moderator requests, from guests and from members.
 const REQUESTS_PER_SECOND: [f64; 2] = [0.5, 10.0];
 const REQUEST_BURST: f64 = 200.0;
+/// During an attack, a request for a guest's edit counts this many times: nearly all are spam.
+const ATTACK_REQUEST_COST: f64 = 10.0;
 /// The time before new edits are offered to the other moderators, by whether a member wrote them.
 const SHARING_DELAYS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
 
@@ -204,6 +206,11 @@ impl Peer {
         if !self.roles.is_moderator(&self.peer_id()) {
             return;
         }
+        let guest_cost = if self.get_allowance_status().is_under_attack {
+            ATTACK_REQUEST_COST
+        } else {
+            1.0
+        };
         let mut requested_ids = Vec::new();
         for (id, has_member_author) in items {
             if self.moderation.queue.entries.contains_key(id)
@@ -212,7 +219,7 @@ impl Peer {
                 continue;
             }
             if self.moderation.queue.request_limits[usize::from(*has_member_author)]
-                .try_take(self.now, 1.0)
+                .try_take(self.now, if *has_member_author { 1.0 } else { guest_cost })
             {
                 requested_ids.push(*id);
             }
