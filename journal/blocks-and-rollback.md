@@ -42,7 +42,8 @@ replicated bucket. In the test, 4,000 false reports in 20 seconds cause at most 
   each higher spam version that is still in transit. The price is that an honest edit concurrent with the
   revert loses, and that later edits carry an anchor.
 - **A rollback is a cursor** in the moderator's stream of winners, not a list. The same code then handles
-  the past, a restart in the middle, and late arrivals.
+  the past, a restart in the middle, and late arrivals. It first ran from the oldest winner, so in a
+  freshly imported catalog the spam came last; the past is now examined from the newest.
 - **Time is the moderator's time of receipt.** A vandal can backdate its edits.
 - **The restored version is the highest clean one, not the parent.** The vandal chooses its parent, and
   could point at an old or a pending version. Parents only guide the fetch of versions that the moderator

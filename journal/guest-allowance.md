@@ -42,7 +42,7 @@ no retries. Each row from the second on adds a mechanism. Cells are admitted edi
   1,200 grants, about 300 online members are designated by hash, and the others pass requests to the
   nearest. Honest guests in such a community pay those hops.
 
-## Wrong guesses
+## Wrong guesses, and two holes found by reasoning
 
 - I first passed requests on only while tokens were plentiful, assuming that reserves covered the rest.
   The model admitted 48,300 at 16,000 members: a volley that arrives at the top of the reserves' range
@@ -65,7 +65,6 @@ Simulated, one seed each, `bifrost-sim run --peers 1000 --duration-s 120`, with 
 | Quiet: endorsement messages per edit and peer | 0.2 bytes |
 | `--sybils 500`, 2 minutes: spam shown | 56 of 10,062 (0.56%) |
 | `--sybils 500`, 2 minutes: endorsement messages per honest edit and peer | 12 bytes |
-ATTACK20
 | Test: 40 fakes ask all their member neighbors at once every 5 s for 3 minutes, burst 100 | 100 of 17,285 |
 | Test: one such volley at 240 online members, burst 20 | 28 of 1,200 |
 

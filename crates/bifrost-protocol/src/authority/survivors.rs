@@ -38,6 +38,8 @@ impl SurvivorScan {
     pub fn read_changes(&mut self, reader: &dyn StoreReader) -> Result<(), StoreError> {
         loop {
             let changes = reader.list_changes(self.position, PAGE_ENTRY_COUNT)?;
+            let keys: Vec<_> = changes.iter().map(|change| change.winner.key).collect();
+            reader.prefetch_winners(&keys);
             for change in &changes {
                 self.position = change.position;
                 let Some(winner) = reader.get_winner(change.winner.key)? else {

@@ -1,7 +1,7 @@
 //! Bulk rollback: reverting, as new versions, the winners of a key, an invite or the allowance.
 //!
-//! A rollback is a durable cursor in the stream of this peer's winners. It starts at the given time
-//! and then follows the stream, so it survives restarts and covers late arrivals.
+//! A rollback is a durable cursor in the stream of this peer's winners. It goes back to the given
+//! time and also follows the stream, so it survives restarts and covers late arrivals.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use bifrost_record::{
 use serde::{Deserialize, Serialize};
 
 use super::decision::check_reason;
-use super::rollback_plan::{PlanPage, PlannedRevert, Planner};
+use super::rollback_plan::{Cursor, PlanPage, PlannedRevert, Planner};
 use super::{LogAction, LogEntry, ModerationTimer, ROLLBACK_PREFIX, RollbackPreview, make_key};
 use crate::Peer;
 use crate::authority::{CommandError, visit_metadata};
@@ -55,10 +55,7 @@ pub struct Rollback {
     pub reason: String,
     pub created_at_ms: u64,
     pub reverted_count: u64,
-    /// The position of the newest winner at the start. Later ones are late arrivals.
-    pub(super) start_position: u64,
-    /// The position of the last winner that was examined.
-    pub(super) position: u64,
+    pub(super) cursor: Cursor,
 }
 
 #[derive(Default)]
@@ -73,7 +70,7 @@ pub(super) struct RollbackState {
 impl Rollback {
     /// Returns whether all winners from before the start have been examined.
     pub fn is_complete(&self) -> bool {
-        self.position >= self.start_position
+        self.cursor.backlog.1 <= self.cursor.backlog.0
     }
 }
 
@@ -174,6 +171,7 @@ impl Peer {
                     .into(),
             ));
         }
+        let last_position = self.reader.get_last_position();
         let last_id = self.moderation.rollbacks.rollbacks.keys().next_back();
         Ok(Rollback {
             id: last_id.map_or(1, |id| id + 1),
@@ -182,8 +180,10 @@ impl Peer {
             reason: request.reason.clone(),
             created_at_ms: self.unix_ms,
             reverted_count: 0,
-            start_position: self.reader.get_last_position(),
-            position: self.reader.find_position(request.since_ms)?,
+            cursor: Cursor {
+                backlog: (self.reader.find_position(request.since_ms)?, last_position),
+                late_position: last_position,
+            },
         })
     }
 
@@ -247,9 +247,9 @@ impl Peer {
                 return self.resolve_revert(id, revert, 0);
             }
             // Repeating a stretch without reverts after a crash is cheaper than a write per page.
-            let is_worth_saving =
-                !rollback.is_complete() || page.last_position / 4096 != rollback.position / 4096;
-            rollback.position = page.last_position;
+            let is_worth_saving = page.cursor.backlog != rollback.cursor.backlog
+                || page.cursor.late_position / 4096 != rollback.cursor.late_position / 4096;
+            rollback.cursor = page.cursor;
             if is_worth_saving {
                 self.save_rollback(id);
             }
@@ -279,7 +279,9 @@ impl Peer {
             .rollbacks
             .values()
             .rev()
-            .find(|rollback| rollback.position < last_position)
+            .find(|rollback| {
+                !rollback.is_complete() || rollback.cursor.late_position < last_position
+            })
             .cloned()
         else {
             return state.is_working = false;
@@ -289,10 +291,7 @@ impl Peer {
         self.run_job(
             move || planner.plan_page(),
             move |peer, page| match page {
-                Ok(mut page) => {
-                    if page.is_last {
-                        page.last_position = page.last_position.max(last_position);
-                    }
+                Ok(page) => {
                     peer.moderation.rollbacks.current_page = Some((id, page));
                     peer.advance_rollbacks();
                 }

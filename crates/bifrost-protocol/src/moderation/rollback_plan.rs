@@ -6,11 +6,13 @@ use bifrost_record::{
     BlockTarget, EditId, EndorsementKind, PeerId, Role, RoleTable, Validity, VerifiedEdit,
 };
 
+use serde::{Deserialize, Serialize};
+
 use super::Rollback;
-use crate::store::{StoreError, StoreReader};
+use crate::store::{Change, StoreError, StoreReader};
 
 /// The winners that one job examines.
-const PAGE_LENGTH: usize = 256;
+const PAGE_LENGTH: usize = 1024;
 /// The versions of one video that are searched for the one to restore.
 const MAX_HISTORY_LENGTH: usize = 1024;
 
@@ -33,11 +35,21 @@ pub struct RollbackPreview {
     pub total_count: usize,
 }
 
+/// The part of the stream of winners that a rollback has yet to examine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    /// The positions above the first and up to the second precede the rollback. They are examined
+    /// from the newest, where the damage usually is.
+    pub backlog: (u64, u64),
+    /// The positions above this one are late arrivals.
+    pub late_position: u64,
+}
+
 /// The reverts among consecutive winners.
 pub(super) struct PlanPage {
     pub reverts: Vec<PlannedRevert>,
-    pub last_position: u64,
-    pub is_last: bool,
+    /// The rollback's cursor once these reverts are published.
+    pub cursor: Cursor,
 }
 
 /// A rollback with all that is needed to plan it on another thread.
@@ -50,41 +62,74 @@ pub(super) struct Planner {
 impl Planner {
     pub fn compute_preview(mut self, limit: usize) -> Result<RollbackPreview, StoreError> {
         let mut preview = RollbackPreview::default();
-        loop {
-            let page = self.plan_page()?;
+        while !self.rollback.is_complete() {
+            let page = self.plan_backlog_page()?;
             preview.total_count += page.reverts.len();
-            preview
-                .reverts
-                .extend(page.reverts.into_iter().take(limit - preview.reverts.len()));
-            self.rollback.position = page.last_position;
-            if page.is_last {
-                return Ok(preview);
-            }
+            preview.reverts.extend(
+                page.reverts
+                    .into_iter()
+                    .rev()
+                    .take(limit - preview.reverts.len()),
+            );
+            self.rollback.cursor = page.cursor;
         }
+        Ok(preview)
     }
 
-    /// Examines the next winners after the rollback's position.
+    /// Examines the next late arrivals, or with none the next part of the backlog.
     pub fn plan_page(&self) -> Result<PlanPage, StoreError> {
+        let cursor = self.rollback.cursor;
+        let last_position = self.reader.get_last_position();
+        if cursor.late_position >= last_position {
+            return self.plan_backlog_page();
+        }
         let changes = self
             .reader
-            .list_changes(self.rollback.position, PAGE_LENGTH)?;
+            .list_changes(cursor.late_position, PAGE_LENGTH)?;
+        let late_position = changes
+            .last()
+            .map_or(last_position, |change| change.position);
+        Ok(PlanPage {
+            reverts: self.plan_reverts(&changes, true)?,
+            cursor: Cursor {
+                late_position,
+                ..cursor
+            },
+        })
+    }
+
+    fn plan_backlog_page(&self) -> Result<PlanPage, StoreError> {
+        let cursor = self.rollback.cursor;
+        let (start, end) = cursor.backlog;
+        let page_start = end.saturating_sub(PAGE_LENGTH as u64).max(start);
+        let mut changes = self.reader.list_changes(page_start, PAGE_LENGTH)?;
+        changes.retain(|change| change.position <= end);
+        Ok(PlanPage {
+            reverts: self.plan_reverts(&changes, false)?,
+            cursor: Cursor {
+                backlog: (start, page_start),
+                ..cursor
+            },
+        })
+    }
+
+    fn plan_reverts(
+        &self,
+        changes: &[Change],
+        is_late: bool,
+    ) -> Result<Vec<PlannedRevert>, StoreError> {
+        let keys: Vec<_> = changes.iter().map(|change| change.winner.key).collect();
+        self.reader.prefetch_winners(&keys);
         let mut reverts = Vec::new();
-        for change in &changes {
-            let is_late = change.position > self.rollback.start_position;
-            if let Some(winner) = self.reader.get_winner(change.winner.key)?
+        for key in keys {
+            if let Some(winner) = self.reader.get_winner(key)?
                 && self.is_covered(&winner, is_late)
                 && (is_late || self.is_recent(&winner, true)?)
             {
                 reverts.push(self.plan_revert(winner)?);
             }
         }
-        Ok(PlanPage {
-            reverts,
-            last_position: changes
-                .last()
-                .map_or(self.rollback.position, |change| change.position),
-            is_last: changes.len() < PAGE_LENGTH,
-        })
+        Ok(reverts)
     }
 
     /// Updates `revert` with the result of asking the network for its `missing_parent`.

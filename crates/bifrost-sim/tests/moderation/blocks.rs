@@ -260,6 +260,41 @@ fn edit_under_a_removed_moderators_unlisted_grant_is_superseded() {
 }
 
 #[test]
+fn version_on_a_valid_fix_that_only_guests_have_seen_is_superseded() {
+    for (seed, is_fix_kept) in [(11, true), (12, false)] {
+        let mut simulation = start_community(Blueprint::with_roles(seed, 1, 7, 2).with_catalog(1));
+        diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Blocked, |simulation| {
+            let basis = Basis::Fix {
+                term: 1,
+                fix_number: 1,
+                protected: false,
+            };
+            let fix = sign_with_basis(simulation, 0, 0, basis, None, "Fixed");
+            let fix = fix.verify(&simulation.get_community()).unwrap();
+            let basis = Basis::Ordinary {
+                anchor: Some(fix.id()),
+                edit_number: 1,
+            };
+            let edit = sign_with_basis(simulation, 1, 0, basis, Some(&fix), "Defaced");
+            for edit in [is_fix_kept.then(|| Edit::clone(&fix)), Some(edit)]
+                .into_iter()
+                .flatten()
+            {
+                simulation
+                    .call(8, |peer| peer.submit_foreign_edit(edit))
+                    .unwrap();
+            }
+        });
+        wait_until_converged(&mut simulation);
+        assert_eq!(
+            get_title(&simulation, 8, 0),
+            if is_fix_kept { "Fixed" } else { "Video 0" }
+        );
+        assert_no_version_decreased(&simulation);
+    }
+}
+
+#[test]
 fn false_reports_bring_no_text_in_and_cause_bounded_work() {
     let mut simulation = start_community(Blueprint::with_roles(9, 1, 10, 2).with_catalog(100));
     set_role(&mut simulation, 0, 1, Role::Blocked);

@@ -175,3 +175,41 @@ fn queue_is_bounded_per_author_and_lists_members_first() {
     let items = list_queue(&simulation, 0);
     assert_eq!((items.len(), items[0].edit.id()), (21, proposal.id()));
 }
+
+#[test]
+fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
+    use bifrost_protocol::Channel;
+    use bifrost_protocol::moderation::ModerationMessage;
+    use bifrost_protocol::routing::{RoutedContent, RoutingMessage};
+    use bifrost_record::{EditKind, Identity};
+
+    let mut simulation = start_community(Blueprint::with_roles(5, 1, 1, 1).with_catalog(1));
+    let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
+    simulation.wait_until_shown(seconds(2), &fix);
+    let proposal = submit_edit(&mut simulation, 1, 0, "Proposed");
+    for number in 0..2200u64 {
+        let author = Identity::from_seed(blake3::hash(&number.to_be_bytes()).into());
+        let edit = author.sign_edit(
+            &simulation.get_community(),
+            make_video(1),
+            None,
+            EditKind::Ordinary,
+            make_body("Spam"),
+            0,
+        );
+        let content = RoutedContent::Moderation(ModerationMessage::Submit(Box::new(Edit::clone(
+            &edit.unwrap(),
+        ))));
+        let message = RoutingMessage::Forward {
+            path: Vec::new(),
+            return_path: Vec::new(),
+            content,
+        };
+        assert!(simulation.inject_message(2, 0, Channel::Control, message));
+        simulation.run_for(seconds(2));
+    }
+    simulation.kill(0);
+    simulation.start(0);
+    let items = list_queue(&simulation, 0);
+    assert_eq!((items.len(), items[0].edit.id()), (2000, proposal.id()));
+}
