@@ -15,10 +15,13 @@ use super::analyzer::{Analysis, TIER_COUNT};
 use super::{SearchError, analyze_changes, disk};
 use crate::database::Database;
 
-/// Limit on the winners in memory: about 17 MB, and a scan of about 2 ms.
+/// Limit on the winners in memory: about 20 MB.
 pub(super) const MAX_RECENT_COUNT: usize = 8192;
 /// The low bits of a [`Document`] entry, which count the term's occurrences.
 const FREQUENCY_MASK: u64 = 0xff;
+
+/// With about 270 entries per document, 6% of absent terms pass the filter.
+const FILTER_WORD_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct View {
@@ -30,6 +33,8 @@ pub(super) struct View {
 }
 
 struct Document {
+    /// A Bloom filter of `entries`. A scan then takes one cache miss per document, and not eight.
+    filter: [u64; FILTER_WORD_COUNT],
     /// For each distinct term of each tier, its hash and its frequency. Sorted.
     entries: Box<[u64]>,
     term_counts: [u32; TIER_COUNT],
@@ -169,15 +174,24 @@ impl Document {
             (hashes.len() - length_before) as u32
         });
         hashes.sort_unstable();
+        let mut filter = [0; FILTER_WORD_COUNT];
+        for (word_index, bits) in hashes.iter().copied().map(select_filter_bits) {
+            filter[word_index] |= bits;
+        }
         let runs = hashes.chunk_by(|left, right| left == right);
         let entries = runs.map(|run| run[0] | (run.len() as u64).min(FREQUENCY_MASK));
         Self {
+            filter,
             entries: entries.collect(),
             term_counts,
         }
     }
 
     fn get_frequency(&self, hash: u64) -> u32 {
+        let (word_index, bits) = select_filter_bits(hash);
+        if self.filter[word_index] & bits != bits {
+            return 0;
+        }
         let index = self
             .entries
             .binary_search_by_key(&hash, |entry| entry & !FREQUENCY_MASK);
@@ -188,4 +202,10 @@ impl Document {
 /// The tier is not the seed, because XXH3 gives short terms equal hashes under nearby seeds.
 fn hash_term(tier: usize, term: &str) -> u64 {
     (xxhash_rust::xxh3::xxh3_64(term.as_bytes()) << 2 | tier as u64) << FREQUENCY_MASK.count_ones()
+}
+
+/// Returns the index of a word of [`Document::filter`], and two bits in it.
+fn select_filter_bits(hash: u64) -> (usize, u64) {
+    let word_index = (hash >> FREQUENCY_MASK.count_ones()) as usize % FILTER_WORD_COUNT;
+    (word_index, 1 << (hash >> 58) | 1 << ((hash >> 52) % 64))
 }
