@@ -16,6 +16,10 @@ use crate::{Observation, ObservationKind, Simulation};
 /// The acknowledgements that make an edit saved.
 const CUSTODIAN_COUNT: usize = 3;
 
+/// Limits on the packets that one peer receives in a run, which has 150 steps at most.
+const MAX_PACKET_BURST: u64 = 50_000;
+const MAX_PACKETS_PER_SECOND: u64 = 50;
+
 /// A property that must hold in every run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Promise {
@@ -39,6 +43,8 @@ pub enum Promise {
     CreditBound,
     /// No honest peer treats another as a protocol violator.
     NoFalseBan,
+    /// Traffic stays far below that of a message loop.
+    BoundedTraffic,
     NoPanic,
 }
 
@@ -195,9 +201,25 @@ impl Checker {
                 ObservationKind::CaughtUp { .. } => self.check_catch_up(simulation, peer)?,
             }
         }
+        Self::check_traffic(simulation)?;
         for index in simulation.list_active_peers() {
             let ban_count = simulation.get_counter(index, "links", "violation");
             require!(ban_count == 0, NoFalseBan, "peer {index} banned a neighbor");
+        }
+        Ok(())
+    }
+
+    /// Detects a message loop, which can exhaust the memory within a simulated second.
+    pub fn check_traffic(simulation: &Simulation) -> CheckResult {
+        for index in simulation.list_active_peers() {
+            let packet_count = simulation.get_traffic(index).received_packet_count;
+            require!(
+                packet_count
+                    <= MAX_PACKET_BURST + MAX_PACKETS_PER_SECOND * simulation.get_time().as_secs(),
+                BoundedTraffic,
+                "peer {index} received {packet_count} packets; its counters are {:?}",
+                Vec::from_iter(simulation.get_peer(index).get_metrics().list_counters())
+            );
         }
         Ok(())
     }

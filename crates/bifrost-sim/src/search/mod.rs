@@ -21,6 +21,7 @@ pub struct Coverage {
     pub edit_count: u64,
     pub saved_edit_count: u64,
     pub shown_version_count: u64,
+    pub packet_count: u64,
     pub simulated_seconds: u64,
     /// The longest time from the start of a quiet phase until convergence.
     pub max_convergence_ms: u64,
@@ -34,6 +35,7 @@ impl Coverage {
             edit_count: self.edit_count + other.edit_count,
             saved_edit_count: self.saved_edit_count + other.saved_edit_count,
             shown_version_count: self.shown_version_count + other.shown_version_count,
+            packet_count: self.packet_count + other.packet_count,
             simulated_seconds: self.simulated_seconds + other.simulated_seconds,
             max_convergence_ms: self.max_convergence_ms.max(other.max_convergence_ms),
         }

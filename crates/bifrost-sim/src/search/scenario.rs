@@ -125,6 +125,9 @@ impl Scenario {
         }
         self.run_quiet_phase()?;
         self.checker.coverage.simulated_seconds = self.simulation.get_time().as_secs();
+        self.checker.coverage.packet_count = (0..self.simulation.count_peers())
+            .map(|index| self.simulation.get_traffic(index).received_packet_count)
+            .sum();
         Ok(self.checker.coverage)
     }
 
@@ -172,15 +175,15 @@ impl Scenario {
 
     fn advance(&mut self, duration: Duration) -> Result<(), Violation> {
         let end = self.simulation.scheduler.now + duration;
-        loop {
+        while self.simulation.scheduler.now < end {
+            self.simulation
+                .run_until(end - self.simulation.scheduler.now, |simulation| {
+                    !simulation.get_observations().is_empty()
+                        || Checker::check_traffic(simulation).is_err()
+                });
             self.checker.check_observations(&mut self.simulation)?;
-            let remaining = end - self.simulation.scheduler.now;
-            if !self.simulation.run_until(remaining, |simulation| {
-                !simulation.get_observations().is_empty()
-            }) {
-                return self.checker.check_observations(&mut self.simulation);
-            }
         }
+        self.checker.check_observations(&mut self.simulation)
     }
 
     pub fn log(&self, text: std::fmt::Arguments) {

@@ -1,0 +1,106 @@
+//! A fixed set of random fault scenarios, and planted faults that the checker must report.
+
+use std::time::Duration;
+
+use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_record::VerifiedEdit;
+use bifrost_sim::search::{Checker, Coverage, Promise, run_seed};
+use bifrost_sim::{Blueprint, Simulation, make_video};
+use rayon::prelude::*;
+
+const SETTLING_TIME: Duration = Duration::from_secs(20);
+
+fn start_community() -> (Simulation, Checker) {
+    let mut simulation = Simulation::new(Blueprint::with_members(1, 4));
+    simulation.run_for(SETTLING_TIME);
+    let mut checker = Checker::new(&simulation);
+    checker.check_observations(&mut simulation).unwrap();
+    (simulation, checker)
+}
+
+fn submit_edit(simulation: &mut Simulation, checker: &mut Checker) -> VerifiedEdit {
+    let change = Change::Replace {
+        title: "Title".into(),
+        tags: Vec::new(),
+        synopsis: String::new(),
+    };
+    let request = EditRequest::new(make_video(0), change);
+    let edit = simulation
+        .call(1, |peer| peer.submit_edit(request))
+        .unwrap();
+    checker.record_submission(simulation, 1, edit.clone());
+    simulation.run_for(SETTLING_TIME);
+    edit
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise() {
+    let coverage = (0..300u64)
+        .into_par_iter()
+        .map(|seed| {
+            run_seed(seed, &[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+        })
+        .reduce(Coverage::default, Coverage::merge);
+    assert!(
+        coverage.fault_count > 5000 && coverage.saved_edit_count > 3000,
+        "{coverage:?}"
+    );
+}
+
+#[test]
+fn seed_reproduces_a_scenario() {
+    assert_eq!(run_seed(11, &[]), run_seed(11, &[]));
+    assert_ne!(run_seed(11, &[]), run_seed(12, &[]));
+}
+
+#[test]
+fn checker_reports_a_partition_that_never_heals() {
+    let (mut simulation, mut checker) = start_community();
+    simulation.partition(&[vec![0, 1], vec![2, 3]]);
+    submit_edit(&mut simulation, &mut checker);
+    assert_eq!(
+        checker.check_final_state(&simulation).unwrap_err().promise,
+        Promise::Convergence
+    );
+}
+
+#[test]
+fn checker_reports_a_shown_version_that_is_not_on_disk() {
+    let (mut simulation, mut checker) = start_community();
+    // With two peers the edit stays queued, so showing it is the only claim.
+    simulation.partition(&[vec![0, 3], vec![1, 2]]);
+    submit_edit(&mut simulation, &mut checker);
+    simulation.wipe(2);
+    let violation = checker.check_observations(&mut simulation).unwrap_err();
+    assert_eq!(violation.promise, Promise::ShownIsDurable);
+}
+
+#[test]
+fn checker_reports_an_acknowledgement_without_a_durable_copy() {
+    let (mut simulation, mut checker) = start_community();
+    submit_edit(&mut simulation, &mut checker);
+    simulation.take_observations();
+    simulation.wipe(2);
+    let violation = checker.check_final_state(&simulation).unwrap_err();
+    assert_eq!(violation.promise, Promise::SavedIsDurable);
+}
+
+#[test]
+fn checker_reports_disks_that_silently_lose_a_saved_and_shown_edit() {
+    let (mut simulation, mut checker) = start_community();
+    let snapshots: Vec<_> = (0..4)
+        .map(|index| simulation.take_snapshot(index))
+        .collect();
+    submit_edit(&mut simulation, &mut checker);
+    checker.check_observations(&mut simulation).unwrap();
+    checker.check_final_state(&simulation).unwrap();
+    for (index, snapshot) in snapshots.iter().enumerate() {
+        simulation.restore(index, snapshot);
+        simulation.start(index);
+    }
+    simulation.run_for(SETTLING_TIME);
+    let violation = checker.check_observations(&mut simulation).unwrap_err();
+    assert_eq!(violation.promise, Promise::NoRegression);
+    let violation = checker.check_final_state(&simulation).unwrap_err();
+    assert_eq!(violation.promise, Promise::SavedIsNeverLost);
+}
