@@ -1,0 +1,164 @@
+//! Writes the seed corpus of each target to `corpus/`, from the traffic of a simulated community.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+use bifrost_fuzz::wire::{
+    NEIGHBORS, RECEIVE, SUBJECTS, SUBMIT_EDIT, SYNCING_FLAG, WAIT, append_step,
+};
+use bifrost_fuzz::{GUEST, MEMBER, MODERATOR, OWNER, describe_community};
+use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::moderation::ReviewFilter;
+use bifrost_record::{AuthorityRecord, Edit, Record, Role, VerifiedEdit, encode};
+use bifrost_reputation::Transfer;
+use bifrost_sim::{Simulation, make_video};
+use data_encoding::BASE32_NOPAD;
+
+/// The messages at the start of a link that every script repeats: status, digests and routes.
+const PREAMBLE_LENGTH: usize = 24;
+const MESSAGES_PER_SCRIPT: usize = 16;
+const STEP_DURATION: Duration = Duration::from_secs(4);
+
+/// The encoded messages to each subject, with the index of their sender in `NEIGHBORS`.
+type Capture = BTreeMap<usize, Vec<(u8, Vec<u8>)>>;
+
+fn main() -> io::Result<()> {
+    let mut simulation = Simulation::new(describe_community());
+    let capture = Arc::new(Mutex::new(Capture::new()));
+    let filter_capture = capture.clone();
+    simulation.set_filter(move |envelope, message| {
+        if let Some(subject) = SUBJECTS
+            .iter()
+            .position(|peer| *peer == envelope.destination)
+        {
+            let neighbor = NEIGHBORS
+                .iter()
+                .position(|peer| *peer == envelope.source)
+                .unwrap_or(2);
+            let mut capture = filter_capture.lock().unwrap();
+            capture
+                .entry(subject)
+                .or_default()
+                .push((neighbor as u8, encode(message)));
+        }
+        // Withheld pushes cause announcements, pulls and repairs.
+        envelope.time.as_millis() % 7 != 0
+    });
+    let edits = run_workload(&mut simulation);
+    write_scripts(&capture.lock().unwrap())?;
+
+    let authority_records = simulation
+        .get_peer(OWNER)
+        .get_roles()
+        .get_records()
+        .values();
+    let records = (edits
+        .iter()
+        .map(|edit| Record::Edit(Box::new(Edit::clone(edit)))))
+    .chain(authority_records.map(|record| Record::Authority(AuthorityRecord::clone(record))));
+    for record in records {
+        write_input(
+            "record",
+            &[&simulation.get_community().0[..], &record.to_bytes()].concat(),
+        )?;
+    }
+    for role in [Role::Guest, Role::Member] {
+        let text = simulation
+            .call(OWNER, |peer| peer.create_invite(role, 1))
+            .unwrap()
+            .to_string();
+        let content = BASE32_NOPAD
+            .decode(text["bifrost".len()..].to_uppercase().as_bytes())
+            .unwrap();
+        write_input("ticket", text.as_bytes())?;
+        write_input("ticket", &content[..content.len() - 4])?;
+    }
+    Ok(())
+}
+
+/// Causes most kinds of message, and returns the edits that peers showed or submitted.
+fn run_workload(simulation: &mut Simulation) -> Vec<VerifiedEdit> {
+    let mut edits = Vec::new();
+    simulation.wait_until_ready();
+    for round in 0..6 {
+        for author in [MEMBER, GUEST, OWNER, MEMBER + 1, GUEST + 1, MODERATOR] {
+            let video = make_video((round + author as u64) % 5);
+            let title = Some(format!("Round {round} by {author}"));
+            let change = Change::Patch {
+                title,
+                tags: None,
+                synopsis: None,
+            };
+            let protect = (round < 4).then_some(false);
+            let request = EditRequest {
+                protect,
+                ..EditRequest::new(video, change)
+            };
+            edits.extend(simulation.call(author, |peer| peer.submit_edit(request)));
+            let partner = simulation.get_peer_id((author + round as usize + 1) % 8);
+            let transfer = Transfer {
+                partner,
+                uploaded_bytes: 1 << 27,
+                downloaded_bytes: 1 << 26,
+            };
+            simulation
+                .call(author, |peer| peer.record_transfers(&[transfer]))
+                .unwrap();
+            simulation.run_for(STEP_DURATION / 4);
+            edits.extend(simulation.get_shown(OWNER, video));
+        }
+        let (subject, key) = (SUBJECTS[round as usize % 4], simulation.get_peer_id(MEMBER));
+        simulation.stop(subject);
+        let role = [Role::Moderator, Role::Member, Role::Blocked][round as usize % 3];
+        simulation
+            .call(OWNER, |peer| peer.set_role(key, role))
+            .unwrap();
+        let page = simulation
+            .get_peer(OWNER)
+            .list_review_queue(ReviewFilter::default(), 0, 1)
+            .unwrap();
+        for item in page.items {
+            simulation
+                .call(OWNER, |peer| {
+                    peer.decide_review(&item.edit.id(), true, "").map(drop)
+                })
+                .unwrap();
+        }
+        if round % 2 == 0 {
+            simulation.wipe(subject);
+        }
+        simulation.run_for(STEP_DURATION);
+        simulation.start(subject);
+        simulation.run_for(STEP_DURATION * 3);
+    }
+    edits
+}
+
+fn write_scripts(capture: &Capture) -> io::Result<()> {
+    for (&subject, messages) in capture {
+        for (index, chunk) in messages.chunks(MESSAGES_PER_SCRIPT).enumerate() {
+            let mut script = vec![subject as u8 | if index % 4 == 0 { SYNCING_FLAG } else { 0 }];
+            for (neighbor, bytes) in &messages[..PREAMBLE_LENGTH] {
+                append_step(&mut script, RECEIVE | neighbor, bytes);
+            }
+            append_step(&mut script, SUBMIT_EDIT, &[1]);
+            append_step(&mut script, WAIT, &[20]);
+            for (neighbor, bytes) in chunk {
+                append_step(&mut script, RECEIVE | neighbor, bytes);
+            }
+            write_input("wire", &script)?;
+        }
+    }
+    Ok(())
+}
+
+fn write_input(target: &str, bytes: &[u8]) -> io::Result<()> {
+    let directory = format!("{}/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
+    fs::create_dir_all(&directory)?;
+    fs::write(
+        format!("{directory}/{}", &blake3::hash(bytes).to_hex()[..16]),
+        bytes,
+    )
+}
