@@ -130,6 +130,7 @@ fn decide_frame(
             .get_entry::<WinnerEntry>(Key::Winner(edit.compute_key()))?
             .is_some_and(|entry| entry.location == location),
         Frame::History { .. } => false,
+        Frame::Pin { id, .. } => is_indexed(Key::Retained(*id))?,
         Frame::Retained { edit, .. } => {
             is_indexed(Key::Retained(edit.compute_version(community)?.id))?
         }
@@ -195,9 +196,18 @@ fn apply_decision(
         Decision::Evict { edit, position } => {
             let transaction = &mut batch.transaction;
             transaction.delete_entry(Key::History(edit.compute_key(), position));
-            let id_key = Key::Edit(edit.compute_version(community)?.id);
-            if transaction.get_entry(id_key)? == Some(location) {
-                transaction.delete_entry(id_key);
+            let id = edit.compute_version(community)?.id;
+            if transaction.get_entry(Key::Edit(id))? == Some(location) {
+                if transaction
+                    .get_entry::<Location>(Key::Retained(id))?
+                    .is_some()
+                {
+                    batch.append_frame(&mut Frame::Retained {
+                        edit,
+                        previous: None,
+                    })?;
+                }
+                batch.transaction.delete_entry(Key::Edit(id));
             }
         }
         Decision::Discard => {}

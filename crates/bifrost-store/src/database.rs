@@ -266,6 +266,7 @@ impl Database {
                 },
             ) => (edit, position, stored_at_ms),
             Some(Frame::Retained { edit, .. }) => (edit, 0, 0),
+            Some(Frame::Pin { .. }) => return Ok(None),
             Some(_) => return Err(report_wrong_frame()),
         };
         Ok(Some(StoredEdit {

@@ -8,9 +8,9 @@ use crate::appender::Appender;
 use crate::database::Database;
 use crate::directory::{decode_checksummed, encode_checksummed, replace_file, sync_directory};
 use crate::error::convert_io_error;
-use crate::frame::Frame;
-use crate::index::Index;
-use crate::log::{Address, Log, encode_frame, list_segments};
+use crate::frame::{Frame, ShortId};
+use crate::index::{Index, Key};
+use crate::log::{Address, Location, Log, encode_frame, list_segments};
 use crate::totals::{Fingerprints, Replacement, Totals};
 use crate::transaction::Transaction;
 
@@ -113,6 +113,14 @@ impl Engine {
 }
 
 impl Batch<'_> {
+    /// Returns whether this batch or `log` has a readable copy of the version `id`.
+    pub fn has_intact_version(&self, log: &Log, id: ShortId) -> Result<bool, StoreError> {
+        let location = self.transaction.get_entry::<Location>(Key::Edit(id))?;
+        Ok(location.is_some_and(|location| {
+            location.address >= self.address || log.read_frame(location).is_ok()
+        }))
+    }
+
     pub fn append_frame(&mut self, frame: &mut Frame) -> Result<(), StoreError> {
         self.transaction.resolve_frame(frame)?;
         let location = encode_frame(frame, self.checksum_seed, &mut self.bytes, self.address);

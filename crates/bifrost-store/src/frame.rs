@@ -59,6 +59,12 @@ pub(crate) enum Frame {
         first_segment: Option<u64>,
         previous: Option<Location>,
     },
+    /// Retains a winner or a version in the history without a second copy. Instead of evicting
+    /// that version, the cleaner turns it into a `Retained` frame.
+    Pin {
+        id: ShortId,
+        previous: Option<Location>,
+    },
 }
 
 /// An edit with a compressed body.

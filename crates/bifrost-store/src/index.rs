@@ -49,7 +49,7 @@ pub(crate) enum Key<'a> {
     History(VideoKey, u64),
     /// [`Location`] of a table's value.
     Metadata(u8, &'a [u8]),
-    /// [`Location`] of a retained edit.
+    /// [`Location`] of a retained edit, or of its pin.
     Retained(ShortId),
     /// [`crate::frame::WinnerEntry`].
     Winner(VideoKey),

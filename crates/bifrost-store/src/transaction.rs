@@ -66,6 +66,7 @@ impl<'a> Transaction<'a> {
                 *previous = self.get_entry(Key::Winner(edit.compute_key()))?;
             }
             Frame::History { .. } => {}
+            Frame::Pin { id, previous } => *previous = self.get_entry(Key::Retained(*id))?,
             Frame::Retained { edit, previous } => {
                 let id = edit.compute_version(&self.community)?.id;
                 *previous = self.get_entry(Key::Retained(id))?;
@@ -122,6 +123,10 @@ impl<'a> Transaction<'a> {
             Frame::Retained { edit, previous } => {
                 let id = edit.compute_version(&self.community)?.id;
                 self.put_entry(Key::Retained(id), &location);
+                *previous
+            }
+            Frame::Pin { id, previous } => {
+                self.put_entry(Key::Retained(*id), &location);
                 *previous
             }
             Frame::Metadata {

@@ -15,7 +15,7 @@ use crate::FlushError;
 use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, shorten_id};
 use crate::index::Key;
-use crate::log::Location;
+use crate::log::{Location, Log};
 use crate::maintenance::run_maintenance;
 use crate::staging::{Shared, StagedWrite, State};
 use crate::totals::Replacement;
@@ -267,10 +267,8 @@ fn commit_frames(
     let mut engine = lock_engine(shared)?;
     let replacements = engine.commit_batch(&shared.database, &shared.options, |batch| {
         for (staged, frame) in writes.iter().zip(frames) {
-            if let Some(frame) = frame
-                && !is_redundant(batch, &staged.write)?
-            {
-                batch.append_frame(frame)?;
+            if let Some(frame) = frame {
+                append_write(&shared.database.log, batch, &staged.write, frame)?;
             }
         }
         Ok(())
@@ -326,17 +324,32 @@ fn lock_engine(shared: &Shared) -> Result<MutexGuard<'_, Engine>, StoreError> {
     }
 }
 
-/// Returns whether `write` would change nothing.
-fn is_redundant(batch: &Batch, write: &Write) -> Result<bool, StoreError> {
-    let key = match write {
-        Write::History { edit, .. } => Key::Edit(shorten_id(&edit.id())),
+/// Appends the `frame` of `write`, unless a smaller one or none has the same effect.
+fn append_write(
+    log: &Log,
+    batch: &mut Batch,
+    write: &Write,
+    frame: &mut Frame,
+) -> Result<(), StoreError> {
+    match write {
+        Write::History { edit, .. } if batch.has_intact_version(log, shorten_id(&edit.id()))? => {
+            Ok(())
+        }
+        Write::Retain { edit } if batch.has_intact_version(log, shorten_id(&edit.id()))? => {
+            let id = shorten_id(&edit.id());
+            batch.append_frame(&mut Frame::Pin { id, previous: None })
+        }
         Write::Metadata {
             table,
             key,
             value: None,
-        } => Key::Metadata(*table as u8, key),
-        _ => return Ok(false),
-    };
-    let is_stored = batch.transaction.get_entry::<Location>(key)?.is_some();
-    Ok(is_stored == matches!(write, Write::History { .. }))
+        } if batch
+            .transaction
+            .get_entry::<Location>(Key::Metadata(*table as u8, key))?
+            .is_none() =>
+        {
+            Ok(())
+        }
+        _ => batch.append_frame(frame),
+    }
 }

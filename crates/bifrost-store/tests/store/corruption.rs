@@ -72,6 +72,11 @@ fn corrupt_winner_is_reported_keeps_its_version_and_can_be_written_again() {
         Ok(Some(truncate_version(edit.version())))
     );
 
+    // Custody must not rest on the corrupt copy.
+    opened.store.write(Write::Retain { edit: edit.clone() });
+    opened.handle.flush(TIMEOUT).unwrap();
+    assert_eq!(opened.reader.get_edit(&edit.id()), Ok(Some(edit.clone())));
+
     opened.store.write(Write::Winner {
         edit: edit.clone(),
         unix_ms: 0,

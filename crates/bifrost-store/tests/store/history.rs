@@ -88,3 +88,17 @@ fn archive_reclaims_overwritten_metadata() {
         Ok(Some(vec![255; 10_000]))
     );
 }
+
+#[test]
+fn retaining_a_winner_stores_no_second_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let mut model = Model::new(3, 50);
+    model.commit_writes(&mut opened, 200);
+    let log_bytes = measure_log_bytes(directory.path());
+    for (_, edit) in model.winners.values().cloned() {
+        opened.store.write(Write::Retain { edit });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    assert!(measure_log_bytes(directory.path()) - log_bytes < 50 * model.winners.len() as u64);
+}
