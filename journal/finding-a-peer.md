@@ -39,9 +39,11 @@ edits of guests with credit took:
 | Search after the first refusal | 166 ms | 369 ms | 1,712 ms |
 | Members announce the attack, and guests keep a route ready; partners below the price are skipped | 126 ms | 227 ms | 1,507 ms |
 
-With 65 such edits, the p99 is the single slowest one.
+With 65 such edits, the p99 is the single slowest one. A 20-minute run with 220 gave 136, 338 and 1,434 ms,
+so the tail is not only the attack's onset. Its cause is not measured; the likely one is a repeated search
+when few of a guest's partners are online.
 
 The same run showed a cost that I had not expected: 54 bytes per honest edit went to routing. I blamed the
 searches of 500 fakes that offered their spam for review, and spread those over 10 minutes, which left 38.
-Each moderator was also fetching a burst of 200 spam bodies over several hops, so during an attack it now
-requests a tenth as many guests' edits.
+Each moderator could also fetch a burst of 200 spam bodies over several hops, so during an attack it now
+requests a tenth as many guests' edits. The gain of that last change is not measured.

@@ -65,6 +65,8 @@ Simulated, one seed each, `bifrost-sim run --peers 1000 --duration-s 120`, with 
 | Quiet: endorsement messages per edit and peer | 0.2 bytes |
 | `--sybils 500`, 2 minutes: spam shown | 56 of 10,062 (0.56%) |
 | `--sybils 500`, 2 minutes: endorsement messages per honest edit and peer | 12 bytes |
+| `--sybils 500 --duration-s 1200`: spam shown | 266 of 99,881 (0.27%) |
+| The same: endorsement messages per honest edit and peer | 5 bytes |
 | Test: 40 fakes ask all their member neighbors at once every 5 s for 3 minutes, burst 100 | 100 of 17,285 |
 | Test: one such volley at 240 online members, burst 20 | 28 of 1,200 |
 
