@@ -20,6 +20,7 @@ mod export;
 mod import;
 mod invites;
 mod metrics;
+mod openapi;
 mod records;
 mod reputation;
 mod review;
@@ -36,6 +37,7 @@ merge_routers! {
     import,
     invites,
     metrics,
+    openapi,
     records,
     reputation,
     review,

@@ -7,6 +7,7 @@ mod commands;
 mod qbittorrent;
 mod reputation;
 mod search;
+mod openapi;
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;

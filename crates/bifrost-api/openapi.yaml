@@ -1,0 +1,532 @@
+openapi: 3.1.0
+info:
+  title: bifrost
+  version: "1"
+  description: >-
+    The local API of one peer. Its URL and token are in api.json in the data directory.
+    Every error is an RFC 9457 problem document. Ids are lower-case hex.
+  license: { name: MIT, identifier: MIT }
+security:
+  - bearer: []
+
+paths:
+  /v1/status:
+    get:
+      summary: The state of this peer
+      responses:
+        "200": { description: The state, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
+        default: &problem { $ref: "#/components/responses/Problem" }
+  /v1/neighbors:
+    get:
+      summary: The open links
+      responses:
+        "200":
+          description: The neighbors
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  neighbors:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        peer_id: &id { $ref: "#/components/schemas/Id" }
+                        role: &role { $ref: "#/components/schemas/Role" }
+                        state: { enum: [syncing, ready] }
+                        address: &string { type: string }
+                        is_inbound: &boolean { type: boolean }
+                        round_trip_ms: { type: number }
+                        age_ms: &count { type: integer, minimum: 0 }
+        default: *problem
+
+  /v1/videos/{video_id}:
+    parameters:
+      - &video_id { $ref: "#/components/parameters/video_id" }
+      - &local { $ref: "#/components/parameters/local" }
+    get:
+      summary: The winning version of a description
+      responses:
+        "200": { description: The winner, content: { application/json: { schema: &version { $ref: "#/components/schemas/Version" } } } }
+        default: *problem
+    put:
+      summary: Create or replace a description; title is required
+      parameters: &edit_parameters [{ $ref: "#/components/parameters/timeout_ms" }]
+      requestBody: &edit_body { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/EditRequest" } } } }
+      responses: &edit_responses
+        "201": { description: The edit is saved, content: &edit_status { application/json: { schema: { $ref: "#/components/schemas/EditStatus" } } } }
+        "202": { description: The edit is on this peer's disk and still queued, content: *edit_status }
+        default: *problem
+    patch:
+      summary: Change the given fields of a description
+      parameters: *edit_parameters
+      requestBody: *edit_body
+      responses: *edit_responses
+    delete:
+      summary: Publish a version that removes the description
+      parameters: *edit_parameters
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { summary: *string, parent: *id, protect: *boolean } } } }
+      responses: *edit_responses
+  /v1/videos/{video_id}/history:
+    get:
+      summary: The versions that this peer has, highest first
+      parameters: [*video_id, *local, &limit { $ref: "#/components/parameters/limit" }]
+      responses:
+        "200":
+          description: The versions
+          content: { application/json: { schema: { type: object, properties: { versions: &stored_versions { type: array, items: { $ref: "#/components/schemas/StoredVersion" } } } } } }
+        default: *problem
+  /v1/videos/{video_id}/revert:
+    post:
+      summary: Publish the text of an earlier version, by default the winner's parent
+      parameters: [*video_id, *local, { $ref: "#/components/parameters/timeout_ms" }]
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { edit_id: *id, summary: *string, parent: *id, protect: *boolean } } } }
+      responses: *edit_responses
+  /v1/changes:
+    get:
+      summary: Current winners, most recently stored first
+      parameters: [*local, *limit, { name: before, in: query, description: next_before of the previous page, schema: *count }]
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { type: object, properties: { changes: *stored_versions, next_before: &optional_count { type: [integer, "null"] } } } } }
+        default: *problem
+  /v1/edits/{edit_id}:
+    get:
+      summary: The status and the description of an edit; neighbors are asked unless local is true
+      parameters: [&edit_id { name: edit_id, in: path, required: true, schema: *id }, *local]
+      responses:
+        "200": { description: The edit, content: *edit_status }
+        default: *problem
+  /v1/edits/{edit_id}/record:
+    get:
+      summary: The signed bytes of an edit
+      parameters: [*edit_id, *local]
+      responses:
+        "200": { description: The record, content: &record { application/octet-stream: {} } }
+        default: *problem
+  /v1/records:
+    post:
+      summary: Take a signed record through the same validation as gossip
+      requestBody: { required: true, content: *record }
+      responses:
+        "200":
+          description: The record is on disk
+          content: { application/json: { schema: { anyOf: [{ $ref: "#/components/schemas/EditStatus" }, { type: object, properties: { record_id: *id } }] } } }
+        default: *problem
+  /v1/events:
+    get:
+      summary: Server-sent events named shown, edit_status, ready, roles_changed and lagged
+      responses:
+        "200": { description: An endless stream, content: { text/event-stream: {} } }
+        default: *problem
+  /v1/import:
+    post:
+      summary: Publish a file of descriptions as ordinary edits
+      parameters: [&format { name: format, in: query, schema: { enum: [jsonl, csv], default: jsonl } }]
+      requestBody: { required: true, content: &file { application/jsonl: {}, text/csv: {} } }
+      responses:
+        "200": { description: Every row was taken, content: { application/json: { schema: { $ref: "#/components/schemas/ImportReport" } } } }
+        default: *problem
+  /v1/export:
+    get:
+      summary: All winners that are not deleted
+      parameters: [*format, *local]
+      responses:
+        "200": { description: The file, content: *file }
+        default: *problem
+
+  /v1/invites:
+    get:
+      summary: The invites that this peer issued, and those of others that have been used
+      parameters: &page [&offset { name: offset, in: query, schema: *count }, *limit]
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  total_count: *count
+                  invites:
+                    type: array
+                    items: { type: object, properties: { invite_id: *string, issuer: *id, timestamp_ms: *count, use_count: *count, max_uses: *optional_count, blocked: *boolean } }
+        default: *problem
+    post:
+      summary: Create a ticket; the role member needs a moderator
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { role: { enum: [member, guest], default: member }, uses: { type: integer, minimum: 1, default: 1 } } } } }
+      responses:
+        "201":
+          description: The ticket
+          content: { application/json: { schema: { type: object, required: [ticket], properties: { ticket: *string, invite_id: &optional_string { type: [string, "null"] }, addresses: &strings { type: array, items: *string } } } } }
+        default: *problem
+  /v1/roles:
+    get:
+      summary: The keys that are not guests
+      parameters: [*offset, *limit, { name: role, in: query, schema: *role }]
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { type: object, properties: { term: *count, total_count: *count, roles: { type: array, items: &key_role { $ref: "#/components/schemas/KeyRole" } } } } } }
+        default: *problem
+  /v1/roles/{peer_id}:
+    parameters: [&peer_id { name: peer_id, in: path, required: true, schema: *id }]
+    get:
+      summary: The role of a key
+      responses: &role_responses
+        "200": { description: The role, content: { application/json: { schema: *key_role } } }
+        default: *problem
+    put:
+      summary: Change the role of a key; only the owner appoints or removes moderators
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [role], properties: { role: *role, reason: *string, rate: &rate { $ref: "#/components/schemas/Rate" } } } } }
+      responses: *role_responses
+  /v1/blocks:
+    get:
+      summary: The blocks in force
+      parameters: *page
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  total_count: *count
+                  blocks: { type: array, items: { type: object, properties: { target: &target { $ref: "#/components/schemas/Target" }, moderator: *id, reason: *string, timestamp_ms: *count } } }
+        default: *problem
+  /v1/blocks/{target}:
+    parameters: [{ name: target, in: path, required: true, schema: *target }]
+    put:
+      summary: Block a key or an invite, or close the guest allowance
+      requestBody: &reason_body { content: { application/json: { schema: { type: object, properties: { reason: *string } } } } }
+      responses: &block_responses
+        "200": { description: The new state, content: { application/json: { schema: { type: object, properties: { target: *target, blocked: *boolean } } } } }
+        default: *problem
+    delete:
+      summary: Lift every block of the target
+      responses: *block_responses
+  /v1/policy:
+    get:
+      summary: The community's policy, and the state of the guest allowance
+      responses: &policy_responses
+        "200": { description: The policy, content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } } }
+        default: *problem
+    patch:
+      summary: As the owner, change the given values
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { endorsement_price_bytes: *count, guest_allowance: *rate, member_rate: *rate } } } }
+      responses: *policy_responses
+  /v1/review:
+    get:
+      summary: As a moderator, the pending edits and proposals
+      parameters:
+        - *offset
+        - *limit
+        - *local
+        - { name: kind, in: query, schema: &review_kind { enum: [pending, proposal] } }
+        - { name: author, in: query, schema: *id }
+        - { name: author_class, in: query, schema: *string }
+        - { name: video, in: query, schema: *string }
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  total_count: *count
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        kind: *review_kind
+                        edit: *version
+                        winner: &optional_version { anyOf: [*version, { type: "null" }] }
+                        outdated: *boolean
+                        author_class: *string
+                        credit_bytes: *count
+                        received_at_ms: *count
+        default: *problem
+  /v1/review/{edit_id}/accept:
+    post:
+      summary: Accept a pending edit or a proposal
+      parameters: [*edit_id]
+      requestBody: *reason_body
+      responses: &decision_responses
+        "200": { description: The decision, content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } } }
+        default: *problem
+  /v1/review/{edit_id}/reject:
+    post:
+      summary: Reject a pending edit or a proposal
+      parameters: [*edit_id]
+      requestBody: *reason_body
+      responses: *decision_responses
+  /v1/rollbacks:
+    get:
+      summary: The rollbacks of this peer
+      responses:
+        "200":
+          description: The rollbacks
+          content: { application/json: { schema: { type: object, properties: { rollbacks: { type: array, items: &rollback { $ref: "#/components/schemas/Rollback" } } } } } }
+        default: *problem
+    post:
+      summary: Revert the winners of the targets, late arrivals included
+      requestBody: &rollback_body
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [targets]
+              properties:
+                targets: &targets { type: array, items: *target }
+                since_ms: { type: integer, description: Unix milliseconds; by default a week ago }
+                reason: *string
+                block: { type: boolean, description: Also block the targets }
+      responses:
+        "201": { description: The rollback has started, content: { application/json: { schema: *rollback } } }
+        default: *problem
+  /v1/rollbacks/preview:
+    post:
+      summary: List what a rollback would revert, and change nothing
+      parameters: [*limit]
+      requestBody: *rollback_body
+      responses:
+        "200":
+          description: The first reverts
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  since_ms: *count
+                  total_count: *count
+                  reverts: { type: array, items: { type: object, properties: { winner: *version, restored: *optional_version, history_incomplete: *boolean } } }
+        default: *problem
+  /v1/rollbacks/{rollback_id}:
+    delete:
+      summary: Stop a rollback; its reverts stay
+      parameters: [{ name: rollback_id, in: path, required: true, schema: *count }]
+      responses:
+        "200": { description: Stopped, content: { application/json: { schema: { type: object, properties: { rollback_id: *count, cancelled: *boolean } } } } }
+        default: *problem
+  /v1/moderation-log:
+    get:
+      summary: The community's role changes and this peer's own decisions, newest first
+      parameters: *page
+      responses:
+        "200":
+          description: One page; the other members of an entry depend on its action
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries:
+                    type: array
+                    items: { type: object, additionalProperties: true, properties: { action: *string, moderator: *id, timestamp_ms: *count } }
+        default: *problem
+
+  /v1/transfers:
+    get:
+      summary: The transfer log, largest partners first
+      parameters: [*limit]
+      responses:
+        "200":
+          description: The totals and the partners
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  totals: &counters { $ref: "#/components/schemas/Counters" }
+                  partner_count: *count
+                  partners: { type: array, items: { allOf: [*counters], properties: { partner: *id } } }
+        default: *problem
+    post:
+      summary: Add increments to the transfer log, as this peer saw them
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: array, maxItems: 10000, items: { type: object, required: [partner], properties: { partner: *id, uploaded_bytes: *count, downloaded_bytes: *count } } }
+      responses:
+        "200": { description: On disk, content: { application/json: { schema: { type: object, properties: { recorded_count: *count } } } } }
+        default: *problem
+  /v1/reputation/{peer_id}:
+    get:
+      summary: This peer's opinion of another; zeros and unknown for a stranger
+      parameters: [*peer_id]
+      responses:
+        "200": { description: The assessment, content: { application/json: { schema: { $ref: "#/components/schemas/Reputation" } } } }
+        default: *problem
+  /v1/guests:
+    get:
+      summary: Guests by credit, highest first
+      parameters: [*limit]
+      responses:
+        "200":
+          description: The guests
+          content: { application/json: { schema: { type: object, properties: { guests: { type: array, items: { type: object, additionalProperties: true, properties: { peer_id: *id, credit_bytes: *count } } } } } } }
+        default: *problem
+  /v1/qbittorrent:
+    get:
+      summary: The state of the qBittorrent adapter
+      responses:
+        "200": { description: The state, content: { application/json: { schema: { type: object, additionalProperties: true, required: [state], properties: { state: *string } } } } }
+        default: *problem
+
+  /v1/openapi.yaml:
+    get:
+      summary: This document
+      responses:
+        "200": { description: The document, content: { application/yaml: {} } }
+        default: *problem
+  /metrics:
+    get:
+      summary: Counters and gauges in the Prometheus text format
+      responses:
+        "200": { description: The samples, content: { text/plain: {} } }
+        default: *problem
+
+components:
+  securitySchemes:
+    bearer: { type: http, scheme: bearer }
+  parameters:
+    video_id: { name: video_id, in: path, required: true, description: An infohash or a percent-encoded magnet link, schema: *string }
+    local: { name: local, in: query, description: Use the local copy even while the peer is syncing, schema: { type: boolean, default: false } }
+    timeout_ms: { name: timeout_ms, in: query, description: How long to wait for 3 acknowledgements, schema: { type: integer, minimum: 0, maximum: 3600000, default: 10000 } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000 } }
+  responses:
+    Problem:
+      description: An error. 503 and 429 carry Retry-After.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            additionalProperties: true
+            required: [status, code, detail]
+            properties: { type: *string, title: *string, status: *count, code: *string, detail: *string }
+  schemas:
+    Id: { type: string, pattern: "^[0-9a-f]{64}$" }
+    Role: { enum: [moderator, member, guest, blocked] }
+    Target: { type: string, description: "A peer id, an invite id, or the word allowance" }
+    Rate: { type: object, properties: { per_minute: *count, burst: *count } }
+    Counters: { type: object, properties: { uploaded_bytes: *count, downloaded_bytes: *count, spent_bytes: *count } }
+    Status:
+      type: object
+      required: [peer_id, role, state, neighbor_count, video_count, catalog_digest, transfer_pair_count]
+      properties:
+        peer_id: *id
+        role: *role
+        is_owner: *boolean
+        state: { enum: [syncing, ready] }
+        sync: { type: object, properties: { partner_count: *count, fetched_count: *count, remaining_count: *count } }
+        community_id: *id
+        community_name: *string
+        listen_address: *string
+        neighbor_count: *count
+        video_count: *count
+        catalog_digest: { type: string, description: Equal on two peers exactly when all their winners are }
+        transfer_pair_count: *count
+        has_queued_edits: *boolean
+        has_unredeemed_invite: *boolean
+        invite_refusal: *optional_string
+        is_archive: *boolean
+        write_error: { type: [string, "null"], description: Why writes to the disk currently fail }
+        release: *string
+    EditRequest:
+      type: object
+      properties:
+        title: { type: string, description: At most 500 bytes }
+        tags: { type: array, maxItems: 64, items: { type: string, description: At most 100 bytes } }
+        synopsis: { type: string, description: At most 16000 bytes }
+        summary: { type: string, description: The reason for the edit; at most 500 bytes }
+        parent: { type: string, description: An edit id; 409 if it is no longer the winner }
+        protect: { type: boolean, description: For moderators; by default true if the description exists }
+    Version:
+      type: object
+      required: [video_id, title, tags, synopsis, edit_id, author, version, protected]
+      properties:
+        video_id: *string
+        title: *string
+        tags: *strings
+        synopsis: *string
+        edit_id: *id
+        author: *id
+        version: { type: string, description: Sorts bytewise in version order }
+        protected: *boolean
+        fix: *boolean
+        deleted: *boolean
+        summary: *string
+        parent: *optional_string
+        endorser: *optional_string
+        timestamp_ms: { type: integer, description: "The author's clock, which may be wrong" }
+    StoredVersion:
+      allOf: [*version]
+      properties: { stored_at_ms: *count }
+    EditStatus:
+      allOf: [*version]
+      required: [state, acknowledged_by, visibility]
+      properties:
+        state: { enum: [queued, saved] }
+        acknowledged_by: { type: array, items: *id }
+        visibility: { enum: [shown, superseded, pending, proposal] }
+    ImportReport:
+      type: object
+      required: [created_count, updated_count, unchanged_count, failed_count, errors]
+      properties:
+        created_count: *count
+        updated_count: *count
+        unchanged_count: *count
+        failed_count: *count
+        errors: { type: array, maxItems: 1000, items: { type: object, properties: { line: *count, message: *string } } }
+    KeyRole:
+      type: object
+      required: [peer_id, role]
+      properties:
+        peer_id: *id
+        role: *role
+        owner: *boolean
+        invite_id: *optional_string
+        granted_by: *optional_string
+        granted_at_ms: *optional_count
+        rate: { anyOf: [*rate, { type: "null" }] }
+    Policy:
+      type: object
+      properties:
+        term: *count
+        endorsement_price_bytes: *count
+        guest_allowance: *rate
+        member_rate: *rate
+        allowance_status: { type: object, properties: { closed: *boolean, under_attack: *boolean, available_count: *count } }
+    Decision: { type: object }
+    Rollback:
+      type: object
+      properties: { rollback_id: *count, targets: *targets, since_ms: *count, reason: *string, created_at_ms: *count, reverted_count: *count, complete: *boolean }
+    Reputation:
+      type: object
+      required: [credit_bytes, debit_bytes, maxflow_bytes, score, verdict]
+      properties:
+        peer_id: *id
+        role: *role
+        credit_bytes: *count
+        debit_bytes: *count
+        maxflow_bytes: *count
+        score: { type: number }
+        verdict: { enum: [fair, unfair, unknown] }
+        first_hand: *counters
+        credit_path_count: *count
+        debit_path_count: *count
+        credit_paths: &paths { type: array, items: { type: object, properties: { via: *optional_string, reported_bytes: *count, first_hand_bytes: *count, flow_bytes: *count } } }
+        debit_paths: *paths
