@@ -482,6 +482,7 @@ components:
         state: { enum: [queued, saved] }
         acknowledged_by: { type: array, items: *id }
         visibility: { enum: [shown, superseded, pending, proposal] }
+        review: { anyOf: [{ $ref: "#/components/schemas/Decision" }, { type: "null" }] }
     ImportReport:
       type: object
       required: [created_count, updated_count, unchanged_count, failed_count, errors]
@@ -510,7 +511,9 @@ components:
         guest_allowance: *rate
         member_rate: *rate
         allowance_status: { type: object, properties: { closed: *boolean, under_attack: *boolean, available_count: *count } }
-    Decision: { type: object }
+    Decision:
+      type: object
+      properties: { decision: { enum: [accepted, rejected] }, moderator: *id, reason: *string, accepted_as: *optional_string, timestamp_ms: *count }
     Rollback:
       type: object
       properties: { rollback_id: *count, targets: *targets, since_ms: *count, reason: *string, created_at_ms: *count, reverted_count: *count, complete: *boolean }

@@ -174,9 +174,7 @@ fn queued_edits_are_retried_after_a_crash() {
     simulation.kill(1);
     simulation.start(1);
     simulation.start(3);
-    simulation.wait_until(LONG_TIMEOUT, "an empty outbox", |s| {
-        !s.get_peer(1).has_queued_edits()
-    });
+    wait_for_empty_outbox(&mut simulation, 1);
     assert!(edits.iter().all(|edit| is_saved(&simulation, 1, edit)));
 }
 
@@ -428,18 +426,16 @@ fn member_paces_itself_to_its_grant() {
     submit_edit(&mut simulation, 1, 5);
 }
 
-#[test]
-fn import_without_neighbors_is_saved_in_batches_once_they_return() {
-    let mut simulation = start_simulation(Blueprint::with_members(15, 5));
-    (1..5).for_each(|index| simulation.stop(index));
+/// Imports `batch_count` batches of 200 rows at peer 0.
+fn import_batches(simulation: &mut Simulation, batch_count: u64) {
     let create_row = |number| ImportRow {
         video: make_video(number),
         title: format!("video {number}"),
         tags: None,
         synopsis: None,
     };
-    for first_number in (0..20_000).step_by(200) {
-        let rows: Arc<[_]> = (first_number..first_number + 200).map(create_row).collect();
+    for batch in 0..batch_count {
+        let rows: Arc<[_]> = (batch * 200..(batch + 1) * 200).map(create_row).collect();
         simulation.call(0, |peer| {
             peer.import_rows(rows, 0, false, |_, result| {
                 assert_eq!(result, Ok(vec![ImportOutcome::Created; 200]));
@@ -447,12 +443,44 @@ fn import_without_neighbors_is_saved_in_batches_once_they_return() {
         });
         simulation.run_for(Duration::from_millis(100));
     }
-    (1..5).for_each(|index| simulation.start(index));
-    simulation.wait_until(LONG_TIMEOUT, "custody and convergence", |s| {
-        !s.get_peer(0).has_queued_edits() && s.is_converged()
+}
+
+fn wait_for_empty_outbox(simulation: &mut Simulation, author: usize) {
+    simulation.wait_until(LONG_TIMEOUT, "an empty outbox", |s| {
+        !s.get_peer(author).has_queued_edits()
     });
-    assert_eq!(simulation.get_counter(0, "own_edits", "saved"), 20_000);
-    // Three for each of 100 batches; a link that closes repeats its outstanding requests.
-    let request_count = simulation.get_counter(0, "custody_requests", "sent");
-    assert!((300..400).contains(&request_count), "{request_count}");
+}
+
+#[test]
+fn import_is_saved_by_id_whether_neighbors_are_online_or_return_later() {
+    for offline_peers in [&[][..], &[1, 2, 3, 4]] {
+        let mut simulation = start_simulation(Blueprint::with_members(15, 5));
+        offline_peers
+            .iter()
+            .for_each(|index| simulation.stop(*index));
+        import_batches(&mut simulation, 100);
+        offline_peers
+            .iter()
+            .for_each(|index| simulation.start(*index));
+        wait_for_empty_outbox(&mut simulation, 0);
+        assert_eq!(simulation.get_counter(0, "own_edits", "saved"), 20_000);
+        assert_eq!(
+            simulation.get_counter(0, "custody_requests", "resent_whole"),
+            0
+        );
+        simulation.wait_until(LONG_TIMEOUT, "convergence", Simulation::is_converged);
+    }
+}
+
+#[test]
+fn import_is_sent_whole_if_anti_entropy_does_not_deliver_it() {
+    let mut simulation = start_simulation(Blueprint::with_members(17, 4));
+    block_spreading(&mut simulation);
+    import_batches(&mut simulation, 10);
+    wait_for_empty_outbox(&mut simulation, 0);
+    assert_eq!(
+        simulation.get_counter(0, "custody_requests", "resent_whole"),
+        30
+    );
+    assert!(simulation.is_converged());
 }

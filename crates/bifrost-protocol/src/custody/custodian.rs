@@ -13,7 +13,7 @@ use crate::message::Violation;
 use crate::packing::UnpackError;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Instant, LinkId, Peer};
 
 /// The one rate for all guests without credit. It equals the default guest allowance, so that in a
 /// community of four, where each peer keeps every edit, custody is not the tighter limit.
@@ -32,6 +32,9 @@ const RATE_LIMIT_PAUSE: Duration = Duration::from_secs(5);
 /// The pause demanded of a blocked author.
 const BLOCKED_PAUSE: Duration = Duration::from_secs(60);
 
+/// A custodian asks for the whole edits of an import once its pulls have fetched nothing for this long.
+const PULL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(super) struct CustodianState {
     guest_limit: Option<(Rate, TokenBucket)>,
@@ -41,6 +44,8 @@ pub(super) struct CustodianState {
 /// What a custodian tracks of one neighbor as an author.
 #[derive(Default)]
 pub(super) struct RequesterState {
+    /// The count of pulled winners at a deferral, and the time at which it was first seen.
+    pull_progress: Option<(u64, Instant)>,
     limit: Option<(Rate, TokenBucket)>,
     job_count: usize,
 }
@@ -93,11 +98,23 @@ impl Peer {
         self.update_custody_job_counts(link, 1);
         self.run_job(resolve, move |peer, resolved| {
             peer.update_custody_job_counts(link, -1);
-            if let Err(violation) = peer.take_custody(link, batch, resolved) {
+            if matches!(resolved, Ok(None)) && peer.is_pull_progressing(link) {
+                peer.send(link, Channel::Control, CustodyMessage::Defer { batch });
+            } else if let Err(violation) = peer.take_custody(link, batch, resolved) {
                 peer.ban_neighbor(link, &violation);
             }
         });
         Ok(())
+    }
+
+    /// Returns whether anti-entropy is likely to bring the edits that the neighbor named by id.
+    fn is_pull_progressing(&mut self, link: LinkId) -> bool {
+        let (now, fetched_count) = (self.now, self.get_sync_progress().fetched_count);
+        self.get_custody_link(link).is_some_and(|state| {
+            let progress = &mut state.inbound.pull_progress;
+            progress.take_if(|(count, _)| *count != fetched_count);
+            now - progress.get_or_insert((fetched_count, now)).1 < PULL_STALL_TIMEOUT
+        })
     }
 
     /// Returns the pause to demand if the neighbor's request cannot be taken now.
@@ -163,7 +180,7 @@ impl Peer {
             return Ok(());
         };
         let Some(edits) = resolved? else {
-            self.send(link, Channel::Datagram, CustodyMessage::Resend { batch });
+            self.send(link, Channel::Control, CustodyMessage::Resend { batch });
             return Ok(());
         };
         if edits.iter().any(|edit| edit.author() != author) {

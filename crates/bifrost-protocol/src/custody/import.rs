@@ -6,7 +6,6 @@ use bifrost_record::{
     Body, CommunityId, EditKind, Identity, Validity, VerifiedEdit, VideoId, encode,
 };
 
-use super::outbox::Priority;
 use super::{MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Peer;
 use crate::store::StoreReader;
@@ -198,7 +197,7 @@ impl Peer {
         let outcomes = signed_rows.into_iter().map(stage_row).collect();
         if !edits.is_empty() {
             self.retain_edits(&edits, &vec![true; edits.len()]);
-            self.enqueue_batch(&edits, Priority::Bulk);
+            self.enqueue_batch(&edits);
             if !should_push {
                 self.advertise_unpushed_winners();
             }

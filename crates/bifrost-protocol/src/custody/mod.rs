@@ -63,13 +63,15 @@ pub enum CustodyMessage {
     Missing { indexes: Vec<u16> },
     /// The edits that an archive peer reported as `Missing`.
     Deposit { edits: Vec<Edit> },
+    /// The sender expects to get the batch's edits by anti-entropy, and needs the ids again later.
+    Defer { batch: BatchNumber },
 }
 
 /// The edits of a batch.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum BatchContent {
     Whole(Vec<Edit>),
-    /// For edits that the receiver probably has from anti-entropy.
+    /// Imported edits, which the receiver gets by anti-entropy, compressed and only once.
     Ids(Vec<EditId>),
     /// One edit, as a delta against its parent.
     Packed(Box<AddressedEdit>),
@@ -161,6 +163,7 @@ impl Peer {
                 batch,
                 retry_after_ms,
             } => self.handle_custody_refusal(link, batch, retry_after_ms),
+            CustodyMessage::Defer { batch } => self.handle_custody_deferral(link, batch),
             CustodyMessage::Offer { ids } => self.handle_archive_offer(link, ids)?,
             CustodyMessage::Missing { indexes } => self.handle_archive_reply(link, &indexes),
             CustodyMessage::Deposit { edits } => self.handle_archive_deposit(link, edits)?,

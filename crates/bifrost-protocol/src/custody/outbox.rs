@@ -42,12 +42,17 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 /// How long a neighbor that missed a timeout is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
+/// The pause before the ids of a deferred batch are sent again.
+const DEFERRAL_PAUSE: Duration = Duration::from_millis(500);
+/// After deferring for this long, a neighbor is replaced. It exceeds the download of the full
+/// catalog at 20 Mbit/s.
+const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(1800);
 /// Events within this time share one pass over the outbox.
 const DISPATCH_DELAY: Duration = Duration::from_millis(1);
 
 /// Whether a user waits for a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Priority {
+enum Priority {
     Interactive = 0,
     Bulk = 1,
 }
@@ -91,10 +96,13 @@ impl Outbox {
 }
 
 impl Batch {
-    fn new(ids: Vec<EditId>, priority: Priority) -> Self {
+    fn new(ids: Vec<EditId>) -> Self {
         Self {
+            priority: match ids.len() {
+                1 => Priority::Interactive,
+                _ => Priority::Bulk,
+            },
             ids,
-            priority,
             is_durable: false,
             custodians: Vec::new(),
             requests: Vec::new(),
@@ -145,7 +153,7 @@ impl Peer {
     }
 
     /// Makes `edits`, which are staged as retained, one batch, and asks custodians for it.
-    pub(super) fn enqueue_batch(&mut self, edits: &[VerifiedEdit], priority: Priority) {
+    pub(super) fn enqueue_batch(&mut self, edits: &[VerifiedEdit]) {
         let ids = list_ids(edits);
         let number = self.custody.outbox.next_number;
         self.custody.outbox.next_number += 1;
@@ -159,7 +167,8 @@ impl Peer {
             self.write_metadata(Table::OwnEdits, &id.0, Some(encode(&number)));
         }
         let outbox = &mut self.custody.outbox;
-        let max_batch_count = match priority {
+        let batch = Batch::new(ids);
+        let max_batch_count = match batch.priority {
             Priority::Interactive => MAX_ACTIVE_BATCHES,
             Priority::Bulk => MAX_BACKLOG_BATCHES,
         };
@@ -167,9 +176,9 @@ impl Peer {
             outbox.backlog_start.get_or_insert(number);
             return;
         }
-        self.activate_batch(number, Batch::new(ids, priority));
+        self.activate_batch(number, batch);
         let mut candidates = self.list_loaded_candidates();
-        self.dispatch_batch(number, &mut candidates, Some(edits));
+        self.dispatch_batch(number, &mut candidates);
     }
 
     pub(super) fn schedule_dispatch(&mut self) {
@@ -194,8 +203,9 @@ impl Peer {
             }
         }
         let mut candidates = self.list_loaded_candidates();
-        let refusal_ends = candidates.iter().map(|candidate| candidate.refused_until);
-        let wake_times = refusal_ends.filter(|time| *time > self.now);
+        let pause_ends = (candidates.iter())
+            .flat_map(|candidate| [candidate.refused_until, candidate.deferred_until]);
+        let wake_times = pause_ends.filter(|time| *time > self.now);
         if let Some(time) = wake_times.chain(next_deadline).min()
             && self.has_queued_edits()
         {
@@ -204,7 +214,7 @@ impl Peer {
         // The newest first: a user is most likely to be waiting for it.
         let numbers: Vec<_> = self.custody.outbox.batches.keys().rev().copied().collect();
         for number in numbers {
-            self.dispatch_batch(number, &mut candidates, None);
+            self.dispatch_batch(number, &mut candidates);
         }
     }
 
@@ -243,6 +253,7 @@ impl Peer {
         }
         if let Some(state) = self.get_custody_link(link) {
             state.outbound.demoted_until = Instant(0);
+            state.outbound.deferred_since = None;
         }
         if is_needed && let Some(batch) = self.custody.outbox.batches.get_mut(&number) {
             batch.custodians.push(request.peer);
@@ -269,6 +280,27 @@ impl Peer {
         if let Some(state) = self.get_custody_link(link) {
             state.outbound.refused_until = refused_until;
         }
+        self.schedule_dispatch();
+    }
+
+    pub(super) fn handle_custody_deferral(&mut self, link: LinkId, number: BatchNumber) {
+        let now = self.now;
+        let Some(request) = self.take_request(link, number) else {
+            return;
+        };
+        let is_bulk = self.custody.outbox.batches[&number].priority == Priority::Bulk;
+        let Some(state) = self
+            .get_custody_link(request.link)
+            .map(|state| &mut state.outbound)
+        else {
+            return;
+        };
+        if is_bulk && now - *state.deferred_since.get_or_insert(now) < MAX_DEFERRAL_DURATION {
+            state.deferred_until = now + DEFERRAL_PAUSE;
+        } else {
+            state.refused_until = now + MAX_TIMEOUT;
+        }
+        self.metrics.add("custody_requests", "deferred", 1);
         self.schedule_dispatch();
     }
 
@@ -320,11 +352,7 @@ impl Peer {
                 && !self.custody.outbox.batches.contains_key(&number)
                 && let Ok(ids) = decode::<Vec<EditId>>(value)
             {
-                let priority = match ids.len() {
-                    1 => Priority::Interactive,
-                    _ => Priority::Bulk,
-                };
-                let mut batch = Batch::new(ids, priority);
+                let mut batch = Batch::new(ids);
                 let custodians = self.read_own_value(&number.to_be_bytes());
                 batch.custodians = custodians.ok().flatten().unwrap_or_default();
                 self.activate_batch(number, batch);
@@ -367,13 +395,7 @@ impl Peer {
     }
 
     /// Sends requests until 3 custodians have acknowledged the batch or are about to.
-    /// `new_edits` is its content if it was signed just now, so that no neighbor has it.
-    fn dispatch_batch(
-        &mut self,
-        number: BatchNumber,
-        candidates: &mut [Candidate],
-        new_edits: Option<&[VerifiedEdit]>,
-    ) {
+    fn dispatch_batch(&mut self, number: BatchNumber, candidates: &mut [Candidate]) {
         let mut packed_edit = None;
         while let Some(index) = self.choose_custodian(number, candidates) {
             let candidate = &mut candidates[index];
@@ -398,12 +420,11 @@ impl Peer {
                 peer: candidate.peer,
                 sent_at: self.now,
                 deadline: Some(self.now + timeout),
-                is_abbreviated: batch.ids.len() == 1 || new_edits.is_none(),
+                is_abbreviated: true,
             });
-            let (channel, content) = match (&batch.ids[..], new_edits) {
-                (&[id], _) => (Channel::Datagram, self.pack_own_edit(id, &mut packed_edit)),
-                (_, Some(edits)) => (Channel::Bulk, copy_whole_edits(edits)),
-                (ids, None) => (Channel::Control, BatchContent::Ids(ids.to_vec())),
+            let (channel, content) = match batch.ids[..] {
+                [id] => (Channel::Datagram, self.pack_own_edit(id, &mut packed_edit)),
+                _ => (Channel::Control, BatchContent::Ids(batch.ids.clone())),
             };
             self.send_custody_request(link, channel, number, content);
             self.metrics.add("custody_requests", "sent", 1);
@@ -456,7 +477,9 @@ impl Peer {
                 (asked_at, candidate.compute_rank(&groups))
             })?;
         // A busy custodian is worth the wait: falling back would hand a burst to strangers.
-        (best.request_counts[priority] < MAX_REQUESTS_PER_LINK[priority]).then_some(index)
+        let is_busy = best.request_counts[priority] >= MAX_REQUESTS_PER_LINK[priority]
+            || batch.priority == Priority::Bulk && best.deferred_until > self.now;
+        (!is_busy).then_some(index)
     }
 
     fn send_stored_batch(&mut self, link: LinkId, number: BatchNumber) {

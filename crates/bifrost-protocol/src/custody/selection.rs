@@ -17,6 +17,10 @@ pub(super) struct CandidateState {
     pub refused_until: Instant,
     /// The neighbor missed a timeout, and is asked last before this time.
     pub demoted_until: Instant,
+    /// The neighbor is downloading imported edits, and gets no bulk request before this time.
+    pub deferred_until: Instant,
+    /// The time of its first deferral since its last acknowledgement.
+    pub deferred_since: Option<Instant>,
 }
 
 /// A set of keys that one attacker can obtain at the price of one.
@@ -37,6 +41,7 @@ pub(super) struct Candidate {
     pub is_ready: bool,
     pub is_demoted: bool,
     pub refused_until: Instant,
+    pub deferred_until: Instant,
     pub round_trip: Duration,
     /// Requests to this neighbor that are unanswered and have not timed out, by priority.
     pub request_counts: [usize; 2],
@@ -94,6 +99,7 @@ impl Peer {
                     is_ready: link.is_ready(),
                     is_demoted: state.demoted_until > self.now,
                     refused_until: state.refused_until,
+                    deferred_until: state.deferred_until,
                     round_trip: link.round_trip,
                     request_counts: [0; 2],
                 }

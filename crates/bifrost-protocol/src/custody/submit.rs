@@ -8,7 +8,6 @@ use bifrost_record::{
     VideoKey,
 };
 
-use super::outbox::Priority;
 use crate::store::StoreError;
 use crate::token_bucket::TokenBucket;
 use crate::{Acceptance, Event, Peer};
@@ -220,7 +219,7 @@ impl Peer {
         let is_valid = self.roles.check_edit(edit) == Validity::Valid;
         let is_in_catalog = is_valid && super::retained::is_in_catalog(&self.publish_edit(edit));
         self.retain_edits(std::slice::from_ref(edit), &[is_in_catalog]);
-        self.enqueue_batch(std::slice::from_ref(edit), Priority::Interactive);
+        self.enqueue_batch(std::slice::from_ref(edit));
         self.watch_own_edit(edit);
         if !is_valid {
             self.request_admission(edit);

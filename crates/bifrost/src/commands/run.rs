@@ -104,6 +104,7 @@ fn install_logger(settings: &Settings, is_json: bool) -> anyhow::Result<()> {
     // Reporting a failed write to standard error would panic, for example on a full disk.
     let layer = tracing_subscriber::fmt::layer()
         .with_writer(io::stderr)
+        .with_ansi(false)
         .log_internal_errors(false);
     let layer = match is_json || settings.log_format == Some(LogFormat::Json) {
         true => layer.json().flatten_event(true).boxed(),
