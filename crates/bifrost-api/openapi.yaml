@@ -85,6 +85,19 @@ paths:
       requestBody:
         content: { application/json: { schema: { type: object, properties: { edit_id: *id, summary: *string, parent: *id, protect: *boolean } } } }
       responses: *edit_responses
+  /v1/search:
+    get:
+      summary: Matching winners, best first; 503 with the code indexing while the index is built
+      parameters:
+        - { name: q, in: query, required: true, description: "Words, an infohash or a magnet link", schema: *string }
+        - { name: offset, in: query, description: offset plus limit is at most 1000, schema: *count }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100 } }
+        - *local
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { type: object, required: [results], properties: { results: { type: array, items: *version }, next_offset: { type: [integer, "null"] } } } } }
+        default: *problem
   /v1/changes:
     get:
       summary: Current winners, most recently stored first

@@ -10,6 +10,7 @@ use bifrost_protocol::custody::{
 };
 use bifrost_protocol::message::Message;
 use bifrost_record::{Edit, EditKind, Rate, Role, Signature, VerifiedEdit};
+use bifrost_reputation::Transfer;
 use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
 
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -483,4 +484,59 @@ fn import_is_sent_whole_if_anti_entropy_does_not_deliver_it() {
         30
     );
     assert!(simulation.is_converged());
+}
+
+#[test]
+fn attack_limits_custody_of_unendorsed_edits_only() {
+    let (honest_guest, ring) = (6, 7..47);
+    let mut simulation = start_simulation(Blueprint::with_roles(18, 1, 5, 41));
+    let mut video_numbers = 0..;
+    let mut run_attack = |simulation: &mut Simulation, seconds| {
+        for _ in 0..seconds * 2 {
+            for fake in ring.clone() {
+                submit_edit(simulation, fake, video_numbers.next().unwrap());
+            }
+            simulation.run_for(Duration::from_millis(500));
+        }
+    };
+    run_attack(&mut simulation, 30);
+    assert!(simulation.call(0, |peer| peer.get_allowance_status().is_under_attack));
+    let count_retained =
+        |simulation: &Simulation| simulation.get_counter(0, "custody_edits", "retained");
+    let count_before = count_retained(&simulation);
+    run_attack(&mut simulation, 30);
+    // Of 2,400 edits: the attack rate, and those that the reduced allowance endorsed.
+    let retained_count = count_retained(&simulation) - count_before;
+    assert!(retained_count <= 20, "{retained_count}");
+
+    // Only member 5 knows of the upload that pays for this edit.
+    let (guest_id, member_id) = (
+        simulation.get_peer_id(honest_guest),
+        simulation.get_peer_id(5),
+    );
+    let byte_count = simulation
+        .get_peer(0)
+        .get_roles()
+        .get_policy()
+        .endorsement_price_bytes;
+    for (index, partner, uploaded_bytes, downloaded_bytes) in [
+        (honest_guest, member_id, byte_count, 0),
+        (5, guest_id, 0, byte_count),
+    ] {
+        let transfer = Transfer {
+            partner,
+            uploaded_bytes,
+            downloaded_bytes,
+        };
+        simulation
+            .call(index, |peer| peer.record_transfers(&[transfer]))
+            .unwrap();
+    }
+    let edit = submit_edit(&mut simulation, honest_guest, u64::MAX);
+    run_attack(&mut simulation, 5);
+    assert!(is_saved(&simulation, honest_guest, &edit));
+    let end_timeout = Duration::from_secs(3 * 3600);
+    simulation.wait_until(end_timeout, "the backlog after the attack", |s| {
+        !s.get_peer(7).has_queued_edits()
+    });
 }

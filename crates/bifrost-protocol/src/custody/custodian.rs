@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use bifrost_record::{EditId, PeerId, Rate, RecordError, Role, VerifiedEdit, verify_edits};
+use bifrost_record::{
+    EditId, PeerId, Rate, RecordError, Role, Validity, VerifiedEdit, verify_edits,
+};
 
 use super::submit::get_rate_bucket;
+use super::throttle::ATTACK_PAUSE;
 use super::{
     Acknowledgement, BatchContent, BatchNumber, CustodyMessage, check_batch_length,
     compute_batch_digest, list_ids,
@@ -21,6 +24,12 @@ const GUEST_RATE: Rate = Rate {
     per_minute: 120,
     burst: 300,
 };
+/// That rate during an attack on the guest allowance. It keeps the ring's edits to a few percent of
+/// the bytes that a peer receives.
+const ATTACK_GUEST_RATE: Rate = Rate {
+    per_minute: 2,
+    burst: 2,
+};
 /// Limit on batches under verification, per link and in all. Each is at most one frame.
 const MAX_JOBS_PER_LINK: usize = 8;
 const MAX_JOBS: usize = 16;
@@ -30,7 +39,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(100);
 /// already cost its bytes, so retries must be rare.
 const RATE_LIMIT_PAUSE: Duration = Duration::from_secs(5);
 /// The pause demanded of a blocked author.
-const BLOCKED_PAUSE: Duration = Duration::from_secs(60);
+const BLOCKED_PAUSE: Duration = ATTACK_PAUSE;
 
 /// A custodian asks for the whole edits of an import once its pulls have fetched nothing for this long.
 const PULL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -126,31 +135,43 @@ impl Peer {
         if !self.store.is_accepting_writes() || edit_count > 1 && are_jobs_full {
             return Err(BUSY_PAUSE);
         }
-        let now = self.now;
-        match self.get_custody_bucket(link)? {
-            Some(bucket) if bucket.get_tokens(now) < edit_count as f64 => Err(bucket
-                .get_wait(now, edit_count as f64)
-                .max(RATE_LIMIT_PAUSE)),
-            _ => Ok(()),
-        }
+        // A single edit is charged after its verification, which shows whether it is endorsed.
+        self.check_custody_rate(link, edit_count, edit_count == 1)
+            .map(drop)
     }
 
-    /// Returns the neighbor's rate limit, `None` for a moderator, or the pause to demand of a
-    /// neighbor that gets no custody at all.
-    fn get_custody_bucket(&mut self, link: LinkId) -> Result<Option<&mut TokenBucket>, Duration> {
+    /// Returns the rate limit that has room for `edit_count` more edits of the neighbor (`None`
+    /// for a moderator), or the pause to demand. An endorsement exempts a guest's edit from the
+    /// shared limit, because the endorser has already applied one.
+    fn check_custody_rate(
+        &mut self,
+        link: LinkId,
+        edit_count: usize,
+        is_endorsed: bool,
+    ) -> Result<Option<&mut TokenBucket>, Duration> {
         let author = self.links.get(&link).ok_or(BUSY_PAUSE)?.peer;
-        let rate = match self.roles.get_role(&author) {
+        let (rate, is_shared) = match self.roles.get_role(&author) {
             Role::Moderator | Role::Owner => return Ok(None),
             Role::Blocked => return Err(BLOCKED_PAUSE),
-            Role::Member => self.get_member_custody_rate(&author),
-            Role::Guest if self.has_custody_credit(&author) => GUEST_RATE,
-            Role::Guest => {
-                let limit = &mut self.custody.custodian.guest_limit;
-                return Ok(Some(get_rate_bucket(limit, GUEST_RATE)));
-            }
+            Role::Member => (self.get_member_custody_rate(&author), false),
+            Role::Guest if is_endorsed || self.has_custody_credit(&author) => (GUEST_RATE, false),
+            Role::Guest if self.get_allowance_status().is_under_attack => (ATTACK_GUEST_RATE, true),
+            Role::Guest => (GUEST_RATE, true),
         };
-        let state = self.custody.links.entry(link).or_default();
-        Ok(Some(get_rate_bucket(&mut state.inbound.limit, rate)))
+        let limit = match is_shared {
+            true => &mut self.custody.custodian.guest_limit,
+            false => &mut self.custody.links.entry(link).or_default().inbound.limit,
+        };
+        let bucket = get_rate_bucket(limit, rate);
+        if bucket.get_tokens(self.now) >= edit_count as f64 {
+            Ok(Some(bucket))
+        } else if rate == ATTACK_GUEST_RATE {
+            Err(ATTACK_PAUSE)
+        } else {
+            Err(bucket
+                .get_wait(self.now, edit_count as f64)
+                .max(RATE_LIMIT_PAUSE))
+        }
     }
 
     /// Twice the grant's rate, so that a backlog drains while its author keeps editing.
@@ -180,19 +201,23 @@ impl Peer {
             return Ok(());
         };
         let Some(edits) = resolved? else {
-            self.send(link, Channel::Control, CustodyMessage::Resend { batch });
+            match self.check_custody_rate(link, 1, false) {
+                Ok(_) => self.send(link, Channel::Control, CustodyMessage::Resend { batch }),
+                Err(pause) => self.refuse_custody(link, batch, pause),
+            }
             return Ok(());
         };
         if edits.iter().any(|edit| edit.author() != author) {
             return Err(Violation("custody request for another key's edit".into()));
         }
         let now = self.now;
-        let is_within_rate = self.get_custody_bucket(link).is_ok_and(|bucket| {
-            bucket.is_none_or(|bucket| bucket.try_take(now, edits.len() as f64))
-        });
-        if !is_within_rate {
-            self.refuse_custody(link, batch, RATE_LIMIT_PAUSE);
-            return Ok(());
+        let is_endorsed = (edits.iter()).all(|edit| self.roles.check_edit(edit) == Validity::Valid);
+        match self.check_custody_rate(link, edits.len(), is_endorsed) {
+            Ok(bucket) => drop(bucket.map(|bucket| bucket.try_take(now, edits.len() as f64))),
+            Err(pause) => {
+                self.refuse_custody(link, batch, pause);
+                return Ok(());
+            }
         }
         // While syncing, the roles may be outdated; the review on becoming ready accepts these.
         let are_in_catalog: Vec<bool> = (edits.iter())

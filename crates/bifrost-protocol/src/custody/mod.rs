@@ -12,6 +12,7 @@ mod retained;
 mod selection;
 mod status;
 mod submit;
+mod throttle;
 
 use std::collections::BTreeMap;
 
@@ -204,6 +205,9 @@ impl Peer {
 
     pub(crate) fn note_winner_for_custody(&mut self, edit: &VerifiedEdit) {
         self.report_visibility_changes(edit.key());
+        if edit.endorsement.is_some() && edit.author() == self.peer_id() {
+            self.note_own_endorsement(&edit.id());
+        }
     }
 
     /// Returns `None` if `link` is closed.

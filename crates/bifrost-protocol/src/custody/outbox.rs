@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::selection::{Candidate, is_group_allowed};
+use super::throttle::{ATTACK_PAUSE, Throttle};
 use super::{
     Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyStatus, CustodyTimer,
     REQUIRED_ACKNOWLEDGEMENTS, SaveState, compute_batch_digest, list_ids,
@@ -65,6 +66,7 @@ pub(super) struct Outbox {
     backlog_start: Option<BatchNumber>,
     /// A moving average of the time that acknowledgements take beyond the round trip.
     processing_time: Duration,
+    throttle: Throttle,
 }
 
 struct Batch {
@@ -72,6 +74,8 @@ struct Batch {
     priority: Priority,
     /// Whether the edits are on this peer's disk.
     is_durable: bool,
+    /// Whether this peer, if it is a guest, has seen an endorsement of the edit.
+    is_endorsed: bool,
     custodians: Vec<PeerId>,
     /// At most one per link. One that timed out stays, because a late answer still counts.
     requests: Vec<Request>,
@@ -85,6 +89,7 @@ struct Request {
     /// `None` once the request has timed out.
     deadline: Option<Instant>,
     is_abbreviated: bool,
+    is_endorsed: bool,
 }
 
 impl Outbox {
@@ -104,6 +109,7 @@ impl Batch {
             },
             ids,
             is_durable: false,
+            is_endorsed: false,
             custodians: Vec::new(),
             requests: Vec::new(),
             timeout_count: 0,
@@ -179,6 +185,19 @@ impl Peer {
         self.activate_batch(number, batch);
         let mut candidates = self.list_loaded_candidates();
         self.dispatch_batch(number, &mut candidates);
+        if self.custody.outbox.throttle.is_active(self.now) {
+            self.schedule_dispatch();
+        }
+    }
+
+    /// Exempts the own edit `id` from the throttle: custodians take an endorsed edit in an attack too.
+    pub(super) fn note_own_endorsement(&mut self, id: &EditId) {
+        if let Ok(Some(number)) = self.read_own_value(&id.0)
+            && let Some(batch) = self.custody.outbox.batches.get_mut(&number)
+        {
+            batch.is_endorsed = true;
+            self.schedule_dispatch();
+        }
     }
 
     pub(super) fn schedule_dispatch(&mut self) {
@@ -205,7 +224,12 @@ impl Peer {
         let mut candidates = self.list_loaded_candidates();
         let pause_ends = (candidates.iter())
             .flat_map(|candidate| [candidate.refused_until, candidate.deferred_until]);
-        let wake_times = pause_ends.filter(|time| *time > self.now);
+        let outbox = &mut self.custody.outbox;
+        let oldest_unendorsed = outbox.batches.iter().find(|(_, batch)| !batch.is_endorsed);
+        outbox.throttle.admitted_batch = oldest_unendorsed.map(|(number, _)| *number);
+        let wake_times = pause_ends
+            .chain(outbox.throttle.get_pause_end())
+            .filter(|time| *time > self.now);
         if let Some(time) = wake_times.chain(next_deadline).min()
             && self.has_queued_edits()
         {
@@ -271,13 +295,19 @@ impl Peer {
         number: BatchNumber,
         retry_after_ms: u32,
     ) {
-        if self.take_request(link, number).is_none() {
+        let Some(request) = self.take_request(link, number) else {
             return;
-        }
+        };
         self.metrics.add("custody_requests", "refused", 1);
         let pause = Duration::from_millis(retry_after_ms.into());
         let refused_until = self.now + pause.clamp(MIN_REFUSAL_PAUSE, MAX_TIMEOUT);
-        if let Some(state) = self.get_custody_link(link) {
+        if pause >= ATTACK_PAUSE
+            && !request.is_endorsed
+            && self.roles.is_member(&request.peer)
+            && !self.roles.is_member(&self.peer_id())
+        {
+            self.custody.outbox.throttle.record_refusal(self.now);
+        } else if let Some(state) = self.get_custody_link(link) {
             state.outbound.refused_until = refused_until;
         }
         self.schedule_dispatch();
@@ -355,6 +385,11 @@ impl Peer {
                 let mut batch = Batch::new(ids);
                 let custodians = self.read_own_value(&number.to_be_bytes());
                 batch.custodians = custodians.ok().flatten().unwrap_or_default();
+                let first_edit = batch
+                    .ids
+                    .first()
+                    .and_then(|id| self.reader.get_edit(id).ok()?);
+                batch.is_endorsed = first_edit.is_some_and(|edit| edit.endorsement.is_some());
                 self.activate_batch(number, batch);
             }
         }
@@ -396,6 +431,16 @@ impl Peer {
 
     /// Sends requests until 3 custodians have acknowledged the batch or are about to.
     fn dispatch_batch(&mut self, number: BatchNumber, candidates: &mut [Candidate]) {
+        let Some(batch) = self.custody.outbox.batches.get(&number) else {
+            return;
+        };
+        let throttle = &self.custody.outbox.throttle;
+        let is_throttled = !batch.is_endorsed
+            && throttle.is_active(self.now)
+            && !self.roles.is_member(&self.peer_id());
+        if is_throttled && !throttle.is_permitted(number, self.now) {
+            return;
+        }
         let mut packed_edit = None;
         while let Some(index) = self.choose_custodian(number, candidates) {
             let candidate = &mut candidates[index];
@@ -421,8 +466,10 @@ impl Peer {
                 sent_at: self.now,
                 deadline: Some(self.now + timeout),
                 is_abbreviated: true,
+                is_endorsed: batch.is_endorsed,
             });
             let (channel, content) = match batch.ids[..] {
+                [id] if is_throttled => (Channel::Datagram, BatchContent::Ids(vec![id])),
                 [id] => (Channel::Datagram, self.pack_own_edit(id, &mut packed_edit)),
                 _ => (Channel::Control, BatchContent::Ids(batch.ids.clone())),
             };
