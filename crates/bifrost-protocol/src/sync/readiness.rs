@@ -157,17 +157,24 @@ impl Peer {
             return self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
         }
         self.sync.readiness.phase = Phase::Flushing;
-        self.run_when_durable(|peer| {
-            peer.sync.readiness.phase = Phase::Ready;
-            let partners = std::mem::take(&mut peer.sync.readiness.partners);
-            peer.sync.readiness.final_partner_count = partners.len();
-            if partners.values().any(|was_ready| *was_ready) {
-                peer.set_checkpoint(peer.now);
-            }
-            peer.on_ready();
-            peer.set_anti_entropy_timer();
-            peer.schedule_pulls();
-        });
+        // A peer that knows no other has fetched nothing, so not even a full disk delays it.
+        if self.has_known_peers() {
+            self.run_when_durable(Self::enter_ready_state);
+        } else {
+            self.enter_ready_state();
+        }
+    }
+
+    fn enter_ready_state(&mut self) {
+        self.sync.readiness.phase = Phase::Ready;
+        let partners = std::mem::take(&mut self.sync.readiness.partners);
+        self.sync.readiness.final_partner_count = partners.len();
+        if partners.values().any(|was_ready| *was_ready) {
+            self.set_checkpoint(self.now);
+        }
+        self.on_ready();
+        self.set_anti_entropy_timer();
+        self.schedule_pulls();
     }
 
     fn update_grace_period(&mut self) {

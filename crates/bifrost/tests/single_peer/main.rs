@@ -4,10 +4,10 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod openapi;
 mod qbittorrent;
 mod reputation;
 mod search;
-mod openapi;
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
