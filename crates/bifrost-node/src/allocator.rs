@@ -1,7 +1,7 @@
 //! Returns freed memory to the system.
 //!
 //! glibc keeps what a catch-up freed, in one arena per thread: five times a peer's live memory.
-//! SQLite and zstd allocate from it too, so a Rust global allocator would not be enough.
+//! C libraries such as zstd allocate from it too, so a Rust global allocator would not be enough.
 //! `journal/runtime.md` compares the alternatives. With other C libraries this module does nothing.
 
 use std::time::Duration;

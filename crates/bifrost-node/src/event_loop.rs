@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bifrost_protocol::{Channel, Event, Input, LinkId, Output, Peer};
 use bifrost_record::PeerId;
+use bifrost_store::CommitTrigger;
 use bifrost_transport::{self as transport, Direction, SendError, Transport};
 use tokio::sync::broadcast;
 use tracing::Level;
@@ -44,6 +45,7 @@ pub(crate) struct EventLoop {
     pub commands: mpsc::Receiver<Command>,
     pub events: broadcast::Sender<Event>,
     pub workers: WorkerPool,
+    pub commit_trigger: CommitTrigger,
     /// The address of each outbound handshake in progress.
     pub dials: HashMap<transport::LinkId, SocketAddr>,
 }
@@ -65,6 +67,8 @@ impl EventLoop {
             self.deliver_transport_events();
             self.peer.handle_timeouts();
             self.execute_outputs();
+            // Only now, because the writer thread would compete with forwarding for this core.
+            self.commit_trigger.start_commit();
             if trimmed_at.elapsed() >= TRIM_INTERVAL {
                 trimmed_at = Instant::now();
                 self.workers.run_maintenance(trim_heap);
@@ -89,6 +93,7 @@ impl EventLoop {
         self.peer.prepare_shutdown();
         self.execute_outputs();
         self.transport.shut_down(Instant::now(), SHUTDOWN_CODE);
+        self.commit_trigger.start_commit();
         self.workers.shut_down();
         self.peer
     }

@@ -90,7 +90,7 @@ impl Node {
 
         // The store comes first, so that a second process reports the lock and not the busy port.
         let durable_commands = commands.clone();
-        let store = bifrost_store::open(
+        let mut store = bifrost_store::open(
             &config.data_directory.join(STORE_DIRECTORY_NAME),
             community,
             config.store,
@@ -99,6 +99,8 @@ impl Node {
             },
         )
         .map_err(NodeError::OpenStore)?;
+
+        let commit_trigger = store.store.defer_commits();
 
         let address = config.listen_address;
         let mut transport = Transport::bind(bifrost_transport::Config {
@@ -155,6 +157,7 @@ impl Node {
             commands: receiver,
             events,
             workers,
+            commit_trigger,
             dials: HashMap::new(),
         };
         let thread = std::thread::Builder::new()

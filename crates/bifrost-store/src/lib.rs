@@ -36,7 +36,7 @@ use bifrost_record::CommunityId;
 pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};
 pub use error::{FlushError, OpenError};
 pub use search::{MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage};
-pub use writer::{DiskStore, StoreHandle};
+pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of another version is refused, and left unchanged.
 pub const STORE_FORMAT_VERSION: u32 = 2;

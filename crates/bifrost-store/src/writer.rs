@@ -36,6 +36,13 @@ type DurableCallback = Box<dyn FnMut(WriteSequence) + Send>;
 /// The protocol's write side of the store.
 pub struct DiskStore {
     shared: Arc<Shared>,
+    /// Up to this many queued writes wait for a [`CommitTrigger`].
+    max_deferred_writes: usize,
+}
+
+/// Starts the commits that [`DiskStore::defer_commits`] holds back.
+pub struct CommitTrigger {
+    shared: Arc<Shared>,
 }
 
 /// Flushes and closes the store.
@@ -49,6 +56,25 @@ impl DiskStore {
     pub(crate) fn new(shared: &Arc<Shared>) -> Self {
         Self {
             shared: shared.clone(),
+            max_deferred_writes: 0,
+        }
+    }
+
+    /// Lets the caller finish urgent work after a write: the woken writer thread can take its core.
+    /// From now on, a few writes become durable only after [`CommitTrigger::start_commit`].
+    pub fn defer_commits(&mut self) -> CommitTrigger {
+        self.max_deferred_writes = MIN_WRITES_PER_THREAD;
+        CommitTrigger {
+            shared: self.shared.clone(),
+        }
+    }
+}
+
+impl CommitTrigger {
+    /// Wakes the writer thread if any write is queued.
+    pub fn start_commit(&self) {
+        if !self.shared.state.lock().queue.is_empty() {
+            self.shared.write_staged.notify_one();
         }
     }
 }
@@ -73,8 +99,11 @@ impl Store for DiskStore {
             }
             _ => None,
         };
-        let sequence = self.shared.state.lock().stage_write(write, replacement);
-        self.shared.write_staged.notify_one();
+        let mut state = self.shared.state.lock();
+        let sequence = state.stage_write(write, replacement);
+        if state.queue.len() > self.max_deferred_writes {
+            self.shared.write_staged.notify_one();
+        }
         sequence
     }
 
