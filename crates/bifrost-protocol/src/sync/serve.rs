@@ -11,13 +11,13 @@ use crate::message::Violation;
 use crate::{Channel, LinkId, Peer};
 
 /// Limit on one neighbor's queued requests: a pull's largest window, and its lookups.
-const MAX_QUEUED_REQUESTS_PER_LINK: usize = 64;
+const MAX_QUEUED_REQUESTS_PER_LINK: usize = 80;
 /// Limit on the requests being answered at once, so that serving cannot occupy every thread.
 const MAX_SERVING_JOBS: usize = 4;
 /// Responses up to this size overtake bulk data, and need no receipt.
 const MAX_SMALL_RESPONSE_BYTES: usize = 4096;
-/// A link's requests wait while this many bytes lack a receipt: 20 MB/s at a 100 ms round trip.
-const MAX_UNREAD_BYTES_PER_LINK: usize = 2 << 20;
+/// A link's requests wait while this many bytes lack a receipt: 25 MB/s at a 100 ms round trip.
+const MAX_UNREAD_BYTES_PER_LINK: usize = 2_500_000;
 /// Beyond this total, only links without unread responses are served.
 const MAX_UNREAD_BYTES: usize = 8 << 20;
 

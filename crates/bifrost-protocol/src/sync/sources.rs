@@ -20,8 +20,8 @@ use crate::{Instant, LinkId, Peer};
 /// Steps in progress at first: about 400 KB, the bandwidth-delay product at 20 Mbit/s.
 const INITIAL_WINDOW: usize = 6;
 const MIN_WINDOW: usize = 2;
-/// 5 MB in flight fill 400 Mbit/s at a 100 ms round trip, and decode to about 12 MB.
-const MAX_WINDOW: usize = 48;
+/// 7.5 MB in flight fill 600 Mbit/s at a 100 ms round trip, and decode to about 18 MB.
+const MAX_WINDOW: usize = 64;
 /// The window grows with each response that takes less than this, and shrinks beyond twice this.
 const TARGET_LATENCY: Duration = Duration::from_millis(400);
 /// After this many rounds with secondary sources the partner is used alone, so that the pull ends.

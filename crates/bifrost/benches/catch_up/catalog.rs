@@ -54,7 +54,12 @@ impl Authors {
     }
 
     /// Writes a grant for each member, and the initial catalog with the members as its authors.
-    pub fn write_seeds(&self, workload: &Workload, stores: &mut Stores) -> Result<()> {
+    pub fn write_seeds(
+        &self,
+        workload: &Workload,
+        video_count: usize,
+        stores: &mut Stores,
+    ) -> Result<()> {
         let unix_ms = read_unix_ms() - SEED_AGE_MS;
         let grants = self.members.par_iter().map(|member| {
             let grant = Grant {
@@ -72,10 +77,10 @@ impl Authors {
             })
         });
         stores.write_all(&grants.collect::<Result<Vec<_>>>()?);
-        let mut seeds = workload.generate_seeds().enumerate().peekable();
-        while seeds.peek().is_some() {
-            let batch: Vec<_> = seeds.by_ref().take(BATCH_SIZE).collect();
-            let writes = batch.into_par_iter().map(|(index, seed)| {
+        for first_index in (0..video_count).step_by(BATCH_SIZE) {
+            let batch = first_index..video_count.min(first_index + BATCH_SIZE);
+            let writes = batch.into_par_iter().map(|index| {
+                let seed = workload.generate_seed(index);
                 let (video, body) = (seed.video.parse()?, make_body(&seed.description));
                 let author = &self.members[index % self.members.len()];
                 let kind = EditKind::Ordinary;

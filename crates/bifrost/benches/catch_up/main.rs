@@ -11,7 +11,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bifrost_record::VerifiedEdit;
 use bifrost_testbed::cluster::{Cluster, ClusterOptions, describe_peers, read_process_usage};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
@@ -37,13 +37,10 @@ struct Arguments {
     /// Authors in the workload; 81% of them have a grant
     #[arg(long, default_value_t = 40_000)]
     authors: usize,
-    /// Absences to measure, one after the other, in hours; 0 means an empty disk
-    #[arg(long, value_delimiter = ',', default_value = "1,24,0")]
-    hours: Vec<u64>,
-    /// Caps on the returning peer's link in Mbit/s; 0 means none
-    #[arg(long, value_delimiter = ',', default_value = "20,0")]
-    mbit_s: Vec<u64>,
-    /// Runs of each absence at each cap
+    /// HOURS@MBIT_S: an absence (0: an empty disk) and a cap on the returning peer's link (0: none)
+    #[arg(long, value_delimiter = ',', value_parser = parse_scenario, default_value = "1@20,1@0,24@20,24@0,0@0")]
+    scenarios: Vec<Scenario>,
+    /// Runs of each scenario
     #[arg(long, default_value_t = 3)]
     runs: usize,
     /// Peers that hold the current catalog
@@ -69,6 +66,12 @@ struct Arguments {
     bench: bool,
 }
 
+#[derive(Clone, Copy)]
+struct Scenario {
+    hours: u64,
+    mbit_s: u64,
+}
+
 struct Benchmark {
     arguments: Arguments,
     cluster: Cluster,
@@ -83,12 +86,15 @@ async fn main() -> Result<()> {
     if !arguments.bench {
         return Ok(());
     }
+    let total_hours: u64 = group_by_absence(&arguments.scenarios)
+        .map(|group| group[0].hours)
+        .sum();
     let workload = Workload::generate(&WorkloadOptions {
         peer_count: arguments.authors,
         online_share: 1.0,
         uploaders_per_peer: 0,
         catalog_size: arguments.videos,
-        duration_s: (3600 * arguments.hours.iter().sum::<u64>()).max(1),
+        duration_s: (3600 * total_hours).max(1),
         corpus: arguments.corpus.clone(),
         ..WorkloadOptions::default()
     })?;
@@ -116,11 +122,12 @@ impl Benchmark {
         let community = membership.ticket.charter.community_id();
         let authors = Authors::new(membership.identity, community, workload);
         let mut stores = Stores::open(self.list_directories(&all_peers), community)?;
-        authors.write_seeds(workload, &mut stores)?;
+        authors.write_seeds(workload, self.arguments.videos, &mut stores)?;
         stores.close()?;
 
         let (mut events, mut end_ms) = (&workload.events[..], 0);
-        for hours in self.arguments.hours.clone() {
+        for group in group_by_absence(&self.arguments.scenarios.clone()) {
+            let hours = group[0].hours;
             end_ms += hours * 3_600_000;
             let missed_events;
             (missed_events, events) =
@@ -136,7 +143,7 @@ impl Benchmark {
             }
             self.cluster.wait_for_convergence(TIMEOUT).await?;
             for _ in 0..self.arguments.runs {
-                for mbit_s in self.arguments.mbit_s.clone() {
+                for &Scenario { mbit_s, .. } in group {
                     match hours {
                         0 => self.cluster.stop_peer(self.subject, StopMode::Wipe).await?,
                         _ => self.cluster.restore_disk(self.subject)?,
@@ -244,6 +251,7 @@ impl Benchmark {
             "run_queue_seconds": usage.run_queue_us as f64 / 1e6,
             "source_cpu_seconds": source_cpu_us as f64 / 1e6,
             "peak_private_bytes": peak_private_bytes,
+            "load_average": std::fs::read_to_string("/proc/loadavg")?.split(' ').next(),
             "counters": counters,
         }))
     }
@@ -262,6 +270,19 @@ impl Benchmark {
             .map(|usage| usage.cpu_us)
             .sum()
     }
+}
+
+fn parse_scenario(text: &str) -> Result<Scenario> {
+    let (hours, mbit_s) = text.split_once('@').context("expected HOURS@MBIT_S")?;
+    Ok(Scenario {
+        hours: hours.parse()?,
+        mbit_s: mbit_s.parse()?,
+    })
+}
+
+/// Groups adjacent scenarios of one absence, which miss the same edits.
+fn group_by_absence(scenarios: &[Scenario]) -> impl Iterator<Item = &[Scenario]> {
+    scenarios.chunk_by(|left, right| left.hours == right.hours)
 }
 
 /// Writes the files under `directory` to disk, so that their copy does not delay the run's fsync.
