@@ -1,5 +1,7 @@
-//! Real processes under every kind of fault keep all five promises.
+//! Real processes under every kind of fault keep all five promises, and the testbed notices
+//! when they do not.
 
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use bifrost_testbed::replay::{ReplayOptions, replay_trace};
@@ -112,6 +114,75 @@ async fn promises_hold_under_every_kind_of_fault() {
             !report.failures.contains_key(operation),
             "{:#?}",
             report.failures
+        );
+    }
+}
+
+/// A `bifrost` that loses its writes: the third run of a peer gets the disk of its second start.
+const LOSSY_WRAPPER: &str = r#"#!/bin/sh
+if [ "$1" = run ]; then
+    echo >> "$3.runs"
+    case $(wc -l < "$3.runs") in
+        2) cp -a "$3" "$3.copy" ;;
+        3) rm -r "$3" && mv "$3.copy" "$3" ;;
+    esac
+fi
+exec "BINARY" "$@"
+"#;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_writes_of_real_processes_are_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let wrapper = directory.path().join("lossy-bifrost");
+    std::fs::write(
+        &wrapper,
+        LOSSY_WRAPPER.replace("BINARY", env!("CARGO_BIN_EXE_bifrost")),
+    )
+    .unwrap();
+    std::fs::set_permissions(&wrapper, std::fs::Permissions::from_mode(0o700)).unwrap();
+    let mut trace = generate_trace(&WorkloadOptions {
+        peer_count: 5,
+        online_share: 1.0,
+        outbound_only_share: 0.0,
+        catalog_size: 10,
+        duration_s: 15,
+        uploaders_per_peer: 0,
+        ..Default::default()
+    })
+    .unwrap();
+    trace
+        .events
+        .retain(|event| (2000..13_000).contains(&event.t_ms));
+    for (t_ms, peer) in [100, 14_000]
+        .into_iter()
+        .flat_map(|t_ms| (0..5).map(move |peer| (t_ms, peer)))
+    {
+        trace.events.push(Event {
+            t_ms,
+            action: Action::Stop {
+                peer,
+                mode: StopMode::Kill,
+            },
+        });
+        trace.events.push(Event {
+            t_ms: t_ms + 900,
+            action: Action::Start { peer },
+        });
+    }
+    trace.events.sort_by_key(|event| event.t_ms);
+    let options = ReplayOptions {
+        warm_up: Duration::from_secs(1),
+        ..ReplayOptions::new(wrapper)
+    };
+    let verdict = build_report(&replay_trace(trace, options).await.unwrap()).verdict;
+    for rule in [
+        "saved_edit_lost",
+        "holder_lacks_saved_edit",
+        "version_decreased",
+    ] {
+        assert!(
+            verdict.violation_counts.contains_key(rule),
+            "{rule} is missing from {verdict:#?}"
         );
     }
 }

@@ -30,8 +30,9 @@ use worker::Worker;
 
 /// Requested kernel buffer per socket; it takes memory only while packets wait.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
-/// Peers per worker thread. One thread forwards roughly 100,000 packets a second.
-const PEERS_PER_WORKER: usize = 128;
+/// Peers per worker thread. An edit causes a burst of packets, and on a busy machine the
+/// scheduler delays a thread that works long at a stretch, so each gets little work.
+const PEERS_PER_WORKER: usize = 16;
 
 /// The emulator's own performance, which bounds how far its delays can be trusted.
 #[derive(Clone, Debug, Default)]
@@ -80,10 +81,7 @@ impl Emulator {
             peers.len()
         );
         let core_count = std::thread::available_parallelism()?.get();
-        let worker_count = peers
-            .len()
-            .div_ceil(PEERS_PER_WORKER)
-            .clamp(1, core_count.div_ceil(4));
+        let worker_count = peers.len().div_ceil(PEERS_PER_WORKER).clamp(1, core_count);
         // Shards on one machine all bind every advertised address. One of them receives, and
         // passes each packet on to the shard of its source.
         let sockets = (0..peers.len())
