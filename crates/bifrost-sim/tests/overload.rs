@@ -1,0 +1,129 @@
+//! Neighbors that stop reading, or that occupy a peer's slots and pass nothing on.
+
+use std::time::Duration;
+
+use bifrost_protocol::broadcast::BroadcastMessage;
+use bifrost_protocol::custody::{Change, EditRequest, SaveState};
+use bifrost_protocol::message::Message;
+use bifrost_record::VerifiedEdit;
+use bifrost_sim::{Blueprint, Simulation, make_video};
+
+fn submit_title(
+    simulation: &mut Simulation,
+    author: usize,
+    video_number: u64,
+    title: String,
+) -> VerifiedEdit {
+    let change = Change::Patch {
+        title: Some(title),
+        tags: None,
+        synopsis: None,
+    };
+    let request = EditRequest::new(make_video(video_number), change);
+    simulation
+        .call(author, |peer| peer.submit_edit(request))
+        .unwrap()
+}
+
+#[test]
+fn fixes_overtake_5000_edits_a_minute_while_a_neighbor_stops_reading() {
+    let mut blueprint = Blueprint::with_members(1, 12).with_catalog(600);
+    // Less than one copy of the edit stream needs: 83 edits a second, each above 100 bytes.
+    blueprint.config.broadcast.push_bytes_per_second = 5000;
+    let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(Duration::from_secs(60));
+    simulation.pause(11);
+    let mut last_fix = None;
+    for number in 0..5000 {
+        let author = 1 + number as usize % 10;
+        submit_title(
+            &mut simulation,
+            author,
+            100 + number % 500,
+            format!("Edit {number}"),
+        );
+        simulation.run_for(Duration::from_millis(12));
+        // Once a second, the previous fix must be shown everywhere.
+        if number % 83 == 0 {
+            if let Some(fix) = &last_fix {
+                simulation.wait_until_shown(Duration::ZERO, fix);
+            }
+            last_fix = Some(submit_title(
+                &mut simulation,
+                0,
+                number / 83,
+                format!("Fix {number}"),
+            ));
+        }
+    }
+    assert!((0..11).all(|index| !simulation.list_neighbors(index).contains(&11)));
+    simulation.resume(11);
+    simulation.wait_until(
+        Duration::from_secs(60),
+        "convergence",
+        Simulation::is_converged,
+    );
+}
+
+#[test]
+fn peer_stays_current_and_saves_edits_while_guests_fill_every_inbound_slot() {
+    const MEMBER_COUNT: usize = 8;
+    let mut blueprint = Blueprint::with_roles(1, 1, MEMBER_COUNT - 1, 60).with_catalog(20);
+    blueprint.config.overlay.max_inbound_link_count = 8;
+    for spec in &mut blueprint.peers[MEMBER_COUNT..] {
+        (spec.inbound, spec.site) = (false, 3);
+    }
+    let mut simulation = Simulation::new(blueprint);
+    // The guests keep their links, offer routes and acknowledge custody, but send no edit.
+    simulation.set_filter(|envelope, message| {
+        use BroadcastMessage::{Flood, Push, PushToRoot, Repair};
+        let is_withheld = matches!(
+            message,
+            Message::Sync(_)
+                | Message::Broadcast(Push { .. } | PushToRoot { .. } | Flood(_) | Repair { .. })
+        );
+        envelope.source < MEMBER_COUNT || !is_withheld
+    });
+    simulation.run_for(Duration::from_secs(60));
+    simulation.kill(3);
+    let missed_edit = submit_title(&mut simulation, 1, 10, "While the victim is offline".into());
+    simulation.start(3);
+    simulation.wait_until(
+        Duration::from_secs(30),
+        "the victim to catch up",
+        |simulation| simulation.is_ready(3),
+    );
+    assert!(simulation.is_showing(3, &missed_edit));
+    simulation.run_for(Duration::from_secs(120));
+    let guest_count = simulation
+        .list_neighbors(3)
+        .into_iter()
+        .filter(|index| *index >= MEMBER_COUNT)
+        .count();
+    assert!(guest_count >= 2, "only {guest_count} guests hold a slot");
+
+    for author in 1..MEMBER_COUNT {
+        let edit = submit_title(
+            &mut simulation,
+            author,
+            author as u64,
+            "With full slots".into(),
+        );
+        simulation.run_for(Duration::from_secs(2));
+        assert!((0..MEMBER_COUNT).all(|index| simulation.is_showing(index, &edit)));
+        let custody = simulation
+            .get_peer(author)
+            .get_edit_status(&edit.id())
+            .unwrap()
+            .unwrap()
+            .custody;
+        assert_eq!(custody.state, SaveState::Saved);
+        // The edit survives even if every guest discards it.
+        let is_member = |key| {
+            simulation
+                .find_index(key)
+                .is_some_and(|index| index < MEMBER_COUNT)
+        };
+        assert!(custody.acknowledged_by.iter().any(is_member));
+    }
+}
