@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
-use crate::overlay::{LinkPurpose, PendingPing};
+use crate::overlay::{LinkPurpose, PendingPing, RoundTripTest};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
 
@@ -19,8 +19,9 @@ pub(crate) struct Link {
     /// A copy of `Peer::is_trusted`, renewed when roles change and every few seconds.
     pub is_trusted: bool,
     pub opened_at: Instant,
-    /// The lowest round-trip time seen.
+    /// The round-trip time without queueing, as far as the samples show it.
     pub round_trip: Duration,
+    pub round_trip_test: RoundTripTest,
     /// What the neighbor last said of itself; `None` until its first status arrives.
     pub status: Option<crate::overlay::Status>,
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.

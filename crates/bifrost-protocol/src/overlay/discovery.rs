@@ -150,7 +150,14 @@ impl Peer {
     }
 
     pub(crate) fn send_ping_probe(&mut self, address: SocketAddr) {
-        let nonce = self.rng.next_u32();
+        // A retry keeps the nonce, so that an answer counts however late it is.
+        let pending_nonce = self
+            .overlay
+            .book
+            .entries
+            .get(&address)
+            .and_then(|entry| entry.nonce);
+        let nonce = pending_nonce.unwrap_or_else(|| self.rng.next_u32());
         if let Some(entry) = self.overlay.book.entries.get_mut(&address) {
             entry.nonce = Some(nonce);
             entry.probed_at = Some(self.now);

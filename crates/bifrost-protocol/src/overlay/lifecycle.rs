@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::{LinkPurpose, OverlayMessage, OverlayTimer, Status};
+use super::{LinkPurpose, OverlayMessage, OverlayTimer, RoundTripTest, Status};
 use crate::link::Link;
 use crate::message::Violation;
 use crate::token_bucket::TokenBucket;
@@ -61,12 +61,6 @@ impl Peer {
             self.outputs
                 .push_back(Output::SaveTicket(Box::new(self.ticket.clone())));
         }
-        let probed_round_trip = self
-            .overlay
-            .book
-            .entries
-            .get(&address)
-            .and_then(|entry| entry.round_trip);
         let state = Link {
             peer,
             address,
@@ -74,9 +68,8 @@ impl Peer {
             purpose: dial.map_or(LinkPurpose::Other, |dial| dial.purpose),
             is_trusted: self.is_trusted(&peer),
             opened_at: self.now,
-            round_trip: probed_round_trip
-                .filter(|_| !is_inbound)
-                .map_or(round_trip, |time| time.min(round_trip)),
+            round_trip,
+            round_trip_test: RoundTripTest::new(self.now),
             status: None,
             is_responsive: true,
             ping: None,

@@ -9,6 +9,7 @@ mod discovery;
 mod lifecycle;
 mod liveness;
 mod nat;
+mod round_trip;
 mod selection;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use crate::{Channel, Instant, LinkId, Peer};
 use address_book::AddressBook;
 pub use discovery::Probe;
 pub(crate) use liveness::PendingPing;
+pub(crate) use round_trip::RoundTripTest;
 pub(crate) use selection::LinkPurpose;
 
 /// Settings of the overlay. `journal/overlay.md` has the measurements behind the defaults.
@@ -79,6 +81,9 @@ pub enum OverlayMessage {
     /// Asks for a `Pong` at once.
     Ping,
     Pong,
+    /// Asks for an `EchoReply` with the same number at once, to measure the round trip.
+    EchoRequest(u8),
+    EchoReply(u8),
     Status(Status),
     /// The receiver's address, as the sender sees it.
     ObservedAddress(SocketAddr),
@@ -189,6 +194,10 @@ impl Peer {
         match message {
             OverlayMessage::Heartbeat | OverlayMessage::Pong => {}
             OverlayMessage::Ping => self.send(link, Channel::Datagram, OverlayMessage::Pong),
+            OverlayMessage::EchoRequest(number) => {
+                self.send(link, Channel::Datagram, OverlayMessage::EchoReply(number))
+            }
+            OverlayMessage::EchoReply(number) => self.handle_echo_reply(link, number),
             OverlayMessage::Status(status) => self.handle_status(link, status),
             OverlayMessage::ObservedAddress(address) => self.handle_observed_address(link, address),
             OverlayMessage::SampleRequest => self.send_sample(link),

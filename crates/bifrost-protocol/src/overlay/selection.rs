@@ -129,6 +129,7 @@ impl Peer {
             .dials
             .retain(|_, dial| now - dial.started_at < DIAL_TIMEOUT);
         self.update_link_trust();
+        self.test_round_trips();
         self.send_status_to_all();
         self.dial_near_candidates();
         self.dial_random_candidates();
