@@ -14,7 +14,7 @@ Simulated figures are from single runs of
 | Ask more than 3, take the first answers | Not built: every custodian keeps the edit for good, so each extra request costs a third more disk and bytes |
 | Rank by credit, membership and invite, then by round trip; replace after a timeout | Chosen. Simulated time until saved: p50 22.5 ms, p99 103 ms, with exactly 3 requests per edit |
 
-The p99 is a round trip between sites. The timeout is two round trips plus 100 ms, or three times the recent processing
+The p99 is about one round trip between sites. The timeout is two round trips plus 100 ms, or three times the recent processing
 time if that is longer, so that a slow disk does not multiply requests. A late acknowledgement still counts. Only a peer
 that was asked counts, since every neighbor learns the edit's id from the push. While a member is reachable, at most 2 of
 the 3 are guests.
@@ -28,10 +28,13 @@ One acknowledgement signature covers a batch of up to 256 edits, and so does one
 | Option | 200,000 descriptions, 5 processes |
 |---|---|
 | Send each new batch whole | The importer sent 970 MB for custody alone. Each custodian received 311 to 340 MB that way, and another 137 to 145 MB by anti-entropy; a peer that was no custodian needed 261 MB in all |
-| Send ids; the custodian defers while its pull advances, and asks for whole edits once it stalls for 3 s | IMPORT_RESULT |
+| Send ids; the custodian defers while its pull advances, and asks for whole edits once it stalls for 3 s | Chosen. The importer sent 26 MB for custody. Each custodian received 9 MB that way, and 254 MB by anti-entropy like any other peer |
 
 The first version already sent ids for batches that had waited on disk. That did not help: in 2,085 of 3,369 requests
 the custodian's download had not reached the batch yet, and it asked for the whole edits.
+
+The store first kept a second copy of each retained edit, so a custodian of that import needed 586 MB of disk against 301 MB
+at other peers. With a pin on the stored version it needs 319 MB.
 
 ## Guests in an attack
 
