@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
+use bifrost_protocol::store::Change;
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
 use tantivy::collector::TopDocs;
 use tantivy::directory::MmapDirectory;
 use tantivy::indexer::IndexWriterOptions;
-use tantivy::query::{BooleanQuery, Occur, Query, TermQuery};
+use tantivy::query::{BooleanQuery, Occur, Query, TermQuery, TermSetQuery};
 use tantivy::schema::{
     FAST, Field, INDEXED, IndexRecordOption, Schema, TextFieldIndexing, TextOptions,
 };
@@ -92,22 +93,28 @@ impl DiskIndex {
 }
 
 impl DiskWriter {
-    pub fn add_winner(
-        &self,
-        key: VideoKey,
-        position: u64,
-        analysis: &Analysis,
-    ) -> tantivy::Result<()> {
-        let key_bytes = key.0.to_be_bytes();
-        if position > self.progress.initial_position {
+    /// Deletes the documents that `changes` replace. The writer queues about 1 KB per term that is
+    /// deleted alone, so they form one query.
+    pub fn delete_replaced(&self, changes: &[Change]) -> tantivy::Result<()> {
+        let replacing = changes
+            .iter()
+            .filter(|change| change.position > self.progress.initial_position);
+        let make_key_term =
+            |change: &Change| Term::from_field_bytes(KEY_FIELD, &change.winner.key.0.to_be_bytes());
+        let terms = Vec::from_iter(replacing.map(make_key_term));
+        if !terms.is_empty() {
             self.writer
-                .delete_term(Term::from_field_bytes(KEY_FIELD, &key_bytes));
+                .delete_query(Box::new(TermSetQuery::new(terms)))?;
         }
+        Ok(())
+    }
+
+    pub fn add_winner(&self, key: VideoKey, analysis: &Analysis) -> tantivy::Result<()> {
         let mut document = TantivyDocument::new();
         for tier in 0..TIER_COUNT {
             document.add_text(get_tier_field(tier), analysis.get_tier(tier));
         }
-        document.add_bytes(KEY_FIELD, &key_bytes);
+        document.add_bytes(KEY_FIELD, &key.0.to_be_bytes());
         for (field_offset, half) in [(1, (key.0 >> 64) as u64), (2, key.0 as u64)] {
             document.add_u64(
                 Field::from_field_id(KEY_FIELD.field_id() + field_offset),

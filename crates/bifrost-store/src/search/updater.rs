@@ -130,9 +130,10 @@ impl Updater<'_> {
             }
             let mut changes = shared.database.list_changes(position, PAGE_LENGTH)?;
             changes.retain(|change| change.position <= last_position);
+            writer.delete_replaced(&changes)?;
             for result in analyze_changes(&shared.database, &changes) {
                 let (change, analysis) = result?;
-                writer.add_winner(change.winner.key, change.position, &analysis)?;
+                writer.add_winner(change.winner.key, &analysis)?;
             }
             position = changes
                 .last()
