@@ -9,7 +9,7 @@ use crate::{
     Assessment, FlowPath, ReportVersion, Transfer, TransferError, TransferLog, TransferReport,
 };
 
-/// The default limit on the heap size of a [`Reputation`]. It holds about 2.8 million pairs among
+/// The default limit on the heap size of a [`Reputation`]. It holds close to 3 million pairs among
 /// 40,000 peers.
 pub const DEFAULT_MEMORY_BUDGET_BYTES: usize = 16_000_000;
 
