@@ -452,7 +452,7 @@ impl Cluster {
         peer: usize,
         subcommand: &str,
         arguments: &[&str],
-    ) -> Result<()> {
+    ) -> Result<Vec<u8>> {
         let mut command = self.build_command(&self.options.binary);
         command
             .arg(subcommand)
@@ -469,7 +469,7 @@ impl Cluster {
             "`bifrost {subcommand}` failed for peer {peer}: {}",
             stderr.trim()
         );
-        Ok(())
+        Ok(output.stdout)
     }
 
     fn set_paused(&self, peer: usize, is_paused: bool) -> Result<()> {

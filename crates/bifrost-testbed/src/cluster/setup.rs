@@ -26,6 +26,17 @@ impl Cluster {
         specs: &[PeerSpec],
         seeds: &[Seed],
     ) -> Result<Self> {
+        Self::launch_selected(options, specs, seeds, |_| true).await
+    }
+
+    /// Like [`Self::launch`], but starts only peer 0 and the peers for which `is_started` holds. The
+    /// others get an identity and their role.
+    pub(crate) async fn launch_selected(
+        options: ClusterOptions,
+        specs: &[PeerSpec],
+        seeds: &[Seed],
+        is_started: impl Fn(usize) -> bool,
+    ) -> Result<Self> {
         ensure!(
             specs
                 .first()
@@ -58,7 +69,17 @@ impl Cluster {
         cluster.set_guest_ticket(owner.create_invite("guest", specs.len()).await?);
 
         let peers = cluster.list_managed_peers();
-        cluster.join_peers(&peers[1..], &digest, true).await?;
+        let (started_peers, other_peers): (Vec<_>, Vec<_>) = peers
+            .iter()
+            .partition(|&&peer| peer == 0 || is_started(peer));
+        let enrollments = stream::iter(other_peers).map(|peer| cluster.enroll_peer(&owner, peer));
+        enrollments
+            .buffer_unordered(SETUP_CONCURRENCY)
+            .try_collect::<()>()
+            .await?;
+        cluster
+            .join_peers(&started_peers[1..], &digest, true)
+            .await?;
         for &peer in peers[1..]
             .iter()
             .filter(|&&peer| specs[peer].role == Role::Moderator)
@@ -68,8 +89,25 @@ impl Cluster {
                 .await
                 .context("cannot appoint a moderator")?;
         }
-        cluster.wait_for_roles(&peers).await?;
+        cluster.wait_for_roles(&started_peers).await?;
         Ok(cluster)
+    }
+
+    /// Creates the identity of `peer`, and has `owner` grant it membership if it is to be a member.
+    async fn enroll_peer(&self, owner: &ApiClient, peer: usize) -> Result<()> {
+        let ticket = self.guest_ticket.lock().clone();
+        let output = self
+            .run_subcommand(peer, "join", &["--json", &ticket])
+            .await?;
+        let membership: serde_json::Value = serde_json::from_slice(&output)?;
+        let peer_id = membership["peer_id"]
+            .as_str()
+            .context("`bifrost join` printed no peer_id")?;
+        self.set_peer_id(peer, peer_id)?;
+        if self.specs[peer].role == Role::Member {
+            owner.set_role(peer_id, "member").await?;
+        }
+        Ok(())
     }
 
     /// Waits until all online honest peers are ready with one `catalog_digest`, and returns it.

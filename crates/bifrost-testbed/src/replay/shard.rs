@@ -77,13 +77,18 @@ pub async fn prepare_plan(
         "the plan directory {} already exists",
         plan_directory.display()
     );
-    let cluster = Cluster::launch(options, specs, &trace.seeds).await?;
+
     let find_bootstrap_peer = |shard| {
         (shard..honest_count)
             .step_by(hosts.len())
             .find(|&peer| specs[peer].inbound)
             .unwrap_or(shard)
     };
+    let bootstrap_peers: Vec<_> = (0..hosts.len()).map(find_bootstrap_peer).collect();
+    let cluster = Cluster::launch_selected(options, specs, &trace.seeds, |peer| {
+        bootstrap_peers.contains(&peer)
+    })
+    .await?;
     let plan = Plan {
         addresses: cluster.get_emulator().get_addresses(),
         cluster_id: rand::random(),
@@ -95,11 +100,13 @@ pub async fn prepare_plan(
             .create_invite("guest", specs.len())
             .await?,
         catalog_digest: cluster.get_client(0)?.get_status().await?.catalog_digest,
-        bootstrap_peers: (0..hosts.len()).map(find_bootstrap_peer).collect(),
+        bootstrap_peers,
         hosts,
     };
     let peers = cluster.list_managed_peers();
-    cluster.stop_peers(&peers, StopMode::Term).await?;
+    cluster
+        .stop_peers(&cluster.list_online_honest_peers(), StopMode::Term)
+        .await?;
     for peer in peers {
         let data_directory = cluster.get_data_directory(peer);
         if !plan.bootstrap_peers.contains(&peer) {
