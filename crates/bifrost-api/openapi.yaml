@@ -399,6 +399,52 @@ paths:
         "200": { description: The state, content: { application/json: { schema: { type: object, additionalProperties: true, required: [state], properties: { state: *string } } } } }
         default: *problem
 
+  /v1/watchlist:
+    get:
+      summary: The watched videos, at most 500, with their winners
+      parameters: [*local]
+      responses:
+        "200":
+          description: The entries
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  entries: { type: array, items: { type: object, properties: { video_id: *string, seen_edit_id: *optional_string, changed: *boolean, winner: *optional_version } } }
+        default: *problem
+  /v1/watchlist/{video_id}:
+    parameters: [*video_id]
+    get:
+      summary: Whether a video is watched
+      responses: &watch_responses
+        "200": { description: The entry, content: { application/json: { schema: { type: object, properties: { watched: *boolean, seen_edit_id: *optional_string } } } } }
+        default: *problem
+    put:
+      summary: Watch a video, and mark a version as seen, by default the winner; 409 if the list is full
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { seen_edit_id: *id } } } }
+      responses: *watch_responses
+    delete:
+      summary: Stop watching a video
+      responses: *watch_responses
+  /v1/login-codes:
+    post:
+      summary: Create a single-use code for a browser
+      responses:
+        "201": { description: The code, content: { application/json: { schema: { type: object, properties: { code: *string, lifetime_ms: *count } } } } }
+        default: *problem
+  /v1/login:
+    post:
+      summary: Exchange a login code for the token
+      security: []
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [code], properties: { code: *string } } } }
+      responses:
+        "200": { description: The token, content: { application/json: { schema: { type: object, properties: { token: *string } } } } }
+        default: *problem
+
   /v1/openapi.yaml:
     get:
       summary: This document

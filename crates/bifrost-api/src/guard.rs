@@ -10,16 +10,22 @@ use axum::response::{IntoResponse, Response};
 use subtle::ConstantTimeEq;
 
 use crate::problem::Problem;
+use crate::routes::{LOGIN_PATH, is_asset_path};
 use crate::state::ApiState;
 
-/// Refuses a request from a foreign site or without the token.
+/// Refuses a request from a foreign site or without the token. Only the static files of the web
+/// pages and the exchange of a login code need no token.
 pub(crate) async fn check_request(
     State(state): State<ApiState>,
     request: Request,
     next: Next,
 ) -> Response {
     let headers = request.headers();
-    let verdict = check_site(headers).and_then(|()| check_token(headers, state.get_token()));
+    let path = request.uri().path();
+    let mut verdict = check_site(headers);
+    if !is_asset_path(path) && path != LOGIN_PATH {
+        verdict = verdict.and_then(|()| check_token(headers, state.get_token()));
+    }
     let mut response = match verdict {
         Ok(()) => next.run(request).await,
         Err(problem) => problem.into_response(),

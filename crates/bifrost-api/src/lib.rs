@@ -1,6 +1,6 @@
 //! The HTTP API of a peer.
 //!
-//! It listens on loopback only, and every request needs the token from `api.json`. Descriptions
+//! It listens on loopback only, and every call needs the token from `api.json`. Descriptions
 //! are read from durable state alone, so no reply shows a version that a crash could take back.
 
 mod catalog_file;

@@ -54,6 +54,13 @@ pub struct ApiListener {
     qbittorrent_adapter: Option<AdapterHandle>,
 }
 
+/// Returns 256 random bits as hex.
+pub(crate) fn generate_secret() -> Result<String, getrandom::Error> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes)?;
+    Ok(HEXLOWER.encode(&bytes))
+}
+
 impl ApiListener {
     /// Binds `address`, which must be on loopback. Call it inside a Tokio runtime.
     pub fn bind(address: SocketAddr) -> Result<Self, ApiError> {
@@ -67,9 +74,7 @@ impl ApiListener {
             Ok((tokio::net::TcpListener::from_std(listener)?, url))
         };
         let (listener, url) = bind_socket().map_err(|cause| ApiError::Listen { address, cause })?;
-        let mut token_bytes = [0; 32];
-        getrandom::fill(&mut token_bytes).map_err(ApiError::Token)?;
-        let token = HEXLOWER.encode(&token_bytes);
+        let token = generate_secret().map_err(ApiError::Token)?;
         Ok(Self {
             listener,
             endpoint: Endpoint { url, token },

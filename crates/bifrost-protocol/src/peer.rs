@@ -241,6 +241,25 @@ impl Peer {
         &self.metrics
     }
 
+    /// Lists the first `limit` entries of [`Table::Application`] from `first_key`, staged ones too.
+    pub fn list_application_values(
+        &self,
+        first_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<crate::store::MetadataEntry>, StoreError> {
+        (self.store.get_reader()).list_metadata(Table::Application, first_key, limit)
+    }
+
+    /// Stages, or with `None` deletes, a value of [`Table::Application`]. Returns false, and
+    /// changes nothing, while the store accepts no writes.
+    pub fn try_set_application_value(&mut self, key: &[u8], value: Option<Vec<u8>>) -> bool {
+        let is_accepted = self.store.is_accepting_writes();
+        if is_accepted {
+            self.write_metadata(Table::Application, key, value);
+        }
+        is_accepted
+    }
+
     /// Runs `continuation` once all writes staged so far are on disk; never within this call.
     pub fn run_when_durable(&mut self, continuation: impl FnOnce(&mut Self) + Send + 'static) {
         self.durable_continuations

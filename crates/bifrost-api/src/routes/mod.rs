@@ -2,7 +2,9 @@
 
 use axum::Router;
 
+pub(crate) use login::LOGIN_PATH;
 pub use roles::Target;
+pub(crate) use web::is_asset_path;
 
 use crate::state::ApiState;
 
@@ -19,6 +21,7 @@ mod events;
 mod export;
 mod import;
 mod invites;
+mod login;
 mod metrics;
 mod openapi;
 mod records;
@@ -29,6 +32,8 @@ mod rollbacks;
 mod search;
 mod status;
 mod videos;
+mod watchlist;
+mod web;
 
 merge_routers! {
     edits,
@@ -36,6 +41,7 @@ merge_routers! {
     export,
     import,
     invites,
+    login,
     metrics,
     openapi,
     records,
@@ -46,4 +52,6 @@ merge_routers! {
     search,
     status,
     videos,
+    watchlist,
+    web,
 }

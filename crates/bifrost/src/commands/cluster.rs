@@ -308,7 +308,8 @@ fn format_peers(document: &Value, video_id: &str) -> String {
     text + &format!(
         "\nTry this in another terminal:\n  \
          bifrost edit --data-dir {last_directory} {video_id} --title 'A better title'\n  \
-         bifrost show --data-dir {first_directory} {video_id}\n\nEdits:"
+         bifrost show --data-dir {first_directory} {video_id}\n  \
+         bifrost open --data-dir {first_directory}\n\nEdits:"
     )
 }
 

@@ -5,6 +5,7 @@ mod cluster;
 mod completions;
 mod edit;
 mod key;
+mod open;
 mod reputation;
 mod review;
 mod roles;
@@ -38,6 +39,7 @@ define_commands! {
     Init(setup::Init),
     Join(setup::Join),
     Run(run::Run),
+    Open(open::Open),
     Status(status::Status),
     Invite(setup::Invite),
     Show(show::Show),

@@ -8,6 +8,7 @@ mod openapi;
 mod qbittorrent;
 mod reputation;
 mod search;
+mod web;
 
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;

@@ -121,6 +121,8 @@ fn documented_methods_and_replies_match_the_peer() {
             json!({ "video_id": "1".repeat(40), "title": "a" }),
         ),
         ("post", "/v1/invites", json!({})),
+        ("post", "/v1/login-codes", json!({})),
+        ("put", "/v1/watchlist/{video_id}", json!({})),
         ("put", "/v1/roles/{peer_id}", json!({ "role": "member" })),
         ("put", "/v1/blocks/{target}", json!({})),
         (

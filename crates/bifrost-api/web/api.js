@@ -1,0 +1,97 @@
+// The client of the peer's HTTP API.
+
+/** Storage is separate for each origin, and thus for each peer on a host. */
+const TOKEN_KEY = "token";
+
+/** A problem document, or with status 0 a failed connection. */
+export class ApiError extends Error {
+  /** @param {number} status @param {{code: string, detail: string} & Record<string, any>} problem */
+  constructor(status, problem) {
+    super(problem.detail);
+    this.status = status;
+    this.problem = problem;
+  }
+}
+
+/** @param {unknown} error @param {number} status */
+export function hasStatus(error, status) {
+  return error instanceof ApiError && error.status === status;
+}
+
+/** State that all pages share. `status` is loaded before the first page is rendered. */
+export const session = {
+  status: /** @type {Status} */ ({}),
+  /** The user chose to read the local copy while the peer is syncing. */
+  isReadingLocalCopy: false,
+};
+
+export function isModerator() {
+  return session.status.role === "moderator";
+}
+
+/** Returns "?a=1&b=2", without the empty values. @param {Record<string, string | number | null>} parameters */
+export function formatQuery(parameters) {
+  const entries = Object.entries(parameters).filter(([, value]) => value !== null && value !== "");
+  return `?${new URLSearchParams(entries.map(([name, value]) => [name, String(value)]))}`;
+}
+
+/** Returns a 2xx response, or throws an ApiError. @param {string} path @param {RequestInit} options */
+export async function sendRequest(path, options) {
+  const headers = {
+    Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`,
+  };
+  const response = await fetch(path, { ...options, headers }).catch(() => {
+    throw new ApiError(0, {
+      code: "unreachable",
+      detail: "The peer does not answer. Is `bifrost run` still running?",
+    });
+  });
+  if (!response.ok) throw new ApiError(response.status, await response.json());
+  return response;
+}
+
+/** @param {string} method @param {string} path @param {object} [body] @returns {Promise<any>} */
+export async function sendJson(method, path, body) {
+  return (await sendRequest(path, { method, body: body && JSON.stringify(body) })).json();
+}
+
+/** @param {string} path @param {Record<string, string | number | null>} parameters */
+export function fetchJson(path, parameters = {}) {
+  return sendJson(
+    "GET",
+    path +
+      formatQuery({
+        local: session.isReadingLocalCopy ? "true" : null,
+        ...parameters,
+      }),
+  );
+}
+
+/** Like `fetchJson`, with null for 404. @param {string} path @param {Record<string, string | number>} parameters */
+export function fetchOptional(path, parameters = {}) {
+  return fetchJson(path, parameters).catch((error) => (hasStatus(error, 404) ? null : Promise.reject(error)));
+}
+
+/** Returns null without a description, or if it is deleted. @param {string} videoId @returns {Promise<Version | null>} */
+export function fetchWinner(videoId) {
+  return fetchOptional(`/v1/videos/${videoId}`);
+}
+
+/** Returns null if no reachable peer has it. @param {string | null} editId @returns {Promise<EditStatus | null>} */
+export async function fetchEdit(editId) {
+  return editId ? fetchOptional(`/v1/edits/${encodeURIComponent(editId)}`) : null;
+}
+
+/** Publishes an edit, and returns once it is on this peer's disk. @param {string} method @param {string} path @param {object} body @returns {Promise<EditStatus>} */
+export function submitEdit(method, path, body) {
+  return sendJson(method, `${path}?timeout_ms=0`, body);
+}
+
+/** @param {string} code */
+export async function logIn(code) {
+  localStorage.setItem(TOKEN_KEY, (await sendJson("POST", "/v1/login", { code })).token);
+}
+
+export function logOut() {
+  localStorage.removeItem(TOKEN_KEY);
+}

@@ -1,0 +1,124 @@
+// The entry point: login, routing and the status poll.
+
+import { fetchJson, formatQuery, hasStatus, logIn, session } from "./api.js";
+import { renderEmptyState, renderError } from "./components/elements.js";
+import { getElement, h, setChildren } from "./dom.js";
+import { restartStream, sleep } from "./events.js";
+import { renderChangesPage } from "./pages/changes.js";
+import { renderEditFormPage } from "./pages/edit-form.js";
+import { renderEditStatusPage } from "./pages/edit-status.js";
+import { renderInvitesPage } from "./pages/invites.js";
+import { renderLogPage } from "./pages/log.js";
+import { renderNetworkPage } from "./pages/network.js";
+import { renderPeerPage, renderUploadersPage } from "./pages/peers.js";
+import { renderReviewPage } from "./pages/review.js";
+import { renderRolesPage } from "./pages/roles.js";
+import { renderRollbackPage } from "./pages/rollback.js";
+import { renderSearchPage } from "./pages/search.js";
+import { renderVideoPage } from "./pages/video.js";
+import { renderWatchlistPage } from "./pages/watchlist.js";
+import { updateShell } from "./shell.js";
+
+const STATUS_INTERVAL_MS = 1000;
+/** By the path in the URL's fragment; `*` is an id. @type {Record<string, (page: Page) => Promise<Child>>} */
+const ROUTES = {
+  "/": renderChangesPage,
+  "/search": renderSearchPage,
+  "/videos/*": renderVideoPage,
+  "/videos/*/edit": renderEditFormPage,
+  "/edits/*": renderEditStatusPage,
+  "/watchlist": renderWatchlistPage,
+  "/uploaders": renderUploadersPage,
+  "/peers/*": renderPeerPage,
+  "/network": renderNetworkPage,
+  "/review": renderReviewPage,
+  "/rollback": renderRollbackPage,
+  "/invites": renderInvitesPage,
+  "/roles": renderRolesPage,
+  "/log": renderLogPage,
+};
+
+const main = getElement("main");
+const searchInput = /** @type {HTMLInputElement} */ (getElement("search").firstElementChild);
+let pageController = new AbortController();
+/** @type {unknown} */
+let statusError = null;
+
+async function updateStatus() {
+  try {
+    session.status = await fetchJson("/v1/status");
+    session.isReadingLocalCopy &&= session.status.state === "syncing";
+    statusError = null;
+  } catch (error) {
+    statusError = error;
+  }
+  updateShell(statusError);
+}
+
+/** @param {string} pattern @param {Page} page @returns {Promise<Child>} */
+async function renderRoute(pattern, page) {
+  if (pattern === "/login/*") {
+    history.replaceState(null, "", "#/");
+    const loginError = await logIn(page.id).catch((error) => error);
+    await updateStatus();
+    restartStream();
+    return loginError && statusError ? renderError(loginError) : renderRoute("/", page);
+  }
+  if (!session.status.peer_id) await updateStatus();
+  if (!session.status.peer_id) {
+    if (!hasStatus(statusError, 401)) return renderError(statusError);
+    return renderEmptyState("Log in", "Run ", h("code", {}, "bifrost open"), " on the computer of this peer.");
+  }
+  return ROUTES[pattern]?.(page) ?? renderEmptyState("No such page", h("a", { href: "#/" }, "Recent changes"));
+}
+
+async function showPage() {
+  pageController.abort();
+  pageController = new AbortController();
+  const { signal } = pageController;
+  // URL parsing resolves dot segments, so an id can never address another API path.
+  const url = new URL(`${location.origin}/${location.hash.slice(2)}`);
+  const segments = url.pathname.split("/");
+  const pattern = segments.map((segment, index) => (index === 2 ? "*" : segment)).join("/");
+  if (pattern === "/search") searchInput.value = url.searchParams.get("q") ?? "";
+  document.querySelector("dialog")?.close();
+  updateShell(statusError);
+  main.setAttribute("aria-busy", "true");
+  const content = await renderRoute(pattern, {
+    id: segments[2] ?? "",
+    query: url.searchParams,
+    signal,
+  }).catch(renderError);
+  if (signal.aborted) return;
+  setChildren(main, content);
+  main.removeAttribute("aria-busy");
+  document.title = [main.querySelector("h1")?.textContent, "bifrost"].filter(Boolean).join(" · ");
+  scrollTo(0, 0);
+  /** @type {HTMLElement} */ (main.querySelector("[autofocus]") ?? main).focus({
+    preventScroll: true,
+  });
+}
+
+getElement("skip").addEventListener("click", () => main.focus());
+getElement("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  if (searchInput.value.trim()) location.hash = `#/search${formatQuery({ q: searchInput.value.trim() })}`;
+});
+addEventListener("keydown", (event) => {
+  if (event.key !== "/" || document.activeElement?.matches("input, textarea, select")) return;
+  event.preventDefault();
+  searchInput.focus();
+  searchInput.select();
+});
+addEventListener("hashchange", showPage);
+document.addEventListener("visibilitychange", restartStream);
+
+restartStream();
+await showPage();
+for (;;) {
+  await sleep(STATUS_INTERVAL_MS);
+  if (document.hidden) continue;
+  const wasLoggedIn = Boolean(session.status.peer_id);
+  await updateStatus();
+  if (!wasLoggedIn && !statusError) showPage();
+}

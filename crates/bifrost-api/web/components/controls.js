@@ -1,0 +1,116 @@
+// Forms, buttons and dialogs.
+
+import { getElement, h, setChildren } from "../dom.js";
+import { requestResync } from "../events.js";
+import { formatRoute, renderActions, renderError } from "./elements.js";
+
+const TOAST_DURATION_MS = 6000;
+let toastTimer = 0;
+
+/** @param {Child} content */
+export function showToast(content) {
+  setChildren(getElement("toast"), content);
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => setChildren(getElement("toast")), TOAST_DURATION_MS);
+}
+
+/** Returns a listener that ignores events while `action` runs. @param {() => unknown} action @param {(error: unknown) => void} reportError */
+function createExclusiveListener(action, reportError) {
+  return async (/** @type {Event} */ event) => {
+    event.preventDefault();
+    const element = /** @type {HTMLElement} */ (event.currentTarget);
+    if (element.hasAttribute("aria-busy")) return;
+    element.setAttribute("aria-busy", "true");
+    try {
+      await action();
+    } catch (error) {
+      reportError(error);
+    } finally {
+      element.removeAttribute("aria-busy");
+    }
+  };
+}
+
+/** @param {string} text @param {() => unknown} action @param {string} variant */
+export function renderButton(text, action, variant = "") {
+  const onclick = createExclusiveListener(action, (error) => showToast(renderError(error)));
+  return h("button", { type: "button", class: `button ${variant}`, onclick }, text);
+}
+
+/** @param {string} text @param {string} variant */
+export function renderSubmitButton(text, variant = "primary") {
+  return h("button", { type: "submit", class: `button ${variant}` }, text);
+}
+
+/** A form that shows the error of `submit`, and keeps its input. @param {() => unknown} submit @param {Child[]} children */
+export function renderForm(submit, ...children) {
+  const errorElement = h("div");
+  const clearAndSubmit = () => {
+    setChildren(errorElement);
+    return submit();
+  };
+  const onsubmit = createExclusiveListener(clearAndSubmit, (error) => setChildren(errorElement, renderError(error)));
+  return h("form", { class: "stack", onsubmit }, children, errorElement);
+}
+
+/** @param {string} label @param {HTMLElement} control @param {Child} [hint] */
+export function renderField(label, control, hint) {
+  return h("label", { class: "field" }, h("span", {}, label), control, hint ? h("small", {}, hint) : null);
+}
+
+/** @param {HTMLInputElement} checkbox @param {string} label */
+export function renderCheckbox(checkbox, label) {
+  return h("label", { class: "checkbox" }, checkbox, label);
+}
+
+/** @param {string} name @param {Record<string, string>} labels By value. @param {string | null} [selectedValue] */
+export function renderSelect(name, labels, selectedValue) {
+  const options = Object.entries(labels).map(([value, label]) =>
+    h("option", { value, selected: value === selectedValue }, label),
+  );
+  return h("select", { name }, options);
+}
+
+/** A form whose fields are the route's query parameters. @param {Page} page @param {Child[]} fields */
+export function renderFilters(page, ...fields) {
+  const applyFilters = () => {
+    const values = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
+    location.hash = formatRoute(page, {
+      ...Object.fromEntries(values),
+      offset: null,
+    });
+  };
+  const form = renderForm(applyFilters, h("div", { class: "fields" }, fields, renderSubmitButton("Filter", "")));
+  return form;
+}
+
+/**
+ * Asks for confirmation, runs `submit`, then reloads all live content.
+ * @param {string} verb The title and the button's text. @param {Child} content @param {() => Promise<unknown>} submit
+ */
+export function openDialog(verb, content, submit) {
+  const submitAndClose = async () => {
+    await submit();
+    dialog.close();
+    requestResync();
+  };
+  const buttons = renderActions(
+    renderSubmitButton(verb),
+    renderButton("Cancel", () => dialog.close()),
+  );
+  const form = renderForm(submitAndClose, h("h2", {}, verb), content, buttons);
+  const dialog = h("dialog", { "aria-label": verb }, form);
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+}
+
+/** Like `openDialog`, with a field for a reason. @param {string} verb @param {Child} content @param {(reason: string) => Promise<unknown>} submit */
+export function openReasonDialog(verb, content, submit) {
+  const reason = h("input", {
+    name: "reason",
+    dir: "auto",
+    autocomplete: "off",
+  });
+  openDialog(verb, [content, renderField("Reason", reason, "Optional.")], () => submit(reason.value));
+}

@@ -1,0 +1,81 @@
+// Versions of a description, and the differences between them.
+
+import { computeHunks, splitWords } from "../diff.js";
+import { h } from "../dom.js";
+import { renderBadge, renderPeer, renderProperties, renderTime } from "./elements.js";
+
+/** @type {Description} */
+export const EMPTY_DESCRIPTION = { title: "", tags: [], synopsis: "" };
+/** The unchanged tokens that a diff shows on each side of a change; about half of them are spaces. */
+const CONTEXT_TOKEN_COUNT = 24;
+
+/** @param {Version} version */
+export function formatTitle(version) {
+  return version.deleted ? "Deleted description" : version.title || "Untitled";
+}
+
+/** @param {Version} version */
+export function renderTitleLink(version) {
+  return h("a", { class: "title", dir: "auto", href: `#/videos/${version.video_id}` }, formatTitle(version));
+}
+
+/** @param {string[]} tags */
+export function renderTags(tags) {
+  const links = tags.map((tag) => h("a", { class: "tag", href: `#/search?q=${encodeURIComponent(tag)}` }, tag));
+  return h("div", { class: "tags" }, links);
+}
+
+/** @param {Version} version @param {Child[]} extras */
+export function renderByline(version, ...extras) {
+  return h(
+    "div",
+    { class: "byline" },
+    renderPeer(version.author),
+    renderTime(version.stored_at_ms ?? version.timestamp_ms),
+    version.fix && renderBadge("fix", "accent"),
+    version.protected && renderBadge("protected", "warning"),
+    version.deleted && renderBadge("deleted", "danger"),
+    extras,
+    version.summary ? h("q", { dir: "auto" }, version.summary) : null,
+  );
+}
+
+/** @param {string[]} tokens */
+function shortenContext(tokens) {
+  if (tokens.length <= 3 * CONTEXT_TOKEN_COUNT) return tokens.join("");
+  const gap = h("span", { class: "muted" }, " […] ");
+  return [tokens.slice(0, CONTEXT_TOKEN_COUNT).join(""), gap, tokens.slice(-CONTEXT_TOKEN_COUNT).join("")];
+}
+
+/** @param {string} oldText @param {string} newText */
+function renderTextDiff(oldText, newText) {
+  if (oldText === newText) return null;
+  const tokens = splitWords(oldText);
+  const hunks = computeHunks(tokens, newText);
+  const parts = hunks.map(({ start, end, text }, index) => [
+    shortenContext(tokens.slice(hunks[index - 1]?.end ?? 0, start)),
+    end > start && h("del", {}, tokens.slice(start, end).join("")),
+    text !== "" && h("ins", {}, text),
+  ]);
+  return h("div", { class: "text", dir: "auto" }, parts, shortenContext(tokens.slice(hunks.at(-1)?.end)));
+}
+
+/** @param {string[]} oldTags @param {string[]} newTags */
+function renderTagDiff(oldTags, newTags) {
+  if (JSON.stringify(oldTags) === JSON.stringify(newTags)) return null;
+  const tags = [...new Set([...oldTags, ...newTags])].map((tag) =>
+    h(!newTags.includes(tag) ? "del" : oldTags.includes(tag) ? "span" : "ins", { class: "tag" }, tag),
+  );
+  return h("div", { class: "tags" }, tags);
+}
+
+/** Shows the changed fields, word by word. @param {Description | null | undefined} before @param {Description | null} after */
+export function renderDiff(before, after) {
+  const [oldText, newText] = [before ?? EMPTY_DESCRIPTION, after ?? EMPTY_DESCRIPTION];
+  const list = renderProperties([
+    ["Title", renderTextDiff(oldText.title, newText.title)],
+    ["Tags", renderTagDiff(oldText.tags, newText.tags)],
+    ["Synopsis", renderTextDiff(oldText.synopsis, newText.synopsis)],
+  ]);
+  return h("div", { class: "diff" }, list.hasChildNodes() ? list : h("p", { class: "muted" }, "The text is the same."));
+}

@@ -1,0 +1,148 @@
+// Small elements without state.
+
+import { formatQuery, session } from "../api.js";
+import { h } from "../dom.js";
+import { formatDuration, shortenId } from "../format.js";
+
+/** @type {Record<Role, Tone>} */
+const ROLE_TONES = {
+  moderator: "accent",
+  member: "success",
+  guest: "neutral",
+  blocked: "danger",
+};
+export const PAGE_LENGTH = 50;
+
+/** @param {Child} title @param {Child} [subtitle] @param {Child} [actions] */
+export function renderHeading(title, subtitle, actions) {
+  const text = h("div", {}, h("h1", { dir: "auto" }, title), subtitle ? h("p", { class: "muted" }, subtitle) : null);
+  return h("div", { class: "heading" }, text, actions ? renderActions(actions) : null);
+}
+
+/** @param {Child[]} controls */
+export function renderActions(...controls) {
+  return h("div", { class: "actions" }, controls);
+}
+
+/** @param {Child} title @param {Child[]} children */
+export function renderCard(title, ...children) {
+  return h("section", { class: "card" }, title ? h("h2", {}, title) : null, children);
+}
+
+/** @param {string} text @param {Tone} tone */
+export function renderBadge(text, tone = "neutral") {
+  return h("span", { class: `badge ${tone}` }, text);
+}
+
+/** @param {Role} role */
+export function renderRole(role) {
+  return renderBadge(role, ROLE_TONES[role]);
+}
+
+/** @param {Tone} tone @param {Child[]} children */
+export function renderNotice(tone, ...children) {
+  return h("div", { class: `notice ${tone}`, role: tone === "danger" ? "alert" : null }, children);
+}
+
+/** @param {unknown} error */
+export function renderError(error) {
+  const message = error instanceof Error ? error.message : String(error);
+  return renderNotice("danger", message.charAt(0).toUpperCase() + message.slice(1));
+}
+
+/** @param {string} title @param {Child[]} children */
+export function renderEmptyState(title, ...children) {
+  return h("div", { class: "card empty" }, h("h2", {}, title), h("p", { class: "muted" }, children));
+}
+
+/** @param {string} text @param {string} href @param {string} variant */
+export function renderLinkButton(text, href, variant = "") {
+  return h("a", { class: `button ${variant}`, href }, text);
+}
+
+/** @param {string} peerId */
+export function formatPeer(peerId) {
+  return peerId === session.status.peer_id ? "you" : shortenId(peerId);
+}
+
+/** Links to a peer, with a color that follows from its id. @param {string} peerId */
+export function renderPeer(peerId) {
+  const link = h("a", { class: "peer", href: `#/peers/${peerId}`, title: peerId }, formatPeer(peerId));
+  link.style.setProperty("--hue", String(parseInt(peerId.slice(0, 4), 16) % 360));
+  return link;
+}
+
+/** @param {string} target A peer id, an invite id or "allowance". */
+export function renderTarget(target) {
+  if (target === "allowance") return "the guest allowance";
+  return target.length === 64 ? renderPeer(target) : ["invite ", h("code", { title: target }, shortenId(target))];
+}
+
+/** @param {number} unixMs An author's clock can give any value. */
+export function renderTime(unixMs) {
+  const [ageMs, title] = [Date.now() - unixMs, new Date(unixMs).toLocaleString()];
+  const text = ageMs < -60_000 ? title : ageMs < 60_000 ? "just now" : `${formatDuration(ageMs)} ago`;
+  return h("time", { title }, text);
+}
+
+/** @param {string[]} columns @param {Child[][]} rows */
+export function renderTable(columns, rows) {
+  const head = h(
+    "tr",
+    {},
+    columns.map((column) => h("th", { scope: "col" }, column)),
+  );
+  const body = rows.map((cells) =>
+    h(
+      "tr",
+      {},
+      cells.map((cell, index) => h("td", { "data-label": columns[index] }, h("span", {}, cell))),
+    ),
+  );
+  return h("div", { class: "card table" }, h("table", {}, h("thead", {}, head), h("tbody", {}, body)));
+}
+
+/** @param {[string, Child][]} entries Those without a value are left out. */
+export function renderProperties(entries) {
+  return h(
+    "dl",
+    {},
+    entries.map(([name, value]) => (value ? [h("dt", {}, name), h("dd", {}, value)] : null)),
+  );
+}
+
+/** @param {[string, Child][]} entries */
+export function renderStatistics(entries) {
+  const tiles = entries.map(([name, value]) =>
+    h("div", { class: "card" }, h("span", { class: "muted" }, name), h("strong", {}, value)),
+  );
+  return h("div", { class: "statistics" }, tiles);
+}
+
+/** Without a `total`, the bar is indeterminate. @param {string} label @param {number} doneCount @param {number} totalCount */
+export function renderProgress(label, doneCount, totalCount) {
+  return h("progress", {
+    "aria-label": label,
+    value: totalCount ? doneCount : null,
+    max: totalCount || null,
+  });
+}
+
+/** @param {Page} page */
+export function getOffset(page) {
+  return Math.max(0, Number(page.query.get("offset")) || 0);
+}
+
+/** Returns the current route with other query parameters. @param {Page} page @param {Record<string, string | number | null>} changes */
+export function formatRoute(page, changes) {
+  return (location.hash.split("?")[0] || "#/") + formatQuery({ ...Object.fromEntries(page.query), ...changes });
+}
+
+/** @param {Page} page @param {boolean} hasNext @param {number} pageLength */
+export function renderPager(page, hasNext, pageLength = PAGE_LENGTH) {
+  const offset = getOffset(page);
+  return renderActions(
+    offset > 0 && renderLinkButton("Previous", formatRoute(page, { offset: Math.max(0, offset - pageLength) })),
+    hasNext && renderLinkButton("Next", formatRoute(page, { offset: offset + pageLength })),
+  );
+}

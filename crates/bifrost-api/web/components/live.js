@@ -1,0 +1,73 @@
+// Content that loads again when the peer's state changes.
+
+import { ApiError, session } from "../api.js";
+import { h, updateChildren } from "../dom.js";
+import { sleep, subscribe } from "../events.js";
+import { renderEmptyState, renderError, renderProgress } from "./elements.js";
+
+/** The least time between two loads, so that a flood of edits causes few requests. */
+const MIN_RELOAD_INTERVAL_MS = 250;
+const RETRY_DELAY_MS = 1000;
+
+/** Returns what to show during a transient `error`, or null for any other. @param {unknown} error */
+function renderTransientError(error) {
+  if (!(error instanceof ApiError) || (error.status !== 503 && error.status !== 0)) return null;
+  const { code, indexed_count, total_count } = error.problem;
+  if (code === "indexing") {
+    return renderEmptyState("Building the search index", renderProgress("Indexing", indexed_count, total_count));
+  }
+  if (code === "syncing" && !session.isReadingLocalCopy) {
+    return renderEmptyState("Catching up", "This page appears once the peer has the newest edits.");
+  }
+  return renderError(error);
+}
+
+/**
+ * Shows the result of `load`, and retries transient errors.
+ * @param {Page} page @param {() => Promise<Child>} load
+ * @param {{isRelevant?: (event: PeerEvent) => boolean, intervalMs?: number, isStatic?: boolean}} triggers
+ *   What causes a reload besides `resync`. Static content, such as a form, is never reloaded.
+ */
+export async function createLiveRegion(page, load, { isRelevant, intervalMs, isStatic } = {}) {
+  const region = h("div", { class: "stack", tabindex: -1 });
+  let [isOutdated, isLoading] = [false, true];
+
+  async function loadOnce() {
+    isOutdated = false;
+    try {
+      updateChildren(region, await load());
+    } catch (error) {
+      const placeholder = renderTransientError(error);
+      updateChildren(region, placeholder ?? renderError(error));
+      if (placeholder) setTimeout(invalidate, RETRY_DELAY_MS);
+    }
+  }
+
+  async function loadWhileOutdated() {
+    isLoading = true;
+    while (isOutdated && !page.signal.aborted) {
+      await loadOnce();
+      await sleep(MIN_RELOAD_INTERVAL_MS);
+    }
+    isLoading = false;
+  }
+
+  function invalidate() {
+    isOutdated = true;
+    if (!isLoading) loadWhileOutdated();
+  }
+
+  if (!isStatic) subscribe((event) => (event.name === "resync" || isRelevant?.(event)) && invalidate(), page.signal);
+  if (intervalMs) {
+    const timer = setInterval(() => document.hidden || invalidate(), intervalMs);
+    page.signal.addEventListener("abort", () => clearInterval(timer));
+  }
+  await loadOnce();
+  loadWhileOutdated();
+  return region;
+}
+
+/** @param {PeerEvent} event */
+export function isRoleChange(event) {
+  return event.name === "roles_changed";
+}

@@ -1,0 +1,90 @@
+// One edit: its durability, its visibility and its diff.
+
+import { fetchEdit, fetchJson, session } from "../api.js";
+import { formatTitle, renderByline, renderDiff } from "../components/description.js";
+import { renderCard, renderHeading, renderLinkButton, renderPeer } from "../components/elements.js";
+import { createLiveRegion } from "../components/live.js";
+import { h } from "../dom.js";
+
+const REQUIRED_ACKNOWLEDGEMENT_COUNT = 3;
+/** A review decision has no event. */
+const POLL_INTERVAL_MS = 3000;
+
+/** @param {Tone} tone @param {string} title @param {Child[]} details */
+function renderStep(tone, title, ...details) {
+  return h("li", { class: tone }, h("strong", {}, title), h("p", { class: "muted" }, details));
+}
+
+/** @param {EditStatus} edit */
+function renderCustodyStep({ state, acknowledged_by }) {
+  const title = `${acknowledged_by.length} of ${REQUIRED_ACKNOWLEDGEMENT_COUNT} acknowledgements`;
+  const peers = acknowledged_by.map((peerId) => [" ", renderPeer(peerId)]);
+  return state === "saved"
+    ? renderStep("success", title, "Saved. These peers keep it for good:", peers)
+    : renderStep("neutral", title, "Your peer keeps asking, also after a restart. Do not submit it again.", peers);
+}
+
+/** @param {EditStatus} edit */
+function renderVisibilityStep({ visibility, review }) {
+  if (visibility === "shown") return renderStep("success", "Shown", "It is the current description.");
+  if (review) {
+    const reason = review.reason !== "" && [": ", h("q", { dir: "auto" }, review.reason)];
+    const [tone, title] = /** @type {[Tone, string]} */ (
+      review.decision === "accepted" ? ["success", "Accepted"] : ["danger", "Rejected"]
+    );
+    return renderStep(tone, title, "By ", renderPeer(review.moderator), reason);
+  }
+  const [title, explanation] = {
+    superseded: [
+      "Not shown: superseded",
+      "A higher version is the current description. This one stays in the history.",
+    ],
+    pending: [
+      "Not shown yet: pending",
+      "A guest's edit appears once a member's peer endorses it, or a moderator accepts it. Uploading to members earns endorsements.",
+    ],
+    proposal: ["Not shown yet: proposal", "The description is protected, so a moderator decides."],
+  }[visibility];
+  return renderStep("warning", title, explanation);
+}
+
+/** @param {Page} page */
+export function renderEditStatusPage(page) {
+  /** @type {Version | null | undefined} */
+  let parent;
+  let videoId = "";
+  const load = async () => {
+    /** @type {EditStatus} */
+    const edit = await fetchJson(`/v1/edits/${page.id}`);
+    if (parent === undefined) parent = await fetchEdit(edit.parent);
+    videoId = edit.video_id;
+    // Only the author's peer collects acknowledgements.
+    const isOwn = edit.author === session.status.peer_id;
+    const steps = [
+      isOwn && [
+        renderStep("success", "On this peer's disk", "It survives a crash or a restart."),
+        renderCustodyStep(edit),
+      ],
+      renderVisibilityStep(edit),
+    ];
+    const canReapply = isOwn && edit.visibility === "superseded" && !edit.deleted && !edit.review;
+    const actions = [
+      canReapply && renderLinkButton("Reapply", `#/videos/${videoId}/edit?reapply=${edit.edit_id}`),
+      renderLinkButton("Go to the video", `#/videos/${videoId}`, "primary"),
+    ];
+    const isParentMissing = edit.parent !== null && !parent;
+    return [
+      renderHeading(isOwn ? "Your edit" : "An edit", h("bdi", {}, formatTitle(edit)), actions),
+      h("ol", { class: "steps", "aria-label": "Progress" }, steps),
+      renderCard(
+        isParentMissing ? "Full text; no reachable peer has the previous version" : "The change",
+        renderByline(edit),
+        renderDiff(parent, edit),
+      ),
+    ];
+  };
+  return createLiveRegion(page, load, {
+    isRelevant: ({ data }) => data.edit_id === page.id || data.video_id === videoId,
+    intervalMs: POLL_INTERVAL_MS,
+  });
+}

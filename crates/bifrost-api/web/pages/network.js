@@ -1,0 +1,84 @@
+// The peer's state and its neighbors.
+
+import { fetchJson, logOut } from "../api.js";
+import { renderButton } from "../components/controls.js";
+import {
+  renderCard,
+  renderEmptyState,
+  renderHeading,
+  renderPeer,
+  renderProperties,
+  renderRole,
+  renderStatistics,
+  renderTable,
+} from "../components/elements.js";
+import { createLiveRegion } from "../components/live.js";
+import { h } from "../dom.js";
+import { formatDuration } from "../format.js";
+
+const POLL_INTERVAL_MS = 2000;
+
+/** @param {Neighbor} neighbor */
+function renderNeighborRow(neighbor) {
+  return [
+    renderPeer(neighbor.peer_id),
+    renderRole(neighbor.role),
+    neighbor.state,
+    [h("code", {}, neighbor.address), h("small", {}, neighbor.is_inbound ? " inbound" : " outbound")],
+    `${neighbor.round_trip_ms.toFixed(1)} ms`,
+    formatDuration(neighbor.age_ms),
+  ];
+}
+
+/** @param {Status} status */
+function renderSummary(status) {
+  return [
+    renderStatistics([
+      ["State", status.state === "ready" ? "Caught up" : "Catching up"],
+      ["Neighbors", status.neighbor_count],
+      ["Videos", status.video_count.toLocaleString("en")],
+      ["Fetched in catch-up", status.sync.fetched_count.toLocaleString("en")],
+    ]),
+    renderCard(
+      "This peer",
+      renderProperties([
+        ["Community", h("bdi", {}, status.community_name)],
+        ["Role", [renderRole(status.role), status.is_owner && " and owner"]],
+        [
+          "Invite",
+          status.invite_refusal ??
+            (status.has_unredeemed_invite && "You are a guest until the inviter's peer is online."),
+        ],
+        ["Own edits", status.has_queued_edits ? "Some wait for acknowledgements" : "All saved"],
+        ["Peer id", h("code", {}, status.peer_id)],
+        ["Address", h("code", {}, status.listen_address)],
+        ["Catalog digest", h("code", {}, status.catalog_digest)],
+        ["Release", status.release],
+      ]),
+    ),
+  ];
+}
+
+/** @param {Page} page */
+export async function renderNetworkPage(page) {
+  const load = async () => {
+    const [status, { neighbors }] = await Promise.all([fetchJson("/v1/status"), fetchJson("/v1/neighbors")]);
+    return [
+      renderSummary(status),
+      neighbors.length
+        ? renderTable(
+            ["Neighbor", "Role", "State", "Address", "Round trip", "Connected for"],
+            neighbors.map(renderNeighborRow),
+          )
+        : renderEmptyState("No neighbors", "No other peer is reachable. Your peer keeps trying."),
+    ];
+  };
+  const logOutButton = renderButton("Log out", () => {
+    logOut();
+    location.reload();
+  });
+  return [
+    renderHeading("Network", null, logOutButton),
+    await createLiveRegion(page, load, { intervalMs: POLL_INTERVAL_MS }),
+  ];
+}

@@ -1,0 +1,140 @@
+// Roles, blocks and the guest allowance.
+
+import { fetchJson, sendJson, session } from "../api.js";
+import {
+  openDialog,
+  openReasonDialog,
+  renderButton,
+  renderField,
+  renderFilters,
+  renderSelect,
+} from "../components/controls.js";
+import {
+  PAGE_LENGTH,
+  getOffset,
+  renderBadge,
+  renderCard,
+  renderEmptyState,
+  renderHeading,
+  renderPager,
+  renderPeer,
+  renderRole,
+  renderTable,
+  renderTarget,
+  renderTime,
+} from "../components/elements.js";
+import { createLiveRegion, isRoleChange } from "../components/live.js";
+import { h } from "../dom.js";
+import { formatBytes, formatCount } from "../format.js";
+
+const ROLE_FILTERS = {
+  "": "All",
+  moderator: "Moderators",
+  member: "Members",
+  blocked: "Blocked",
+};
+
+/** @param {string} peerId May be empty. @param {Role} currentRole */
+function openRoleDialog(peerId, currentRole) {
+  const roles = { member: "Member", guest: "Guest", blocked: "Blocked" };
+  const select = renderSelect(
+    "role",
+    session.status.is_owner ? { moderator: "Moderator", ...roles } : roles,
+    currentRole,
+  );
+  const input = h("input", {
+    name: "peer",
+    value: peerId,
+    required: true,
+    placeholder: "64 hex digits",
+    autocomplete: "off",
+  });
+  openReasonDialog("Set role", [renderField("Peer id", input), renderField("Role", select)], (reason) =>
+    sendJson("PUT", `/v1/roles/${encodeURIComponent(input.value.trim())}`, {
+      role: select.value,
+      reason,
+    }),
+  );
+}
+
+/** Returns nothing for a role that this peer cannot change. @param {KeyRole} keyRole @param {string} variant */
+export function renderRoleButton({ peer_id, role, owner }, variant) {
+  if (owner || (role === "moderator" && !session.status.is_owner)) return null;
+  return h(
+    "span",
+    { "data-key": peer_id },
+    renderButton("Change role", () => openRoleDialog(peer_id, role), variant),
+  );
+}
+
+/** @param {string} target @param {boolean} isBlocked */
+export function renderBlockButton(target, isBlocked) {
+  const path = `/v1/blocks/${target}`;
+  const renderEffect = (/** @type {string} */ effect) =>
+    h("p", {}, `Peers ${effect} new edits that come through `, renderTarget(target), ".");
+  return isBlocked
+    ? renderButton(
+        "Unblock",
+        () => openDialog("Unblock", renderEffect("accept"), () => sendJson("DELETE", path)),
+        "small",
+      )
+    : renderButton(
+        "Block",
+        () => openReasonDialog("Block", renderEffect("refuse"), (reason) => sendJson("PUT", path, { reason })),
+        "small",
+      );
+}
+
+/** @param {KeyRole} keyRole */
+function renderRoleRow(keyRole) {
+  return [
+    renderPeer(keyRole.peer_id),
+    [renderRole(keyRole.role), keyRole.owner && " and owner"],
+    keyRole.granted_by && [renderPeer(keyRole.granted_by), " ", renderTime(keyRole.granted_at_ms ?? 0)],
+    keyRole.invite_id && renderTarget(keyRole.invite_id),
+    renderRoleButton(keyRole, "small"),
+  ];
+}
+
+async function loadAllowance() {
+  const { guest_allowance, endorsement_price_bytes, allowance_status } = await fetchJson("/v1/policy");
+  const { closed, under_attack } = allowance_status;
+  const state = closed
+    ? renderBadge("blocked", "danger")
+    : under_attack
+      ? renderBadge("under attack", "warning")
+      : renderBadge("open", "success");
+  const text = `Guests share ${formatCount(guest_allowance.per_minute, "free edit")} a minute. Beyond that, an endorsement costs ${formatBytes(endorsement_price_bytes)} of uploads.`;
+  return renderCard(
+    ["Guest allowance ", state],
+    h("div", { class: "row" }, h("p", {}, text), renderBlockButton("allowance", closed)),
+  );
+}
+
+/** @param {Page} page */
+export async function renderRolesPage(page) {
+  const role = page.query.get("role");
+  const loadRoles = async () => {
+    const { total_count, roles } = await fetchJson("/v1/roles", {
+      role,
+      offset: getOffset(page),
+      limit: PAGE_LENGTH,
+    });
+    return [
+      roles.length
+        ? renderTable(["Peer", "Role", "Granted by", "Joined through", "Actions"], roles.map(renderRoleRow))
+        : renderEmptyState("No peers", "No peer has this role."),
+      renderPager(page, getOffset(page) + roles.length < total_count),
+    ];
+  };
+  return [
+    renderHeading(
+      "Roles",
+      "Every other key is a guest. Only the owner appoints moderators.",
+      renderButton("Set a role", () => openRoleDialog("", "member"), "primary"),
+    ),
+    await createLiveRegion(page, loadAllowance, { isRelevant: isRoleChange }),
+    renderFilters(page, renderField("Role", renderSelect("role", ROLE_FILTERS, role))),
+    await createLiveRegion(page, loadRoles, { isRelevant: isRoleChange }),
+  ];
+}

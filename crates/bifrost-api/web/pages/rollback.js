@@ -1,0 +1,157 @@
+// Rollbacks, each started from its preview.
+
+import { fetchJson, sendJson } from "../api.js";
+import {
+  renderButton,
+  renderCheckbox,
+  renderField,
+  renderForm,
+  renderSelect,
+  renderSubmitButton,
+} from "../components/controls.js";
+import { renderByline, renderDiff, renderTitleLink } from "../components/description.js";
+import {
+  PAGE_LENGTH,
+  renderActions,
+  renderBadge,
+  renderCard,
+  renderHeading,
+  renderNotice,
+  renderTable,
+  renderTarget,
+  renderTime,
+} from "../components/elements.js";
+import { createLiveRegion } from "../components/live.js";
+import { h, setChildren } from "../dom.js";
+import { requestResync } from "../events.js";
+import { formatCount } from "../format.js";
+
+const POLL_INTERVAL_MS = 2000;
+const HOUR_MS = 3_600_000;
+/** By length in hours. */
+const PERIODS = {
+  1: "Last hour",
+  24: "Last day",
+  168: "Last week",
+  720: "Last 30 days",
+  Infinity: "All time",
+};
+
+/** @param {RollbackPreview["reverts"][number]} revert */
+function renderRevert({ winner, restored, history_incomplete }) {
+  const badges = [
+    !restored && renderBadge("will be deleted", "danger"),
+    history_incomplete && renderBadge("history incomplete here; neighbors will be asked", "warning"),
+  ];
+  return h(
+    "li",
+    {},
+    h("div", { class: "row" }, renderTitleLink(winner), renderByline(winner, badges)),
+    renderDiff(winner, restored),
+  );
+}
+
+/** @param {RollbackPreview} preview @param {string[]} targets @param {HTMLElement} container */
+function renderPreview({ since_ms, total_count, reverts }, targets, container) {
+  const reason = h("input", {
+    name: "reason",
+    dir: "auto",
+    autocomplete: "off",
+  });
+  const block = h("input", { name: "block", type: "checkbox" });
+  const start = async () => {
+    await sendJson("POST", "/v1/rollbacks", {
+      targets,
+      since_ms,
+      reason: reason.value,
+      block: block.checked,
+    });
+    setChildren(
+      container,
+      renderNotice("success", "The rollback has started. It also reverts such edits that arrive late."),
+    );
+    container.focus();
+    requestResync();
+  };
+  const form = renderForm(
+    start,
+    renderField("Reason", reason, "Optional. It appears in the moderation log."),
+    renderCheckbox(block, "Also block the targets"),
+    renderActions(renderSubmitButton("Roll back", "danger")),
+  );
+  return [
+    h(
+      "h2",
+      {},
+      `${formatCount(total_count, "description")} would change`,
+      total_count > reverts.length && `; the first ${reverts.length} follow`,
+    ),
+    reverts.length > 0 && h("ol", { class: "card list" }, reverts.map(renderRevert)),
+    renderCard(null, form),
+  ];
+}
+
+/** @param {Rollback} rollback */
+function renderRollbackRow(rollback) {
+  const stop = () => sendJson("DELETE", `/v1/rollbacks/${rollback.rollback_id}`).then(requestResync);
+  return [
+    rollback.targets.map((target) => [renderTarget(target), " "]),
+    renderTime(rollback.created_at_ms),
+    h("bdi", {}, rollback.reason),
+    rollback.reverted_count,
+    rollback.complete ? renderBadge("complete", "success") : renderBadge("running", "warning"),
+    h("span", { "data-key": rollback.rollback_id }, renderButton("Stop", stop, "small")),
+  ];
+}
+
+/** @param {Page} page */
+export async function renderRollbackPage(page) {
+  const targetsInput = h("input", {
+    name: "targets",
+    required: true,
+    value: page.query.get("targets"),
+    placeholder: "Peer ids, invite ids, or “allowance”",
+    autocomplete: "off",
+  });
+  const period = renderSelect("period", PERIODS, "168");
+  const previewElement = h("div", { class: "stack", tabindex: -1 });
+  const loadPreview = async () => {
+    const targets = targetsInput.value.split(/[\s,]+/).filter(Boolean);
+    const since_ms = Math.max(0, Date.now() - Number(period.value) * HOUR_MS);
+    const preview = await sendJson("POST", `/v1/rollbacks/preview?limit=${PAGE_LENGTH}`, { targets, since_ms });
+    setChildren(previewElement, renderPreview(preview, targets, previewElement));
+  };
+  const form = renderForm(
+    loadPreview,
+    h(
+      "div",
+      { class: "fields" },
+      renderField("Targets", targetsInput),
+      renderField("Received in", period),
+      renderSubmitButton("Preview"),
+    ),
+  );
+  // A preview of other targets must not stay next to the new ones.
+  form.addEventListener("input", () => setChildren(previewElement));
+  const loadRollbacks = async () => {
+    const { rollbacks } = await fetchJson("/v1/rollbacks");
+    const columns = ["Targets", "Started", "Reason", "Reverted", "State", "Late arrivals"];
+    return (
+      rollbacks.length > 0 && [
+        h("h2", {}, "Rollbacks of this peer"),
+        renderTable(columns, rollbacks.map(renderRollbackRow)),
+      ]
+    );
+  };
+  return [
+    renderHeading(
+      "Rollback",
+      "Restores each description whose current version the targets wrote or endorsed. Later edits by others stay.",
+    ),
+    form,
+    previewElement,
+    await createLiveRegion(page, loadRollbacks, {
+      intervalMs: POLL_INTERVAL_MS,
+    }),
+  ];
+}

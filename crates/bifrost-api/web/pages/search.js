@@ -1,0 +1,58 @@
+// Search results.
+
+import { fetchJson, fetchOptional } from "../api.js";
+import { renderTags, renderTitleLink } from "../components/description.js";
+import { getOffset, renderBadge, renderEmptyState, renderHeading, renderPager } from "../components/elements.js";
+import { createLiveRegion } from "../components/live.js";
+import { h } from "../dom.js";
+
+const RESULT_COUNT = 20;
+
+/** @param {Version} version */
+function renderResult(version) {
+  return h(
+    "li",
+    {},
+    h("div", { class: "byline" }, renderTitleLink(version), version.protected && renderBadge("protected", "warning")),
+    h("p", { class: "excerpt", dir: "auto" }, version.synopsis),
+    renderTags(version.tags),
+  );
+}
+
+/** @param {string} query */
+async function renderNoResults(query) {
+  // The peer decides which spellings are video ids: it answers 400 for any other text.
+  const videoPath = `/videos/${encodeURIComponent(query)}`;
+  const isVideoId =
+    query.length >= 32 &&
+    (await fetchOptional(`/v1${videoPath}`).then(
+      () => true,
+      () => false,
+    ));
+  return isVideoId
+    ? renderEmptyState("This video has no description", h("a", { href: `#${videoPath}/edit` }, "Write one"))
+    : renderEmptyState("No results", "Try fewer words. To describe a new video, paste its magnet link or infohash.");
+}
+
+/** @param {Page} page */
+export async function renderSearchPage(page) {
+  const query = page.query.get("q") ?? "";
+  const load = async () => {
+    /** @type {{results: Version[], next_offset: number | null}} */
+    const reply = await fetchJson("/v1/search", {
+      q: query || " ",
+      offset: getOffset(page),
+      limit: RESULT_COUNT,
+    });
+    return [
+      reply.results.length
+        ? h("ol", { class: "card list" }, reply.results.map(renderResult))
+        : await renderNoResults(query),
+      renderPager(page, reply.next_offset !== null, RESULT_COUNT),
+    ];
+  };
+  return [
+    renderHeading("Search", ["Best matches for ", h("q", { dir: "auto" }, query)]),
+    await createLiveRegion(page, load),
+  ];
+}

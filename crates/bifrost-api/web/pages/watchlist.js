@@ -1,0 +1,51 @@
+// The watched videos, and what changed since the last visit.
+
+import { fetchJson, fetchOptional, sendJson } from "../api.js";
+import { renderButton } from "../components/controls.js";
+import { renderByline, renderDiff, renderTitleLink } from "../components/description.js";
+import { renderActions, renderBadge, renderEmptyState, renderHeading } from "../components/elements.js";
+import { createLiveRegion } from "../components/live.js";
+import { h } from "../dom.js";
+import { requestResync } from "../events.js";
+
+/** Each diff takes a request, so only the newest changes have one. */
+const MAX_DIFF_COUNT = 30;
+
+/** @param {WatchlistEntry} entry @param {number} index */
+async function renderEntry({ video_id, seen_edit_id, changed, winner }, index) {
+  const path = `/v1/watchlist/${video_id}`;
+  const hasDiff = changed && index < MAX_DIFF_COUNT;
+  const seenVersion =
+    hasDiff && seen_edit_id ? await fetchOptional(`/v1/edits/${seen_edit_id}`, { local: "true" }) : null;
+  const markAsSeen = () => sendJson("PUT", path, { seen_edit_id: winner?.edit_id }).then(requestResync);
+  const actions = renderActions(
+    changed && renderButton("Mark as seen", markAsSeen, "small"),
+    renderButton("Unwatch", () => sendJson("DELETE", path).then(requestResync), "small"),
+  );
+  const link = winner ? renderTitleLink(winner) : h("a", { href: `#/videos/${video_id}` }, h("code", {}, video_id));
+  return h(
+    "li",
+    { "data-key": video_id },
+    h("div", { class: "row" }, link, actions),
+    winner && renderByline(winner, changed && renderBadge("changed since your visit", "accent")),
+    hasDiff && renderDiff(seenVersion, winner),
+  );
+}
+
+/** @param {Page} page */
+export async function renderWatchlistPage(page) {
+  /** @type {WatchlistEntry[]} */
+  let entries = [];
+  const load = async () => {
+    ({ entries } = await fetchJson("/v1/watchlist"));
+    if (!entries.length) return renderEmptyState("Your watchlist is empty", "Choose Watch on a video's page.");
+    const getTime = (/** @type {WatchlistEntry} */ entry) => entry.winner?.timestamp_ms ?? 0;
+    entries.sort((left, right) => Number(right.changed) - Number(left.changed) || getTime(right) - getTime(left));
+    return h("ol", { class: "card list" }, await Promise.all(entries.map(renderEntry)));
+  };
+  const isRelevant = (/** @type {PeerEvent} */ { data }) => entries.some((entry) => entry.video_id === data.video_id);
+  return [
+    renderHeading("Watchlist", "Stored at your peer. No other peer learns what you watch."),
+    await createLiveRegion(page, load, { isRelevant }),
+  ];
+}

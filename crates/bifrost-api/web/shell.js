@@ -1,0 +1,94 @@
+// What surrounds every page: the navigation, the connection state and the banner.
+
+import { hasStatus, isModerator, session } from "./api.js";
+import { renderButton } from "./components/controls.js";
+import { renderActions, renderBadge, renderError, renderNotice, renderProgress } from "./components/elements.js";
+import { getElement, h, updateChildren } from "./dom.js";
+import { requestResync } from "./events.js";
+import { formatCount } from "./format.js";
+
+const MEMBER_LINKS = {
+  "/": "Recent changes",
+  "/watchlist": "Watchlist",
+  "/uploaders": "Uploaders",
+  "/network": "Network",
+};
+const MODERATOR_LINKS = {
+  "/review": "Review queue",
+  "/rollback": "Rollback",
+  "/invites": "Invites",
+  "/roles": "Roles",
+};
+
+/** @param {Record<string, string>} labels By path. */
+function renderLinks(labels) {
+  const currentPath = location.hash.slice(1).split("?")[0] || "/";
+  return Object.entries(labels).map(([path, label]) =>
+    h(
+      "a",
+      {
+        href: `#${path}`,
+        "aria-current": path === currentPath ? "page" : null,
+      },
+      label,
+    ),
+  );
+}
+
+/** @param {Status} status */
+function renderCatchUp({ sync, neighbor_count }) {
+  const totalCount = sync.fetched_count + sync.remaining_count;
+  const text = neighbor_count
+    ? `${formatCount(sync.fetched_count, "description")} fetched, about ${sync.remaining_count.toLocaleString("en")} to go.`
+    : "No other peer is reachable yet.";
+  const readLocalCopy = () => {
+    session.isReadingLocalCopy = true;
+    updateShell(null);
+    requestResync();
+  };
+  return renderNotice(
+    "accent",
+    h("h2", {}, "Catching up"),
+    renderProgress("Catch-up", sync.fetched_count, totalCount),
+    renderActions(
+      text,
+      session.isReadingLocalCopy
+        ? " You are reading the local copy, which may be outdated."
+        : renderButton("Read the local copy", readLocalCopy, "small"),
+    ),
+  );
+}
+
+/** @param {unknown} error Why the status could not be loaded, or null. */
+export function updateShell(error) {
+  const { status } = session;
+  const isLoaded = status.peer_id !== undefined;
+  document.body.classList.toggle("logged-in", isLoaded);
+  if (!isLoaded) return;
+  updateChildren(getElement("navigation"), [
+    renderLinks(MEMBER_LINKS),
+    h("h2", {}, "Moderation"),
+    isModerator() && renderLinks(MODERATOR_LINKS),
+    renderLinks({ "/log": "Log" }),
+  ]);
+  if (error) {
+    updateChildren(getElement("connection"), renderBadge("disconnected", "danger"));
+    const isLoggedOut = hasStatus(error, 401);
+    updateChildren(
+      getElement("banner"),
+      renderError(isLoggedOut ? "The login has ended. Run `bifrost open` again; this tab then continues." : error),
+    );
+    return;
+  }
+  const isSyncing = status.state === "syncing";
+  const connectionText = isSyncing ? "catching up" : formatCount(status.neighbor_count, "neighbor");
+  updateChildren(
+    getElement("connection"),
+    renderBadge(connectionText, isSyncing || !status.neighbor_count ? "warning" : "success"),
+  );
+  updateChildren(getElement("banner"), [
+    isSyncing && renderCatchUp(status),
+    status.write_error !== null && renderError(`The peer cannot write to its disk: ${status.write_error}`),
+    status.role === "blocked" && renderNotice("danger", "A moderator blocked this key. You can read, but not edit."),
+  ]);
+}

@@ -1,0 +1,176 @@
+// Types for the JSDoc annotations. The replies are those of openapi.yaml.
+
+type Child = Node | string | number | false | null | undefined | Child[];
+type Attributes = Record<string, string | number | boolean | null | undefined | ((event: any) => unknown)>;
+type Tone = "neutral" | "accent" | "success" | "warning" | "danger";
+type Role = "moderator" | "member" | "guest" | "blocked";
+
+/** What a page's render function receives. */
+interface Page {
+  /** The variable segment of the route, or "". */
+  id: string;
+  query: URLSearchParams;
+  /** Aborted when the user leaves the page. */
+  signal: AbortSignal;
+}
+
+/** A server-sent event. `resync` means that events may have been missed. */
+interface PeerEvent {
+  name: string;
+  data: { video_id?: string; edit_id?: string };
+}
+
+/** The base tokens from `start` up to `end` are replaced by `text`. */
+interface Hunk {
+  start: number;
+  end: number;
+  text: string;
+}
+
+interface Description {
+  title: string;
+  tags: string[];
+  synopsis: string;
+}
+
+interface Version extends Description {
+  video_id: string;
+  edit_id: string;
+  author: string;
+  protected: boolean;
+  fix: boolean;
+  deleted: boolean;
+  summary: string;
+  parent: string | null;
+  endorser: string | null;
+  timestamp_ms: number;
+  stored_at_ms?: number;
+}
+
+interface EditStatus extends Version {
+  state: "queued" | "saved";
+  acknowledged_by: string[];
+  visibility: "shown" | "superseded" | "pending" | "proposal";
+  review: {
+    decision: "accepted" | "rejected";
+    moderator: string;
+    reason: string;
+    accepted_as: string | null;
+  } | null;
+}
+
+interface Status {
+  peer_id: string;
+  role: Role;
+  is_owner: boolean;
+  state: "syncing" | "ready";
+  sync: {
+    partner_count: number;
+    fetched_count: number;
+    remaining_count: number;
+  };
+  community_name: string;
+  listen_address: string;
+  neighbor_count: number;
+  video_count: number;
+  catalog_digest: string;
+  has_queued_edits: boolean;
+  has_unredeemed_invite: boolean;
+  invite_refusal: string | null;
+  write_error: string | null;
+  release: string;
+}
+
+interface Neighbor {
+  peer_id: string;
+  role: Role;
+  state: string;
+  address: string;
+  is_inbound: boolean;
+  round_trip_ms: number;
+  age_ms: number;
+}
+
+interface WatchlistEntry {
+  video_id: string;
+  seen_edit_id: string | null;
+  changed: boolean;
+  winner: Version | null;
+}
+
+interface FlowPath {
+  via: string | null;
+  reported_bytes: number;
+  first_hand_bytes: number;
+  flow_bytes: number;
+}
+
+interface Reputation {
+  credit_bytes: number;
+  debit_bytes: number;
+  maxflow_bytes: number;
+  score: number;
+  verdict: "fair" | "unfair" | "unknown";
+  credit_path_count: number;
+  debit_path_count: number;
+  credit_paths: FlowPath[];
+  debit_paths: FlowPath[];
+}
+
+interface ReviewItem {
+  kind: "pending" | "proposal";
+  edit: Version;
+  winner: Version | null;
+  outdated: boolean;
+  author_class: string;
+  credit_bytes: number;
+  received_at_ms: number;
+}
+
+interface RollbackPreview {
+  since_ms: number;
+  total_count: number;
+  reverts: {
+    winner: Version;
+    restored: Version | null;
+    history_incomplete: boolean;
+  }[];
+}
+
+interface Rollback {
+  rollback_id: number;
+  targets: string[];
+  reason: string;
+  created_at_ms: number;
+  reverted_count: number;
+  complete: boolean;
+}
+
+interface KeyRole {
+  peer_id: string;
+  role: Role;
+  owner: boolean;
+  invite_id: string | null;
+  granted_by: string | null;
+  granted_at_ms: number | null;
+}
+
+interface Invite {
+  invite_id: string;
+  issuer: string;
+  timestamp_ms: number;
+  use_count: number;
+  max_uses: number | null;
+  blocked: boolean;
+}
+
+interface LogEntry {
+  action: string;
+  moderator: string;
+  timestamp_ms: number;
+  target?: string | null;
+  targets?: string[];
+  moderators?: string[];
+  author?: string;
+  reason?: string;
+}

@@ -1,0 +1,64 @@
+//! Logging a browser in to the web pages.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::Context as _;
+use serde_json::json;
+
+use crate::Context;
+
+/// A private file, in the data directory, that redirects to the login link. The link itself must
+/// not be an argument of the browser, since other users can read a process's arguments.
+const REDIRECT_FILE_NAME: &str = "open.html";
+const DEFAULT_LAUNCHER: &str = if cfg!(target_os = "macos") {
+    "open"
+} else {
+    "xdg-open"
+};
+
+/// Open the peer's web pages in a browser, logged in
+#[derive(clap::Args)]
+pub struct Open {
+    /// Only print the single-use link
+    #[arg(long = "no-browser")]
+    is_print_only: bool,
+    /// The program that opens the link
+    #[arg(long, env = "BROWSER", value_name = "PROGRAM", default_value = DEFAULT_LAUNCHER)]
+    browser: String,
+}
+
+impl Open {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let client = context.connect()?;
+        let reply = client.send_json("POST", "/v1/login-codes", &json!({}))?;
+        let code = reply["code"].as_str().context("the reply has no code")?;
+        let url = format!("{}/#/login/{code}", client.get_url());
+        let lifetime_ms = reply["lifetime_ms"].as_u64().unwrap_or(0);
+        context.print(&json!({ "url": url, "lifetime_ms": lifetime_ms }), |_| {
+            let lifetime_s = lifetime_ms / 1000;
+            format!("This link works once, within {lifetime_s} seconds:\n{url}")
+        })?;
+        if !self.is_print_only && !context.is_json {
+            let path = context.get_data_directory()?.join(REDIRECT_FILE_NAME);
+            if let Err(error) = launch_browser(&self.browser, &path, &url) {
+                eprintln!("{error:#}; paste the link into a browser");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn launch_browser(program: &str, redirect_path: &Path, url: &str) -> anyhow::Result<()> {
+    let page = format!("<!doctype html><meta http-equiv=\"refresh\" content=\"0; url={url}\">\n");
+    bifrost_node::write_private_file(redirect_path, page.as_bytes())?;
+    // The browser outlives this process, so it is not awaited.
+    Command::new(program)
+        .arg(std::path::absolute(redirect_path)?)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .with_context(|| format!("cannot run {program:?}"))?;
+    Ok(())
+}

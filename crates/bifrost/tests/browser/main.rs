@@ -1,0 +1,377 @@
+//! The web pages in headless Chromium, on a cluster of real processes.
+//!
+//! With `BIFROST_SCREENSHOT_DIRECTORY` set, the test writes screenshots of every page there.
+
+mod webdriver;
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bifrost_testbed::cluster::{Cluster, ClusterOptions, describe_peers};
+use bifrost_trace::{Role, Seed, StopMode};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::webdriver::{Browser, ENTER_KEY, retry_until_ok};
+
+/// Generous, because the tests share a few cores. None of them measures speed.
+const TIMEOUT: Duration = Duration::from_secs(120);
+const SAMPLE_DESCRIPTIONS: &str = include_str!("../../samples/descriptions.jsonl");
+const MARKUP: &str = "<img src=x onerror=alert(1)><script>alert(2)</script>";
+const FIXED_TITLE: &str = "The Lighthouse Keeper's Last Winter (1968)";
+
+// Peer indexes.
+const MODERATOR: usize = 0;
+const MEMBER: usize = 1;
+const VANDAL: usize = 2;
+const OBSERVER: usize = 3;
+const PARTNER: usize = 4;
+
+/// A cluster, and one browser profile with a window for each of the first four peers.
+struct Scenario {
+    browser: Browser,
+    windows: Vec<Value>,
+    seeds: Vec<Seed>,
+    cluster: Cluster,
+    runtime: Runtime,
+}
+
+#[test]
+fn community_edits_and_moderates_through_the_pages() -> Result<()> {
+    let Some(browser) = Browser::launch()? else {
+        return Ok(());
+    };
+    let scenario = Scenario::start(browser)?;
+    let steps = [
+        check_member_edit,
+        check_vandalism_and_rollback,
+        check_review,
+        check_reputation,
+        check_administration,
+        check_catch_up,
+    ];
+    for step in steps {
+        step(&scenario)?;
+        assert_eq!(scenario.browser.list_errors()?, [] as [Value; 0]);
+    }
+    Ok(())
+}
+
+/// A member's edit conflicts with another, and both changes reach the observer's open page.
+fn check_member_edit(scenario: &Scenario) -> Result<()> {
+    let browser = scenario.show_route(OBSERVER, &scenario.get_video_route(0))?;
+    browser.press_control("Watch")?;
+    browser.wait_for_text("Unwatch")?;
+
+    scenario.select_peer(MEMBER)?;
+    browser.type_text("q", &format!("lighthouse{ENTER_KEY}"))?;
+    scenario.check_layout("search", "Best matches")?;
+    browser.press_control(&scenario.seeds[0].description.title)?;
+    browser.press_control("Edit")?;
+    browser.type_text("tags", ", restored")?;
+    browser.type_text("synopsis", " Restored from the original negative.")?;
+    browser.type_text("summary", "Mention the restoration")?;
+    let synopsis = (scenario.seeds[0].description.synopsis).replace("northern", "remote Atlantic");
+    let change = json!({ "synopsis": synopsis, "tags": ["documentary", "coast", "16 mm"] });
+    scenario.patch_video(PARTNER, 0, change)?;
+    scenario.wait_for_winner(MEMBER, 0, |winner| winner["synopsis"] == synopsis)?;
+    browser.press_control("Publish")?;
+    scenario.check_layout("edit-conflict", "The form now has both changes")?;
+    browser.press_control("Reapply")?;
+    browser.wait_for_text("3 of 3 acknowledgements")?;
+    scenario.check_layout("edit-status", "It is the current description")?;
+
+    let expected_synopsis = format!("{synopsis} Restored from the original negative.");
+    scenario
+        .select_peer(OBSERVER)?
+        .wait_for_text(&expected_synopsis)?;
+    let winner = scenario.wait_for_winner(OBSERVER, 0, |_| true)?;
+    assert_eq!(winner["synopsis"], expected_synopsis);
+    assert_eq!(
+        winner["tags"],
+        json!(["documentary", "coast", "16 mm", "restored"])
+    );
+    Ok(())
+}
+
+/// Markup stays text. A fix restores one video and a rollback two more, live at the observer.
+fn check_vandalism_and_rollback(scenario: &Scenario) -> Result<()> {
+    let browser = scenario.show_route(VANDAL, &format!("{}/edit", scenario.get_video_route(0)))?;
+    browser.replace_text("title", MARKUP)?;
+    browser.press_control("Publish")?;
+    browser.wait_for_text("Your edit")?;
+    for index in [1, 2] {
+        let change =
+            json!({ "title": MARKUP, "tags": [MARKUP], "synopsis": MARKUP, "summary": MARKUP });
+        scenario.patch_video(VANDAL, index, change)?;
+    }
+    for index in 0..3 {
+        scenario.wait_for_winner(MODERATOR, index, |winner| winner["title"] == MARKUP)?;
+    }
+    scenario.select_peer(OBSERVER)?;
+    scenario.wait_for_heading(MARKUP)?;
+
+    scenario.show_route(MODERATOR, &scenario.get_video_route(0))?;
+    browser.press_control("Fix")?;
+    browser.replace_text("title", FIXED_TITLE)?;
+    browser.type_text("summary", "Undo vandalism, and add the year")?;
+    scenario.check_layout("edit-form", "Your change")?;
+    browser.press_control("Publish")?;
+    browser.wait_for_text("Your edit")?;
+    scenario.select_peer(OBSERVER)?;
+    scenario.wait_for_heading(FIXED_TITLE)?;
+    scenario.check_layout("video", "A moderator protected this description")?;
+    browser.go_to_route("/")?;
+    browser.wait_for_text(MARKUP)?;
+
+    let vandal_route = format!("/peers/{}", scenario.cluster.get_peer_id(VANDAL));
+    scenario
+        .show_route(MODERATOR, &vandal_route)?
+        .press_control("Roll back")?;
+    browser.press_control("Preview")?;
+    browser.type_text("reason", "Vandalism")?;
+    browser.type_text("block", " ")?;
+    scenario.check_layout("rollback", "2 descriptions would change")?;
+    browser.press_control("Roll back")?;
+    scenario.check_layout("rollback-complete", "complete")?;
+
+    let text = scenario
+        .select_peer(OBSERVER)?
+        .wait_for_page(|text| !text.contains(MARKUP))?;
+    for seed in &scenario.seeds[1..3] {
+        ensure!(text.contains(&seed.description.title), "{text}");
+    }
+    scenario.check_layout("changes", FIXED_TITLE)?;
+    browser.go_to_route("/watchlist")?;
+    scenario
+        .select_peer(VANDAL)?
+        .wait_for_text("A moderator blocked this key")?;
+    Ok(())
+}
+
+/// One proposal is rejected with a reason, and another is accepted.
+fn check_review(scenario: &Scenario) -> Result<()> {
+    let browser = scenario.show_route(MEMBER, &scenario.get_video_route(0))?;
+    browser.press_control("Propose a change")?;
+    browser.type_text("tags", ", masterpiece")?;
+    browser.press_control("Send proposal")?;
+    browser.wait_for_text("Not shown yet: proposal")?;
+    scenario.patch_video(
+        PARTNER,
+        0,
+        json!({ "title": FIXED_TITLE.replace("68", "69") }),
+    )?;
+    retry_until_ok(|| {
+        let queue = scenario.call_api(MODERATOR, "GET", "/v1/review", None)?;
+        ensure!(queue["total_count"] == 2, "{queue}");
+        Ok(())
+    })?;
+
+    scenario.show_route(MODERATOR, "/review")?;
+    scenario.check_layout("review", "2 edits")?;
+    browser.type_text(
+        "author",
+        &format!("{}{ENTER_KEY}", scenario.cluster.get_peer_id(MEMBER)),
+    )?;
+    browser.wait_for_text("1 edit\n")?;
+    browser.press_control("Reject")?;
+    browser.type_text("reason", "An opinion, not a tag")?;
+    scenario.check_layout("dialog", "The author sees")?;
+    browser.press_control("Reject")?;
+    browser.wait_for_text("Nothing to review")?;
+    browser.go_to_route("/review")?;
+    browser.press_control("Accept")?;
+
+    scenario
+        .select_peer(MEMBER)?
+        .wait_for_text("An opinion, not a tag")?;
+    scenario.select_peer(OBSERVER)?;
+    scenario.check_layout("watchlist", "changed since your visit")?;
+    browser.press_control("Mark as seen")?;
+    browser.wait_for_page(|text| text.contains("(1969)") && !text.contains("changed since"))?;
+    Ok(())
+}
+
+/// The observer sees the member's uploads first-hand, and through two partners' reports.
+fn check_reputation(scenario: &Scenario) -> Result<()> {
+    let transfers_in_megabytes = [
+        (OBSERVER, MEMBER, 120, 400),
+        (OBSERVER, PARTNER, 500, 900),
+        (OBSERVER, MODERATOR, 40, 150),
+        (PARTNER, MEMBER, 200, 700),
+        (MODERATOR, MEMBER, 0, 2000),
+    ];
+    for (peer, partner, uploaded, downloaded) in transfers_in_megabytes {
+        let transfers = json!([{
+            "partner": scenario.cluster.get_peer_id(partner),
+            "uploaded_bytes": uploaded * 1_000_000_u64,
+            "downloaded_bytes": downloaded * 1_000_000_u64,
+        }]);
+        scenario.call_api(peer, "POST", "/v1/transfers", Some(transfers))?;
+    }
+    let browser = scenario.show_route(OBSERVER, "/uploaders")?;
+    scenario.check_layout("uploaders", "3 partners")?;
+    browser.press_control(&scenario.cluster.get_peer_id(MEMBER)[..8])?;
+    // Each path counts half of what the observer received through it: 400, 900 and 150 MB.
+    for expected_text in ["counts 200 MB", "counts 450 MB", "counts 75 MB"] {
+        browser.wait_for_text(expected_text)?;
+    }
+    scenario.check_layout("peer", "Verdict: fair")
+}
+
+fn check_administration(scenario: &Scenario) -> Result<()> {
+    let browser = scenario.show_route(MODERATOR, "/invites")?;
+    browser.replace_text("uses", "20")?;
+    browser.press_control("Create ticket")?;
+    browser.wait_for_text("0 of 20")?;
+    scenario.check_layout("invites", "bifrost join ")?;
+
+    browser.go_to_route("/roles")?;
+    browser.press_control("Set a role")?;
+    browser.type_text("peer", scenario.cluster.get_peer_id(MEMBER))?;
+    browser.type_text("role", "Moderator")?;
+    browser.press_control("Set role")?;
+    browser.wait_for_page(|text| !text.contains("Cancel"))?;
+    scenario.check_layout("roles", "Guest allowance")?;
+    browser.go_to_route("/log")?;
+    scenario.check_layout("log", "Rolled back")?;
+    browser.go_to_route("/network")?;
+    scenario.check_layout("network", "Caught up")?;
+    scenario
+        .select_peer(MEMBER)?
+        .wait_for_text("Review queue")?;
+    Ok(())
+}
+
+/// A restarted peer needs a new login. Alone, it shows descriptions only on request.
+fn check_catch_up(scenario: &Scenario) -> Result<()> {
+    let (cluster, runtime) = (&scenario.cluster, &scenario.runtime);
+    runtime.block_on(cluster.stop_peers(&cluster.list_managed_peers(), StopMode::Term))?;
+    let browser = scenario.select_peer(OBSERVER)?;
+    browser.wait_for_text("The peer does not answer")?;
+    let client = runtime.block_on(cluster.start_peer(OBSERVER))?;
+    browser.open_window(&client.endpoint.url)?;
+    scenario.check_layout("login", "bifrost open")?;
+    browser.open_window(&scenario.create_login_link(OBSERVER)?)?;
+    scenario.check_layout("catch-up", "This page appears once")?;
+    browser.run_script("document.querySelector('#banner button').click()")?;
+    browser.wait_for_text("(1969)")?;
+    runtime.block_on(cluster.start_peer(MODERATOR))?;
+    browser.wait_for_page(|text| text.contains("(1969)") && !text.contains("Catching up"))?;
+    Ok(())
+}
+
+impl Scenario {
+    fn start(browser: Browser) -> Result<Self> {
+        let seeds = (SAMPLE_DESCRIPTIONS.lines())
+            .map(|line| serde_json::from_str(&line.replace("\"video_id\"", "\"video\"")))
+            .collect::<Result<Vec<Seed>, _>>()?;
+        let runtime = Runtime::new()?;
+        let options = ClusterOptions::new(env!("CARGO_BIN_EXE_bifrost"));
+        let peers = describe_peers(&[(Role::Moderator, 1), (Role::Member, 4)]);
+        let cluster = runtime.block_on(Cluster::launch(options, &peers, &seeds))?;
+        let mut scenario = Self {
+            browser,
+            windows: Vec::new(),
+            seeds,
+            cluster,
+            runtime,
+        };
+        for peer in MODERATOR..=OBSERVER {
+            let window = scenario
+                .browser
+                .open_window(&scenario.create_login_link(peer)?)?;
+            scenario.browser.wait_for_text("Edits appear here")?;
+            scenario.windows.push(window);
+        }
+        Ok(scenario)
+    }
+
+    fn create_login_link(&self, peer: usize) -> Result<String> {
+        let output = Command::new(env!("CARGO_BIN_EXE_bifrost"))
+            .args(["open", "--json", "--data-dir"])
+            .arg(self.cluster.get_data_directory(peer))
+            .output()?;
+        let link: Value = serde_json::from_slice(&output.stdout)?;
+        Ok(link["url"].as_str().context("no url")?.to_owned())
+    }
+
+    fn get_video_route(&self, seed_index: usize) -> String {
+        format!("/videos/{}", self.seeds[seed_index].video)
+    }
+
+    fn select_peer(&self, peer: usize) -> Result<&Browser> {
+        self.browser.select_window(&self.windows[peer])?;
+        Ok(&self.browser)
+    }
+
+    fn show_route(&self, peer: usize, route: &str) -> Result<&Browser> {
+        self.select_peer(peer)?.go_to_route(route)?;
+        Ok(&self.browser)
+    }
+
+    fn call_api(
+        &self,
+        peer: usize,
+        method: &str,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<Value> {
+        let client = self.cluster.get_client(peer)?;
+        (self.runtime).block_on(client.call_json(method.parse()?, path, body.as_ref()))
+    }
+
+    fn patch_video(&self, peer: usize, seed_index: usize, change: Value) -> Result<Value> {
+        let path = format!("/v1{}", self.get_video_route(seed_index));
+        self.call_api(peer, "PATCH", &path, Some(change))
+    }
+
+    fn wait_for_winner(
+        &self,
+        peer: usize,
+        seed_index: usize,
+        predicate: impl Fn(&Value) -> bool,
+    ) -> Result<Value> {
+        let path = format!("/v1{}", self.get_video_route(seed_index));
+        retry_until_ok(|| {
+            let winner = self.call_api(peer, "GET", &path, None)?;
+            ensure!(predicate(&winner), "peer {peer} shows {winner}");
+            Ok(winner)
+        })
+    }
+
+    fn wait_for_heading(&self, expected_text: &str) -> Result<()> {
+        retry_until_ok(|| {
+            let text = self
+                .browser
+                .run_script("return document.querySelector('h1').textContent")?;
+            ensure!(text == expected_text, "the heading is {text}");
+            Ok(())
+        })
+    }
+
+    /// Waits for `expected_text`. Then checks, narrow and wide, that nothing overflows the window,
+    /// that every field has a label, and that no markup became an element.
+    fn check_layout(&self, page_name: &str, expected_text: &str) -> Result<()> {
+        const LIST_DEFECTS: &str = "
+            const isDefective = (element) => element.matches('img, script')
+                || element.getBoundingClientRect().right > innerWidth
+                || (element.matches('input, select, textarea') && !element.labels.length);
+            return [...document.querySelectorAll('#content *, dialog *')].filter(isDefective)
+                .map((element) => element.outerHTML);";
+        self.browser.wait_for_text(expected_text)?;
+        for (width, color_scheme) in [(375, "dark"), (1200, "light")] {
+            self.browser.set_display(width, 800, color_scheme)?;
+            let defects = self.browser.run_script(LIST_DEFECTS)?;
+            ensure!(defects == json!([]), "{page_name} at {width} px: {defects}");
+            if let Some(directory) = std::env::var_os("BIFROST_SCREENSHOT_DIRECTORY") {
+                let path = PathBuf::from(directory).join(format!("{page_name}-{width}.png"));
+                self.browser.run_script("scrollTo(0, 0)")?;
+                std::fs::write(path, self.browser.capture_screenshot()?)?;
+            }
+        }
+        Ok(())
+    }
+}
