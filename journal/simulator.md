@@ -58,3 +58,13 @@ generations at once.
 
 One check was wrong: it expected edits to become saved in a community whose other peers were blocked
 (155 of 3,000 seeds). Blocked peers are no custodians, by design.
+
+## Cost at scale
+
+| Run | CPU time | Peak memory | Result |
+|---|---|---|---|
+| 10,000 peers and 125 fakes, 60 s, about 16 links a peer | 708 s | 4.5 GB | converged; members' p99 114 ms; guests' p99 1.9 s under attack |
+| 40,000 peers and 500 fakes, on the denser overlay | stopped at 1,643 s | 11.8 GB | still in the warm-up; the machine was needed for other runs |
+
+The protocol takes most of that time, not the simulator. During the setup at 40,000 peers, choosing parents
+was 31% of the profile, since every closed link reconsiders all 64 stripes, and choosing neighbors was 20%.
