@@ -40,6 +40,7 @@ and partitions would otherwise hide the states that other faults need. It was no
 | A founder with a deleted store showed an empty catalog | 22 of 300 | Its ticket had no address, so it took itself for a new community and was ready at once | The ticket gains the first neighbor's address |
 | No convergence after a block | 7 of 20,000 | The invalid winner cited a valid fix that no member had, and superseding it could have buried that fix | A moderator supersedes it once the fix has been missing for 2 minutes |
 | Route updates multiplied until memory ran out | 10 of 1,700 | A stripe remembered one retired generation, so two dead ones revived each other; and each update caused two more | Generations are monotonic, a new parent must be nearer to the root, and urgent updates are paced |
+| An edit made on waking took 2 to 14 s to spread | 15 of 16, in a scenario test | Its push went to a dead link. Custodians then accepted it silently, which left only periodic anti-entropy | A custodian advertises a winner that no push delivers within 800 ms; now 2.8 s at most |
 | Role lookups took over a third of the CPU time at 40,000 peers | profile | A scan of 400 moderators and two range queries for each lookup | A cache in `RoleTable` |
 
 The route storm first appeared as a test that never finished. The search now checks packet counts

@@ -52,6 +52,11 @@ impl Peer {
         acceptance
     }
 
+    /// Returns whether the edit with `signature` was recently pushed to or by this peer.
+    pub(crate) fn was_pushed(&self, signature: &bifrost_record::Signature) -> bool {
+        self.broadcast.recent.contains(signature)
+    }
+
     pub(crate) fn note_winner_for_broadcast(&mut self, edit: &VerifiedEdit) {
         self.broadcast.recent.add_winner(
             edit.id(),

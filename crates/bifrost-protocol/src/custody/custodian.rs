@@ -9,15 +9,21 @@ use bifrost_record::{
 use super::submit::get_rate_bucket;
 use super::throttle::ATTACK_PAUSE;
 use super::{
-    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, check_batch_length,
+    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, check_batch_length,
     compute_batch_digest, list_ids,
 };
 use crate::message::Violation;
 use crate::packing::UnpackError;
+use crate::peer::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Acceptance, Channel, Instant, LinkId, Peer};
 
+/// The wait for the push of an edit that came with a custody request. It is below the second that
+/// an advertisement reaches back.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(800);
+/// Limit on the winners that one check covers. The first edits of a larger batch represent it.
+const MAX_UNPUSHED_COUNT: usize = 64;
 /// The one rate for all guests without credit. It equals the default guest allowance, so that in a
 /// community of four, where each peer keeps every edit, custody is not the tighter limit.
 const GUEST_RATE: Rate = Rate {
@@ -68,6 +74,29 @@ pub(super) fn read_edits(reader: &dyn StoreReader, ids: &[EditId]) -> Option<Vec
 }
 
 impl Peer {
+    /// Offers `edit` to the catalog, and returns whether it is in it.
+    fn accept_custody_edit(&mut self, edit: &VerifiedEdit) -> bool {
+        let acceptance = self.accept_edit(edit);
+        let signatures = &mut self.custody.unpushed_signatures;
+        if matches!(acceptance, Acceptance::Won { .. }) && signatures.len() < MAX_UNPUSHED_COUNT {
+            signatures.push(edit.header.signature);
+            self.advance_timer(Timer::Custody(CustodyTimer::PushCheck), PUSH_TIMEOUT);
+        }
+        super::retained::is_in_catalog(&acceptance)
+    }
+
+    /// An author that had no working link when it pushed still reaches its custodians later. They
+    /// then have nothing to pull from it, so only they can tell their neighbors of the edit.
+    pub(super) fn advertise_if_unpushed(&mut self) {
+        let signatures = std::mem::take(&mut self.custody.unpushed_signatures);
+        if !signatures
+            .iter()
+            .all(|signature| self.was_pushed(signature))
+        {
+            self.advertise_unpushed_winners();
+        }
+    }
+
     pub(super) fn handle_custody_request(
         &mut self,
         link: LinkId,
@@ -221,7 +250,7 @@ impl Peer {
         }
         // While syncing, the roles may be outdated; the review on becoming ready accepts these.
         let are_in_catalog: Vec<bool> = (edits.iter())
-            .map(|edit| self.is_ready() && super::retained::is_in_catalog(&self.accept_edit(edit)))
+            .map(|edit| self.is_ready() && self.accept_custody_edit(edit))
             .collect();
         self.retain_edits(&edits, &are_in_catalog);
         self.metrics.add("custody_edits", "retained", edits.len());

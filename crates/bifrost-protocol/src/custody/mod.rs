@@ -92,6 +92,8 @@ pub(crate) enum CustodyTimer {
     Dispatch,
     /// Examines the next retained edits that are not in the catalog.
     Review,
+    /// Checks that the push has delivered the winners that came with custody requests.
+    PushCheck,
 }
 
 #[derive(Default)]
@@ -100,6 +102,8 @@ pub(crate) struct CustodyState {
     outbox: outbox::Outbox,
     custodian: custodian::CustodianState,
     review: retained::ReviewState,
+    /// Winners that came with a custody request, until the next `PushCheck`.
+    unpushed_signatures: Vec<bifrost_record::Signature>,
     links: BTreeMap<LinkId, LinkState>,
 }
 
@@ -176,6 +180,7 @@ impl Peer {
         match timer {
             CustodyTimer::Dispatch => self.dispatch_outbox(),
             CustodyTimer::Review => self.review_retained_page(),
+            CustodyTimer::PushCheck => self.advertise_if_unpushed(),
         }
     }
 
