@@ -2,6 +2,7 @@
 
 import { computeHunks, splitWords } from "../diff.js";
 import { h } from "../dom.js";
+import { shortenId } from "../format.js";
 import { renderBadge, renderPeer, renderProperties, renderTime } from "./elements.js";
 
 /** @type {Description} */
@@ -36,7 +37,9 @@ export function renderByline(version, ...extras) {
     version.protected && renderBadge("protected", "warning"),
     version.deleted && renderBadge("deleted", "danger"),
     extras,
-    version.summary ? h("q", { dir: "auto" }, version.summary) : null,
+    version.summary
+      ? h("q", { dir: "auto", title: version.summary }, version.summary.replace(/\b[0-9a-f]{64}\b/g, shortenId))
+      : null,
   );
 }
 

@@ -41,11 +41,11 @@ export function renderFlowDiagram(peerId, allPaths, kind) {
     const strokeWidth = Math.max(2, (MAX_EDGE_WIDTH * path.flow_bytes) / (paths[0].flow_bytes || 1));
     const renderEdge = (/** @type {1 | -1} */ side, /** @type {number} */ byteCount) => {
       const [innerX, outerX] = [centerX + (side * PATH_WIDTH) / 2, centerX + side * (centerX - END_WIDTH)];
-      const bendX = innerX + side * 50;
+      const bendX = innerX + side * 54;
       const curve = `M${innerX} ${y}H${bendX}C${bendX + side * 24} ${y} ${outerX - side * 24} ${centerY} ${outerX} ${centerY}`;
       return [
         createSvgElement("path", { d: curve, "stroke-width": strokeWidth }),
-        createSvgElement("text", { x: innerX + side * 29, y: y - 11 }, formatBytes(byteCount)),
+        createSvgElement("text", { x: innerX + side * 27, y: y - strokeWidth / 2 - 6 }, formatBytes(byteCount)),
       ];
     };
     const lines = [path.via ? formatPeer(path.via) : "direct", `counts ${formatBytes(path.flow_bytes)}`];

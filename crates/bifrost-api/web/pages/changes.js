@@ -13,7 +13,6 @@ import {
 import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
 import { requestResync } from "../events.js";
-import { formatCount } from "../format.js";
 
 /** @param {Version} version */
 function renderChange(version) {
@@ -52,11 +51,10 @@ export async function renderChangesPage(page) {
     pauseButton.textContent = isLive ? "Pause" : "Resume";
     if (isLive) requestResync();
   });
-  const { community_name, video_count } = session.status;
   return [
     renderHeading(
       "Recent changes",
-      [h("bdi", {}, community_name), ` has ${formatCount(video_count, "video")}. Edits appear here as they arrive.`],
+      ["Edits appear here as they arrive from ", h("bdi", {}, session.status.community_name), "."],
       before ? renderLinkButton("Newest", "#/") : pauseButton,
     ),
     await createLiveRegion(page, load, {

@@ -29,7 +29,7 @@ class DescriptionFields {
     autofocus: true,
   });
   tags = h("input", { name: "tags", dir: "auto", autocomplete: "off" });
-  synopsis = h("textarea", { name: "synopsis", rows: 8, dir: "auto" });
+  synopsis = h("textarea", { name: "synopsis", rows: 6, dir: "auto" });
   #description = EMPTY_DESCRIPTION;
   #writtenValues = ["", "", ""];
 

@@ -111,8 +111,9 @@ export async function renderUploadersPage(page) {
         ["You uploaded", formatBytes(totals.uploaded_bytes)],
         ["With", formatCount(partner_count, "partner")],
       ]),
+      h("h2", {}, "Largest partners"),
       renderTable(
-        ["Largest partners", "Verdict", "You downloaded", "You uploaded"],
+        ["Partner", "Verdict", "You downloaded", "You uploaded"],
         await Promise.all(partners.map(loadPartnerRow)),
       ),
     ];

@@ -72,7 +72,7 @@ async function renderItem({ kind, edit, winner, outdated, author_class, credit_b
     "li",
     { "data-key": edit.edit_id },
     h("div", { class: "row" }, renderTitleLink(winner ?? edit), actions),
-    renderByline({ ...edit, stored_at_ms: received_at_ms }, badges),
+    renderByline({ ...edit, protected: false, stored_at_ms: received_at_ms }, badges),
     renderDiff(winner, result),
   );
 }

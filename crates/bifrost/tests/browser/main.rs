@@ -48,6 +48,7 @@ fn community_edits_and_moderates_through_the_pages() -> Result<()> {
         check_member_edit,
         check_vandalism_and_rollback,
         check_review,
+        check_new_video,
         check_reputation,
         check_administration,
         check_catch_up,
@@ -194,6 +195,54 @@ fn check_review(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
+/// A magnet link leads to a new description, which is then overwritten, reapplied and restored.
+fn check_new_video(scenario: &Scenario) -> Result<()> {
+    let video_id = "ab".repeat(20);
+    let path = format!("/v1/videos/{video_id}");
+    let browser = scenario.select_peer(MEMBER)?;
+    let query = format!("magnet:?xt=urn:btih:{video_id}&dn=a/b&tr=udp%3A%2F%2F127.0.0.1%3A1");
+    browser.replace_text("q", &format!("{query}{ENTER_KEY}"))?;
+    browser.press_control("Write one")?;
+    browser.type_text("title", &"x".repeat(501))?;
+    browser.press_control("Publish")?;
+    browser.wait_for_text("500")?;
+    browser.replace_text("title", "Red Boat")?;
+    browser.press_control("Publish")?;
+    browser.wait_for_text("It is the current description")?;
+
+    scenario.call_api(
+        MEMBER,
+        "PATCH",
+        &path,
+        Some(json!({ "title": "Blue Boat", "tags": ["sea, calm"] })),
+    )?;
+    browser.wait_for_text("Not shown: superseded")?;
+    browser.press_control("Reapply")?;
+    browser.wait_for_text("Both of you changed the same words of the title")?;
+    browser.type_text("tags", ", boat")?;
+    browser.press_control("Reapply")?;
+    browser.press_control("Go to the video")?;
+    scenario.wait_for_heading("Red Boat")?;
+    let winner = scenario.call_api(MEMBER, "GET", &path, None)?;
+    assert_eq!(winner["tags"], json!(["sea, calm", "boat"]));
+
+    scenario.show_route(MODERATOR, &format!("/videos/{video_id}"))?;
+    browser.wait_for_text("sea, calm\nboat")?;
+    for label in [
+        "Restore",
+        "Restore",
+        "Go to the video",
+        "Protect",
+        "Protect",
+    ] {
+        browser.press_control(label)?;
+    }
+    scenario
+        .select_peer(MEMBER)?
+        .wait_for_text("Propose a change")?;
+    scenario.wait_for_heading("Blue Boat")
+}
+
 /// The observer sees the member's uploads first-hand, and through two partners' reports.
 fn check_reputation(scenario: &Scenario) -> Result<()> {
     let transfers_in_megabytes = [
@@ -254,7 +303,12 @@ fn check_catch_up(scenario: &Scenario) -> Result<()> {
     let client = runtime.block_on(cluster.start_peer(OBSERVER))?;
     browser.open_window(&client.endpoint.url)?;
     scenario.check_layout("login", "bifrost open")?;
-    browser.open_window(&scenario.create_login_link(OBSERVER)?)?;
+    let data_directory = cluster.get_data_directory(OBSERVER);
+    Command::new(env!("CARGO_BIN_EXE_bifrost"))
+        .args(["open", "--browser", "true", "--data-dir"])
+        .arg(&data_directory)
+        .output()?;
+    browser.open_window(&format!("file://{}/open.html", data_directory.display()))?;
     scenario.check_layout("catch-up", "This page appears once")?;
     browser.run_script("document.querySelector('#banner button').click()")?;
     browser.wait_for_text("(1969)")?;
