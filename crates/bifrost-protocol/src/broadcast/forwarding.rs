@@ -255,6 +255,7 @@ impl Peer {
             return;
         }
         edit.forwarded_stripes |= 1 << stripe;
+        self.broadcast.stripes[stripe].edit_count += 1.0;
         let parent = self.broadcast.stripes[stripe].parent;
         if let Some(parent) = parent.filter(|parent| is_to_root && Some(*parent) != source) {
             self.send_edit(tag, vec![parent], |edit| BroadcastMessage::PushToRoot {

@@ -59,7 +59,7 @@ impl Default for BroadcastConfig {
             announcement_interval_ms: 400,
             backup_announcement_interval_ms: 2000,
             lossy_announcement_interval_ms: 50,
-            target_copy_count: 3.0,
+            target_copy_count: 5.0,
             push_bytes_per_second: 500_000,
         }
     }
@@ -174,14 +174,27 @@ impl Peer {
 
     pub(crate) fn update_broadcast_link(&mut self, link: LinkId) {
         self.watch_root(link);
-        self.refresh_broadcast();
+        self.refresh_link_stripes(link);
     }
 
     pub(crate) fn remove_broadcast_link(&mut self, link: LinkId) {
         self.retire_stripe_rooted_at(link);
         self.broadcast.neighbors.remove(&link);
         self.cancel_timer(Timer::Broadcast(BroadcastTimer::Announcement(link)));
-        self.refresh_broadcast();
+        self.refresh_link_stripes(link);
+    }
+
+    /// Replaces the neighbor on `link` where it is a parent or an announcer. If it has become a
+    /// better choice instead, the next maintenance takes it.
+    fn refresh_link_stripes(&mut self, link: LinkId) {
+        let stripes = self.broadcast.stripes.iter().enumerate();
+        let affected_stripes =
+            stripes.filter(|(_, stripe)| stripe.parent.is_none_or(|parent| parent == link));
+        self.select_parents(
+            affected_stripes.fold(0, |mask, (index, _)| mask | 1 << index),
+            false,
+        );
+        self.select_announcers();
     }
 
     /// Reconsiders every choice that depends on links, roles or readiness.
@@ -270,5 +283,8 @@ fn check_stripe(stripe: u8) -> Result<usize, Violation> {
 
 /// Lists the indexes of the bits that are set in `mask`.
 fn list_stripes(mask: u64) -> impl Iterator<Item = usize> {
-    (0..STRIPE_COUNT).filter(move |stripe| mask >> stripe & 1 == 1)
+    let masks = std::iter::successors(Some(mask), |rest| Some(rest & rest.wrapping_sub(1)));
+    masks
+        .take_while(|rest| *rest != 0)
+        .map(|rest| rest.trailing_zeros() as usize)
 }

@@ -18,6 +18,8 @@ const UNTRUSTED_COST_US: u32 = 500_000;
 const MAX_DETOUR_DELAY: Duration = Duration::from_millis(100);
 /// Longer than any neighbor keeps offering a route of a retired generation.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
+/// Applied to each stripe's edit count at every maintenance.
+const EDIT_COUNT_DECAY: f32 = 0.96;
 /// A longer route is the result of a loop.
 const MAX_DELAY_MS: u16 = 1000;
 /// A missed delivery is forgiven after this time.
@@ -49,6 +51,8 @@ pub(super) struct Stripe {
     /// Kept while there is no route, so that edits in flight still arrive.
     pub parent: Option<LinkId>,
     pub parent_changed_at: Instant,
+    /// The edits that the stripe carried in about the last minute.
+    pub edit_count: f32,
     /// Authors avoid the stripe until this time.
     pub settled_at: Instant,
     /// Generations up to this one have no root any more. Their routes would circulate with
@@ -374,20 +378,30 @@ impl Peer {
     /// Moves the advertised relay cost one step towards the value for the current load. Below the
     /// target, the cost only decides between equally fast parents.
     pub(super) fn adjust_relay_cost(&mut self) {
-        let live_stripes =
-            (0..STRIPE_COUNT).filter(|index| self.broadcast.stripes[*index].route.generation != 0);
-        let live_mask = live_stripes.fold(0u64, |mask, index| mask | 1 << index);
+        // A few authors make most edits, so some stripes carry far more than others.
+        let weights = self.broadcast.stripes.map(|stripe| {
+            if stripe.route.generation == 0 {
+                0.0
+            } else {
+                stripe.edit_count + 1.0
+            }
+        });
+        self.broadcast
+            .stripes
+            .iter_mut()
+            .for_each(|stripe| stripe.edit_count *= EDIT_COUNT_DECAY);
         let compute_load = |is_counted: fn(&Link) -> bool| {
             let neighbors = self
-                .broadcast
-                .neighbors
-                .iter()
-                .filter(|(link, _)| self.links.get(link).is_some_and(is_counted));
-            let child_count: u32 = neighbors
-                .map(|(_, neighbor)| (neighbor.routes.subscriptions & live_mask).count_ones())
+                .links
+                .values()
+                .zip(self.broadcast.neighbors.values())
+                .filter(|(link, _)| is_counted(link));
+            let copy_count: f32 = neighbors
+                .flat_map(|(_, neighbor)| list_stripes(neighbor.routes.subscriptions))
+                .map(|index| weights[index])
                 .sum();
-            child_count as f32
-                / live_mask.count_ones().max(1) as f32
+            copy_count
+                / weights.iter().sum::<f32>().max(1.0)
                 / self.config.broadcast.target_copy_count
         };
         // A crowd of untrusted subscribers must not push trusted ones onto longer paths.
@@ -398,7 +412,7 @@ impl Peer {
             30.0
         };
         let target_cost_ms =
-            (7.0 * compute_load(|_| true).min(1.2) + 20.0 * excess_load + queue_cost_ms).min(100.0);
+            (6.0 * compute_load(|_| true).min(1.0) + 20.0 * excess_load + queue_cost_ms).min(100.0);
         let difference = target_cost_ms - f32::from(self.broadcast.relay_cost_ms);
         if difference.abs() >= 1.0 {
             self.broadcast.relay_cost_ms = self
