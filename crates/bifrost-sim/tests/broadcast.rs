@@ -159,3 +159,18 @@ fn peers_learn_whether_they_accept_inbound_links_and_keep_a_partial_view() {
         );
     }
 }
+
+#[test]
+fn region_that_comes_online_after_all_stripes_are_taken_gets_a_root() {
+    let mut blueprint = Blueprint::with_members(8, PEER_COUNT).with_catalog(50);
+    let late_peers: Vec<_> = (7..PEER_COUNT).step_by(8).collect();
+    for index in &late_peers {
+        blueprint.peers[*index].online = false;
+    }
+    let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(Duration::from_secs(60));
+    late_peers.iter().for_each(|index| simulation.start(*index));
+    simulation.run_for(Duration::from_secs(60));
+    // A detour through a root in another region would take at least 110 ms.
+    spread_edits(&mut simulation, late_peers, Duration::from_millis(100));
+}

@@ -130,6 +130,8 @@ pub(crate) struct BroadcastState {
     relay_cost_ms: u8,
     /// Whether this peer offers its routes.
     is_relay: bool,
+    /// Before this time, this peer claims only vacant stripes.
+    takeover_allowed_at: crate::Instant,
     /// Bounds the rounds of urgent route updates, whatever the neighbors send.
     urgent_budget: TokenBucket,
     recent: recent::RecentEdits,
@@ -145,6 +147,7 @@ impl BroadcastState {
             stripes: [routes::Stripe::default(); STRIPE_COUNT],
             relay_cost_ms: 0,
             is_relay: false,
+            takeover_allowed_at: crate::Instant(0),
             urgent_budget: TokenBucket::new(4.0, 24.0),
             recent: recent::RecentEdits::default(),
             forwarding: forwarding::ForwardingState::default(),

@@ -17,6 +17,12 @@ const ROOT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait before a claim, per millisecond of delay from the former root. Its neighbors claim
 /// first, and their claim reaches the others in time to suppress theirs.
 const CLAIM_DELAY_PER_MILLISECOND: Duration = Duration::from_millis(150);
+/// The one-way delay within which a root counts as being in a peer's own region.
+const REGION_RADIUS_MS: u16 = 28;
+/// A smaller region is not worth a stripe that is in use elsewhere.
+const MIN_REGION_NEIGHBOR_COUNT: usize = 4;
+/// Bounds the changes of roots if there are more regions than stripes.
+const TAKEOVER_INTERVAL: Duration = Duration::from_secs(1800);
 const MAX_CLAIM_JITTER: Duration = Duration::from_secs(2);
 
 impl Peer {
@@ -55,9 +61,38 @@ impl Peer {
     pub(super) fn maintain_root(&mut self) {
         match self.find_own_stripe() {
             Some(index) if !self.can_be_root() => self.retire_stripe(index),
-            None if !self.list_vacant_stripes().is_empty() => self.schedule_claim(0),
+            None if !self.list_vacant_stripes().is_empty() || self.lacks_regional_root() => {
+                self.schedule_claim(0)
+            }
             _ => {}
         }
+    }
+
+    /// Returns whether neither this peer nor any of several near neighbors is close to a root. The
+    /// first members to arrive take all stripes, and their successors are their neighbors, so a
+    /// region that wakes up later would otherwise never get one.
+    fn lacks_regional_root(&self) -> bool {
+        let is_close = |route: &Route| route.generation != 0 && route.delay_ms < REGION_RADIUS_MS;
+        if self.now < self.broadcast.takeover_allowed_at
+            || self
+                .broadcast
+                .stripes
+                .iter()
+                .any(|stripe| is_close(&stripe.route))
+        {
+            return false;
+        }
+        let neighbors = self.links.values().zip(self.broadcast.neighbors.values());
+        let near_neighbors: Vec<_> = neighbors
+            .filter(|(link, _)| {
+                link.is_trusted && link.round_trip < Duration::from_millis(REGION_RADIUS_MS.into())
+            })
+            .map(|(_, neighbor)| neighbor)
+            .collect();
+        near_neighbors.len() >= MIN_REGION_NEIGHBOR_COUNT
+            && !near_neighbors
+                .iter()
+                .any(|neighbor| neighbor.routes.offers.iter().any(is_close))
     }
 
     /// Plans a claim, unless one is planned. The former root was `delay_ms` away.
@@ -76,11 +111,20 @@ impl Peer {
         if !self.can_be_root() || self.find_own_stripe().is_some() {
             return;
         }
-        if let Some(index) = self.list_vacant_stripes().into_iter().choose(&mut self.rng) {
+        let mut stripes = self.list_vacant_stripes();
+        if stripes.is_empty() && self.lacks_regional_root() {
+            // A random stripe most likely belongs to a region with many roots.
+            stripes = (0..self.config.broadcast.root_count.min(STRIPE_COUNT)).collect();
+            self.broadcast.takeover_allowed_at = self.now + TAKEOVER_INTERVAL;
+        }
+        if let Some(index) = stripes.into_iter().choose(&mut self.rng) {
             self.metrics.add("routes", "root_claimed", 1);
-            let retired_generation = self.broadcast.stripes[index].get_retired_generation(self.now);
+            let stripe = &self.broadcast.stripes[index];
+            let last_generation = stripe
+                .get_retired_generation(self.now)
+                .max(stripe.route.generation);
             let step = self.rng.random_range(2..=MAX_GENERATION_STEP);
-            let Some(generation) = retired_generation.checked_add(step) else {
+            let Some(generation) = last_generation.checked_add(step) else {
                 return;
             };
             self.set_route(

@@ -32,6 +32,8 @@ const GUEST_SLOT_MARGIN: u8 = 4;
 const SUFFICIENT_LINK_COUNT: usize = 3;
 /// A longer round trip is more likely a slow link than a distant region.
 const MAX_REWARDED_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// A link is far if its round trip is at least this share of the longest one.
+const FAR_SHARE: f64 = 0.9;
 /// Makes any trusted peer a better neighbor than any untrusted one.
 const UNTRUSTED_COST: Duration = Duration::from_secs(10);
 /// A new peer's role table is empty, so it does not hold a neighbor's unknown role against it yet.
@@ -52,6 +54,7 @@ pub(crate) enum LinkPurpose {
 pub(super) struct SearchBudgets {
     probe_rounds: TokenBucket,
     root_samples: TokenBucket,
+    far_rounds: TokenBucket,
 }
 
 impl Default for SearchBudgets {
@@ -59,6 +62,7 @@ impl Default for SearchBudgets {
         Self {
             probe_rounds: TokenBucket::new(1.0 / 15.0, 8.0),
             root_samples: TokenBucket::new(1.0 / 120.0, 5.0),
+            far_rounds: TokenBucket::new(1.0 / 60.0, 6.0),
         }
     }
 }
@@ -134,6 +138,7 @@ impl Peer {
         self.dial_near_candidates();
         self.dial_random_candidates();
         self.seek_root_link();
+        self.seek_far_links();
         self.retire_surplus_outbound_links();
         self.retire_surplus_inbound_links();
         let has_probed = self.probe_for_missing_links();
@@ -358,12 +363,7 @@ impl Peer {
         let near_limit = self.get_near_limit();
         let mut candidates = self.list_candidates();
         candidates.sort_by_cached_key(|candidate| {
-            let distance_bonus = candidate
-                .round_trip
-                .min(MAX_REWARDED_ROUND_TRIP)
-                .as_millis() as i32
-                * self.config.overlay.far_preference_percent
-                / 100;
+            let distance_bonus = self.compute_distance_bonus(candidate.round_trip);
             let load_rank =
                 i32::from(candidate.inbound_count) + self.rng.random_range(0..16) - distance_bonus;
             (
@@ -374,13 +374,40 @@ impl Peer {
         });
         for candidate in candidates {
             let (missing_count, untrusted_count) = self.count_vacancies(LinkPurpose::Random);
-            if missing_count > 0 || candidate.is_trusted && untrusted_count > 0 {
+            let is_improvement = untrusted_count > 0
+                || self.is_root() && self.improves_far_links(candidate.round_trip);
+            if missing_count > 0 || candidate.is_trusted && is_improvement {
                 self.dial_for(candidate.address, LinkPurpose::Random);
             } else if candidate.is_trusted && self.now >= self.overlay.rotation_at {
                 self.schedule_rotation();
                 self.dial_for(candidate.address, LinkPurpose::Random);
             }
         }
+    }
+
+    fn compute_distance_bonus(&self, round_trip: Duration) -> i32 {
+        round_trip.min(MAX_REWARDED_ROUND_TRIP).as_millis() as i32
+            * self.config.overlay.far_preference_percent
+            / 100
+    }
+
+    /// Returns whether a link with `round_trip` should replace one of a root's random links. Those were chosen
+    /// when the peer knew few addresses, and a third of them should be about as far as any.
+    fn improves_far_links(&self, round_trip: Duration) -> bool {
+        let round_trips: Vec<_> = self
+            .list_outbound_links(LinkPurpose::Random)
+            .map(|(_, link)| link.round_trip)
+            .collect();
+        let Some(longest) = round_trips.iter().max() else {
+            return false;
+        };
+        let far_limit = (*longest).min(MAX_REWARDED_ROUND_TRIP).mul_f64(FAR_SHARE);
+        let far_count = round_trips
+            .iter()
+            .filter(|time| **time >= far_limit)
+            .count()
+            + self.count_dials(LinkPurpose::Random);
+        round_trip >= far_limit && far_count * 3 < round_trips.len()
     }
 
     /// Returns the longest round trip that counts as near.
@@ -425,6 +452,45 @@ impl Peer {
                 self.request_sample_from(link);
             }
         }
+    }
+
+    /// Probes known addresses that would improve a root's far links, and asks its farthest neighbor
+    /// for more.
+    fn seek_far_links(&mut self) {
+        let farthest_link = self
+            .list_outbound_links(LinkPurpose::Random)
+            .max_by_key(|(_, link)| link.round_trip)
+            .map(|(id, _)| *id);
+        let Some(link) = farthest_link else { return };
+        if !self.is_root()
+            || !self.improves_far_links(Duration::MAX)
+            || self.is_probe_round_open()
+            || !self.overlay.budgets.far_rounds.try_take(self.now, 1.0)
+        {
+            return;
+        }
+        let is_promising = |(address, entry): &(&SocketAddr, &Entry)| {
+            entry.failure_count == 0
+                && !self.is_connected(**address)
+                && entry
+                    .round_trip
+                    .is_some_and(|time| self.improves_far_links(time))
+        };
+        let addresses: Vec<_> = self
+            .overlay
+            .book
+            .entries
+            .iter()
+            .filter(is_promising)
+            .map(|(address, _)| *address)
+            .collect();
+        for address in addresses
+            .into_iter()
+            .sample(&mut self.rng, 2 * PROBES_PER_MISSING_LINK)
+        {
+            self.send_ping_probe(address);
+        }
+        self.request_sample_from(link);
     }
 
     fn schedule_rotation(&mut self) {
@@ -485,7 +551,13 @@ impl Peer {
         };
         due_entries.sort_by_key(|(_, failure_count, round_trip)| (*failure_count, *round_trip));
         due_entries[near_count..].shuffle(&mut self.rng);
-        due_entries[near_count..].sort_by_key(|(_, failure_count, _)| *failure_count);
+        // Whatever answers is dialed while links are missing, so the preference for far peers applies here.
+        due_entries[near_count..].sort_by_cached_key(|(_, failure_count, round_trip)| {
+            (
+                *failure_count,
+                self.rng.random_range(0..32) - self.compute_distance_bonus(*round_trip),
+            )
+        });
         for (address, ..) in due_entries.iter().take(probe_count) {
             self.send_ping_probe(*address);
         }
@@ -523,9 +595,26 @@ impl Peer {
             let mut links: Vec<_> = self.list_outbound_links(purpose).collect();
             match purpose {
                 LinkPurpose::Near => links.sort_by_key(|(_, link)| self.get_near_link_cost(link)),
-                _ => links.sort_by_key(|(_, link)| {
-                    (!self.is_link_trusted(link), self.now - link.opened_at)
-                }),
+                _ => {
+                    // A root gives up its farthest links last.
+                    let longest = links
+                        .iter()
+                        .map(|(_, link)| link.round_trip)
+                        .max()
+                        .unwrap_or_default();
+                    let far_limit = if self.is_root() {
+                        longest.min(MAX_REWARDED_ROUND_TRIP).mul_f64(FAR_SHARE)
+                    } else {
+                        Duration::ZERO
+                    };
+                    links.sort_by_key(|(_, link)| {
+                        (
+                            !self.is_link_trusted(link),
+                            link.round_trip < far_limit,
+                            self.now - link.opened_at,
+                        )
+                    });
+                }
             }
             let surplus = links.into_iter().skip(self.get_link_target(purpose));
             let surplus: Vec<_> = surplus
