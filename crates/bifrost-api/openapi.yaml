@@ -490,7 +490,13 @@ components:
         role: *role
         is_owner: *boolean
         state: { enum: [syncing, ready] }
-        sync: { type: object, properties: { partner_count: *count, fetched_count: *count, remaining_count: *count } }
+        sync:
+          type: object
+          properties:
+            partner_count: *count
+            partners: { type: array, items: *id, description: The neighbors reconciled with before the peer was ready }
+            fetched_count: *count
+            remaining_count: *count
         community_id: *id
         community_name: *string
         listen_address: *string

@@ -90,17 +90,15 @@ impl Node {
 
         // The store comes first, so that a second process reports the lock and not the busy port.
         let durable_commands = commands.clone();
-        let mut store = bifrost_store::open(
-            &config.data_directory.join(STORE_DIRECTORY_NAME),
-            community,
-            config.store,
-            move |sequence| {
+        let store_directory = config.data_directory.join(STORE_DIRECTORY_NAME);
+        let mut store =
+            bifrost_store::open(&store_directory, community, config.store, move |sequence| {
                 durable_commands.send(Command::Input(Input::Durable(sequence)));
-            },
-        )
-        .map_err(NodeError::OpenStore)?;
+            })
+            .map_err(NodeError::OpenStore)?;
 
         let commit_trigger = store.store.defer_commits();
+        config.protocol.sync.disk_marker = bifrost_store::read_disk_marker(&store_directory);
 
         let address = config.listen_address;
         let mut transport = Transport::bind(bifrost_transport::Config {

@@ -147,3 +147,11 @@ fn handle_file_size_signal() -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Returns a value that changes when the store in `directory` is copied or restored file by file:
+/// the time at which the inode of its format file last changed, which no copy preserves.
+pub fn read_disk_marker(directory: &Path) -> Option<u64> {
+    use std::os::unix::fs::MetadataExt;
+    let metadata = std::fs::metadata(directory.join(FORMAT_FILE_NAME)).ok()?;
+    Some((metadata.ctime() as u64) << 30 | metadata.ctime_nsec() as u64)
+}

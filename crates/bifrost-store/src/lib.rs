@@ -34,6 +34,7 @@ use bifrost_protocol::store::WriteSequence;
 use bifrost_record::CommunityId;
 
 pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};
+pub use directory::read_disk_marker;
 pub use error::{FlushError, OpenError};
 pub use search::{MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage};
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};

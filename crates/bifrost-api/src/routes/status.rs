@@ -32,6 +32,7 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
                 "transfer_pair_count": peer.get_reputation().get_pair_count(),
                 "sync": {
                     "partner_count": progress.partner_count,
+                    "partners": peer.list_sync_partners(),
                     "fetched_count": progress.fetched_count,
                     "remaining_count": progress.remaining_count,
                 },

@@ -1,7 +1,7 @@
 //! Fetches one video or one old version on demand.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{Edit, EditId, Validity, VerifiedEdit, VideoKey, decode};
 
@@ -21,6 +21,9 @@ const MAX_VERSION_SOURCE_COUNT: usize = 12;
 pub(super) struct Lookups {
     count: usize,
     repairing_keys: BTreeSet<VideoKey>,
+    /// The number of unanswered requests and the callback of each lookup of an old version.
+    versions: BTreeMap<u64, (usize, Callback<Option<VerifiedEdit>>)>,
+    next_version_number: u64,
 }
 
 pub(super) type Callback<T> = Box<dyn FnOnce(&mut Peer, T) + Send>;
@@ -38,7 +41,7 @@ impl Peer {
         let mut sources = self.list_lookup_sources();
         sources.retain(|link| self.rank_partner(*link) == (true, true));
         sources.truncate(REQUIRED_PARTNER_COUNT);
-        let has_enough = sources.len() == REQUIRED_PARTNER_COUNT
+        let has_enough = (sources.len() == REQUIRED_PARTNER_COUNT && !self.sync.is_disk_replaced)
             || (!sources.is_empty() && self.is_grace_period_over());
         if !has_enough || self.sync.lookups.count >= MAX_LOOKUP_COUNT {
             return finish(self, false);
@@ -73,7 +76,6 @@ impl Peer {
         if self.sync.lookups.count >= MAX_LOOKUP_COUNT {
             return finish(self, None);
         }
-        self.sync.lookups.count += 1;
         let mut sources = self.list_lookup_sources();
         sources.sort_by_key(|link| {
             !self.links[link]
@@ -81,12 +83,26 @@ impl Peer {
                 .is_some_and(|status| status.is_archive)
         });
         sources.truncate(MAX_VERSION_SOURCE_COUNT);
-        sources.reverse();
-        let finish = move |peer: &mut Self, edit| {
+        let finish = Box::new(move |peer: &mut Self, edit| {
             peer.sync.lookups.count -= 1;
             finish(peer, edit);
-        };
-        self.find_version(id, sources, Box::new(finish));
+        });
+        let lookups = &mut self.sync.lookups;
+        lookups.count += 1;
+        if sources.is_empty() {
+            return self.ask_archives(id, finish);
+        }
+        let number = lookups.next_version_number;
+        lookups.next_version_number += 1;
+        lookups.versions.insert(number, (sources.len(), finish));
+        // In parallel, so that the timeouts of silent neighbors do not add up.
+        for link in sources {
+            self.send_sync_request(link, Request::Version(id), move |peer, response| {
+                let edit = response.map(|payload| Ok(decode(&payload)?));
+                let edit = peer.verify_lookup(link, edit, |edit| edit.id() == id);
+                peer.handle_version_answer(number, id, edit.flatten());
+            });
+        }
     }
 
     /// Replaces the winner of `key`, which failed its checksum, with the neighbors' copy.
@@ -141,23 +157,15 @@ impl Peer {
         });
     }
 
-    /// Asks `sources` from the last to the first, until one has the edit `id`.
-    fn find_version(
-        &mut self,
-        id: EditId,
-        mut sources: Vec<LinkId>,
-        finish: Callback<Option<VerifiedEdit>>,
-    ) {
-        let Some(link) = sources.pop() else {
-            return self.ask_archives(id, finish);
-        };
-        self.send_sync_request(link, Request::Version(id), move |peer, response| {
-            let edit = response.map(|payload| Ok(decode(&payload)?));
-            match peer.verify_lookup(link, edit, |edit| edit.id() == id) {
-                Some(Some(edit)) => finish(peer, Some(edit)),
-                _ => peer.find_version(id, sources, finish),
-            }
-        });
+    /// Ends the lookup `number` at the first answer that has the edit `id`, or after the last.
+    fn handle_version_answer(&mut self, number: u64, id: EditId, edit: Option<VerifiedEdit>) {
+        let versions = &mut self.sync.lookups.versions;
+        match versions.remove(&number) {
+            Some((_, finish)) if edit.is_some() => finish(self, edit),
+            Some((1, finish)) => self.ask_archives(id, finish),
+            Some((open_count, finish)) => drop(versions.insert(number, (open_count - 1, finish))),
+            None => {}
+        }
     }
 
     /// Gives the neighbor's answer, or `None` if it gave none or was banned for a false one.

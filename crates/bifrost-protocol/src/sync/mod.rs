@@ -7,6 +7,7 @@
 mod archive;
 mod changes;
 mod descent;
+mod disk_marker;
 mod fetch;
 mod load;
 mod lookup;
@@ -47,6 +48,8 @@ pub struct SyncConfig {
     pub use_deltas: bool,
     /// Limit on the neighbors from which one catch-up fetches edits in parallel.
     pub max_source_count: usize,
+    /// A value that differs between a store and its copies; the runtime sets it.
+    pub disk_marker: Option<u64>,
 }
 
 impl Default for SyncConfig {
@@ -55,6 +58,7 @@ impl Default for SyncConfig {
             use_change_stream: true,
             use_deltas: true,
             max_source_count: 8,
+            disk_marker: None,
         }
     }
 }
@@ -88,6 +92,10 @@ pub(crate) struct SyncState {
     /// The position for the advertisement that is about to be sent.
     advertisement: Option<Option<u64>>,
     readiness: readiness::Readiness,
+    /// Whether the store is known to be new or a copy, until the peer is ready.
+    is_disk_replaced: bool,
+    /// When a peer with such a store first had enough partners.
+    survey_started_at: Option<Instant>,
     serving: serve::ServeQueue,
     lookups: lookup::Lookups,
     archives: archive::ArchiveLookups,
@@ -108,6 +116,7 @@ struct SyncLink {
 impl Peer {
     pub(crate) fn start_sync(&mut self) -> Result<(), StoreError> {
         self.load_checkpoint();
+        self.check_disk_marker();
         self.sync.readiness.resume_search(self.now);
         self.update_readiness();
         Ok(())

@@ -51,8 +51,8 @@ pub(super) struct Readiness {
     phase: Phase,
     /// The neighbors of completed pulls, and whether each was ready.
     partners: BTreeMap<PeerId, bool>,
-    /// The length of `partners` when the peer became ready.
-    final_partner_count: usize,
+    /// The keys of `partners` when the peer became ready.
+    final_partners: Vec<PeerId>,
     /// When the search for neighbors began or last had to resume.
     searching_since: Instant,
     all_addresses_tried_at: Option<Instant>,
@@ -115,13 +115,20 @@ impl Peer {
             absent_count.max(pull.get_queued_count() as u64)
         });
         let readiness = &self.sync.readiness;
-        let partner_count = readiness.partners.len() + readiness.final_partner_count;
+        let partner_count = readiness.partners.len() + readiness.final_partners.len();
         SyncProgress {
             is_ready: self.is_ready(),
             partner_count: partner_count.min(REQUIRED_PARTNER_COUNT),
             fetched_count: self.sync.fetched_count,
             remaining_count: remaining_counts.max().unwrap_or(0),
         }
+    }
+
+    /// Lists the neighbors that this peer reconciled with while it was `syncing`.
+    pub fn list_sync_partners(&self) -> Vec<PeerId> {
+        let readiness = &self.sync.readiness;
+        let partners = readiness.partners.keys().chain(&readiness.final_partners);
+        partners.copied().collect()
     }
 
     pub(super) fn is_grace_period_over(&self) -> bool {
@@ -153,7 +160,9 @@ impl Peer {
             return;
         }
         self.update_grace_period();
-        if self.has_known_peers() && !self.has_reconciled_enough() {
+        if self.has_known_peers()
+            && (!self.has_reconciled_enough() || self.is_surveying_neighbors())
+        {
             return self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
         }
         self.sync.readiness.phase = Phase::Flushing;
@@ -168,10 +177,11 @@ impl Peer {
     fn enter_ready_state(&mut self) {
         self.sync.readiness.phase = Phase::Ready;
         let partners = std::mem::take(&mut self.sync.readiness.partners);
-        self.sync.readiness.final_partner_count = partners.len();
+        self.sync.readiness.final_partners = partners.keys().copied().collect();
         if partners.values().any(|was_ready| *was_ready) {
             self.set_checkpoint(self.now);
         }
+        self.confirm_disk_marker();
         self.on_ready();
         self.set_anti_entropy_timer();
         self.schedule_pulls();

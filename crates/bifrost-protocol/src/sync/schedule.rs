@@ -208,6 +208,7 @@ impl Peer {
         let is_eligible = |link: LinkId| match self.rank_partner(link) {
             (is_partner_ready, _) if self.is_ready() => is_partner_ready,
             (true, true) => true,
+            (true, false) if self.sync.survey_started_at.is_some() => true,
             _ => self.is_grace_period_over(),
         };
         let get_candidate = |(link, state): (&LinkId, &SyncLink)| {

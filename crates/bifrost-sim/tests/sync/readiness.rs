@@ -101,3 +101,29 @@ fn three_stale_members_do_not_confirm_a_peer_that_has_reached_a_current_one() {
         assert_current_when_ready(&mut simulation, 4, seconds(60), &edits);
     }
 }
+
+#[test]
+fn peer_with_a_detected_disk_loss_finds_its_only_current_neighbor() {
+    for seed in 0..12 {
+        let mut simulation = start_community(Blueprint::with_members(seed, 9).with_catalog(100));
+        simulation.configure(8, |config, _| config.sync.disk_marker = Some(1));
+        simulation.stop(8);
+        simulation.start(8);
+        simulation.run_for(seconds(10));
+        // Even seeds wipe the disk, and odd ones restore a copy of it.
+        if seed % 2 == 0 {
+            simulation.wipe(8);
+        } else {
+            simulation.stop(8);
+            simulation.configure(8, |config, _| config.sync.disk_marker = Some(2));
+        }
+        simulation.set_filter(|envelope, message| {
+            !matches!(message, Message::Sync(_))
+                || [envelope.source, envelope.destination].contains(&8)
+        });
+        let edits = sign_successors(&simulation, 0, 0, 0..2);
+        write_winners(&simulation, seed as usize % 8, &edits);
+        simulation.start(8);
+        assert_current_when_ready(&mut simulation, 8, seconds(10), &edits);
+    }
+}
