@@ -300,7 +300,7 @@ impl ApiClient {
         }))
     }
 
-    fn build_untimed_request(&self, method: Method, path: &str) -> RequestBuilder {
+    pub(crate) fn build_untimed_request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http
             .request(method, format!("{}{path}", self.endpoint.url))
             .bearer_auth(&self.endpoint.token)

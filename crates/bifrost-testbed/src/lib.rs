@@ -4,10 +4,12 @@
 //!   faults. Integration tests use it directly.
 //! - [`replay`] runs a trace on a cluster and records a [`history`].
 //! - [`check`] tests a history against the five promises, and [`report`] measures it.
+//! - [`audit`] tests them again, with moderation, on a workload and with checks of its own.
 //!
 //! Everything goes through the binary's command line and HTTP API. No code of the implementation
 //! is linked, so an ordering or validation bug there cannot hide itself here.
 
+pub mod audit;
 pub mod check;
 pub mod client;
 pub mod cluster;

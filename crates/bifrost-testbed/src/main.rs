@@ -9,13 +9,14 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use bifrost_testbed::audit::{AuditOptions, Plan, run_audit};
 use bifrost_testbed::cluster::ClusterOptions;
 use bifrost_testbed::history::History;
 use bifrost_testbed::replay::shard::{ShardOptions, prepare_plan, replay_shard};
 use bifrost_testbed::replay::{ReplayOptions, replay_trace};
 use bifrost_testbed::report::build_report;
 use bifrost_trace::workload::{Workload, WorkloadOptions};
-use bifrost_trace::{Trace, read_trace_file};
+use bifrost_trace::{Trace, read_trace_file, write_trace};
 use clap::{Args, Parser};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -44,6 +45,16 @@ enum Command {
     Check {
         #[arg(required = true)]
         histories: Vec<PathBuf>,
+    },
+    /// Run edits, moderation and faults on real processes, check them, and print one JSON object
+    Audit {
+        #[command(flatten)]
+        options: AuditOptions,
+        /// Run nothing; write the faults, transfers and plain edits to this file, for `replay`
+        #[arg(long)]
+        write_trace: Option<PathBuf>,
+        #[command(flatten)]
+        cluster: ClusterArguments,
     },
     /// Create the identities and the plan for a replay on several machines
     Prepare {
@@ -141,6 +152,23 @@ async fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Replay(arguments) => run_until_signal(run_replay(arguments)).await,
         Command::Check { histories } => print_report(&History::read_files(&histories)?),
+        Command::Audit {
+            options,
+            write_trace: Some(path),
+            ..
+        } => {
+            let file =
+                File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+            write_trace(BufWriter::new(file), &Plan::generate(&options)?.trace)?;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Audit {
+            options, cluster, ..
+        } => {
+            let report = run_until_signal(run_audit(cluster.build_options()?, &options)).await?;
+            println!("{}", serde_json::to_string(&report)?);
+            Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
+        }
         Command::Prepare {
             trace,
             hosts,

@@ -1,0 +1,449 @@
+//! Checks an audit's log against the promises. `docs/promises.md` lists the rules.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use serde::Serialize;
+
+use super::log::{Entry, Fact, Version};
+use super::plan::{Plan, REMOVED_MODERATOR, VANDAL};
+
+const REQUIRED_CUSTODIAN_COUNT: usize = 3;
+/// The default guest allowance.
+const ALLOWANCE_BURST: u64 = 300;
+const ALLOWANCE_PER_MINUTE: u64 = 120;
+
+/// The result of an audit.
+#[derive(Debug, Default, Serialize)]
+pub struct AuditReport {
+    /// The details of each violation, by rule.
+    pub violations: BTreeMap<&'static str, Vec<String>>,
+    /// How many observations each check covered.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// After the last edit, after all peers returned, and after the final rollback.
+    pub convergence_ms: Vec<u128>,
+}
+
+/// When each peer started and lost its disk, and all that it showed.
+#[derive(Default)]
+struct Timelines<'a> {
+    starts: HashMap<usize, Vec<u64>>,
+    disk_losses: HashMap<usize, Vec<u64>>,
+    /// By peer and video, in the order of arrival.
+    winners: BTreeMap<(usize, &'a str), Vec<(&'a Entry, &'a Version)>>,
+}
+
+impl AuditReport {
+    fn add_count(&mut self, name: &'static str) {
+        *self.counts.entry(name).or_default() += 1;
+    }
+
+    fn add_violation(&mut self, rule: &'static str, entry: &Entry, detail: String) {
+        let (peer, t_ms) = (entry.peer, entry.received_us / 1000);
+        let details = self.violations.entry(rule).or_default();
+        details.push(format!("peer {peer} at {t_ms} ms: {detail}"));
+    }
+}
+
+impl<'a> Timelines<'a> {
+    fn build(entries: &'a [Entry]) -> Self {
+        let mut timelines = Self::default();
+        for entry in entries {
+            let version = match &entry.fact {
+                Fact::Shown { version, .. } => version,
+                Fact::Status {
+                    version,
+                    visibility,
+                    ..
+                } if visibility == "shown" => version,
+                Fact::Start => {
+                    timelines
+                        .starts
+                        .entry(entry.peer)
+                        .or_default()
+                        .push(entry.sent_us);
+                    continue;
+                }
+                Fact::DiskLoss => {
+                    timelines
+                        .disk_losses
+                        .entry(entry.peer)
+                        .or_default()
+                        .push(entry.sent_us);
+                    continue;
+                }
+                _ => continue,
+            };
+            let winners = timelines.winners.entry((entry.peer, &version.video));
+            winners.or_default().push((entry, version));
+        }
+        timelines
+    }
+
+    /// Returns when the process that ran at `t_us` had started.
+    fn get_start_us(&self, peer: usize, t_us: u64) -> u64 {
+        find_latest_time(self.starts.get(&peer), t_us)
+    }
+
+    /// Returns since when `peer` has had the disk that it had at `t_us`.
+    fn get_disk_us(&self, peer: usize, t_us: u64) -> u64 {
+        find_latest_time(self.disk_losses.get(&peer), t_us)
+    }
+
+    fn has_kept_disk(&self, peer: usize, since_us: u64) -> bool {
+        self.get_disk_us(peer, u64::MAX) <= since_us
+    }
+
+    /// Returns whether `peer` showed `version` or a higher one before `shown_us`, from the disk
+    /// that it still had at `kept_us`.
+    fn is_current(&self, peer: usize, version: &Version, shown_us: u64, kept_us: u64) -> bool {
+        let disk_us = self.get_disk_us(peer, kept_us);
+        let mut winners = self
+            .winners
+            .get(&(peer, &version.video))
+            .into_iter()
+            .flatten();
+        winners.any(|(entry, shown)| {
+            entry.sent_us >= disk_us
+                && entry.received_us < shown_us
+                && shown.version >= version.version
+        })
+    }
+}
+
+fn find_latest_time(times: Option<&Vec<u64>>, t_us: u64) -> u64 {
+    let earlier_times = times.into_iter().flatten().filter(|&&time| time <= t_us);
+    earlier_times.max().copied().unwrap_or(0)
+}
+
+/// Lists the peer, submission time and id of each edit that must still become saved.
+pub(super) fn list_queued_edits(entries: &[Entry], plan: &Plan) -> Vec<(usize, u64, String)> {
+    let mut edits = BTreeMap::new();
+    for entry in entries {
+        let is_honest =
+            plan.trace.header.peers[entry.peer].role.is_honest() && entry.peer != VANDAL;
+        match &entry.fact {
+            Fact::Status {
+                version,
+                is_saved: true,
+                ..
+            } => drop(edits.remove(&version.edit_id)),
+            Fact::Status { version, .. } if is_honest => {
+                edits.insert(&version.edit_id, entry);
+            }
+            _ => {}
+        }
+    }
+    let timelines = Timelines::build(entries);
+    (edits.into_iter())
+        .filter(|(_, entry)| timelines.has_kept_disk(entry.peer, entry.sent_us))
+        .map(|(id, entry)| (entry.peer, entry.sent_us, id.clone()))
+        .collect()
+}
+
+/// Lists the id and video of each edit that `peer` wrote or acknowledged.
+pub(super) fn list_held_edits(entries: &[Entry], peer: usize) -> BTreeSet<(String, String)> {
+    let edits = entries.iter().filter_map(|entry| match &entry.fact {
+        Fact::Status {
+            version,
+            custodians,
+            ..
+        } if entry.peer == peer || custodians.contains(&peer) => {
+            Some((version.edit_id.clone(), version.video.clone()))
+        }
+        _ => None,
+    });
+    edits.collect()
+}
+
+pub(super) fn check_log(entries: &[Entry], plan: &Plan, peer_ids: &[&str]) -> AuditReport {
+    let (mut report, timelines) = (AuditReport::default(), Timelines::build(entries));
+    for entry in entries {
+        match entry.fact {
+            Fact::Violation { rule, ref detail } => {
+                report.add_violation(rule, entry, detail.clone())
+            }
+            Fact::PostedRecord {
+                is_altered: true,
+                status,
+            } => match status {
+                200..300 => {
+                    report.add_violation("altered_record_accepted", entry, status.to_string())
+                }
+                400..500 => report.add_count("altered_records_rejected"),
+                _ => {}
+            },
+            Fact::PostedRecord {
+                status: 200..300, ..
+            } => report.add_count("genuine_records_accepted"),
+            Fact::Start => report.add_count("restarts"),
+            Fact::DiskLoss => report.add_count("disk_losses"),
+            _ => {}
+        }
+    }
+    check_durability(entries, &timelines, &mut report);
+    check_version_order(entries, &timelines, &mut report);
+    check_contents(entries, &mut report);
+    check_ring_credit(entries, plan, &mut report);
+    check_spam(entries, plan, peer_ids, &mut report);
+    report
+}
+
+fn check_durability(entries: &[Entry], timelines: &Timelines, report: &mut AuditReport) {
+    let (mut holdings, mut final_winners) = (HashMap::new(), HashMap::new());
+    for entry in entries {
+        match &entry.fact {
+            Fact::Holding { edit_id, version } => {
+                holdings.insert((entry.peer, edit_id), version);
+            }
+            Fact::FinalWinner { version } => drop(final_winners.insert(&version.video, version)),
+            _ => {}
+        }
+    }
+    for entry in entries {
+        let Fact::Status {
+            version,
+            is_saved,
+            custodians,
+            visibility,
+        } = &entry.fact
+        else {
+            continue;
+        };
+        let id = &version.edit_id;
+        let mut holders: BTreeSet<_> = custodians.iter().copied().chain([entry.peer]).collect();
+        if *is_saved {
+            report.add_count("saved_edits");
+            if holders.len() <= REQUIRED_CUSTODIAN_COUNT {
+                report.add_violation(
+                    "too_few_acknowledgements",
+                    entry,
+                    format!("{id}: {custodians:?}"),
+                );
+            }
+        }
+        holders.retain(|&holder| timelines.has_kept_disk(holder, entry.sent_us));
+        for &holder in &holders {
+            match holdings.get(&(holder, id)) {
+                Some(Some(_)) => report.add_count("copies_found"),
+                Some(None) => {
+                    report.add_violation("copy_lost", entry, format!("{id} at peer {holder}"))
+                }
+                None => {}
+            }
+        }
+        // A block or a removal withdraws the authority of versions that no surviving disk shows.
+        let is_withdrawn = [VANDAL, REMOVED_MODERATOR].contains(&entry.peer);
+        if let Some(winner) = final_winners.get(&version.video)
+            && (*is_saved && visibility == "shown" && !is_withdrawn && !holders.is_empty())
+        {
+            report.add_count("saved_winners");
+            if winner.version < version.version {
+                report.add_violation(
+                    "saved_edit_lost",
+                    entry,
+                    format!("{version:?}, held by {holders:?}"),
+                );
+            }
+        }
+    }
+}
+
+fn check_version_order(entries: &[Entry], timelines: &Timelines, report: &mut AuditReport) {
+    let is_event = |entry: &Entry| matches!(entry.fact, Fact::Shown { is_event: true, .. });
+    let readiness_by_start: HashMap<_, _> = (entries.iter().rev())
+        .filter(|entry| matches!(entry.fact, Fact::Ready { .. }))
+        .map(|entry| {
+            (
+                (
+                    entry.peer,
+                    timelines.get_start_us(entry.peer, entry.sent_us),
+                ),
+                entry,
+            )
+        })
+        .collect();
+    let mut counted_regressions = HashSet::new();
+    for (&(peer, video), winners) in &timelines.winners {
+        for (index, &(entry, version)) in winners.iter().enumerate() {
+            report.add_count("versions_shown");
+            let start_us = timelines.get_start_us(peer, entry.sent_us);
+            let disk_us = timelines.get_disk_us(peer, entry.sent_us);
+            // An event may be older than a concurrent read, but not than an earlier event.
+            let higher_winners = winners[..index].iter().filter(|(earlier, shown)| {
+                shown.version > version.version
+                    && (earlier.received_us < entry.sent_us
+                        || is_event(earlier) && is_event(entry) && earlier.sent_us <= entry.sent_us)
+            });
+            for &(earlier, shown) in higher_winners {
+                let detail = || {
+                    format!(
+                        "{version:?} after {shown:?} at {} ms",
+                        earlier.received_us / 1000
+                    )
+                };
+                if earlier.sent_us >= disk_us {
+                    report.add_violation("version_decreased", entry, detail());
+                    break;
+                }
+                let is_any_current = |peers: &[usize], ready_us| {
+                    (peers.iter())
+                        .any(|&other| timelines.is_current(other, shown, start_us, ready_us))
+                };
+                let readiness = readiness_by_start.get(&(peer, start_us));
+                let cause = match readiness.map(|ready| (&ready.fact, ready.received_us)) {
+                    Some((
+                        Fact::Ready {
+                            partners,
+                            neighbors,
+                        },
+                        ready_us,
+                    )) if ready_us <= entry.received_us => {
+                        if is_any_current(partners, ready_us) {
+                            report.add_violation(
+                                "version_decreased_despite_current_partner",
+                                entry,
+                                detail(),
+                            );
+                            break;
+                        } else if is_any_current(neighbors, ready_us) {
+                            "regressions_after_disk_loss_with_current_neighbor"
+                        } else {
+                            "regressions_after_disk_loss_without_current_neighbor"
+                        }
+                    }
+                    _ => "regressions_after_disk_loss_before_partners_are_known",
+                };
+                if counted_regressions.insert((peer, video, disk_us, cause)) {
+                    report.add_count(cause);
+                }
+            }
+        }
+    }
+}
+
+/// Text is as submitted, an edit never changes, and nothing builds on a protected fix.
+fn check_contents(entries: &[Entry], report: &mut AuditReport) {
+    let mut submitted_fields = HashSet::new();
+    let mut versions_by_id = HashMap::<&str, Version>::new();
+    let mut protected_ids = HashSet::new();
+    for entry in entries {
+        let version = match &entry.fact {
+            Fact::Submit { video, fields } => {
+                submitted_fields.extend(fields.iter().enumerate().map(|field| (video, field)));
+                continue;
+            }
+            Fact::Shown { version, .. }
+            | Fact::Status { version, .. }
+            | Fact::Holding {
+                version: Some(version),
+                ..
+            } if !version.author.is_empty() => version,
+            _ => continue,
+        };
+        report.add_count("contents_compared");
+        let mut fields = version.fields.iter().enumerate();
+        if fields
+            .any(|field| field.1.is_some() && !submitted_fields.contains(&(&version.video, field)))
+        {
+            report.add_violation("unsubmitted_text_shown", entry, format!("{version:?}"));
+        }
+        let known = versions_by_id
+            .entry(&version.edit_id)
+            .or_insert_with(|| version.clone());
+        let mut is_equal = (
+            &known.video,
+            &known.version,
+            &known.author,
+            known.is_deleted,
+        ) == (
+            &version.video,
+            &version.version,
+            &version.author,
+            version.is_deleted,
+        );
+        for (known_hash, hash) in known.fields.iter_mut().zip(version.fields) {
+            is_equal &= hash.is_none_or(|hash| *known_hash.get_or_insert(hash) == hash);
+        }
+        if !is_equal {
+            report.add_violation("edit_changed", entry, format!("{version:?} was {known:?}"));
+        }
+        if matches!(entry.fact, Fact::Shown { .. }) {
+            if version.is_protected && protected_ids.insert(&*version.edit_id) {
+                report.add_count("protected_fixes");
+            }
+            // A version string contains the id of the fix that it builds on.
+            if version
+                .version
+                .split('-')
+                .any(|id| id != version.edit_id && protected_ids.contains(id))
+            {
+                report.add_violation("fix_displaced", entry, format!("{version:?}"));
+            }
+        }
+    }
+}
+
+fn check_ring_credit(entries: &[Entry], plan: &Plan, report: &mut AuditReport) {
+    let is_honest = |peer: usize| plan.trace.header.peers[peer].role.is_honest();
+    let mut bytes_from_ring = HashMap::<usize, u64>::new();
+    let mut uploaders = HashMap::<usize, BTreeSet<usize>>::new();
+    for entry in entries.iter().filter(|entry| is_honest(entry.peer)) {
+        let receivers = uploaders.entry(entry.peer).or_insert([entry.peer].into());
+        match entry.fact {
+            Fact::Transfer { partner, .. } if is_honest(partner) => drop(receivers.insert(partner)),
+            Fact::Transfer {
+                downloaded_bytes, ..
+            } => *bytes_from_ring.entry(entry.peer).or_default() += downloaded_bytes,
+            Fact::RingCredit { credit_bytes } => {
+                let bound_bytes = receivers
+                    .iter()
+                    .filter_map(|peer| bytes_from_ring.get(peer))
+                    .sum();
+                report.add_count(if credit_bytes > 0 {
+                    "ring_views_with_credit"
+                } else {
+                    "ring_views_without_credit"
+                });
+                if credit_bytes > bound_bytes {
+                    report.add_violation(
+                        "ring_credit_exceeds_uploads",
+                        entry,
+                        format!("{credit_bytes} > {bound_bytes}"),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Each of a partition's two sides has an allowance of its own, so the limit is twice one.
+fn check_spam(entries: &[Entry], plan: &Plan, peer_ids: &[&str], report: &mut AuditReport) {
+    let ring = plan.list_peers(false);
+    let (mut shown_ids, mut last_entry) = (HashSet::new(), None);
+    for entry in entries {
+        match &entry.fact {
+            Fact::Status { .. } if ring.contains(&entry.peer) => report.add_count("spam_signed"),
+            Fact::Shown { version, .. }
+                if ring.iter().any(|&peer| peer_ids[peer] == version.author)
+                    && shown_ids.insert(&version.edit_id) =>
+            {
+                last_entry = Some(entry);
+            }
+            _ => {}
+        }
+    }
+    let Some(entry) = last_entry else { return };
+    let allowance = ALLOWANCE_BURST + ALLOWANCE_PER_MINUTE * entry.received_us / 60_000_000;
+    let shown_count = shown_ids.len() as u64;
+    report
+        .counts
+        .extend([("spam_shown", shown_count), ("spam_allowance", allowance)]);
+    if shown_count > 2 * allowance {
+        report.add_violation(
+            "allowance_exceeded",
+            entry,
+            format!("{shown_count} > 2 * {allowance}"),
+        );
+    }
+}
