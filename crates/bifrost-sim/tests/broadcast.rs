@@ -151,11 +151,18 @@ fn peers_learn_whether_they_accept_inbound_links_and_keep_a_partial_view() {
             index % 3 == 0,
             "peer {index}"
         );
-        let neighbor_count = simulation.list_neighbors(index).len();
-
+        let neighbors = simulation.get_peer(index).list_neighbors();
+        let dialed_count = neighbors.iter().filter(|link| !link.is_inbound).count();
+        // The link counts in `OverlayConfig` bound the dials. An outbound-only peer gains a few more
+        // links by hole punching; any other peer gets an even share of all dials.
+        let (dialed_counts, max_neighbor_count) = match index % 3 {
+            0 => (14..=24, PEER_COUNT * 6 / 10),
+            _ => (9..=10, 20),
+        };
         assert!(
-            (6..PEER_COUNT * 3 / 4).contains(&neighbor_count),
-            "peer {index} has {neighbor_count} neighbors"
+            dialed_counts.contains(&dialed_count) && neighbors.len() <= max_neighbor_count,
+            "peer {index} has {} neighbors, of which it dialed {dialed_count}",
+            neighbors.len()
         );
     }
 }
