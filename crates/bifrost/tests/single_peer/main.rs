@@ -4,6 +4,7 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod formats;
 mod openapi;
 mod qbittorrent;
 mod reputation;

@@ -1,0 +1,115 @@
+//! Every release opens the files in `tests/formats`, which `create.sh` there wrote.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bifrost_protocol::store::Table;
+use bifrost_record::{AuthorityRecord, Record, Ticket, decode};
+use bifrost_store::StoreOptions;
+use serde_json::Value;
+
+use crate::TestPeer;
+
+fn get_sample_path(name: &str) -> PathBuf {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.1.0");
+    directory.join(name)
+}
+
+fn read_expected_replies() -> Value {
+    serde_json::from_slice(&fs::read(get_sample_path("expected.json")).unwrap()).unwrap()
+}
+
+fn read_ticket_text() -> String {
+    let text = fs::read_to_string(get_sample_path("member.ticket")).unwrap();
+    text.trim().to_owned()
+}
+
+fn copy_data_directory() -> TestPeer {
+    let (peer, source) = (TestPeer::create(), get_sample_path("data"));
+    for entry in walkdir::WalkDir::new(&source) {
+        let path = entry.unwrap().into_path();
+        let destination = peer
+            .get_path("data")
+            .join(path.strip_prefix(&source).unwrap());
+        if path.is_dir() {
+            fs::create_dir_all(destination).unwrap();
+        } else {
+            fs::copy(path, destination).unwrap();
+        }
+    }
+    peer
+}
+
+/// A later release may add members to an object.
+fn assert_contains(actual: &Value, expected: &Value, path: &str) {
+    match (actual, expected) {
+        (Value::Object(_), Value::Object(members)) => {
+            for (name, value) in members {
+                assert_contains(&actual[name], value, &format!("{path} {name}"));
+            }
+        }
+        (Value::Array(actual_items), Value::Array(items)) if actual_items.len() == items.len() => {
+            for (actual_item, item) in actual_items.iter().zip(items) {
+                assert_contains(actual_item, item, path);
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+fn released_data_directory_gives_the_same_replies() {
+    let mut peer = copy_data_directory();
+    peer.start();
+    for (path, expected_reply) in read_expected_replies().as_object().unwrap() {
+        assert_contains(&peer.get_json(path), expected_reply, path);
+    }
+}
+
+#[test]
+fn released_role_records_verify_and_custody_is_kept() {
+    let peer = copy_data_directory();
+    let ticket: Ticket = read_ticket_text().parse().unwrap();
+    let (directory, community) = (peer.get_path("data/store"), ticket.charter.community_id());
+    let store =
+        bifrost_store::open(&directory, community, StoreOptions::default(), |_| {}).unwrap();
+    let list_rows = |table| store.reader.list_metadata(table, &[], usize::MAX).unwrap();
+    let rows = list_rows(Table::Authority);
+    assert!(rows.len() >= 5, "expected 2 grants, 2 rosters and a block");
+    for (key, value) in rows {
+        let record = decode::<AuthorityRecord>(&value).unwrap();
+        assert_eq!(record.verify(&community).unwrap().id().0[..], key);
+    }
+    assert!(!list_rows(Table::Custody).is_empty());
+}
+
+#[test]
+fn released_ticket_and_records_verify_and_encode_to_the_same_bytes() {
+    let ticket: Ticket = read_ticket_text().parse().unwrap();
+    assert_eq!(ticket.to_string(), read_ticket_text());
+    assert!(ticket.invite.is_some() && !ticket.addresses.is_empty());
+    let replies = read_expected_replies();
+    for name in [
+        "edit",
+        "endorsed-edit",
+        "fix",
+        "proposal",
+        "second-edit",
+        "deletion",
+    ] {
+        let bytes = fs::read(get_sample_path(&format!("{name}.record"))).unwrap();
+        let record = Record::from_bytes(&bytes).unwrap();
+        assert_eq!(record.to_bytes(), bytes, "{name}");
+        let Record::Edit(edit) = record else {
+            panic!("{name} is not an edit");
+        };
+        let edit = edit.verify(&ticket.charter.community_id()).unwrap();
+        let expected_reply = &replies[format!("/v1/edits/{}?local=true", edit.id())];
+        assert_eq!(
+            expected_reply["version"],
+            edit.version().to_string(),
+            "{name}"
+        );
+        assert_eq!(expected_reply["title"], edit.body.title, "{name}");
+    }
+}
