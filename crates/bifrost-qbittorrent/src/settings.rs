@@ -17,7 +17,8 @@ pub struct QbittorrentSettings {
     /// For qBittorrent 5.2 and later.
     pub api_key: Option<String>,
     /// Whether to ask the hosts in a swarm if they run a peer of this community. Without it, only
-    /// those that happen to be gossip neighbors are identified.
+    /// those that happen to be gossip neighbors are identified. Off by default, because a probe
+    /// reveals this peer's address and community to those hosts, also if qBittorrent uses a VPN.
     pub probe_hosts: bool,
 }
 
@@ -39,7 +40,7 @@ impl Default for QbittorrentSettings {
             username: "admin".to_owned(),
             password: None,
             api_key: None,
-            probe_hosts: true,
+            probe_hosts: false,
         }
     }
 }

@@ -180,7 +180,7 @@ WebUI\Password_PBKDF2="{PASSWORD_HASH}"
     /// Starts `peer` with this client's address as its own, and an adapter that polls this client.
     fn start_peer(&self, peer: &mut TestPeer, password: &str, expected_state: &str) {
         let config = format!(
-            "[qbittorrent]\nurl = \"{}\"\npassword = \"{password}\"\n",
+            "[qbittorrent]\nurl = \"{}\"\npassword = \"{password}\"\nprobe_hosts = true\n",
             self.url
         );
         std::fs::write(peer.get_path("data/config.toml"), config).unwrap();
