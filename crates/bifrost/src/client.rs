@@ -2,10 +2,11 @@
 
 use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use bifrost_api::{ENDPOINT_FILE_NAME, Endpoint};
+use bifrost_node::TICKET_FILE_NAME;
 use serde_json::{Value, json};
 use ureq::http::Request;
 use ureq::{Agent, AsSendBody, Body};
@@ -13,6 +14,20 @@ use ureq::{Agent, AsSendBody, Body};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a reply may take to start, unless a call sets its own limit.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a command that directly follows `bifrost run &` waits for the API to listen.
+const START_TIMEOUT: Duration = Duration::from_secs(2);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Waits up to `START_TIMEOUT` for the endpoint file, if `data_directory` is initialized.
+pub fn wait_for_endpoint(data_directory: &Path) {
+    let deadline = Instant::now() + START_TIMEOUT;
+    while !data_directory.join(ENDPOINT_FILE_NAME).exists()
+        && data_directory.join(TICKET_FILE_NAME).exists()
+        && Instant::now() < deadline
+    {
+        std::thread::sleep(START_POLL_INTERVAL);
+    }
+}
 
 /// Why a call gave no result.
 #[derive(Debug, thiserror::Error)]

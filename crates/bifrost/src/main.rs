@@ -49,9 +49,11 @@ impl Context {
             .context("there is no home directory; pass --data-dir")
     }
 
-    /// Returns a client of the peer that runs in the data directory.
+    /// Returns a client of the peer that runs in the data directory, or is starting there.
     fn connect(&self) -> anyhow::Result<Client> {
-        Client::from_data_directory(&self.get_data_directory()?)
+        let directory = self.get_data_directory()?;
+        client::wait_for_endpoint(&directory);
+        Client::from_data_directory(&directory)
     }
 }
 

@@ -30,12 +30,15 @@ pub struct Import {
 /// Write all descriptions as JSON Lines or CSV
 #[derive(clap::Args)]
 pub struct Export {
-    /// The file to create or replace, or `-` for standard output
+    /// The file to create, or `-` for standard output
     #[arg(default_value = "-")]
     file: PathBuf,
     /// The format [default: csv for *.csv, otherwise jsonl]
     #[arg(long, value_parser = ["jsonl", "csv"])]
     format: Option<String>,
+    /// Replace the file if it exists
+    #[arg(long = "force")]
+    is_forced: bool,
     /// Read the local copy even while the peer is syncing; it may be outdated
     #[arg(long = "local")]
     is_local: bool,
@@ -73,6 +76,10 @@ impl Import {
 
 impl Export {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        if !self.is_forced && self.file != Path::new("-") && self.file.is_file() {
+            let message = format!("{} exists; pass --force to replace it", self.file.display());
+            return Err(Failure::Conflict.with_message(message));
+        }
         let format = select_format(self.format, &self.file, &["csv"]);
         let path = format!("/v1/export?format={format}&local={}", self.is_local);
         let mut rows = BufReader::new(context.connect()?.send("GET", &path, ())?.into_reader());

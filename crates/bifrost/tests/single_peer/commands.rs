@@ -112,6 +112,12 @@ fn importing_a_file_or_an_export_again_adds_nothing() {
     );
     for name in ["all.csv", "all.jsonl"] {
         assert!(peer.run_command(&["export", name]).status.success());
+        peer.assert_command_fails(&["export", name], 5, "--force");
+        assert!(
+            peer.run_command(&["export", name, "--force"])
+                .status
+                .success()
+        );
         assert_eq!(
             list_counts(&peer.run_json(&["import", name])),
             json!([0, 0, 13, 0])
