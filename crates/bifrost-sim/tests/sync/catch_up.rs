@@ -106,6 +106,19 @@ fn old_version_is_fetched_from_the_one_neighbor_that_has_it() {
 }
 
 #[test]
+fn lookup_of_an_unknown_version_takes_one_timeout_when_all_neighbors_withhold_responses() {
+    let mut simulation = start_community(Blueprint::with_members(6, 12));
+    let id = sign_successors(&simulation, 1, 1, 0..1)[0].id();
+    simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
+    let (sender, receiver) = mpsc::channel();
+    simulation.call(5, |peer| {
+        peer.fetch_version(id, move |_, edit| sender.send(edit).unwrap());
+    });
+    simulation.run_for(seconds(13));
+    assert_eq!(receiver.try_recv(), Ok(None));
+}
+
+#[test]
 fn old_version_is_fetched_from_an_archive_that_is_no_neighbor() {
     let mut simulation = start_community(Blueprint::with_members(7, 80));
     let old_edits = sign_successors(&simulation, 1, 1, 0..1);

@@ -7,6 +7,8 @@ mod checks;
 mod clients;
 mod log;
 mod plan;
+#[cfg(test)]
+mod tests;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
