@@ -19,7 +19,9 @@ A fourth neighbor that differs is awaited only if its pull happens to be running
 | The same, with an empty store or a changed inode change time of `store/format` | Chosen. Copying a file always changes that time; a false alarm, such as after `chown`, costs at most 3 s |
 
 Seed 102 with 32 processes and 32 disk losses a run, on a loaded machine, as regressions with a current
-neighbor: OLD before, and NEW after. The schedule is seeded and the timing is not, so these are few samples.
+neighbor: 22, 4 and 0 before; 0 and 0 after. The schedule is seeded and the timing is not, so these are few
+samples. Seed 106 (40 processes, 6 minutes, 212 disk losses) afterwards had 5 regressions, none with a
+current neighbor.
 
 A restored block device keeps the time, and gets the ordinary rule. A peer that restarts inside a
 partition without the version still goes back; the alternative is to show nothing until the heal.
