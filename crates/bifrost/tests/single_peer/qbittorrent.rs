@@ -248,8 +248,9 @@ fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
         ["torrents/stop", "torrents/start"]
     };
     leecher.post_form(stop_path, "hashes=all");
+    // A seeder that still has the old connection refuses the new one, and the retry takes 60 s.
     wait_until("the disconnection", || {
-        leecher.get_torrent()["num_seeds"] == 0
+        leecher.get_torrent()["num_seeds"] == 0 && seeder.get_torrent()["num_leechs"] == 0
     });
     leecher.post_form(start_path, "hashes=all");
     wait_until("the end of the download", || {
