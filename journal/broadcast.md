@@ -58,6 +58,26 @@ Each change by itself:
 
 The link counts, which moved the p99 from 93 to 83 ms, are in `overlay.md`.
 
+## On real processes
+
+The simulator said 83 ms. 1,000 real processes on 32 machines gave 101 ms, and 112 ms with every peer reachable. A
+histogram of the delays to the farthest site showed why. Its peaks were 8 ms late (4 ms for the API, the commit and the
+event stream, and 1.3 ms per hop), which put the fourth peak at 98 ms, and that peak held 16% of the site instead of 8%.
+
+| Change, one run each on the same trace | Two thirds outbound-only | All reachable |
+|---|---|---|
+| Before | 100.9 ms | 111.6 ms |
+| `target_copy_count` 5 instead of 3, with load weighted by each stripe's traffic | 94.7 ms | not run |
+| Also: a region without a root takes a stripe, and a third of a root's random links are among the farthest | see `docs/benchmarks.md` | 96.3 ms |
+
+- **Balance costs latency.** Weighting by traffic alone improved the busiest 1% from 5.8 to 5.1 times the mean in the
+  simulator, but it did so with detours of one hop, and the p99 sits at the edge of exactly that class. The p99 matters
+  more, so the busiest 1% now send about 7 times the mean, against a goal of 4. Only a quarter of the peers are reachable
+  members, so 4 is their *average* unless outbound-only peers forward much more. Hole-punched links between outbound-only
+  peers would allow that. They were not tried.
+- **The simulator starts all sites at once, and real machines do not.** The first members took all 64 stripes, and a
+  root's successor is its neighbor, so a late site never got one: its edits took 20 ms longer. Time zones would do the same.
+
 ## Failures
 
 1. **Load balancing oscillated.** A busy relay raised its cost, all children left at once, and the next
