@@ -142,6 +142,10 @@ pub enum Record {
         request: usize,
         edit_id: String,
     },
+    /// The rollback of a leaked invite ended; without an `error`, all peers converged on honest text.
+    Rollback {
+        error: Option<String>,
+    },
     /// A `shown` event.
     Shown {
         peer: usize,

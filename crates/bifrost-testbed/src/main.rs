@@ -110,6 +110,9 @@ struct ReplayArguments {
     /// Program and arguments, separated by spaces, that run the sybil identities
     #[arg(long)]
     hostile_command: Option<String>,
+    /// Give that program a member invite, and roll the invite back after the audit
+    #[arg(long, requires = "hostile_command", conflicts_with = "shard")]
+    leak_member_invite: bool,
     /// Run only shard INDEX/COUNT of a plan; the same command continues an interrupted run
     #[arg(long, value_parser = parse_shard, requires_all = ["start_at", "work_directory"])]
     shard: Option<(usize, usize)>,
@@ -205,6 +208,7 @@ async fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
         history_path: arguments.history,
         warm_up: Duration::from_secs(arguments.warm_up_s),
         settle_timeout: settle_s.map_or(defaults.settle_timeout, Duration::from_secs),
+        leaks_member_invite: arguments.leak_member_invite,
         hostile_command: arguments
             .hostile_command
             .unwrap_or_default()

@@ -58,6 +58,10 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                 "crash",
                 format!("peer {peer}: {reason}"),
             ),
+            Record::Rollback { error: Some(error) } => {
+                add_violation(Promise::Integrity, "rollback_failed", error.clone())
+            }
+            Record::Rollback { error: None } => verdict.count_check("rollbacks"),
             Record::Version { id, .. } => {
                 let first_id = versions_by_edit_id.entry(&id.edit_id).or_insert(id);
                 if *first_id != id {
@@ -87,7 +91,13 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                 let Some(id) = index.get_version(result.key) else {
                     continue;
                 };
-                let (edit_id, content) = (id.edit_id.as_str(), (result.fingerprint, result.author));
+                let edit_id = id.edit_id.as_str();
+                // A sybil that has rotated its key signs with one that the history does not list.
+                let author = result.author.or_else(|| {
+                    let (_, author) = contents_by_edit_id.get(edit_id)?;
+                    author.filter(|&author| !index.history.is_honest(author))
+                });
+                let content = (result.fingerprint, author);
                 // A power loss can take the last submissions from a history.
                 let is_verifiable = index.history.restart_count == 0
                     && result

@@ -447,7 +447,8 @@ impl Cluster {
         Ok(())
     }
 
-    async fn run_subcommand(
+    /// Runs `bifrost SUBCOMMAND` on the data directory of `peer`; fails unless its status is 0.
+    pub async fn run_subcommand(
         &self,
         peer: usize,
         subcommand: &str,

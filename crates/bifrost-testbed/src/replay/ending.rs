@@ -43,6 +43,7 @@ impl Replay {
         self.refresh_unsaved_edits().await;
         self.audit_holdings(is_restart).await;
         self.run_final_probes().await;
+        self.roll_back_leaked_invite().await;
         self.cluster
             .list_managed_peers()
             .into_iter()

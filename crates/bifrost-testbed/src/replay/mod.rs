@@ -47,6 +47,8 @@ pub struct ReplayOptions {
     pub settle_timeout: Duration,
     /// The program and arguments that run the sybil identities; if empty, they are ordinary guests.
     pub hostile_command: Vec<String>,
+    /// Whether that program gets a member invite, which peer 0 rolls back after the audit.
+    pub leaks_member_invite: bool,
 }
 
 impl ReplayOptions {
@@ -58,6 +60,7 @@ impl ReplayOptions {
             warm_up: Duration::from_secs(20),
             settle_timeout: Duration::from_secs(600),
             hostile_command: Vec::new(),
+            leaks_member_invite: false,
         }
     }
 
@@ -128,6 +131,7 @@ struct Replay {
     /// Increments of the `/metrics` counters that are not yet in the history.
     counter_increments: Mutex<BTreeMap<String, f64>>,
     hostile_input: OnceLock<mpsc::UnboundedSender<String>>,
+    leaked_invite_id: OnceLock<String>,
     /// `None` once the replay is over.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -164,6 +168,7 @@ impl Replay {
             submissions: Mutex::default(),
             counter_increments: Mutex::default(),
             hostile_input: OnceLock::new(),
+            leaked_invite_id: OnceLock::new(),
             tasks: Mutex::new(Some(JoinSet::new())),
         })
     }
