@@ -5,6 +5,7 @@
 //! collects on its way form a source route. Intermediate peers keep no state but rate limits.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bifrost_record::{Payload, PeerId, RecordKind, Signed, encode};
@@ -16,6 +17,7 @@ use crate::admission::EndorsementMessage;
 use crate::authority::InviteMessage;
 use crate::message::Violation;
 use crate::moderation::ModerationMessage;
+use crate::overlay::is_plausible_address;
 use crate::sync::ArchiveMessage;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
@@ -39,6 +41,8 @@ const RELAY_BURST_BYTES: f64 = 100_000.0;
 const MAX_REMEMBERED_COUNT: usize = 64;
 /// The round-trip time that is assumed for a link between two other peers.
 const HOP_ROUND_TRIP: Duration = Duration::from_millis(90);
+/// A route whose check stays unanswered for this long is broken.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A route of four hops breaks after about 10 minutes, because each peer on it can leave.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(300);
 
@@ -75,6 +79,8 @@ pub enum RoutedContent {
     Endorsement(EndorsementMessage),
     Moderation(ModerationMessage),
     Archive(ArchiveMessage),
+    /// Asks for a `Found` with this nonce, which shows that the route still works.
+    Check([u8; 8]),
 }
 
 /// The answer to a search.
@@ -82,6 +88,8 @@ pub enum RoutedContent {
 pub struct Presence {
     pub peer: PeerId,
     pub nonce: [u8; 8],
+    /// Where `peer` accepts links. Only a member states it, so that a guest can reach it directly.
+    pub address: Option<SocketAddr>,
 }
 
 /// A way to reach one peer.
@@ -91,11 +99,24 @@ pub(crate) struct Route {
     path: Vec<u64>,
 }
 
+/// A route that a search found.
+struct KnownRoute {
+    peer: PeerId,
+    route: Route,
+    /// The time of the last answer along the route, and how long that answer took.
+    confirmed_at: Instant,
+    round_trip: Duration,
+    address: Option<SocketAddr>,
+    /// The time of the first check since `confirmed_at`.
+    checked_at: Option<Instant>,
+}
+
 #[derive(Default)]
 pub(crate) struct RoutingState {
-    own_searches: VecDeque<([u8; 8], SearchTarget)>,
+    /// The nonce, target and start time of each search or check.
+    own_searches: VecDeque<([u8; 8], SearchTarget, Instant)>,
     answered_nonces: VecDeque<[u8; 8]>,
-    routes: VecDeque<(PeerId, Route, Instant)>,
+    routes: VecDeque<KnownRoute>,
     relay_limits: BTreeMap<(LinkId, bool), TokenBucket>,
 }
 
@@ -145,15 +166,50 @@ impl Peer {
         let link = self
             .find_link(peer)
             .filter(|link| self.links[link].is_responsive);
-        link.map(Route::from_link).or_else(|| {
-            let routes = &self.routing.routes;
-            let (_, route, found_at) = routes.iter().find(|(key, ..)| key == peer)?;
-            (self.now - *found_at < ROUTE_LIFETIME).then(|| route.clone())
+        link.map(Route::from_link)
+            .or_else(|| Some(self.find_known_route(peer)?.route.clone()))
+    }
+
+    /// Returns the address at which `peer` said, in answer to a search, that it accepts links.
+    pub(crate) fn find_stated_address(&self, peer: &PeerId) -> Option<SocketAddr> {
+        self.find_known_route(peer)?.address
+    }
+
+    fn find_known_route(&self, peer: &PeerId) -> Option<&KnownRoute> {
+        self.routing.routes.iter().find(|known| {
+            known.peer == *peer
+                && self.now - known.confirmed_at < ROUTE_LIFETIME
+                && (known.checked_at).is_none_or(|time| self.now - time < CHECK_TIMEOUT)
         })
     }
 
-    /// Returns a round-trip time that `route` is unlikely to exceed.
+    /// Renews the route to `peer` if it still works. That costs two packets per hop, where a new
+    /// search costs one per visited peer.
+    pub(crate) fn check_route(&mut self, peer: &PeerId) {
+        let mut routes = self.routing.routes.iter_mut();
+        if let Some(known) = routes.find(|known| known.peer == *peer) {
+            known.checked_at.get_or_insert(self.now);
+            let route = known.route.clone();
+            let nonce = self.register_search(SearchTarget::from_keys(&[*peer]));
+            self.send_routed(&route, RoutedContent::Check(nonce));
+        }
+    }
+
+    /// Returns the nonce that answers to a new search for `target` must carry.
+    fn register_search(&mut self, target: SearchTarget) -> [u8; 8] {
+        let nonce = self.rng.random();
+        let state = &mut self.routing;
+        push_bounded(&mut state.answered_nonces, nonce, MAX_REMEMBERED_COUNT);
+        push_bounded(&mut state.own_searches, (nonce, target, self.now), MAX_REMEMBERED_COUNT);
+        nonce
+    }
+
+    /// Returns the measured round-trip time of `route`, or else one that it is unlikely to exceed.
     pub(crate) fn estimate_round_trip(&self, route: &Route) -> Duration {
+        let mut routes = self.routing.routes.iter();
+        if let Some(known) = routes.find(|known| known.route == *route && !route.is_direct()) {
+            return known.round_trip;
+        }
         let first_hop = self
             .links
             .get(&route.link)
@@ -163,24 +219,14 @@ impl Peer {
 
     /// Drops the route to `peer`, which did not answer.
     pub(crate) fn remove_route(&mut self, peer: &PeerId) {
-        self.routing.routes.retain(|(key, ..)| key != peer);
+        self.routing.routes.retain(|known| known.peer != *peer);
     }
 
     /// Starts a search, whose budget doubles with `failure_count`. Each answer adds a route.
     pub(crate) fn start_search(&mut self, target: SearchTarget, failure_count: u32) {
         let initial_budget = (self.roles.get_grant_count() / 64).max(MIN_SEARCH_BUDGET);
         let budget = (initial_budget << failure_count.min(2)).min(MAX_SEARCH_BUDGET);
-        let nonce = self.rng.random();
-        push_bounded(
-            &mut self.routing.answered_nonces,
-            nonce,
-            MAX_REMEMBERED_COUNT,
-        );
-        push_bounded(
-            &mut self.routing.own_searches,
-            (nonce, target.clone()),
-            MAX_REMEMBERED_COUNT,
-        );
+        let nonce = self.register_search(target.clone());
         self.metrics.add("searches", "started", 1);
         self.spread_search(None, nonce, &target, budget, &[]);
     }
@@ -259,7 +305,7 @@ impl Peer {
         self.routing.relay_limits.retain(|(id, _), _| *id != link);
         self.routing
             .routes
-            .retain(|(_, route, _)| route.link != link);
+            .retain(|known| known.route.link != link);
     }
 
     fn handle_routed_content(
@@ -269,6 +315,13 @@ impl Peer {
     ) -> Result<(), Violation> {
         match content {
             RoutedContent::Found(presence) => self.handle_presence(route, presence),
+            RoutedContent::Check(nonce) => {
+                let now = self.now;
+                if (self.get_relay_limit(route.link)).try_take(now, SEARCH_BYTES_PER_PEER) {
+                    self.send_presence(route, nonce);
+                }
+                Ok(())
+            }
             RoutedContent::Invite(message) => self.handle_invite_message(route, message),
             RoutedContent::Endorsement(message) => self.handle_endorsement_message(route, message),
             RoutedContent::Moderation(message) => self.handle_moderation_message(route, message),
@@ -299,20 +352,21 @@ impl Peer {
                 nonce,
                 MAX_REMEMBERED_COUNT,
             );
-            if let Ok(presence) = self
-                .identity
-                .sign(&self.community, Presence { peer, nonce })
-            {
-                let route = Route {
-                    link,
-                    path: return_path.clone(),
-                };
-                self.send_routed(&route, RoutedContent::Found(presence.into_signed()));
-            }
+            let path = return_path.clone();
+            self.send_presence(&Route { link, path }, nonce);
         }
         if return_path.len() < MAX_HOP_COUNT && (budget > 0 || !is_target) {
             return_path.push(link.0);
             self.spread_search(Some(link), nonce, target, budget, &return_path);
+        }
+    }
+
+    fn send_presence(&mut self, route: &Route, nonce: [u8; 8]) {
+        let peer = self.peer_id();
+        let address = (self.get_public_address()).filter(|_| self.roles.is_member(&peer));
+        let presence = Presence { peer, nonce, address };
+        if let Ok(presence) = self.identity.sign(&self.community, presence) {
+            self.send_routed(route, RoutedContent::Found(presence.into_signed()));
         }
     }
 
@@ -354,22 +408,37 @@ impl Peer {
         route: &Route,
         presence: Signed<Presence>,
     ) -> Result<(), Violation> {
-        let Presence { peer, nonce } = presence.payload;
-        let was_requested =
-            self.routing.own_searches.iter().any(|(own_nonce, target)| {
-                *own_nonce == nonce && self.is_search_target(target, &peer)
-            });
-        if !was_requested || self.find_route(&peer).is_some() {
+        let Presence { peer, nonce, address } = presence.payload;
+        let search = (self.routing.own_searches.iter()).find(|(own_nonce, target, _)| {
+            *own_nonce == nonce && self.is_search_target(target, &peer)
+        });
+        let Some(&(_, _, started_at)) = search else {
+            return Ok(());
+        };
+        let round_trip = self.now - started_at;
+        let is_useless = self.find_known_route(&peer).is_some_and(|known| {
+            // A replayed answer is never faster than the first.
+            known.confirmed_at >= started_at || known.route != *route && known.round_trip <= round_trip
+        });
+        if is_useless {
             return Ok(());
         }
         presence.verify(&self.community)?;
+        let was_reachable = self.find_route(&peer).is_some();
+        let source = self.links.get(&route.link).map(|link| link.address);
+        let known = KnownRoute {
+            peer,
+            route: route.clone(),
+            confirmed_at: self.now,
+            round_trip,
+            address: address.filter(|address| source.is_some_and(|source| is_plausible_address(*address, source))),
+            checked_at: None,
+        };
         self.remove_route(&peer);
-        push_bounded(
-            &mut self.routing.routes,
-            (peer, route.clone(), self.now),
-            MAX_REMEMBERED_COUNT,
-        );
-        self.notify_peer_reachable(&peer);
+        push_bounded(&mut self.routing.routes, known, MAX_REMEMBERED_COUNT);
+        if !was_reachable {
+            self.notify_peer_reachable(&peer);
+        }
         Ok(())
     }
 
@@ -377,6 +446,7 @@ impl Peer {
     pub(crate) fn notify_peer_reachable(&mut self, peer: &PeerId) {
         self.redeem_invite_at(peer);
         self.send_endorsement_requests();
+        self.link_payable_member();
         self.send_moderation_backlog(peer);
         self.send_archive_requests(peer);
     }

@@ -425,10 +425,14 @@ impl Peer {
         if !state.meter.is_under_attack() || self.now < state.next_notice_at {
             return;
         }
+        // The first notice is urgent: it makes guests prepare their payment.
+        let is_first = state.next_notice_at == Instant(0) || self.now - state.next_notice_at > NOTICE_INTERVAL;
         state.next_notice_at = self.now + NOTICE_INTERVAL;
         for link in self.links.keys().copied().collect::<Vec<_>>() {
-            if !self.is_member_link(link) {
-                self.send_deferred(link, AdmissionMessage::AttackNotice);
+            match self.is_member_link(link) {
+                true => {}
+                false if is_first => self.send(link, Channel::Datagram, AdmissionMessage::AttackNotice),
+                false => self.send_deferred(link, AdmissionMessage::AttackNotice),
             }
         }
     }
@@ -438,11 +442,14 @@ impl Peer {
             .links
             .get(&link)
             .is_some_and(|link| self.now - link.opened_at < Duration::from_secs(1));
-        if is_new_link
-            && self.get_allowance_meter().is_usage_significant()
-            && self.is_member_link(link)
-            && self.roles.is_member(&self.peer_id())
-        {
+        if !is_new_link || !self.roles.is_member(&self.peer_id()) {
+            return;
+        }
+        if !self.is_member_link(link) {
+            if self.get_allowance_meter().is_under_attack() {
+                self.send(link, Channel::Datagram, AdmissionMessage::AttackNotice);
+            }
+        } else if self.get_allowance_meter().is_usage_significant() {
             let usage = self.admission.endorser.meter.get_usage();
             self.send(link, Channel::Datagram, AdmissionMessage::Usage(usage));
         }

@@ -95,6 +95,7 @@ const GUEST_REQUEST_BURST: f64 = 12.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AdmissionTimer {
     SendRequests,
+    PreparePayment,
 }
 
 #[derive(Default)]
@@ -158,11 +159,13 @@ impl Peer {
     pub(crate) fn handle_admission_timer(&mut self, timer: AdmissionTimer) {
         match timer {
             AdmissionTimer::SendRequests => self.send_endorsement_requests(),
+            AdmissionTimer::PreparePayment => self.prepare_payment(),
         }
     }
 
     pub(crate) fn update_admission_link(&mut self, link: LinkId) {
         self.send_allowance_usage(link);
+        self.link_payable_member();
         self.send_designated_distance();
         self.send_endorsement_requests();
     }

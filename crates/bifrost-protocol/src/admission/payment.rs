@@ -1,13 +1,15 @@
 //! A guest's choice of a member at which its uploads can pay for an endorsement.
 //!
 //! Such a member is rarely a neighbor. While members report an attack, the guest keeps a route to
-//! one ready, so that an edit waits for no search.
+//! one ready, or a link if the member accepts one, so that an edit waits for no search.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::PeerId;
+use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 
+use super::AdmissionTimer;
+use crate::peer::Timer;
 use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
 use crate::{Instant, LinkId, Peer};
 
@@ -18,13 +20,24 @@ const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_RECIPIENT_COUNT: usize = 128;
 /// The time between a member's notices of an attack.
 pub(super) const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
-/// The age at which a route is replaced, before a peer on it is likely to have left.
-const ROUTE_REFRESH_INTERVAL: Duration = Duration::from_secs(45);
+/// The longest time between searches while no edit waits. All guests whose members are offline
+/// make them, whether or not they ever edit.
+const MAX_IDLE_SEARCH_INTERVAL: Duration = Duration::from_secs(240);
+/// The time between checks of the routes that are kept ready.
+const CHECK_INTERVAL: Duration = Duration::from_secs(15);
+/// The routes that are kept ready: the second serves when the first breaks or its bytes are spent.
+const READY_ROUTE_COUNT: usize = 2;
+/// A member's address is dialed at most this often.
+const DIAL_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct PaymentState {
     suspended_members: BTreeMap<PeerId, Instant>,
+    /// The paid endorsements of own edits that this peer has seen since its start, by member.
+    endorsement_counts: BTreeMap<PeerId, u64>,
     pub next_search_at: Instant,
+    next_idle_search_at: Instant,
+    next_dial_at: Instant,
     /// The searches since a member was last reachable.
     search_count: u32,
     /// Until this time, edits go to a member that can be paid before they go to a neighbor.
@@ -36,17 +49,66 @@ impl Peer {
         if !self.is_member_link(link) || self.roles.is_member(&self.peer_id()) {
             return;
         }
-        let state = &mut self.admission.payment;
-        let is_repeated =
-            state.attack_until - self.now > 2 * NOTICE_INTERVAL - Duration::from_secs(1);
-        if !is_repeated {
-            state.attack_until = self.now + 2 * NOTICE_INTERVAL;
-            if self.now - state.next_search_at >= ROUTE_REFRESH_INTERVAL {
-                for member in self.list_payable_members() {
-                    self.remove_route(&member);
-                }
+        self.admission.payment.attack_until = self.now + 2 * NOTICE_INTERVAL;
+        if !self.is_timer_set(Timer::Admission(AdmissionTimer::PreparePayment)) {
+            self.prepare_payment();
+        }
+    }
+
+    /// Keeps routes to payable members ready, for as long as an attack is reported.
+    pub(super) fn prepare_payment(&mut self) {
+        if !self.is_attack_reported() {
+            return;
+        }
+        let routes = self.list_payment_routes();
+        for (member, route) in routes.iter().take(READY_ROUTE_COUNT) {
+            match route.is_direct() {
+                true => self.pin_link(route.link, 2 * CHECK_INTERVAL),
+                false => self.check_route(member),
             }
+        }
+        let state = &mut self.admission.payment;
+        if !routes.is_empty() {
+            state.search_count = 0;
+        } else if state.next_idle_search_at <= self.now {
             self.find_payable_member();
+        }
+        self.link_payable_member();
+        let state = &self.admission.payment;
+        let delay = match routes.is_empty() && self.now < state.next_idle_search_at {
+            true => (state.next_idle_search_at - self.now).min(CHECK_INTERVAL),
+            false => CHECK_INTERVAL,
+        };
+        self.set_timer(Timer::Admission(AdmissionTimer::PreparePayment), delay);
+    }
+
+    /// During an attack, pins the link to the nearest payable member, or dials one if none is a
+    /// neighbor. A link is about twice as fast as a route, and no third peer can break it.
+    pub(crate) fn link_payable_member(&mut self) {
+        if !self.is_attack_reported() {
+            return;
+        }
+        let routes = self.list_payment_routes();
+        if let Some((_, route)) = routes.iter().find(|(_, route)| route.is_direct()) {
+            self.pin_link(route.link, 2 * CHECK_INTERVAL);
+        } else if self.admission.payment.next_dial_at <= self.now
+            && let Some(address) = (routes.iter()).find_map(|(member, _)| self.find_stated_address(member))
+        {
+            self.admission.payment.next_dial_at = self.now + DIAL_INTERVAL;
+            self.dial(address);
+        }
+    }
+
+    /// Counts what `winner` has cost, so that no request goes to a member with nothing left.
+    pub(super) fn record_payment(&mut self, winner: &VerifiedEdit) {
+        if let Some(endorsement) = winner.endorsement.as_ref().map(|signed| &signed.payload)
+            && endorsement.kind == EndorsementKind::Paid
+            && winner.author() == self.peer_id()
+            && self.get_uploaded_bytes(&endorsement.endorser) > 0
+        {
+            let counts = &mut self.admission.payment.endorsement_counts;
+            *counts.entry(endorsement.endorser).or_default() += 1;
+            self.advance_timer(Timer::Admission(AdmissionTimer::PreparePayment), Duration::ZERO);
         }
     }
 
@@ -67,18 +129,18 @@ impl Peer {
     pub(super) fn find_payable_member(&mut self) -> Option<(PeerId, Route)> {
         let now = self.now;
         let mut members = self.list_payable_members();
-        let routes = members
-            .iter()
-            .filter_map(|member| Some((*member, self.find_route(member)?)));
-        let nearest = routes.min_by_key(|(_, route)| self.estimate_round_trip(route));
+        let nearest = self.list_payment_routes().into_iter().next();
         let state = &mut self.admission.payment;
         if nearest.is_some() {
             state.search_count = 0;
+            state.next_idle_search_at = now;
         } else if !members.is_empty() && state.next_search_at <= now {
             let search_count = state.search_count;
             state.search_count = search_count.saturating_add(1);
             state.next_search_at =
                 now + (MIN_SEARCH_INTERVAL * (1 << search_count.min(8))).min(MAX_SEARCH_INTERVAL);
+            state.next_idle_search_at = now
+                + (MIN_SEARCH_INTERVAL * 4u32.pow(search_count.min(8))).min(MAX_IDLE_SEARCH_INTERVAL);
             // Successive searches cover all members, those with the largest amounts first.
             let offset = search_count as usize * MAX_SEARCH_KEYS % members.len();
             members.rotate_left(offset);
@@ -87,13 +149,30 @@ impl Peer {
         nearest
     }
 
+    /// Lists the reachable payable members, the nearest first.
+    fn list_payment_routes(&self) -> Vec<(PeerId, Route)> {
+        let members = self.list_payable_members().into_iter();
+        let mut routes: Vec<_> = members
+            .filter_map(|member| Some((member, self.find_route(&member)?)))
+            .collect();
+        routes.sort_by_key(|(_, route)| self.estimate_round_trip(route));
+        routes
+    }
+
+    fn get_uploaded_bytes(&self, partner: &PeerId) -> u64 {
+        self.get_reputation().get_log().get_counters(partner).uploaded_bytes
+    }
+
     fn list_payable_members(&self) -> Vec<PeerId> {
         let now = self.now;
         let price_bytes = self.roles.get_policy().endorsement_price_bytes;
         let mut members = self.list_upload_recipients(MAX_RECIPIENT_COUNT, price_bytes);
-        let suspended_members = &self.admission.payment.suspended_members;
+        let state = &self.admission.payment;
         members.retain(|peer| {
-            self.roles.is_member(peer) && suspended_members.get(peer).is_none_or(|end| *end <= now)
+            let endorsement_count = state.endorsement_counts.get(peer).copied().unwrap_or(0);
+            self.roles.is_member(peer)
+                && state.suspended_members.get(peer).is_none_or(|end| *end <= now)
+                && self.get_uploaded_bytes(peer) >= price_bytes.saturating_mul(endorsement_count + 1)
         });
         members
     }

@@ -102,7 +102,7 @@ impl AddressBook {
 
 /// Returns whether a neighbor at `source` may direct this peer to `address`. A peer on the
 /// internet must not be able to aim probes at this host or its local network.
-pub(super) fn is_plausible_address(address: SocketAddr, source: SocketAddr) -> bool {
+pub(crate) fn is_plausible_address(address: SocketAddr, source: SocketAddr) -> bool {
     let get_scope = |ip: IpAddr| match ip.to_canonical() {
         ip if ip.is_loopback() => 0,
         IpAddr::V4(ip) if ip.is_private() || ip.is_link_local() => 1,

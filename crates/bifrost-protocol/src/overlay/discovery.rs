@@ -64,6 +64,14 @@ impl Peer {
         self.overlay.discovery.reached_at.is_some()
     }
 
+    /// Returns the address at which strangers can reach this peer, if they can.
+    pub(crate) fn get_public_address(&self) -> Option<SocketAddr> {
+        (self.config.advertised_address)
+            .or(self.overlay.nat.mapped_address)
+            .or(self.overlay.discovery.observed_address)
+            .filter(|_| self.accepts_inbound())
+    }
+
     /// Lists addresses for a new ticket: this peer's own, then those of its neighbors.
     pub fn list_ticket_addresses(&self) -> Vec<SocketAddr> {
         let own_addresses = match self.config.advertised_address {

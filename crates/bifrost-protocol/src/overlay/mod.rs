@@ -23,6 +23,7 @@ use crate::peer::Timer;
 use crate::store::StoreError;
 use crate::{Channel, Instant, LinkId, Peer};
 use address_book::AddressBook;
+pub(crate) use address_book::is_plausible_address;
 pub use discovery::Probe;
 pub(crate) use liveness::PendingPing;
 pub(crate) use round_trip::RoundTripTest;
