@@ -13,7 +13,7 @@ use rand::seq::IteratorRandom;
 
 use super::{
     AdmissionMessage, AdmissionTimer, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
-    GUEST_REQUESTS_PER_SECOND, Wait,
+    GUEST_REQUESTS_PER_SECOND, Wait, exceeds_attack_limit,
 };
 use crate::authority::{ShortId, shorten_id};
 use crate::message::Violation;
@@ -62,6 +62,8 @@ struct Application {
     edit: VerifiedEdit,
     refused_at: Option<Instant>,
     is_from_attack: bool,
+    /// Whether the edit is too large for the reduced allowance of an attack.
+    is_large: bool,
     /// Whether a member could not unpack the delta, so that requests carry the whole edit.
     is_base_missing: bool,
     asked_members: Vec<PeerId>,
@@ -69,6 +71,12 @@ struct Application {
     request: Option<(PeerId, Route)>,
     /// The timeout of that request, or else the earliest time of the next one.
     deadline: Instant,
+}
+
+impl Application {
+    fn can_use_allowance(&self) -> bool {
+        !(self.is_from_attack && self.is_large)
+    }
 }
 
 impl Peer {
@@ -97,6 +105,7 @@ impl Peer {
             self.submit_for_review(edit);
         }
         if is_eligible {
+            let is_large = exceeds_attack_limit(&self.pack_edit(edit));
             self.admission
                 .applicant
                 .applications
@@ -104,6 +113,7 @@ impl Peer {
                     edit: edit.clone(),
                     refused_at: refusal_age
                         .map(|age| Instant(self.now.0.saturating_sub(age.as_micros() as u64))),
+                    is_large,
                     // The cause of a refusal before a restart is not known.
                     is_from_attack: refusal_age.is_some(),
                     is_base_missing: false,
@@ -217,9 +227,12 @@ impl Peer {
                 state.applications[index].deadline = now + limit.get_wait(now, 1.0);
                 continue;
             }
+            let application = &state.applications[index];
+            let can_use_allowance = application.can_use_allowance()
+                && !(application.is_large && is_waiting && state.is_under_attack);
             let inviting_link = state
                 .inviting_link
-                .take()
+                .take_if(|_| can_use_allowance)
                 .filter(|link| self.links.contains_key(link));
             let destination = match inviting_link {
                 Some(link) => Some((self.links[&link].peer, Route::from_link(link))),
@@ -378,7 +391,13 @@ impl Peer {
         {
             return;
         }
-        if wait.wait_ms == 0 {
+        let has_candidate = state.applications.iter().any(|application| {
+            application.can_use_allowance() && !(application.is_large && wait.is_under_attack)
+        });
+        if wait.wait_ms == 0 && !has_candidate {
+            let wait_ms = MAX_WAIT.as_millis() as u32;
+            self.start_allowance_wait(Wait { wait_ms, ..wait });
+        } else if wait.wait_ms == 0 {
             state.inviting_link = Some(link);
             state.is_under_attack = wait.is_under_attack;
         } else {
@@ -445,6 +464,7 @@ impl Peer {
             }
             Answer::Unresolved if !application.is_base_missing => {
                 application.is_base_missing = true;
+                application.is_large = exceeds_attack_limit(&AddressedEdit::pack_whole(&application.edit));
                 self.send_endorsement_request(index, member, route.clone());
             }
             Answer::Declined | Answer::Unresolved if is_waiting || !route.is_direct() => {

@@ -12,7 +12,7 @@ use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
 use super::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
-    GUEST_REQUESTS_PER_SECOND, Wait,
+    GUEST_REQUESTS_PER_SECOND, Wait, exceeds_attack_limit,
 };
 use crate::authority::ShortId;
 use crate::message::Violation;
@@ -141,7 +141,14 @@ impl Peer {
             .map(|link| link.peer);
         let mut refusal = None;
         if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
-            refusal = self.check_allowance(route.link, is_from_attack).err();
+            let is_under_attack = self.get_allowance_meter().is_under_attack();
+            refusal = match (is_under_attack || is_from_attack) && exceeds_attack_limit(edit) {
+                true => Some(Answer::Wait(Wait {
+                    wait_ms: MIN_ATTACK_WAIT.as_millis() as u32,
+                    is_under_attack,
+                })),
+                false => self.check_allowance(route.link, is_from_attack).err(),
+            };
             if let Some(answer) = refusal.take_if(|_| self.get_credit(&neighbor) == 0) {
                 return Ok(answer);
             }

@@ -7,7 +7,7 @@ mod delegation;
 mod endorser;
 mod payment;
 
-use bifrost_record::{Endorsement, Signed};
+use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
 pub use allowance::AllowanceUsage;
@@ -91,6 +91,15 @@ pub struct Wait {
 /// guest's import does not look like an attack. Guests keep to it, and members enforce it per link.
 const GUEST_REQUESTS_PER_SECOND: f64 = 8.0;
 const GUEST_REQUEST_BURST: f64 = 12.0;
+
+/// Limit on a packed edit that the reduced allowance of an attack pays for. Each such edit goes to
+/// every peer, and so does the edit that undoes it: at 12 whole rewrites a minute, that would be a
+/// third of all traffic. Over 90% of honest edits are below the limit.
+const MAX_ATTACK_EDIT_BYTES: usize = 512;
+
+fn exceeds_attack_limit(edit: &AddressedEdit) -> bool {
+    encode(edit).len() > MAX_ATTACK_EDIT_BYTES
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AdmissionTimer {
