@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bifrost_record::{BlockTarget, EndorsementKind, PeerId, Role, Validity, VerifiedEdit, Version};
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::allowance::{AllowanceMeter, Applicant};
 use super::delegation::MAX_HOP_COUNT;
@@ -39,6 +40,8 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 const LOTTERY_INTERVAL: Duration = Duration::from_secs(10);
 /// The recent samples, authors and source addresses that a peer remembers.
 const HISTORY_LENGTH: usize = 64;
+/// Samples travel on announcement links, and on this many others in case guests separate those.
+const RANDOM_SAMPLE_LINK_COUNT: usize = 2;
 /// The time after a start in which a peer adopts its neighbors' estimates, even if it is ready.
 const USAGE_ADOPTION_PERIOD: Duration = Duration::from_secs(10);
 
@@ -409,11 +412,11 @@ impl Peer {
         if !is_informative {
             return;
         }
-        let links = self.links.keys().copied();
-        for link in links
+        let (mut links, other_links): (Vec<_>, Vec<_>) = (self.links.keys().copied())
             .filter(|link| Some(*link) != source && self.is_member_link(*link))
-            .collect::<Vec<_>>()
-        {
+            .partition(|link| self.is_announcement_link(*link));
+        links.extend(other_links.into_iter().sample(&mut self.rng, RANDOM_SAMPLE_LINK_COUNT));
+        for link in links {
             let message = AdmissionMessage::DemandSample {
                 nonce,
                 is_under_attack,

@@ -1,5 +1,6 @@
 //! The custodian's side: rate limits, verification, and the acknowledgement after fsync.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bifrost_record::{
@@ -9,15 +10,15 @@ use bifrost_record::{
 use super::submit::get_rate_bucket;
 use super::throttle::ATTACK_PAUSE;
 use super::{
-    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, check_batch_length,
-    compute_batch_digest, list_ids,
+    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, LinkState,
+    check_batch_length, compute_batch_digest, list_ids,
 };
 use crate::message::Violation;
 use crate::packing::UnpackError;
 use crate::peer::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Channel, Instant, LinkId, Peer};
+use crate::{Acceptance, Channel, CloseReason, Instant, LinkId, Peer};
 
 /// The wait for the push of an edit that came with a custody request. It is below the second that
 /// an advertisement reaches back.
@@ -47,6 +48,13 @@ const RATE_LIMIT_PAUSE: Duration = Duration::from_secs(5);
 /// The pause demanded of a blocked author.
 const BLOCKED_PAUSE: Duration = ATTACK_PAUSE;
 
+/// Requests that were already on their way arrive within this time after a refusal.
+const REFUSAL_GRACE: Duration = Duration::from_secs(2);
+/// The later requests within a demanded pause after which an untrusted neighbor's link is closed.
+/// A new handshake costs as much as several requests, so a lower limit would add traffic.
+const IGNORED_PAUSES_PER_SECOND: f64 = 0.5;
+const IGNORED_PAUSE_BURST: f64 = 20.0;
+
 /// A custodian asks for the whole edits of an import once its pulls have fetched nothing for this long.
 const PULL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -63,6 +71,9 @@ pub(super) struct RequesterState {
     pull_progress: Option<(u64, Instant)>,
     limit: Option<(Rate, TokenBucket)>,
     job_count: usize,
+    /// The times at which the neighbor knows that it must not ask.
+    pause: Range<Instant>,
+    ignored_pauses: Option<TokenBucket>,
 }
 
 /// The verified edits of a batch, or `None` if the whole edits are needed.
@@ -277,6 +288,18 @@ impl Peer {
 
     fn refuse_custody(&mut self, link: LinkId, batch: BatchNumber, pause: Duration) {
         self.metrics.add("custody_edits", "refused", 1);
+        let now = self.now;
+        let is_trusted = self.links.get(&link).is_some_and(|link| link.is_trusted);
+        if let Some(LinkState { inbound, .. }) = self.get_custody_link(link).filter(|_| !is_trusted) {
+            let budget = (inbound.ignored_pauses)
+                .get_or_insert_with(|| TokenBucket::new(IGNORED_PAUSES_PER_SECOND, IGNORED_PAUSE_BURST));
+            if now >= inbound.pause.end {
+                inbound.pause = now + REFUSAL_GRACE..now + pause.min(ATTACK_PAUSE);
+            } else if inbound.pause.contains(&now) && !budget.try_take(now, 1.0) {
+                self.metrics.add("links", "ignored_custody_pause", 1);
+                return self.close_link(link, CloseReason::Violation);
+            }
+        }
         let message = CustodyMessage::Refuse {
             batch,
             retry_after_ms: u32::try_from(pause.as_millis()).unwrap_or(u32::MAX),
