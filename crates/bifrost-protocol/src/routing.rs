@@ -200,7 +200,11 @@ impl Peer {
         let nonce = self.rng.random();
         let state = &mut self.routing;
         push_bounded(&mut state.answered_nonces, nonce, MAX_REMEMBERED_COUNT);
-        push_bounded(&mut state.own_searches, (nonce, target, self.now), MAX_REMEMBERED_COUNT);
+        push_bounded(
+            &mut state.own_searches,
+            (nonce, target, self.now),
+            MAX_REMEMBERED_COUNT,
+        );
         nonce
     }
 
@@ -303,9 +307,7 @@ impl Peer {
 
     pub(crate) fn remove_routing_link(&mut self, link: LinkId) {
         self.routing.relay_limits.retain(|(id, _), _| *id != link);
-        self.routing
-            .routes
-            .retain(|known| known.route.link != link);
+        self.routing.routes.retain(|known| known.route.link != link);
     }
 
     fn handle_routed_content(
@@ -364,7 +366,11 @@ impl Peer {
     fn send_presence(&mut self, route: &Route, nonce: [u8; 8]) {
         let peer = self.peer_id();
         let address = (self.get_public_address()).filter(|_| self.roles.is_member(&peer));
-        let presence = Presence { peer, nonce, address };
+        let presence = Presence {
+            peer,
+            nonce,
+            address,
+        };
         if let Ok(presence) = self.identity.sign(&self.community, presence) {
             self.send_routed(route, RoutedContent::Found(presence.into_signed()));
         }
@@ -408,7 +414,11 @@ impl Peer {
         route: &Route,
         presence: Signed<Presence>,
     ) -> Result<(), Violation> {
-        let Presence { peer, nonce, address } = presence.payload;
+        let Presence {
+            peer,
+            nonce,
+            address,
+        } = presence.payload;
         let search = (self.routing.own_searches.iter()).find(|(own_nonce, target, _)| {
             *own_nonce == nonce && self.is_search_target(target, &peer)
         });
@@ -418,7 +428,8 @@ impl Peer {
         let round_trip = self.now - started_at;
         let is_useless = self.find_known_route(&peer).is_some_and(|known| {
             // A replayed answer is never faster than the first.
-            known.confirmed_at >= started_at || known.route != *route && known.round_trip <= round_trip
+            known.confirmed_at >= started_at
+                || known.route != *route && known.round_trip <= round_trip
         });
         if is_useless {
             return Ok(());
@@ -431,7 +442,9 @@ impl Peer {
             route: route.clone(),
             confirmed_at: self.now,
             round_trip,
-            address: address.filter(|address| source.is_some_and(|source| is_plausible_address(*address, source))),
+            address: address.filter(|address| {
+                source.is_some_and(|source| is_plausible_address(*address, source))
+            }),
             checked_at: None,
         };
         self.remove_route(&peer);

@@ -464,7 +464,8 @@ impl Peer {
             }
             Answer::Unresolved if !application.is_base_missing => {
                 application.is_base_missing = true;
-                application.is_large = exceeds_attack_limit(&AddressedEdit::pack_whole(&application.edit));
+                application.is_large =
+                    exceeds_attack_limit(&AddressedEdit::pack_whole(&application.edit));
                 self.send_endorsement_request(index, member, route.clone());
             }
             Answer::Declined | Answer::Unresolved if is_waiting || !route.is_direct() => {

@@ -415,7 +415,11 @@ impl Peer {
         let (mut links, other_links): (Vec<_>, Vec<_>) = (self.links.keys().copied())
             .filter(|link| Some(*link) != source && self.is_member_link(*link))
             .partition(|link| self.is_announcement_link(*link));
-        links.extend(other_links.into_iter().sample(&mut self.rng, RANDOM_SAMPLE_LINK_COUNT));
+        links.extend(
+            other_links
+                .into_iter()
+                .sample(&mut self.rng, RANDOM_SAMPLE_LINK_COUNT),
+        );
         for link in links {
             let message = AdmissionMessage::DemandSample {
                 nonce,
@@ -436,12 +440,15 @@ impl Peer {
             return;
         }
         // The first notice is urgent: it makes guests prepare their payment.
-        let is_first = state.next_notice_at == Instant(0) || self.now - state.next_notice_at > NOTICE_INTERVAL;
+        let is_first =
+            state.next_notice_at == Instant(0) || self.now - state.next_notice_at > NOTICE_INTERVAL;
         state.next_notice_at = self.now + NOTICE_INTERVAL;
         for link in self.links.keys().copied().collect::<Vec<_>>() {
             match self.is_member_link(link) {
                 true => {}
-                false if is_first => self.send(link, Channel::Datagram, AdmissionMessage::AttackNotice),
+                false if is_first => {
+                    self.send(link, Channel::Datagram, AdmissionMessage::AttackNotice)
+                }
                 false => self.send_deferred(link, AdmissionMessage::AttackNotice),
             }
         }

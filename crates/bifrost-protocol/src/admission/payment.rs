@@ -92,7 +92,8 @@ impl Peer {
         if let Some((_, route)) = routes.iter().find(|(_, route)| route.is_direct()) {
             self.pin_link(route.link, 2 * CHECK_INTERVAL);
         } else if self.admission.payment.next_dial_at <= self.now
-            && let Some(address) = (routes.iter()).find_map(|(member, _)| self.find_stated_address(member))
+            && let Some(address) =
+                (routes.iter()).find_map(|(member, _)| self.find_stated_address(member))
         {
             self.admission.payment.next_dial_at = self.now + DIAL_INTERVAL;
             self.dial(address);
@@ -108,7 +109,10 @@ impl Peer {
         {
             let counts = &mut self.admission.payment.endorsement_counts;
             *counts.entry(endorsement.endorser).or_default() += 1;
-            self.advance_timer(Timer::Admission(AdmissionTimer::PreparePayment), Duration::ZERO);
+            self.advance_timer(
+                Timer::Admission(AdmissionTimer::PreparePayment),
+                Duration::ZERO,
+            );
         }
     }
 
@@ -140,7 +144,8 @@ impl Peer {
             state.next_search_at =
                 now + (MIN_SEARCH_INTERVAL * (1 << search_count.min(8))).min(MAX_SEARCH_INTERVAL);
             state.next_idle_search_at = now
-                + (MIN_SEARCH_INTERVAL * 4u32.pow(search_count.min(8))).min(MAX_IDLE_SEARCH_INTERVAL);
+                + (MIN_SEARCH_INTERVAL * 4u32.pow(search_count.min(8)))
+                    .min(MAX_IDLE_SEARCH_INTERVAL);
             // Successive searches cover all members, those with the largest amounts first.
             let offset = search_count as usize * MAX_SEARCH_KEYS % members.len();
             members.rotate_left(offset);
@@ -160,7 +165,10 @@ impl Peer {
     }
 
     fn get_uploaded_bytes(&self, partner: &PeerId) -> u64 {
-        self.get_reputation().get_log().get_counters(partner).uploaded_bytes
+        self.get_reputation()
+            .get_log()
+            .get_counters(partner)
+            .uploaded_bytes
     }
 
     fn list_payable_members(&self) -> Vec<PeerId> {
@@ -171,8 +179,12 @@ impl Peer {
         members.retain(|peer| {
             let endorsement_count = state.endorsement_counts.get(peer).copied().unwrap_or(0);
             self.roles.is_member(peer)
-                && state.suspended_members.get(peer).is_none_or(|end| *end <= now)
-                && self.get_uploaded_bytes(peer) >= price_bytes.saturating_mul(endorsement_count + 1)
+                && state
+                    .suspended_members
+                    .get(peer)
+                    .is_none_or(|end| *end <= now)
+                && self.get_uploaded_bytes(peer)
+                    >= price_bytes.saturating_mul(endorsement_count + 1)
         });
         members
     }

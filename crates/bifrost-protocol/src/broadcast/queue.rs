@@ -1,5 +1,6 @@
-//! The order of pushes under overload: fixes, then weighted fair queueing by signer, then signers
-//! that exceed their rate. Neighbors recover whatever is dropped by anti-entropy.
+//! The order of pushes under overload: fixes, then weighted fair queueing by signer, then copies
+//! for untrusted neighbors, then signers that exceed their rate. Neighbors recover whatever is
+//! dropped by anti-entropy.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ const MIN_BURST_BYTES: f64 = 32_768.0;
 enum Class {
     Fix,
     Ordinary,
+    /// An ordinary edit for a neighbor whose key costs nothing. A ring can subscribe hundreds of times.
+    Untrusted,
     OverRate,
 }
 
@@ -135,7 +138,12 @@ impl Peer {
             if queue.is_empty() && queue.budget.try_take(self.now, bytes.len() as f64) {
                 self.send_encoded(link, Channel::Datagram, "push", &bytes);
             } else {
-                dropped_count += queue.insert(priority, bytes.clone(), link);
+                let is_trusted = self.links.get(&link).is_some_and(|link| link.is_trusted);
+                let class = match priority.class {
+                    Class::Ordinary if !is_trusted => Class::Untrusted,
+                    class => class,
+                };
+                dropped_count += queue.insert(Priority { class, ..priority }, bytes.clone(), link);
             }
         }
         if dropped_count > 0 {

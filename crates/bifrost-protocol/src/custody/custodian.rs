@@ -290,9 +290,11 @@ impl Peer {
         self.metrics.add("custody_edits", "refused", 1);
         let now = self.now;
         let is_trusted = self.links.get(&link).is_some_and(|link| link.is_trusted);
-        if let Some(LinkState { inbound, .. }) = self.get_custody_link(link).filter(|_| !is_trusted) {
-            let budget = (inbound.ignored_pauses)
-                .get_or_insert_with(|| TokenBucket::new(IGNORED_PAUSES_PER_SECOND, IGNORED_PAUSE_BURST));
+        if let Some(LinkState { inbound, .. }) = self.get_custody_link(link).filter(|_| !is_trusted)
+        {
+            let budget = (inbound.ignored_pauses).get_or_insert_with(|| {
+                TokenBucket::new(IGNORED_PAUSES_PER_SECOND, IGNORED_PAUSE_BURST)
+            });
             if now >= inbound.pause.end {
                 inbound.pause = now + REFUSAL_GRACE..now + pause.min(ATTACK_PAUSE);
             } else if inbound.pause.contains(&now) && !budget.try_take(now, 1.0) {
