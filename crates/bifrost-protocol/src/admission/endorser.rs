@@ -249,6 +249,7 @@ impl Peer {
                 return Answer::Published;
             }
         }
+        // `can_endorse` saw a token at this same instant, so a payment is never spent in vain.
         if self.take_signing_tokens(1).is_err() {
             return Answer::Declined;
         }
