@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bifrost_protocol::Channel;
 use bifrost_protocol::admission::{AdmissionMessage, EndorsementMessage};
+use bifrost_protocol::custody::{BatchContent, CustodyMessage};
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Basis, EndorsementKind};
 use bifrost_reputation::Transfer;
@@ -321,4 +322,76 @@ fn uploader_gets_through_an_attack_and_second_hand_claims_buy_nothing() {
         sum_counter(&simulation, "endorsements", "paid"),
         get_paid_count(17) + 4
     );
+}
+
+/// Submits an edit whose synopsis does not compress below 512 bytes.
+fn submit_large_edit(simulation: &mut Simulation, index: usize, title: &str) -> VerifiedEdit {
+    let synopsis = (0..40u8).map(|number| blake3::hash(&[number]).to_string());
+    let change = Change::Replace {
+        title: title.into(),
+        tags: Vec::new(),
+        synopsis: synopsis.collect(),
+    };
+    let request = EditRequest::new(make_video(index as u64), change);
+    simulation
+        .call(index, |peer| peer.submit_edit(request))
+        .unwrap()
+}
+
+#[test]
+fn attack_admits_a_large_edit_only_against_payment() {
+    let mut simulation = start_community(Blueprint::with_roles(11, 1, 19, 42));
+    record_upload(&mut simulation, 20, 7, PRICE_BYTES);
+    let edit = submit_large_edit(&mut simulation, 22, "Before the attack");
+    simulation.wait_until_shown(seconds(1), &edit);
+    submit_steadily(&mut simulation, 22..62, 5000, seconds(20), "Spam");
+    submit_large_edit(&mut simulation, 21, "Unpaid");
+    let edit = submit_large_edit(&mut simulation, 20, "Paid");
+    simulation.wait_until_shown(seconds(1), &edit);
+    // Without competitors, a small edit would get the next token.
+    (22..62).for_each(|index| simulation.kill(index));
+    simulation.run_for(seconds(200));
+    assert_eq!(count_shown(&simulation, "Unpaid"), 0);
+    let edit = submit_large_edit(&mut simulation, 21, "After the attack");
+    simulation.wait_until_shown(seconds(60), &edit);
+}
+
+#[test]
+fn uploader_links_to_its_member_during_an_attack() {
+    const UPLOADER: usize = 60;
+    let mut simulation = start_community(Blueprint::with_roles(12, 1, 59, 31));
+    let neighbors = simulation.list_neighbors(UPLOADER);
+    let member = (1..60).find(|index| !neighbors.contains(index)).unwrap();
+    record_upload(&mut simulation, UPLOADER, member, PRICE_BYTES);
+    submit_steadily(&mut simulation, 61..91, 5000, seconds(30), "Spam");
+    assert!(simulation.list_neighbors(UPLOADER).contains(&member));
+    let search_count = simulation.get_counter(UPLOADER, "searches", "started");
+    let edit = submit_edit(&mut simulation, UPLOADER, 0, "Paid");
+    simulation.wait_until_shown(Duration::from_millis(250), &edit);
+    assert_eq!(
+        simulation.get_counter(UPLOADER, "searches", "started"),
+        search_count
+    );
+}
+
+#[test]
+fn guest_that_ignores_custody_refusals_is_disconnected() {
+    const GUEST: usize = 5;
+    let mut simulation = start_community(Blueprint::with_roles(13, 1, 4, 1));
+    let custodian = simulation.list_neighbors(GUEST)[0];
+    let edit = submit_edit(&mut simulation, GUEST, 0, "By a guest");
+    let unendorsed_edit = bifrost_record::Edit::clone(&edit);
+    let get_close_count = |simulation: &Simulation| {
+        simulation.get_counter(custodian, "links", "ignored_custody_pause")
+    };
+    for batch in 1000..2000 {
+        if get_close_count(&simulation) > 0 {
+            return;
+        }
+        let content = BatchContent::Whole(vec![unendorsed_edit.clone()]);
+        let request = CustodyMessage::Request { batch, content };
+        simulation.inject_message(GUEST, custodian, Channel::Datagram, request);
+        simulation.run_for(Duration::from_millis(20));
+    }
+    panic!("the custodian kept the link after 1000 requests");
 }
