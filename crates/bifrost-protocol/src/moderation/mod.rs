@@ -17,6 +17,7 @@ mod repair;
 mod review;
 mod rollback;
 mod rollback_plan;
+mod rollback_retry;
 mod submission;
 
 use bifrost_record::{Edit, Endorsement, Signed, VerifiedEdit, VideoKey};
@@ -63,6 +64,7 @@ pub enum ModerationMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ModerationTimer {
     OfferRound,
+    RollbackRetry,
     Report,
     Rollback,
 }
@@ -120,6 +122,7 @@ impl Peer {
         match timer {
             ModerationTimer::OfferRound => self.run_offer_round(),
             ModerationTimer::Report => self.send_winner_reports(),
+            ModerationTimer::RollbackRetry => self.retry_provisional_revert(),
             ModerationTimer::Rollback => self.advance_rollbacks(),
         }
     }

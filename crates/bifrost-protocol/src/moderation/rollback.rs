@@ -3,16 +3,17 @@
 //! A rollback is a durable cursor in the stream of this peer's winners. It goes back to the given
 //! time and also follows the stream, so it survives restarts and covers late arrivals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{
-    BlockTarget, Body, EditKind, MAX_SUMMARY_BYTES, VerifiedEdit, decode, encode,
+    BlockTarget, Body, EditId, EditKind, MAX_SUMMARY_BYTES, VerifiedEdit, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use super::decision::check_reason;
 use super::rollback_plan::{Cursor, PlanPage, PlannedRevert, Planner};
+use super::rollback_retry::ProvisionalRevert;
 use super::{LogAction, LogEntry, ModerationTimer, ROLLBACK_PREFIX, RollbackPreview, make_key};
 use crate::Peer;
 use crate::authority::{CommandError, visit_metadata};
@@ -60,7 +61,8 @@ pub struct Rollback {
 
 #[derive(Default)]
 pub(super) struct RollbackState {
-    rollbacks: BTreeMap<u64, Rollback>,
+    pub rollbacks: BTreeMap<u64, Rollback>,
+    pub provisional_reverts: VecDeque<ProvisionalRevert>,
     /// The page that is being reverted.
     current_page: Option<(u64, PlanPage)>,
     /// Whether a job, a fetch or a paced timer will continue the work.
@@ -187,7 +189,7 @@ impl Peer {
         })
     }
 
-    fn make_planner(&self, rollback: Rollback) -> Planner {
+    pub(super) fn make_planner(&self, rollback: Rollback) -> Planner {
         Planner {
             reader: self.reader.clone(),
             roles: self.roles.clone(),
@@ -313,14 +315,18 @@ impl Peer {
             .filter(|_| fetch_count < MAX_FETCH_COUNT)
         {
             return self.fetch_version(parent_id, move |peer, parent| {
+                if parent.is_none() {
+                    return peer.resolve_revert(id, revert, MAX_FETCH_COUNT);
+                }
                 peer.make_planner(rollback)
                     .add_fetched_parent(&mut revert, parent);
                 peer.resolve_revert(id, revert, fetch_count + 1);
             });
         }
-        match self.publish_revert(&revert, &rollback.reason) {
-            Ok(false) => {}
-            Ok(true) => {
+        match self.publish_revert(&revert, revert.winner.id(), &rollback.reason) {
+            Ok(None) => {}
+            Ok(Some(published_id)) => {
+                self.add_provisional_revert(id, revert, published_id);
                 self.moderation
                     .rollbacks
                     .rollbacks
@@ -340,17 +346,19 @@ impl Peer {
     }
 
     /// Publishes a fix, which outranks any counter and every edit of the vandal that is still in
-    /// transit. Returns false if the winner has changed; the stream then has the new one.
-    fn publish_revert(
+    /// transit. Returns its id, or `None` if the winner is no longer `expected_winner_id`; the
+    /// stream then has the new one.
+    pub(super) fn publish_revert(
         &mut self,
         revert: &PlannedRevert,
+        expected_winner_id: EditId,
         reason: &str,
-    ) -> Result<bool, CommandError> {
+    ) -> Result<Option<EditId>, CommandError> {
         self.check_moderator()?;
-        let winner = &revert.winner;
-        if self.reader.get_winner(winner.key())?.map(|edit| edit.id()) != Some(winner.id()) {
-            return Ok(false);
-        }
+        let winner = self.reader.get_winner(revert.winner.key())?;
+        let Some(winner) = &winner.filter(|edit| edit.id() == expected_winner_id) else {
+            return Ok(None);
+        };
         let mut body = revert.restored.as_ref().map_or(
             Body {
                 deleted: true,
@@ -370,7 +378,7 @@ impl Peer {
             .restored
             .as_ref()
             .is_some_and(VerifiedEdit::is_protected)
-            && winner.is_fix();
+            && revert.winner.is_fix();
         let kind = EditKind::Fix {
             term: self.roles.get_term(),
             protected,
@@ -385,6 +393,6 @@ impl Peer {
         )?;
         self.submit_signed_edit(&fix);
         self.metrics.add("winners", "rolled_back", 1);
-        Ok(true)
+        Ok(Some(fix.id()))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 
 use bifrost_protocol::moderation::{RollbackPreview, RollbackRequest};
 use bifrost_record::{BlockTarget, Role};
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation};
+use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 
 use crate::invites::{create_invite, join_with_ticket, start_without_newcomers};
 use crate::*;
@@ -117,6 +117,30 @@ fn rollback_fetches_the_versions_that_the_moderator_skipped() {
         .call(0, |peer| peer.start_rollback(&request))
         .unwrap();
     simulation.run_for(seconds(5));
+    assert_eq!(get_title(&simulation, 5, 0), "Improved");
+}
+
+#[test]
+fn description_that_a_rollback_deleted_for_lack_of_history_is_restored_after_the_partition() {
+    let mut simulation = start_community(Blueprint::with_members(5, 8).with_catalog(1));
+    simulation.wipe(0);
+    for (index, title) in [(1, "Improved"), (2, "Spam"), (2, "More spam")] {
+        let edit = submit_edit(&mut simulation, index, 0, title);
+        simulation.wait_until_shown(seconds(10), &edit);
+    }
+    simulation.set_filter(|_, message| message.get_kind() != "custody");
+    simulation.start(0);
+    wait_until_converged(&mut simulation);
+    simulation.partition(&[vec![0], (1..8).collect()]);
+    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    simulation
+        .call(0, |peer| peer.start_rollback(&request))
+        .unwrap();
+    simulation.run_for(seconds(60));
+    let winner = simulation.get_shown(0, make_video(0));
+    assert!(winner.is_none_or(|winner| winner.body.deleted));
+    simulation.heal();
+    simulation.run_for(seconds(180));
     assert_eq!(get_title(&simulation, 5, 0), "Improved");
 }
 
