@@ -14,5 +14,5 @@ mod state;
 mod video_id;
 
 pub use routes::Target;
-pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint};
+pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint, withdraw_endpoint_file};
 pub use video_id::{InvalidVideoId, parse_video_id};

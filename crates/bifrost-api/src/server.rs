@@ -1,7 +1,9 @@
 //! The listening socket, and the file through which clients find it.
 
-use std::io;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use axum::extract::DefaultBodyLimit;
@@ -17,6 +19,9 @@ use crate::{guard, problem, routes};
 
 /// The file, in the data directory, that holds the [`Endpoint`] of the running peer.
 pub const ENDPOINT_FILE_NAME: &str = "api.json";
+
+/// The endpoint file of a stopped peer. It keeps a disk block allocated for the next start.
+const SPARE_FILE_NAME: &str = ".api.json.spare";
 
 /// Limit on a buffered request body. The largest description, fully escaped, takes 140 KB.
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -61,6 +66,27 @@ pub(crate) fn generate_secret() -> Result<String, getrandom::Error> {
     Ok(HEXLOWER.encode(&bytes))
 }
 
+/// Renames [`ENDPOINT_FILE_NAME`], so that clients no longer find it.
+pub fn withdraw_endpoint_file(data_directory: &Path) -> io::Result<()> {
+    fs::rename(
+        data_directory.join(ENDPOINT_FILE_NAME),
+        data_directory.join(SPARE_FILE_NAME),
+    )
+}
+
+/// Overwrites the previous endpoint file, which allocates nothing unless the file system is
+/// copy-on-write.
+fn reuse_endpoint_file(data_directory: &Path, contents: &str) -> io::Result<()> {
+    // Only a crash leaves the file under its public name.
+    let _ = withdraw_endpoint_file(data_directory);
+    let spare_path = data_directory.join(SPARE_FILE_NAME);
+    let mut file = File::options().write(true).open(&spare_path)?;
+    file.set_permissions(Permissions::from_mode(0o600))?;
+    file.write_all(contents.as_bytes())?;
+    file.set_len(contents.len() as u64)?;
+    fs::rename(spare_path, data_directory.join(ENDPOINT_FILE_NAME))
+}
+
 impl ApiListener {
     /// Binds `address`, which must be on loopback. Call it inside a Tokio runtime.
     pub fn bind(address: SocketAddr) -> Result<Self, ApiError> {
@@ -92,14 +118,13 @@ impl ApiListener {
         self.qbittorrent_adapter = Some(adapter);
     }
 
-    /// Atomically writes [`ENDPOINT_FILE_NAME`] with mode 0600.
+    /// Atomically writes [`ENDPOINT_FILE_NAME`] with mode 0600. On a full disk it reuses the
+    /// previous run's file, so that the catalog stays readable.
     pub fn write_endpoint_file(&self, data_directory: &Path) -> Result<(), ApiError> {
         let contents = format!("{}\n", serde_json::json!(self.endpoint));
         let path = data_directory.join(ENDPOINT_FILE_NAME);
-        Ok(bifrost_node::write_private_file(
-            &path,
-            contents.as_bytes(),
-        )?)
+        Ok(bifrost_node::write_private_file(&path, contents.as_bytes())
+            .or_else(|error| reuse_endpoint_file(data_directory, &contents).map_err(|_| error))?)
     }
 
     /// Answers requests until the returned future is dropped.

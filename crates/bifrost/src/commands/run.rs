@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::Context as _;
-use bifrost_api::{ApiListener, ENDPOINT_FILE_NAME};
+use bifrost_api::{ApiListener, ENDPOINT_FILE_NAME, withdraw_endpoint_file};
 use bifrost_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
@@ -17,6 +17,10 @@ use crate::settings::{DEFAULT_LISTEN_PORT, LogFormat, Settings};
 
 /// Limit on the threads for scans and searches. They start on demand, and end when idle.
 const MAX_BLOCKING_THREADS: usize = 4;
+
+/// The index libraries log routine work at `info`. At every start, lsm-tree also warns that its
+/// cache is too small for filter blocks, which the store pins outside that cache.
+const DEFAULT_LOG_FILTER: &str = "info,lsm_tree=error,tantivy=warn";
 
 /// Run a peer in the foreground, until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
@@ -80,7 +84,7 @@ async fn run_peer(
     };
     tracing::info!("the peer is stopping");
     // The file goes while this process still holds the lock, so it cannot be a successor's.
-    if let Err(error) = std::fs::remove_file(data_directory.join(ENDPOINT_FILE_NAME)) {
+    if let Err(error) = withdraw_endpoint_file(data_directory) {
         tracing::warn!(%error, "cannot remove {ENDPOINT_FILE_NAME}");
     }
     node.shut_down()?;
@@ -97,7 +101,7 @@ async fn wait_for_stdin_close() -> anyhow::Result<()> {
 }
 
 fn install_logger(settings: &Settings, is_json: bool) -> anyhow::Result<()> {
-    let filter_text = settings.log_filter.as_deref().unwrap_or("info");
+    let filter_text = settings.log_filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER);
     let filter: Targets = filter_text.parse().map_err(|error| {
         Failure::InvalidInput.with_message(format!("invalid log_filter {filter_text:?}: {error}"))
     })?;

@@ -5,6 +5,8 @@ mod bad_input;
 mod cluster;
 mod commands;
 mod formats;
+#[cfg(target_os = "linux")]
+mod full_disk;
 mod openapi;
 mod qbittorrent;
 mod reputation;

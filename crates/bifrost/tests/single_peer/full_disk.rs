@@ -1,0 +1,56 @@
+//! Real `ENOSPC`, on a small tmpfs in a private mount namespace. Skipped where there is none.
+
+use std::process::{Command, Output};
+
+use tempfile::TempDir;
+
+const MOUNT_SCRIPT: &str = "mount -t tmpfs -o size=4m none disk";
+
+/// Imports the samples, then restarts on a full disk after SIGKILL and after SIGTERM.
+const RESTART_SCRIPT: &str = r#"
+trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT
+start_peer() {
+    "$BIFROST" run --listen 127.0.0.1:0 &
+    peer_pid=$!
+    until "$BIFROST" status >/dev/null 2>&1; do kill -0 $peer_pid; sleep 0.1; done
+}
+"$BIFROST" init --name Test
+start_peer
+"$BIFROST" import "$SAMPLES"
+"$BIFROST" export >expected.jsonl
+test -s expected.jsonl
+for signal in KILL TERM; do
+    kill -$signal $peer_pid
+    wait $peer_pid || true
+    cat /dev/zero >>disk/padding || true
+    test "$(stat -f -c %a disk)" = 0
+    start_peer
+    test "$(stat -c %a "$BIFROST_DATA_DIR/api.json")" = 600
+    "$BIFROST" export | cmp - expected.jsonl
+done
+"#;
+
+fn run_in_namespace(script: &str) -> Output {
+    let directory = TempDir::new().unwrap();
+    std::fs::create_dir(directory.path().join("disk")).unwrap();
+    let samples_path = concat!(env!("CARGO_MANIFEST_DIR"), "/samples/descriptions.jsonl");
+    Command::new("timeout")
+        .args(["120", "unshare", "--user", "--map-root-user", "--mount"])
+        .args(["bash", "-euo", "pipefail", "-c", script])
+        .env("BIFROST", env!("CARGO_BIN_EXE_bifrost"))
+        .env("BIFROST_DATA_DIR", "disk/data")
+        .env("SAMPLES", samples_path)
+        .current_dir(directory.path())
+        .output()
+        .unwrap()
+}
+
+#[test]
+fn peer_restarts_and_serves_reads_on_a_full_disk() {
+    if !run_in_namespace(MOUNT_SCRIPT).status.success() {
+        return eprintln!("skipped: cannot mount a tmpfs in a user namespace");
+    }
+    let output = run_in_namespace(&format!("{MOUNT_SCRIPT}{RESTART_SCRIPT}"));
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{}: {log}", output.status);
+}
