@@ -114,7 +114,10 @@ async fn import_catalog(
     }
     drop(results);
     let parse_result = parser.await.map_err(Problem::internal)?;
-    let result = (import_result.and(state.wait_until_durable().await))
+    let durability_result = state.wait_until_durable().await.map_err(|problem| {
+        problem.with_advice("the counts include rows that are not on disk, so repeat the import")
+    });
+    let result = (durability_result.and(import_result))
         .and(parse_result.map_err(create_file_problem))
         .and(report.check_failures());
     match result {
