@@ -6,7 +6,7 @@ records, plain anti-entropy, and SQLite. Later speed work is measured against it
 ## Method
 
 ```sh
-bifrost-testbed generate --peers 1000 --duration-s 600 --moderators 1 --uploaders-per-peer 0 --corpus films.jsonl -o trace.jsonl
+bifrost-testbed generate --peers 1000 --duration-s 600 --moderators 1 --uploaders-per-peer 0 --corpus CORPUS.jsonl -o trace.jsonl
 bifrost-testbed replay trace.jsonl --binary path/to/baseline/bifrost
 ```
 

@@ -10,8 +10,6 @@
 //!
 //! The daemon and the simulator are two such drivers. Equal seeds and inputs give equal outputs.
 
-#![allow(dead_code)] // Some modules are not implemented yet.
-
 pub mod admission;
 pub mod authority;
 pub mod broadcast;

@@ -5,7 +5,7 @@ mod receive;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use quinn_proto::{Connection, ConnectionHandle};
 
@@ -113,11 +113,6 @@ impl Transport {
             (Some(link), Some(index)) => link.writers[index].get_queued_bytes(),
             _ => 0,
         }
-    }
-
-    /// Returns the smoothed round-trip time of the link's QUIC packets.
-    pub fn get_rtt(&self, link: LinkId) -> Option<Duration> {
-        self.links.get(&link).map(|link| link.connection.rtt())
     }
 
     /// Returns the next event.

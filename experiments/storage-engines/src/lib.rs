@@ -1,4 +1,4 @@
-//! Helpers of the three comparisons.
+//! Code shared by the three comparisons.
 
 use std::time::Duration;
 

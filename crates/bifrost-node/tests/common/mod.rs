@@ -1,5 +1,4 @@
 //! Nodes inside the test process, with real sockets and disks.
-#![allow(dead_code)] // Each test binary uses a part of this module.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -15,6 +14,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(90);
 pub struct TestNode {
     pub node: Node,
     pub handle: NodeHandle,
+    #[allow(dead_code, reason = "one test binary needs only its deletion on drop")]
     pub directory: TempDir,
 }
 

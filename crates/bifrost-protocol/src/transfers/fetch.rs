@@ -243,7 +243,7 @@ impl Peer {
         }
     }
 
-    /// Ends the current attempt, and asks the next source if a newer report is still wanted.
+    /// Ends the current attempt, and asks the next source if a newer report is still needed.
     pub(super) fn retry_report_fetch(&mut self, key: ReporterKey) {
         self.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
         if let Some(route) = self.transfers.fetch.routes.get_mut(&key) {

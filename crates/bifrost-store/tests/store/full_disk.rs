@@ -1,4 +1,4 @@
-//! A full disk, imitated with `RLIMIT_FSIZE` in a child process.
+//! A full disk, simulated with `RLIMIT_FSIZE` in a child process.
 
 use std::path::Path;
 use std::time::Duration;
