@@ -163,7 +163,7 @@ impl Adapter {
             tracing::debug!(%error, "qBittorrent's transfers stay pending");
             return Ok(());
         }
-        self.attribution.settle(&identities);
+        self.attribution.resolve_waiting_addresses(&identities);
         Ok(())
     }
 

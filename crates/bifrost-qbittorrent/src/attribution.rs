@@ -59,7 +59,7 @@ impl Attribution {
         self.pending.keys().copied().collect()
     }
 
-    /// Returns the transfers that [`Self::settle`] will count as attributed.
+    /// Returns the transfers that [`Self::resolve_waiting_addresses`] will count as attributed.
     pub fn build_transfers(&self, identities: &[(IpAddr, HostIdentity)]) -> Vec<Transfer> {
         let transfers = identities.iter().filter_map(|(address, identity)| {
             let (HostIdentity::Peer(partner), (bytes, _)) = (identity, self.pending.get(address)?)
@@ -76,7 +76,7 @@ impl Attribution {
     }
 
     /// Ends the wait of each address that is no longer unknown.
-    pub fn settle(&mut self, identities: &[(IpAddr, HostIdentity)]) {
+    pub fn resolve_waiting_addresses(&mut self, identities: &[(IpAddr, HostIdentity)]) {
         for (address, identity) in identities {
             let total = match identity {
                 HostIdentity::Unknown => continue,
@@ -117,7 +117,7 @@ mod tests {
         let now = start + PENDING_LIFETIME;
         attribution.add_increment(shared, make_bytes(20), now);
         attribution.add_increment(late, make_bytes(100), now);
-        attribution.settle(&[(late, HostIdentity::Unknown)]);
+        attribution.resolve_waiting_addresses(&[(late, HostIdentity::Unknown)]);
         attribution.add_increment(late, make_bytes(200), now);
         assert_eq!(attribution.list_pending_addresses(now), [late, shared]);
 
@@ -135,7 +135,7 @@ mod tests {
             attribution.build_transfers(&identities),
             [expected_transfer]
         );
-        attribution.settle(&identities);
+        attribution.resolve_waiting_addresses(&identities);
         assert_eq!(attribution.build_transfers(&identities), []);
         let expected_totals = Totals {
             attributed: make_bytes(300),

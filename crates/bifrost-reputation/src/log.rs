@@ -158,7 +158,7 @@ impl TransferLog {
         Ok(())
     }
 
-    pub(crate) fn spend(&mut self, partner: &PeerId, price_bytes: u64) -> bool {
+    pub(crate) fn spend_bytes(&mut self, partner: &PeerId, price_bytes: u64) -> bool {
         let is_affordable = self.get_counters(partner).get_unspent_bytes() >= price_bytes;
         if is_affordable {
             self.add_increment(

@@ -111,8 +111,8 @@ impl Reputation {
 
     /// Marks `price_bytes` of what the viewer received from `partner` as spent. Returns `false`,
     /// and changes nothing, if fewer bytes are unspent. Spending does not lower the credit.
-    pub fn spend(&mut self, partner: &PeerId, price_bytes: u64) -> bool {
-        self.log.spend(partner, price_bytes)
+    pub fn spend_bytes(&mut self, partner: &PeerId, price_bytes: u64) -> bool {
+        self.log.spend_bytes(partner, price_bytes)
     }
 
     /// Raises the log to what the viewer's own verified `report` from an earlier run states, after

@@ -150,7 +150,7 @@ impl Node {
     pub fn stop(&mut self, environment: &Environment, effects: &mut Effects) {
         if let Some(process) = self.process.as_mut().filter(|process| !process.is_paused) {
             process.peer.prepare_shutdown();
-            self.drive(environment, effects);
+            self.run_iteration(environment, effects);
             if let Some(mut process) = self.process.take() {
                 process.transport.close_all();
                 self.send_packets(&mut process.transport, environment, effects);
@@ -260,7 +260,7 @@ impl Node {
             {
                 self.run_task(task.kind);
             }
-            self.drive(environment, effects);
+            self.run_iteration(environment, effects);
         }
     }
 
@@ -275,7 +275,7 @@ impl Node {
     }
 
     /// Runs one iteration of the driver loop that `bifrost_protocol` specifies.
-    pub fn drive(&mut self, environment: &Environment, effects: &mut Effects) {
+    pub fn run_iteration(&mut self, environment: &Environment, effects: &mut Effects) {
         let Some(mut process) = self.process.take_if(|process| !process.is_paused) else {
             return;
         };

@@ -79,7 +79,7 @@ impl Scheduler {
         let node = &mut shard.nodes[offset];
         let _span = node.set_time(self.now);
         let result = update(node, &self.environment, &mut shard.effects);
-        node.drive(&self.environment, &mut shard.effects);
+        node.run_iteration(&self.environment, &mut shard.effects);
         shard.wake_times[offset] = node.get_wake_time();
         shard.earliest_time = shard.earliest_time.min(shard.wake_times[offset]);
         self.distribute_effects(shard_index);

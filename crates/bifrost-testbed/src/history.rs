@@ -445,7 +445,7 @@ fn find_min_transit_us(entries: &[Entry], source_shard: usize) -> Option<i64> {
 }
 
 /// Returns the well-formed entries of an interrupted history.
-pub(crate) fn salvage_entries(path: &Path) -> Vec<Entry> {
+pub(crate) fn recover_entries(path: &Path) -> Vec<Entry> {
     let bytes = std::fs::read(path).unwrap_or_default();
     bytes
         .split(|&byte| byte == b'\n')

@@ -53,7 +53,7 @@ fn main() -> Result<()> {
     let link: Value = serde_json::from_slice(&output.stdout).context("is the peer running?")?;
     browser.open_window(link["url"].as_str().context("no url")?)?;
     browser.wait_for_text("Edits appear here")?;
-    browser.go_to_route("/search?q=the")?;
+    browser.navigate_to_route("/search?q=the")?;
     browser
         .wait_for_page(|text| text.contains("Best matches") && !text.contains("Building the"))?;
     let videos = browser.run_script(LIST_VIDEOS)?;

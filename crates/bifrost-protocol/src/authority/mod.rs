@@ -162,7 +162,7 @@ impl Peer {
             AuthorityMessage::Pull(requests) => self.serve_role_pull(link, requests)?,
             AuthorityMessage::PulledRecords(records) => {
                 let (added_records, _) = self.receive_authority_records(records)?;
-                self.note_pulled_records(link, &added_records);
+                self.record_pulled_records(link, &added_records);
             }
             AuthorityMessage::PullEnd(digests) => self.finish_role_pull_step(link, &digests)?,
         }

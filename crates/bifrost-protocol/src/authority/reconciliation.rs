@@ -373,7 +373,7 @@ impl Peer {
         self.start_role_pulls();
     }
 
-    pub(super) fn note_pulled_records(&mut self, link: LinkId, records: &[VerifiedAuthority]) {
+    pub(super) fn record_pulled_records(&mut self, link: LinkId, records: &[VerifiedAuthority]) {
         let mut added_count = 0;
         if let Some(pull) = self
             .authority

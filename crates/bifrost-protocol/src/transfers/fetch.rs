@@ -123,7 +123,7 @@ impl Peer {
     }
 
     pub(super) fn handle_report_offer(&mut self, link: LinkId, key: ReporterKey, offer: Offer) {
-        self.note_neighbor_offer(link, key, offer);
+        self.record_neighbor_offer(link, key, offer);
         if self.is_report_needed(key) {
             // The subscribers get an offer once the report is stored here.
             self.add_report_source(link, key, offer);
@@ -153,7 +153,7 @@ impl Peer {
             version,
             relay_count: 0,
         };
-        self.note_neighbor_offer(link, key, offer);
+        self.record_neighbor_offer(link, key, offer);
         if self.add_report_source(link, key, offer) {
             self.transfers
                 .fetch
@@ -212,7 +212,7 @@ impl Peer {
                 Answer::Delta(delta) => encode(delta).len(),
             };
         if !is_needed {
-            state.relay_budget.charge(self.now, cost);
+            state.relay_budget.charge_tokens(self.now, cost);
         } else if stored_reporter.is_some() {
             state.update_budget.take_with_debt(self.now, cost as f64);
         }
@@ -375,7 +375,7 @@ impl Peer {
         if ReporterKey::from(&reporter) != key {
             return;
         }
-        self.note_neighbor_version(link, key, version);
+        self.record_neighbor_version(link, key, version);
         if version > self.get_requested_version(key) {
             self.finish_report_search(&reporter, version);
             self.transfers
@@ -415,8 +415,11 @@ impl Peer {
             } else {
                 stored.size_bytes
             };
-        self.transfers.fetch.serve_budget.charge(self.now, cost);
-        self.note_neighbor_version(link, key, version);
+        self.transfers
+            .fetch
+            .serve_budget
+            .charge_tokens(self.now, cost);
+        self.record_neighbor_version(link, key, version);
         if let Some(delta) = delta {
             return self.send(link, Channel::Bulk, TransfersMessage::Delta { key, delta });
         }
@@ -427,7 +430,7 @@ impl Peer {
                 Some(report) => {
                     peer.send(link, Channel::Bulk, TransfersMessage::Report(report.into()))
                 }
-                None => peer.forget_unreadable_report(key, version),
+                None => peer.discard_unreadable_report(key, version),
             },
         );
     }

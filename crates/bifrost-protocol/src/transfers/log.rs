@@ -93,7 +93,7 @@ impl Peer {
     /// Stages the spending of `price_bytes` of what this peer itself received from `author`, if
     /// that much is unspent. What they pay for must not leave this peer before that is durable.
     pub(crate) fn try_spend_received_bytes(&mut self, author: &PeerId, price_bytes: u64) -> bool {
-        let is_spent = self.transfers.reputation.spend(author, price_bytes);
+        let is_spent = self.transfers.reputation.spend_bytes(author, price_bytes);
         if is_spent && price_bytes > 0 {
             self.save_log_entries([*author]);
             self.schedule_publication(true);

@@ -169,7 +169,7 @@ impl SharedBudget {
             }
     }
 
-    fn charge(&mut self, now: crate::Instant, tokens: usize) {
+    fn charge_tokens(&mut self, now: crate::Instant, tokens: usize) {
         self.bucket.take_with_debt(now, tokens as f64);
     }
 }
@@ -269,7 +269,7 @@ impl Peer {
         self.bind_link_host(link);
         if self.transfers.storage.is_loaded {
             self.subscribe_on_new_link(link);
-            self.place_replica(link);
+            self.offer_replica(link);
         }
     }
 

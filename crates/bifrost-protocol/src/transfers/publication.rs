@@ -84,7 +84,7 @@ impl Peer {
                 // A report must not state transfers that a crash could still remove from the log.
                 Ok(prepared) => peer.run_when_durable(|peer| {
                     if peer.store_report(prepared) {
-                        peer.place_all_replicas();
+                        peer.offer_all_replicas();
                     }
                 }),
                 Err(error) => tracing::error!(%error, "cannot sign the transfer report"),
@@ -93,7 +93,7 @@ impl Peer {
     }
 
     /// Asks the neighbor on `link` to keep this peer's report, if more replicas are needed.
-    pub(super) fn place_replica(&mut self, link: LinkId) {
+    pub(super) fn offer_replica(&mut self, link: LinkId) {
         let version = self.get_stored_version(self.get_own_reporter_key());
         let is_trusted = self.is_neighbor_trusted(link);
         let state = &mut self.transfers.publication;
@@ -115,7 +115,7 @@ impl Peer {
 
     /// Prefers the previous replicas: they need only a delta, and subscriptions lead to them. Next
     /// come peers that accept inbound links, which have more neighbors and so meet more searches.
-    fn place_all_replicas(&mut self) {
+    fn offer_all_replicas(&mut self) {
         let previous_links = std::mem::take(&mut self.transfers.publication.replica_links);
         self.transfers.publication.trusted_replica_count = 0;
         let mut links: Vec<_> = self
@@ -139,7 +139,7 @@ impl Peer {
             )
         });
         for (link, ..) in links {
-            self.place_replica(link);
+            self.offer_replica(link);
         }
     }
 

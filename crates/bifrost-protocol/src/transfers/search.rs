@@ -261,7 +261,7 @@ impl Peer {
                 let is_urgent = round == Round::Near;
                 let reach = if is_urgent { NEAR_REACH } else { WIDE_REACH };
                 let is_recovery = reporter == self.peer_id();
-                self.spread_report_search(
+                self.forward_report_search(
                     None,
                     ReportSearch {
                         key,

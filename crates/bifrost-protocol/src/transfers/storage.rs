@@ -178,13 +178,13 @@ impl Peer {
             move || read_report(&*reader, &uploader),
             move |peer, report| match report {
                 Some(report) => _ = peer.transfers.reputation.insert_report(&report.payload),
-                None => peer.forget_unreadable_report((&uploader).into(), version),
+                None => peer.discard_unreadable_report((&uploader).into(), version),
             },
         );
     }
 
     /// Lets `version` be fetched again.
-    pub(super) fn forget_unreadable_report(&mut self, key: ReporterKey, version: ReportVersion) {
+    pub(super) fn discard_unreadable_report(&mut self, key: ReporterKey, version: ReportVersion) {
         if self.get_stored_version(key) == version {
             self.remove_report(key);
             self.schedule_publication(false);

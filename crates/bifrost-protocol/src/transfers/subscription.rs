@@ -106,7 +106,7 @@ impl Peer {
         {
             return;
         }
-        let message_count = self.spread_report_search(
+        let message_count = self.forward_report_search(
             Some(link),
             ReportSearch {
                 reach: search.reach - 1,
@@ -119,11 +119,11 @@ impl Peer {
         } else {
             search.reach.into()
         };
-        self.transfers.forward_budget.charge(self.now, cost);
+        self.transfers.forward_budget.charge_tokens(self.now, cost);
     }
 
     /// Divides `search` among the neighbors other than `source`, and returns how many were asked.
-    pub(super) fn spread_report_search(
+    pub(super) fn forward_report_search(
         &mut self,
         source: Option<LinkId>,
         mut search: ReportSearch,
@@ -170,7 +170,7 @@ impl Peer {
     }
 
     /// Notes that the neighbor on `link` has sent or been sent `version`.
-    pub(super) fn note_neighbor_version(
+    pub(super) fn record_neighbor_version(
         &mut self,
         link: LinkId,
         key: ReporterKey,
@@ -182,7 +182,7 @@ impl Peer {
     }
 
     /// Keeps `offer` from echoing back to `link`.
-    pub(super) fn note_neighbor_offer(&mut self, link: LinkId, key: ReporterKey, offer: Offer) {
+    pub(super) fn record_neighbor_offer(&mut self, link: LinkId, key: ReporterKey, offer: Offer) {
         if let Some(subscription) = self.find_subscription(link, key)
             && subscription.is_improved_by(offer)
         {
@@ -215,7 +215,9 @@ impl Peer {
             }
         }
         if offer.relay_count > 0 {
-            self.transfers.forward_budget.charge(self.now, links.len());
+            self.transfers
+                .forward_budget
+                .charge_tokens(self.now, links.len());
         }
         for link in links {
             self.send_batched(link, TransfersMessage::Offer { key, offer }, true);

@@ -42,7 +42,7 @@ fn moving_one_gigabyte_between_identities_buys_endorsements_once() {
         assert_eq!(sum_credits(&view, [beneficiary]), GIGABYTE / 2);
         assert_eq!(sum_credits(&view, 1..=500), GIGABYTE);
         for fake in [beneficiary, 1] {
-            if view.spend(&make_peer_id(fake), ENDORSEMENT_PRICE_BYTES) {
+            if view.spend_bytes(&make_peer_id(fake), ENDORSEMENT_PRICE_BYTES) {
                 spent_bytes += ENDORSEMENT_PRICE_BYTES;
             }
         }
@@ -143,7 +143,7 @@ fn wiped_peer_recovers_totals_and_spent_bytes_and_counts_no_byte_twice() {
     record_transfer(&mut view, 1, 7, 400);
     let stale_report = view.get_log().build_report();
     record_transfer(&mut view, 1, 0, 600);
-    assert!(view.spend(&partner, 900));
+    assert!(view.spend_bytes(&partner, 900));
     let last_report = view.get_log().build_report();
 
     let mut view = make_view(2, usize::MAX);
@@ -163,7 +163,7 @@ fn wiped_peer_recovers_totals_and_spent_bytes_and_counts_no_byte_twice() {
         (7, 1030, 900)
     );
     assert_eq!(view.get_log().get_totals(), counters);
-    assert!(!view.spend(&partner, 131));
+    assert!(!view.spend_bytes(&partner, 131));
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl Replay {
     }
 
     /// Starts `peer` if it is stopped, and resumes it if it is paused.
-    pub(super) async fn bring_online(self: &Arc<Self>, peer: usize) -> Result<()> {
+    pub(super) async fn ensure_peer_running(self: &Arc<Self>, peer: usize) -> Result<()> {
         let state = self.cluster.get_process_state(peer);
         if state == ProcessState::Running {
             return Ok(());
@@ -114,7 +114,7 @@ impl Replay {
                     }
                 });
             }
-            Action::Start { .. } | Action::Resume { .. } => self.bring_online(peer).await?,
+            Action::Start { .. } | Action::Resume { .. } => self.ensure_peer_running(peer).await?,
             Action::Stop { mode, .. } => self.stop_peer(peer, mode).await,
             Action::Pause { .. } => {
                 self.record_departure(peer, Record::Pause { peer }).await;
@@ -157,12 +157,12 @@ impl Replay {
         }
         self.sample_bytes(peer);
         self.sessions[peer].lock().is_ready = false;
-        self.observations.lock().forget_recent_versions(peer);
+        self.observations.lock().clear_recent_versions(peer);
         self.record(record);
     }
 
     fn record_disk_loss(&self, peer: usize) {
-        self.observations.lock().forget_all_versions(peer);
+        self.observations.lock().clear_all_versions(peer);
         self.record(Record::DiskLoss { peer });
     }
 

@@ -35,7 +35,7 @@ impl Replay {
         self.record(Record::MeasurementEnd);
 
         let returned_deadline = Instant::now() + self.options.settle_timeout;
-        self.bring_back_peers().await;
+        self.ensure_honest_peers_running().await;
         self.poll_digests(Phase::Returned, Instant::now(), returned_deadline)
             .await;
         eprintln!("auditing");
@@ -96,7 +96,7 @@ impl Replay {
     }
 
     /// Starts or resumes every honest peer that was ever online: any of them may hold a saved edit.
-    async fn bring_back_peers(self: &Arc<Self>) {
+    async fn ensure_honest_peers_running(self: &Arc<Self>) {
         self.cluster.get_emulator().set_bandwidth(None, 0);
         let peers = self
             .cluster
@@ -108,7 +108,7 @@ impl Replay {
                     && (spec.online || self.sessions[peer].lock().arrived_at.is_some())
             });
         let bring_back = |peer| async move {
-            if let Err(error) = self.bring_online(peer).await {
+            if let Err(error) = self.ensure_peer_running(peer).await {
                 self.record_failure(peer, "trace event", &error);
             }
         };

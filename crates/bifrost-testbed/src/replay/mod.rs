@@ -259,7 +259,7 @@ impl Replay {
                 continue;
             }
             self.sleep_until_trace_time(event.t_ms).await;
-            self.note_edited_video(&event.action);
+            self.record_edited_video(&event.action);
             if !self.apply_network_action(&event.action)
                 && let Some(peer) = event.action.get_peer()
             {

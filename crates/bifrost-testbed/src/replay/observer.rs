@@ -51,11 +51,11 @@ impl Observations {
         }
     }
 
-    pub fn forget_recent_versions(&mut self, peer: usize) {
+    pub fn clear_recent_versions(&mut self, peer: usize) {
         self.versions_by_peer[peer].retain(|_, (_, seen_at)| seen_at.elapsed() > RECHECK_WINDOW);
     }
 
-    pub fn forget_all_versions(&mut self, peer: usize) {
+    pub fn clear_all_versions(&mut self, peer: usize) {
         self.versions_by_peer[peer].clear();
     }
 
@@ -129,7 +129,7 @@ impl Replay {
     }
 
     /// Adds the video of an honest edit, in any shard, to those that reads cover.
-    pub(super) fn note_edited_video(&self, action: &Action) {
+    pub(super) fn record_edited_video(&self, action: &Action) {
         if let Action::Edit { peer, video, .. } = action
             && self.trace.header.peers[*peer].role.is_honest()
         {
@@ -229,7 +229,7 @@ impl Replay {
             tokio::select! {
                 () = &mut scan => {}
                 event = events.next() => match event {
-                    Some(Ok(id)) => self.record(Record::Shown { peer, key: self.note_version(peer, &id) }),
+                    Some(Ok(id)) => self.record(Record::Shown { peer, key: self.record_version(peer, &id) }),
                     Some(Err(error)) => return error,
                     None => return anyhow!("the peer closed the stream"),
                 },
@@ -272,7 +272,7 @@ impl Replay {
     ) -> Result<()> {
         let sent_us = self.get_time_us();
         let result = client.get_video(video).await?.map(|winner| ReadResult {
-            key: self.note_version(peer, &winner.id),
+            key: self.record_version(peer, &winner.id),
             fingerprint: compute_fingerprint(&winner.description),
             author: self.cluster.find_peer(&winner.author),
         });
@@ -286,7 +286,7 @@ impl Replay {
         Ok(())
     }
 
-    fn note_version(&self, peer: usize, id: &VideoVersion) -> VersionKey {
+    fn record_version(&self, peer: usize, id: &VideoVersion) -> VersionKey {
         let key = compute_version_key(id);
         let mut observations = self.observations.lock();
         if observations.insert_version(key, id) {

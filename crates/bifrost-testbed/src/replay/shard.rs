@@ -20,7 +20,7 @@ use super::{Replay, ReplayOptions, Submission};
 use crate::cluster::setup::SETUP_CONCURRENCY;
 use crate::cluster::{Cluster, ClusterOptions, disk};
 use crate::emulator::{AddressPlan, ShardLayout};
-use crate::history::{Entry, HistoryWriter, Record, salvage_entries};
+use crate::history::{Entry, HistoryWriter, Record, recover_entries};
 
 const PLAN_FILE: &str = "plan.json";
 const TRACE_FILE: &str = "trace.jsonl";
@@ -186,7 +186,7 @@ pub async fn replay_shard(
     let is_restart = fs::read_to_string(&marker_path).is_ok_and(|found| found == marker);
     let history_path = options.get_history_path(&cluster);
     let earlier_entries = if is_restart {
-        salvage_entries(&history_path)
+        recover_entries(&history_path)
     } else {
         Vec::new()
     };
@@ -287,7 +287,7 @@ impl Replay {
             .collect();
         let mut partition = None;
         for event in &self.trace.events[..first_request] {
-            self.note_edited_video(&event.action);
+            self.record_edited_video(&event.action);
             match event.action {
                 Action::Start { peer } | Action::Resume { peer } => is_online[peer] = true,
                 Action::Stop { peer, .. } | Action::Pause { peer } => is_online[peer] = false,
@@ -307,7 +307,7 @@ impl Replay {
             .list_managed_peers()
             .into_iter()
             .filter(|&peer| is_online[peer]);
-        let starts = stream::iter(peers).map(|peer| self.bring_online(peer));
+        let starts = stream::iter(peers).map(|peer| self.ensure_peer_running(peer));
         starts
             .buffer_unordered(SETUP_CONCURRENCY)
             .try_collect::<()>()

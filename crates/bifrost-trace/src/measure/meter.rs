@@ -6,7 +6,7 @@ use std::hash::Hash;
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
-use super::report::divide;
+use super::report::divide_or_zero;
 use super::traffic::{PeerTraffic, Traffic};
 use super::{CATCH_UP_GRACE_US, DELIVERY_GRACE_US, Distribution, Measurements, RESUME_GRACE_US};
 use crate::{Header, Role};
@@ -418,16 +418,17 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
         Measurements {
             staleness_p99_ms: staleness.p99_ms,
             catch_up_p99_ms: catch_up.p99_ms,
-            received_bytes_per_edit: divide(
+            received_bytes_per_edit: divide_or_zero(
                 self.traffic.steady_received_bytes as f64,
                 self.peer_edit_count as f64,
             ),
-            spam_shown_ratio: divide(spam_shown_count as f64, spam_count as f64),
+            spam_shown_ratio: divide_or_zero(spam_shown_count as f64, spam_count as f64),
             staleness,
             staleness_by_class: (staleness_by_class.into_iter())
                 .map(|(class, samples)| (class, samples.summarize()))
                 .collect(),
-            delivery_ratio: 1.0 - divide(staleness.miss_count as f64, staleness.count as f64),
+            delivery_ratio: 1.0
+                - divide_or_zero(staleness.miss_count as f64, staleness.count as f64),
             edit_counts: self.edit_counts,
             spam_shown_count,
             catch_up,

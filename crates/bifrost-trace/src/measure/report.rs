@@ -60,7 +60,7 @@ pub struct TrafficSummary {
 }
 
 /// Returns `numerator / denominator`, or 0 if `denominator` is 0.
-pub(super) fn divide(numerator: f64, denominator: f64) -> f64 {
+pub(super) fn divide_or_zero(numerator: f64, denominator: f64) -> f64 {
     if denominator == 0.0 {
         0.0
     } else {

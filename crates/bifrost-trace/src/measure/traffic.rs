@@ -1,6 +1,6 @@
 //! Byte accounting.
 
-use super::report::{TrafficSummary, divide};
+use super::report::{TrafficSummary, divide_or_zero};
 
 /// Daily figures are for a peer that is online this share of the time.
 const DAILY_ONLINE_SHARE: f64 = 0.4;
@@ -31,28 +31,30 @@ impl Traffic {
             .map(|peer| peer.sent_bytes as f64 / peer.online_us as f64)
             .collect();
         send_rates.sort_by(|left, right| right.total_cmp(left));
-        let compute_mean = |rates: &[f64]| divide(rates.iter().sum(), rates.len() as f64);
+        let compute_mean = |rates: &[f64]| divide_or_zero(rates.iter().sum(), rates.len() as f64);
         let busiest_rates = &send_rates[..send_rates.len().div_ceil(100)];
 
         let compute_daily_mb =
-            |bytes: f64| divide(bytes, online_us) * DAILY_ONLINE_SHARE * DAY_US / 1e6;
+            |bytes: f64| divide_or_zero(bytes, online_us) * DAILY_ONLINE_SHARE * DAY_US / 1e6;
         let (steady_bytes, catch_up_bytes) = (
             self.steady_received_bytes as f64,
             self.catch_up_received_bytes as f64,
         );
-        let bytes_per_missed_winner = divide(catch_up_bytes, self.missed_winner_count as f64);
-        let missed_edits_per_day = divide(honest_edit_count as f64, duration_us as f64)
+        let bytes_per_missed_winner =
+            divide_or_zero(catch_up_bytes, self.missed_winner_count as f64);
+        let missed_edits_per_day = divide_or_zero(honest_edit_count as f64, duration_us as f64)
             * (1.0 - DAILY_ONLINE_SHARE)
             * DAY_US;
         TrafficSummary {
             steady_received_bytes: self.steady_received_bytes,
             catch_up_received_bytes: self.catch_up_received_bytes,
-            catch_up_bytes_per_return: divide(catch_up_bytes, self.return_count as f64),
+            catch_up_bytes_per_return: divide_or_zero(catch_up_bytes, self.return_count as f64),
             catch_up_bytes_per_missed_winner: bytes_per_missed_winner,
             sent_bytes,
-            mean_online_peer_count: divide(online_us, duration_us as f64),
-            mean_sent_mb_per_online_hour: divide(sent_bytes as f64, online_us) * HOUR_US / 1e6,
-            busiest_percent_sent_ratio: divide(
+            mean_online_peer_count: divide_or_zero(online_us, duration_us as f64),
+            mean_sent_mb_per_online_hour: divide_or_zero(sent_bytes as f64, online_us) * HOUR_US
+                / 1e6,
+            busiest_percent_sent_ratio: divide_or_zero(
                 compute_mean(busiest_rates),
                 compute_mean(&send_rates),
             ),

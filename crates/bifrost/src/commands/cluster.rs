@@ -80,7 +80,10 @@ impl Cluster {
                 let start_time = Instant::now();
                 cluster.wait_until("the next edit", || start_time.elapsed() >= EDIT_INTERVAL)?;
             }
-            context.print(&cluster.spread_edit(&clients, edit_index)?, format_spread)?;
+            context.print(
+                &cluster.propagate_edit(&clients, edit_index)?,
+                format_spread,
+            )?;
         }
         if self.edit_count.is_some() {
             return Ok(());
@@ -214,7 +217,7 @@ impl LocalCluster {
     }
 
     /// Adds a tag at one peer, and waits until every peer shows that version or a later one.
-    fn spread_edit(&self, clients: &[Client], edit_index: usize) -> anyhow::Result<Value> {
+    fn propagate_edit(&self, clients: &[Client], edit_index: usize) -> anyhow::Result<Value> {
         let peer_index = (edit_index + 1) % clients.len();
         let path = format!("/v1/videos/{}", get_sample_video_id(edit_index)?);
         let current = clients[peer_index].get(&path)?;

@@ -124,7 +124,7 @@ fn check_vandalism_and_rollback(scenario: &Scenario) -> Result<()> {
     scenario.select_peer(OBSERVER)?;
     scenario.wait_for_heading(FIXED_TITLE)?;
     scenario.check_layout("video", "A moderator protected this description")?;
-    browser.go_to_route("/")?;
+    browser.navigate_to_route("/")?;
     browser.wait_for_text(MARKUP)?;
 
     let vandal_route = format!("/peers/{}", scenario.cluster.get_peer_id(VANDAL));
@@ -145,7 +145,7 @@ fn check_vandalism_and_rollback(scenario: &Scenario) -> Result<()> {
         ensure!(text.contains(&seed.description.title), "{text}");
     }
     scenario.check_layout("changes", FIXED_TITLE)?;
-    browser.go_to_route("/watchlist")?;
+    browser.navigate_to_route("/watchlist")?;
     scenario
         .select_peer(VANDAL)?
         .wait_for_text("A moderator blocked this key")?;
@@ -182,7 +182,7 @@ fn check_review(scenario: &Scenario) -> Result<()> {
     scenario.check_layout("dialog", "The author sees")?;
     browser.press_control("Reject")?;
     browser.wait_for_text("Nothing to review")?;
-    browser.go_to_route("/review")?;
+    browser.navigate_to_route("/review")?;
     browser.press_control("Accept")?;
 
     scenario
@@ -277,16 +277,16 @@ fn check_administration(scenario: &Scenario) -> Result<()> {
     browser.wait_for_text("0 of 20")?;
     scenario.check_layout("invites", "bifrost join ")?;
 
-    browser.go_to_route("/roles")?;
+    browser.navigate_to_route("/roles")?;
     browser.press_control("Set a role")?;
     browser.type_text("peer", scenario.cluster.get_peer_id(MEMBER))?;
     browser.type_text("role", "Moderator")?;
     browser.press_control("Set role")?;
     browser.wait_for_page(|text| !text.contains("Cancel"))?;
     scenario.check_layout("roles", "Guest allowance")?;
-    browser.go_to_route("/log")?;
+    browser.navigate_to_route("/log")?;
     scenario.check_layout("log", "Rolled back")?;
-    browser.go_to_route("/network")?;
+    browser.navigate_to_route("/network")?;
     scenario.check_layout("network", "Caught up")?;
     scenario
         .select_peer(MEMBER)?
@@ -362,7 +362,7 @@ impl Scenario {
     }
 
     fn show_route(&self, peer: usize, route: &str) -> Result<&Browser> {
-        self.select_peer(peer)?.go_to_route(route)?;
+        self.select_peer(peer)?.navigate_to_route(route)?;
         Ok(&self.browser)
     }
 

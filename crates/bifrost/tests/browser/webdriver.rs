@@ -146,7 +146,7 @@ impl Browser {
         self.send_command("/execute/sync", json!({ "script": script, "args": [] }))
     }
 
-    pub fn go_to_route(&self, route: &str) -> Result<()> {
+    pub fn navigate_to_route(&self, route: &str) -> Result<()> {
         self.run_script(&format!(
             "document.querySelector('main').replaceChildren(); location.hash = {};",
             json!(route)
