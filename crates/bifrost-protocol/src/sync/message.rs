@@ -87,7 +87,7 @@ pub enum ChangeStart {
 /// The next winners in the server's change order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ChangePage {
-    /// Fewer than [`MAX_CHANGES_PER_PAGE`] on the last page.
+    /// Fewer than `MAX_CHANGES_PER_PAGE` on the last page.
     pub references: Vec<Reference>,
     /// The position up to which this page covers the changes.
     pub position: u64,
@@ -104,7 +104,7 @@ pub struct FingerprintPage {
     pub children: Vec<[ShortHash; CHILD_COUNT]>,
 }
 
-/// The winners of each requested prefix; `None` if they exceed [`MAX_REFERENCES_PER_PREFIX`].
+/// The winners of each requested prefix; `None` if they exceed `MAX_REFERENCES_PER_PREFIX`.
 pub type ReferenceLists = Vec<Option<Vec<Reference>>>;
 
 /// Asks for the winner of one video.
