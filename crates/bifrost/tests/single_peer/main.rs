@@ -206,8 +206,12 @@ impl Reply {
     }
 }
 
-fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
+fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    wait_with_timeout(TIMEOUT, description, condition);
+}
+
+fn wait_with_timeout(timeout: Duration, description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + timeout;
     while !condition() {
         assert!(
             Instant::now() < deadline,

@@ -253,7 +253,8 @@ fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
         leecher.get_torrent()["num_seeds"] == 0 && seeder.get_torrent()["num_leechs"] == 0
     });
     leecher.post_form(start_path, "hashes=all");
-    wait_until("the end of the download", || {
+    // libtorrent does not redial an address for 60 s, and for 120 s after a refused attempt.
+    wait_with_timeout(Duration::from_secs(240), "the end of the download", || {
         connect();
         leecher.get_torrent()["progress"] == 1
     });
