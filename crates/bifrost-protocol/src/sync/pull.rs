@@ -188,7 +188,7 @@ impl Peer {
             false
         } else if is_page_due {
             self.take_turn(id) && self.request_changes(id)
-        } else if pull.step_count >= pull.sources.get_window() {
+        } else if pull.step_count >= pull.sources.get_window(!pull.ranges.is_empty()) {
             false
         } else if has_transfers {
             if self.take_turn(id) {

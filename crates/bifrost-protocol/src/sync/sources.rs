@@ -22,6 +22,9 @@ const INITIAL_WINDOW: usize = 6;
 const MIN_WINDOW: usize = 2;
 /// 7.5 MB in flight fill 600 Mbit/s at a 100 ms round trip, and decode to about 18 MB.
 const MAX_WINDOW: usize = 64;
+/// A step that fetches deltas holds about 1 MB of bases and edits, and 24 of them already carry
+/// 40,000 edits a second at a 100 ms round trip.
+const MAX_DELTA_WINDOW: usize = 24;
 /// The window grows with each response that takes less than this, and shrinks beyond twice this.
 const TARGET_LATENCY: Duration = Duration::from_millis(400);
 /// After this many rounds with secondary sources the partner is used alone, so that the pull ends.
@@ -76,8 +79,12 @@ impl Default for Sources {
 
 impl Sources {
     /// Returns the limit on the pull's requests and jobs in progress.
-    pub fn get_window(&self) -> usize {
-        self.window
+    pub fn get_window(&self, is_downloading: bool) -> usize {
+        if is_downloading {
+            self.window
+        } else {
+            self.window.min(MAX_DELTA_WINDOW)
+        }
     }
 
     /// Sends no further request to the secondary source `link`.

@@ -43,7 +43,7 @@ struct Arguments {
     /// Runs of each scenario
     #[arg(long, default_value_t = 3)]
     runs: usize,
-    /// Peers that hold the current catalog
+    /// Peers that hold the current catalog; at least 2, which confirm each other after a start
     #[arg(long, default_value_t = 3)]
     sources: usize,
     /// Cores of the returning peer
@@ -86,6 +86,11 @@ async fn main() -> Result<()> {
     if !arguments.bench {
         return Ok(());
     }
+    ensure!(
+        arguments.sources >= 2,
+        "--sources is {}, expected at least 2",
+        arguments.sources
+    );
     let total_hours: u64 = group_by_absence(&arguments.scenarios)
         .map(|group| group[0].hours)
         .sum();
