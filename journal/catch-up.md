@@ -1,0 +1,103 @@
+# Catch-up: how a returning peer finds and fetches what it missed
+
+## The problem
+
+A peer is offline 60% of the time, so it misses more edits than the push delivers to it. The daily budget of
+170 MB leaves about 330 bytes for each missed edit, and an hour's absence should take 3 s at 20 Mbit/s.
+
+The roofline for that hour: 18,000 edits touch about 14,400 videos. A signed delta averages 230 bytes, of
+which 64 are the signature, so the bodies are 3.3 MB or 1.3 s. Starting, connecting and confirming take about
+six round trips. That leaves under a second, and about 1 MB, for finding the difference. The first version
+used a descent over key-prefix fingerprints and whole edits, and needed 4.2 MB only to find it.
+
+## Finding the difference
+
+`experiments/reconciliation`: 2 million videos, Zipf popularity with exponent 0.8, message bytes in both
+directions without the bodies. The descent and the stream are the production code in the simulator.
+
+| Absence | Changed videos | Descent alone | Rateless IBLT (with unsafe 9-byte items) | Change stream, then descent |
+|---|---|---|---|---|
+| 1 minute | 292 | 116 KB | 20 KB (11 KB) | 2.9 KB |
+| 10 minutes | 2,758 | 943 KB | 190 KB (106 KB) | 28 KB |
+| 1 hour | 15,123 | 4.17 MB | 1.02 MB (0.57 MB) | 158 KB |
+| 1 day | 251,810 | 18.3 MB | 17.0 MB (9.5 MB) | 2.34 MB |
+
+The descent and the stream add 12 bytes per video to request it (182 KB for the hour). An IBLT decodes both
+versions, so it needs a request of about the same size. With short bodies, the simulated hour took 2.98 s by
+descent and 1.23 s by stream.
+
+- **The descent** pays for a listing of about 30 winners per difference, because old winners are scattered over
+  the key space. Its cost levels off at the listing of the whole catalog. It needs no state and finds
+  everything, so it stays as the proof that a pull is complete.
+- **The IBLT** sees each update as two differences. A table that is kept up to date cannot be salted per pull,
+  so safe items need 16 bytes. Covering a day takes a million symbols: 32 MB of memory, and 53 scattered symbol
+  updates per edit (3 to 5 µs in memory, but 53 dirty pages if it is durable) or 4 s to rebuild at each start.
+  It lost on bytes at every size.
+- **The stream** won. It relies on a checkpoint and on the partner's order of arrival, neither of which is
+  reliable, so it only ever runs ahead of the descent.
+
+Per-neighbor cursors were the other candidate for the stream's start. A returning peer rarely meets the same
+neighbor, so the start is an age instead. Cursors remain for links whose catalogs differ for good.
+
+Not built: a stream that searches backwards, for a partition, where the checkpoint is useless. The descent
+costs 0.87 MB per peer there, bodies included, once.
+
+## Each option's own gain
+
+Simulated: `bifrost-sim run --peers 60 --duration-s 600 --churn-multiplier 8 --catalog-size 50000
+--bits-per-second 20000000` with real text, one run each. Bytes are IP bytes and include the handshakes.
+
+| Setting | Bytes per missed winner | Estimated MB a day | Slowest of 61 catch-ups |
+|---|---|---|---|
+| defaults | 266 | 147 | 0.59 s |
+| `use_change_stream=false` | 408 | 188 | 0.81 s |
+| `use_deltas=false` | 1,337 | 431 | 1.42 s |
+SINGLE_ROW
+I expected missing bases to need a fallback such as chunk hashes, since servers skip superseded versions while
+they are offline. In a simulated hour of 200 peers with churn, 95.6% of the fetched winners were deltas, and 3%
+of edits are new videos, so nothing was built.
+
+## Checks between current peers
+
+Edits in flight make fingerprints differ in about 40% of checks. I planned to exclude recent edits from the
+fingerprints, by timestamp or by list. That was unnecessary: by the time the next level is requested the edit has
+arrived, so the descent dies out by itself. In the same simulated hour, 16,500 checks sent 1.7 MB of
+fingerprints and 12 KB of listings, or 1.4 message bytes per delivered edit, and 18 edits were fetched twice.
+
+The expensive case was the reverse one: all neighbors of a peer that woke from sleep would descend against it,
+at 300 bytes for each edit that *it* lacked. Responses now say when the server is behind, and a ready peer
+defers a large difference.
+
+## Spreading the serving load
+
+Round robin over the neighbors was replaced by a preference for the lowest reported upload rate. With 500
+simulated peers for 30 minutes, the busiest 1% went from 5.13 to 4.92 times the mean. That is one run, and within
+its noise: catch-up was only 12% of its traffic. In the table above the ratio is 5.4 with the defaults, where
+catch-up is 18% of the traffic, and 3.8 without deltas, where it is 51%. So the catch-up is spread more evenly
+than the rest, and cannot by itself bring the ratio under 4. Serving alone cannot go below about 3, because a
+peer without inbound links meets only the third that has them.
+
+## What went wrong
+
+- **Three quick partners outvoted a slow one.** A wiped peer became ready on three stale members while its download
+  from a current one was running. A test with one current holder on a slow link showed it. The first fix waited
+  only while that pull held the turn, which a slow but honest source loses; the wait now grows with each winner.
+- **The first download ran at 2.4 Mbit/s on a 20 Mbit/s link,** with almost no retransmissions. The link emulator
+  computed arrival times from two clock readings, whose jitter reordered packets, and QUIC took that for loss.
+  With arrival times kept monotonic, the same download ran at 1.07 times its transfer time.
+- **A window of 64 requests suits pages, but not deltas,** whose bases stay in memory until the response is
+  verified: a day's catch-up peaked at 178 MB. Delta steps are now limited to 24.
+
+## Where the CPU time goes
+
+Profiles of real processes, on a machine loaded by other work, which inflates all figures.
+
+| | Per record | Largest parts |
+|---|---|---|
+| First download | 100 µs | decoding and batch verification 40%, the store's compression and index 43%, the event loop 16% |
+| Deltas, 2 million videos | 340 µs | reading the local winner 36%, unpacking and verifying 18%, the store's writer 19%, reading it again to accept 15% |
+
+Both profiles are flat below that level. 50,000 records a second on 4 cores needs 80 µs. The remaining
+candidates are to store the page's compression instead of compressing each record again, and to skip the
+second read of a winner that cannot have changed; the second touches the one path that keeps versions from
+going back, and gains under 15%.
