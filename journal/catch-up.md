@@ -49,10 +49,14 @@ Simulated: `bifrost-sim run --peers 60 --duration-s 600 --churn-multiplier 8 --c
 
 | Setting | Bytes per missed winner | Estimated MB a day | Slowest of 61 catch-ups |
 |---|---|---|---|
-| defaults | 266 | 147 | 0.59 s |
-| `use_change_stream=false` | 408 | 188 | 0.81 s |
-| `use_deltas=false` | 1,337 | 431 | 1.42 s |
-SINGLE_ROW
+| defaults | 279 | 157 | 0.56 s |
+| `use_change_stream=false` | 410 | 193 | 0.86 s |
+| `use_deltas=false` | 1,345 | 445 | 1.56 s |
+| `max_source_count=1` | 272 | 154 | 0.63 s |
+
+Parallel sources gain little here, where absences are short and every uplink equals the downlink. They are for
+home links whose upload is the slower direction, and for spreading a first download of 2.2 GB.
+
 I expected missing bases to need a fallback such as chunk hashes, since servers skip superseded versions while
 they are offline. In a simulated hour of 200 peers with churn, 95.6% of the fetched winners were deltas, and 3%
 of edits are new videos, so nothing was built.
@@ -72,8 +76,10 @@ defers a large difference.
 
 Round robin over the neighbors was replaced by a preference for the lowest reported upload rate. With 500
 simulated peers for 30 minutes, the busiest 1% went from 5.13 to 4.92 times the mean. That is one run, and within
-its noise: catch-up was only 12% of its traffic. In the table above the ratio is 5.4 with the defaults, where
-catch-up is 18% of the traffic, and 3.8 without deltas, where it is 51%. So the catch-up is spread more evenly
+its noise: catch-up was only 12% of its traffic. With 300 peers, 8 sources gave 5.44 and one source 5.34, so
+no gain on this ratio is shown; no run was long enough for catch-up to reach its steady-state half of the bytes.
+In the runs above the ratio is 5.1 with the defaults, where
+catch-up is 17% of the traffic, and 3.6 without deltas, where it is 48%. So the catch-up is spread more evenly
 than the rest, and cannot by itself bring the ratio under 4. Serving alone cannot go below about 3, because a
 peer without inbound links meets only the third that has them.
 
