@@ -9,8 +9,11 @@ mod discovery;
 mod lifecycle;
 mod liveness;
 mod nat;
+mod probing;
+mod root_links;
 mod round_trip;
 mod selection;
+mod surplus;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
