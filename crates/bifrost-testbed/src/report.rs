@@ -287,7 +287,8 @@ fn measure_delivery(index: &Index) -> Measurements {
                         let deadline_us =
                             entry.t_us + (ENDORSEMENT_TIMEOUT_US * history.run.time_scale) as i64;
                         let shown_us = first_shown_us.get(&(submission.video, version.as_str()));
-                        if visibility == Some("pending")
+                        // The reply can wait 10 s for custodians, by when a pending edit may be superseded.
+                        if role == Role::Guest
                             && shown_us.is_none_or(|&shown_us| shown_us > deadline_us)
                         {
                             meter.mark_pending(handle);
