@@ -89,6 +89,18 @@ The queue now serves trusted neighbors first. The next two runs showed 50 and 49
 That is no clean comparison: the first run also rotated keys, and its peers waited for a core 60% of the time,
 against 9%. The dependence remains: the allowance's overshoot grows with the delay between members.
 
+## 6. A wrong figure from the testbed
+
+The 20-minute runs first reported an overall p99 of 6.9 s, with guests at a median of 3.2 s. The history showed why:
+187 guests' edits that no peer ever showed counted as endorsed. The testbed called an edit pending only if the API's
+reply said so, but that reply waits up to 10 s for custodians, and by then a later edit had superseded them. It now uses
+the simulator's rule, not shown anywhere within 2 s, and the same histories give 215 and 205 ms. Neither rule knows who
+has credit: an uploader's edit that takes over 2 s is counted as pending too. In the run without uploads, 45 guests'
+edits were shown later than that, and I did not separate them by credit.
+
+In the leaked-invite run only 30% of the spam was ever shown, against 99.7% in a small trial with 40 identities. My guess
+is that the overloaded ring built on outdated versions, or on protected ones; I did not check.
+
 ## Not done
 
 A ring that ignores refusals makes honest peers receive whatever it sends, and no protocol rule prevents that. Its
