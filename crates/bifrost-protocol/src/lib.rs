@@ -14,6 +14,7 @@ pub mod admission;
 pub mod authority;
 pub mod broadcast;
 mod catalog;
+mod checksum;
 mod config;
 pub mod custody;
 mod io;

@@ -11,6 +11,8 @@ use std::sync::Arc;
 
 use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
 
+pub use crate::checksum::CatalogChecksum;
+
 /// The longest key prefix for which [`StoreReader::get_fingerprint`] answers.
 pub const MAX_FINGERPRINT_PREFIX_BITS: u32 = 16;
 
@@ -90,7 +92,7 @@ pub struct Change {
     pub winner: WinnerSummary,
 }
 
-/// A digest of a set of winners.
+/// A digest of a set of winners. It locates differences, but chosen edits can make it collide.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fingerprint {
     /// The wrapping sum of [`WinnerSummary::short_id`].
@@ -153,6 +155,10 @@ pub trait StoreReader: Send + Sync {
     /// Returns the digest of the winners whose key's top `prefix_bits` bits equal `prefix`, without
     /// reading them. `(0, 0)` covers the catalog. See [`MAX_FINGERPRINT_PREFIX_BITS`].
     fn get_fingerprint(&self, prefix_bits: u32, prefix: u32) -> Fingerprint;
+
+    /// Returns the fingerprint and the checksum of the catalog at one moment, without reading it.
+    /// They need not include staged writes.
+    fn get_checksum(&self) -> (Fingerprint, CatalogChecksum);
 
     /// Returns one value.
     fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;

@@ -34,7 +34,7 @@ pub use error::RecordError;
 pub use id::{BodyHash, CommunityId, EditId, InviteId, PeerId, RecordId, VideoId, VideoKey};
 pub use identity::{Identity, Signature};
 pub use record::{MAX_RECORD_BYTES, RECORD_FORMAT_VERSION, Record};
-pub use roles::{Insertion, Role, RoleTable, Validity};
+pub use roles::{Insertion, Role, RoleTable, Validity, hash_record_ids};
 pub use signature_cache::enable_signature_cache;
 pub use signed::{Payload, RecordKind, Signed, Verified};
 pub use ticket::{Invite, MAX_TICKET_ADDRESSES, Ticket};

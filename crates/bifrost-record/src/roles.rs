@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -55,17 +56,24 @@ pub struct RoleTable {
     roster: Option<(RecordId, Roster)>,
     /// The highest term in which each key was a moderator.
     last_terms: BTreeMap<PeerId, u64>,
+    /// The ids of all rosters and survivor lists.
+    roster_ids: BTreeSet<RecordId>,
     survivors: BTreeSet<RecordId>,
     revoked: BTreeSet<RecordId>,
     grants: BTreeSet<(PeerId, RecordId)>,
     blocks: BTreeSet<(BlockTarget, RecordId)>,
     grant_counts: BTreeMap<InviteId, u32>,
-    digest: u128,
-    /// Like `digest`, over the rosters and survivor lists alone.
-    roster_digest: u128,
+    /// The digests of all records, and of the rosters and survivor lists. Empty after a change.
+    digests: OnceLock<(u128, u128)>,
     /// The result of `compute_role` for every key that a record names. Peers look up a role for
     /// nearly every message. Nothing iterates over it, so its order has no effect.
     role_cache: HashMap<PeerId, Role>,
+}
+
+/// Returns a 128-bit hash of `ids`, in their order. Unlike a sum, chosen ids cannot cancel out.
+pub fn hash_record_ids(ids: impl Iterator<Item = RecordId>) -> u128 {
+    let hash = blake3::hash(ids.map(|id| id.0).collect::<Vec<_>>().as_flattened());
+    u128::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
 impl RoleTable {
@@ -77,13 +85,13 @@ impl RoleTable {
             suspended: BTreeMap::new(),
             roster: None,
             last_terms: BTreeMap::from([(owner, u64::MAX)]),
+            roster_ids: BTreeSet::new(),
             survivors: BTreeSet::new(),
             revoked: BTreeSet::new(),
             grants: BTreeSet::new(),
             blocks: BTreeSet::new(),
             grant_counts: BTreeMap::new(),
-            digest: 0,
-            roster_digest: 0,
+            digests: OnceLock::new(),
             role_cache: HashMap::from([(owner, Role::Owner)]),
         }
     }
@@ -286,14 +294,24 @@ impl RoleTable {
         &self.records
     }
 
-    /// Returns the wrapping sum of the first 16 bytes of the ids in [`Self::get_records`].
+    /// Returns [`hash_record_ids`] of [`Self::get_records`].
     pub fn get_digest(&self) -> u128 {
-        self.digest
+        self.get_digests().0
     }
 
     /// Returns the digest of the rosters and survivor lists, which authorize all other records.
     pub fn get_roster_digest(&self) -> u128 {
-        self.roster_digest
+        self.get_digests().1
+    }
+
+    fn get_digests(&self) -> (u128, u128) {
+        *self.digests.get_or_init(|| {
+            let roster_ids = self.roster_ids.iter().copied();
+            (
+                hash_record_ids(self.records.keys().copied()),
+                hash_record_ids(roster_ids),
+            )
+        })
     }
 
     /// Returns the number of grants, revoked ones included.
@@ -402,10 +420,9 @@ impl RoleTable {
                 self.revoked.extend([revocation.payload.record])
             }
         }
-        let summand = u128::from_be_bytes(std::array::from_fn(|index| id.0[index]));
-        self.digest = self.digest.wrapping_add(summand);
+        self.digests.take();
         if record.is_reserved_to_owner() {
-            self.roster_digest = self.roster_digest.wrapping_add(summand);
+            self.roster_ids.insert(id);
         }
         self.records.insert(id, record);
     }
@@ -422,8 +439,7 @@ impl RoleTable {
             self.grants.clear();
             self.blocks.clear();
             self.grant_counts.clear();
-            self.digest = 0;
-            self.roster_digest = 0;
+            self.digests.take();
         }
         for (id, record) in std::mem::take(&mut self.suspended) {
             if self.is_authorized(&record, &id) {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bifrost_protocol::store::{Fingerprint, MetadataEntry, StoreError, Table};
-use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey, encode};
+use bifrost_protocol::store::{MetadataEntry, StoreError, Table};
+use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
 
 use crate::search::{SearchError, SearchPage, search_winners};
 use crate::staging::Shared;
@@ -172,11 +172,10 @@ impl CatalogReader {
     /// Returns the totals over all winners, without reading the disk.
     pub fn get_summary(&self) -> CatalogSummary {
         let state = self.shared.state.lock();
-        let Fingerprint { sum, count } = state.durable_fingerprints.total;
         CatalogSummary {
             video_count: state.durable_video_count,
-            winner_count: count,
-            catalog_digest: blake3::hash(&encode(&(sum, count))).into(),
+            winner_count: state.durable_fingerprints.total.count,
+            catalog_digest: state.durable_checksum.compute_digest(),
             last_position: state.durable_winner_position,
         }
     }

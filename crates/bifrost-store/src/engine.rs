@@ -51,6 +51,9 @@ pub(crate) struct Checkpoint {
     pub index_generation: u64,
     pub totals: Totals,
     pub fingerprints: Fingerprints,
+    /// Whether release 0.1.0 wrote the file, so that `totals.checksum` has to be computed.
+    #[serde(skip)]
+    pub lacks_checksum: bool,
 }
 
 impl StoreOptions {
@@ -131,8 +134,14 @@ impl Batch<'_> {
 impl Checkpoint {
     pub fn read_file(log: &Log) -> Result<Self, StoreError> {
         let bytes = std::fs::read(log.directory.join(CHECKPOINT_FILE_NAME));
-        decode_checksummed(&bytes.map_err(convert_io_error)?)
-            .ok_or_else(|| StoreError::Corrupt("checksum mismatch in the checkpoint".into()))
+        let bytes = bytes.map_err(convert_io_error)?;
+        let (mut checkpoint, checksum) = decode_checksummed::<(Self, _)>(&bytes)
+            .map(|(checkpoint, checksum)| (checkpoint, Some(checksum)))
+            .or_else(|| Some((decode_checksummed(&bytes)?, None)))
+            .ok_or_else(|| StoreError::Corrupt("checksum mismatch in the checkpoint".into()))?;
+        checkpoint.lacks_checksum = checksum.is_none();
+        checkpoint.totals.checksum = checksum.unwrap_or_default();
+        Ok(checkpoint)
     }
 
     pub fn delete_file(log: &Log) -> Result<(), StoreError> {
@@ -147,7 +156,7 @@ impl Checkpoint {
     /// Flushes the sealed memtables, then replaces the file.
     pub fn write_file(&self, log: &Log, index: &Index) -> Result<(), StoreError> {
         index.flush_memtables()?;
-        let bytes = encode_checksummed(self);
+        let bytes = encode_checksummed(&(self, &self.totals.checksum));
         replace_file(&log.directory, CHECKPOINT_FILE_NAME, &bytes).map_err(convert_io_error)
     }
 

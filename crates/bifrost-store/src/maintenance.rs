@@ -112,6 +112,7 @@ impl Maintenance<'_, '_> {
                     index_generation: index.generation,
                     totals: engine.totals.clone(),
                     fingerprints: shared.state.lock().durable_fingerprints.clone(),
+                    lacks_checksum: false,
                 }
             }
         };

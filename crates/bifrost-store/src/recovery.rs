@@ -1,8 +1,9 @@
 //! Opening a store: replaying the log since the last checkpoint, or rebuilding the index.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_protocol::store::{CatalogChecksum, StoreError};
 use bifrost_record::{CommunityId, VideoKey};
 
 use crate::StoreOptions;
@@ -19,6 +20,8 @@ use crate::transaction::Transaction;
 
 /// The frames or winners in one transaction.
 const TRANSACTION_SIZE: usize = 256;
+const ALL_WINNER_KEYS: RangeInclusive<Key<'static>> =
+    Key::Winner(VideoKey(0))..=Key::Winner(VideoKey(u128::MAX));
 
 /// What replaying and rebuilding need.
 pub(crate) struct Recovery<'a> {
@@ -66,6 +69,11 @@ pub(crate) fn recover_store(
         let checkpoint_log_bytes = checkpoint.totals.sum_log_bytes();
         recovery.apply_log(index, &mut checkpoint, Mode::Replay)?;
         replay_bytes = checkpoint.totals.sum_log_bytes() - checkpoint_log_bytes;
+        if checkpoint.lacks_checksum {
+            checkpoint.totals.checksum = compute_checksum(index)?;
+            // Closing the store then writes a checkpoint.
+            replay_bytes = replay_bytes.max(1);
+        }
         Ok(checkpoint)
     });
     let (index, checkpoint) = match (replayed, previous_index) {
@@ -87,6 +95,11 @@ pub(crate) fn recover_store(
         checkpoint.fingerprints,
         options,
     ))
+}
+
+fn compute_checksum(index: &Index) -> Result<CatalogChecksum, StoreError> {
+    let entries = index.scan_entries::<WinnerEntry>(ALL_WINNER_KEYS);
+    entries.map(|entry| Ok(entry?.1.get_short_id())).collect()
 }
 
 fn check_segments(checkpoint: &Checkpoint, segments: &[u64]) -> Result<(), StoreError> {
@@ -206,12 +219,11 @@ impl Recovery<'_> {
         index: &Index,
         checkpoint: &mut Checkpoint,
     ) -> Result<(), StoreError> {
-        let all_keys = Key::Winner(VideoKey(0))..=Key::Winner(VideoKey(u128::MAX));
         // A scan of `previous` ends at its first corrupt block, but lookups work past it.
         let entries = (previous
-            .scan_entries::<WinnerEntry>(all_keys.clone())
+            .scan_entries::<WinnerEntry>(ALL_WINNER_KEYS)
             .map_while(Result::ok))
-        .chain(index.scan_entries(all_keys).map_while(Result::ok));
+        .chain(index.scan_entries(ALL_WINNER_KEYS).map_while(Result::ok));
         for (encoded_key, _) in entries {
             let key = VideoKey(u128::from_be_bytes(get_key_suffix(&encoded_key)));
             let rebuilt = index.get_entry::<WinnerEntry>(Key::Winner(key))?;

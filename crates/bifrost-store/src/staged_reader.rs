@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeInclusive;
 
 use bifrost_protocol::store::{
-    Change, Fingerprint, MetadataEntry, StoreError, StoreReader, Table, WinnerSummary, Write,
-    truncate_version,
+    CatalogChecksum, Change, Fingerprint, MetadataEntry, StoreError, StoreReader, Table,
+    WinnerSummary, Write, truncate_version,
 };
 use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
 
@@ -160,6 +160,14 @@ impl StoreReader for Shared {
         let state = self.state.lock();
         let durable = state.durable_fingerprints.sum_prefix(prefix_bits, prefix);
         durable.merge(state.staged_fingerprints.sum_prefix(prefix_bits, prefix))
+    }
+
+    fn get_checksum(&self) -> (Fingerprint, CatalogChecksum) {
+        let state = self.state.lock();
+        (
+            state.durable_fingerprints.total,
+            state.durable_checksum.clone(),
+        )
     }
 
     fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use bifrost_protocol::store::{Table, Write, WriteSequence};
+use bifrost_protocol::store::{CatalogChecksum, Table, Write, WriteSequence};
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Condvar, Mutex};
 
@@ -52,6 +52,7 @@ pub(crate) struct State {
     /// The difference between the protocol's view and `durable_fingerprints`.
     pub staged_fingerprints: Fingerprints,
     pub durable_fingerprints: Fingerprints,
+    pub durable_checksum: CatalogChecksum,
     next_position: u64,
     pub staged_winner_position: u64,
     pub durable_winner_position: u64,
@@ -101,6 +102,7 @@ impl State {
     /// Copies what readers need from the totals of `engine`.
     pub fn update_totals(&mut self, engine: &Engine, options: &StoreOptions) {
         self.durable_winner_position = engine.totals.last_winner_position;
+        self.durable_checksum.clone_from(&engine.totals.checksum);
         self.durable_video_count = engine.totals.video_count;
         self.metrics.history_bytes = engine.totals.sum_obsolete_bytes();
         self.metrics.disk_bytes = engine.totals.sum_log_bytes();

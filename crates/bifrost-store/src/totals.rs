@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_protocol::store::{Fingerprint, MAX_FINGERPRINT_PREFIX_BITS};
+use bifrost_protocol::store::{CatalogChecksum, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS};
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,9 @@ pub(crate) struct Totals {
     /// Counts up whenever a fixed amount of history has been added.
     pub epoch: u64,
     epoch_bytes: u64,
+    /// The checkpoint file holds this after all else, where release 0.1.0 has nothing.
+    #[serde(skip)]
+    pub checksum: CatalogChecksum,
 }
 
 /// How a segment's bytes are used. The rest are winners, retained edits and metadata.

@@ -194,10 +194,15 @@ impl<'a> Transaction<'a> {
         totals.video_count -= u64::from(previous.is_some_and(|previous| !previous.is_deleted));
         totals.last_position = totals.last_position.max(entry.position);
         totals.last_winner_position = totals.last_winner_position.max(entry.position);
+        let previous_short_id = previous.map(|previous| previous.get_short_id());
+        let short_id = entry.get_short_id();
+        if previous_short_id != Some(short_id) {
+            totals.checksum.replace_winner(previous_short_id, short_id);
+        }
         self.replacements.push(Replacement {
             key,
-            previous_short_id: previous.map(|previous| previous.get_short_id()),
-            short_id: entry.get_short_id(),
+            previous_short_id,
+            short_id,
         });
     }
 

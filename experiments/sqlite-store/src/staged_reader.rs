@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeInclusive;
 
 use bifrost_protocol::store::{
-    Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, StoreError, StoreReader,
+    CatalogChecksum, Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, StoreError, StoreReader,
     Table, WinnerSummary, Write,
 };
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
@@ -110,6 +110,13 @@ impl StoreReader for Shared {
         (state.fingerprints)
             .range(first_bucket..=first_bucket | ((1 << shift) - 1))
             .fold(Fingerprint::default(), |sum, (_, part)| sum.merge(*part))
+    }
+
+    /// This store keeps no checksum, so it reads all winners.
+    fn get_checksum(&self) -> (Fingerprint, CatalogChecksum) {
+        let winners = self.list_winners(VideoKey(0)..=VideoKey(u128::MAX), usize::MAX);
+        let short_ids = winners.iter().flatten().map(|winner| winner.short_id);
+        (self.get_fingerprint(0, 0), short_ids.collect())
     }
 
     fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {

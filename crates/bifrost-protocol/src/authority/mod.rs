@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use commands::CommandError;
 pub use invite::{InviteInfo, InviteMessage, InviteProof, InviteRefusal, Redemption};
-pub use reconciliation::{IdRange, PullRequest, RangeDigest, Summary};
+pub use reconciliation::{IdRange, PullRequest, PullSalt, RangeDigest, Summary};
 
 use crate::message::Violation;
 use crate::store::{MetadataEntry, StoreError, StoreReader, Table};
@@ -46,7 +46,7 @@ pub enum AuthorityMessage {
     /// Pushed or requested records.
     Records(Vec<AuthorityRecord>),
     /// One step of a reconciliation.
-    Pull(Vec<PullRequest>),
+    Pull(PullSalt, Vec<PullRequest>),
     /// Records in answer to [`Self::Pull`].
     PulledRecords(Vec<AuthorityRecord>),
     /// Ends the answer to [`Self::Pull`]: the digests of the parts of each range to split.
@@ -159,7 +159,7 @@ impl Peer {
                     self.request_role_reconciliation(link);
                 }
             }
-            AuthorityMessage::Pull(requests) => self.serve_role_pull(link, requests)?,
+            AuthorityMessage::Pull(salt, requests) => self.serve_role_pull(link, salt, requests)?,
             AuthorityMessage::PulledRecords(records) => {
                 let (added_records, _) = self.receive_authority_records(records)?;
                 self.record_pulled_records(link, &added_records);

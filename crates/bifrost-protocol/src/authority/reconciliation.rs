@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use bifrost_record::{AuthorityRecord, RecordId, RoleTable, VerifiedAuthority, encode};
+use bifrost_record::{
+    AuthorityRecord, RecordId, RoleTable, VerifiedAuthority, encode, hash_record_ids,
+};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -49,16 +51,18 @@ const SUMMARY_INTERVAL: Duration = Duration::from_secs(30);
 /// The digest of a role table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    pub all_records: RangeDigest,
-    pub roster_sum: [u8; 8],
+    pub record_count: u32,
+    pub hash: [u8; 16],
+    /// Only the owner signs these records, so 64 bits suffice.
+    pub roster_hash: [u8; 8],
 }
 
 /// The digest of the records in a range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeDigest {
     pub count: u32,
-    /// The wrapping sum of bytes 8 to 15 of the ids.
-    pub sum: [u8; 8],
+    /// A salted hash of the ids.
+    pub hash: [u8; 8],
 }
 
 /// The records whose id starts with the `prefix_bits` low bits of `prefix`.
@@ -70,12 +74,16 @@ pub struct IdRange {
     pub is_rosters_only: bool,
 }
 
+/// Random bytes that the requester draws for each pull, so no moderator can prepare a collision.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PullSalt(pub [u8; 8]);
+
 /// A question about one range.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PullRequest {
     /// Asks for the digest of each part of the range.
     Split(IdRange),
-    /// Asks for the records of the range, except those with the listed bytes 8 to 15 in their id.
+    /// Asks for the records of the range, except those whose ids have the listed salted hashes.
     Fetch(IdRange, Vec<[u8; 8]>),
 }
 
@@ -91,6 +99,7 @@ pub(super) struct LinkState {
 }
 
 struct Pull {
+    salt: PullSalt,
     /// The ranges that differ, each with the neighbor's record count. The last one is next.
     ranges: Vec<(IdRange, usize)>,
     /// The ranges whose split was requested in the current step.
@@ -115,13 +124,10 @@ impl Default for LinkState {
 
 impl Summary {
     fn from_table(roles: &RoleTable) -> Self {
-        // The table's digests are sums of 16 bytes; their low halves are sums of bytes 8 to 15.
         Self {
-            all_records: RangeDigest {
-                count: roles.get_records().len() as u32,
-                sum: (roles.get_digest() as u64).to_be_bytes(),
-            },
-            roster_sum: (roles.get_roster_digest() as u64).to_be_bytes(),
+            record_count: roles.get_records().len() as u32,
+            hash: roles.get_digest().to_be_bytes(),
+            roster_hash: (roles.get_roster_digest() as u64).to_be_bytes(),
         }
     }
 }
@@ -162,25 +168,20 @@ impl IdRange {
         })
     }
 
-    fn compute_digest(self, roles: &RoleTable) -> RangeDigest {
-        let (count, sum) = self
-            .list_records(roles)
-            .fold((0, 0u64), |(count, sum), record| {
-                (
-                    count + 1,
-                    sum.wrapping_add(u64::from_be_bytes(get_id_suffix(record))),
-                )
-            });
+    fn compute_digest(self, roles: &RoleTable, salt: PullSalt) -> RangeDigest {
+        let ids: Vec<_> = self.list_records(roles).map(|record| record.id()).collect();
         RangeDigest {
-            count,
-            sum: sum.to_be_bytes(),
+            count: ids.len() as u32,
+            hash: salt.hash_ids(ids),
         }
     }
 }
 
-/// Returns bytes 8 to 15 of the id: unlike the first ones, they vary within a range.
-fn get_id_suffix(record: &VerifiedAuthority) -> [u8; 8] {
-    std::array::from_fn(|index| record.id().0[8 + index])
+impl PullSalt {
+    fn hash_ids(self, ids: impl IntoIterator<Item = RecordId>) -> [u8; 8] {
+        let salt = RecordId(std::array::from_fn(|index| self.0[index % self.0.len()]));
+        (hash_record_ids(std::iter::once(salt).chain(ids)) as u64).to_be_bytes()
+    }
 }
 
 impl Peer {
@@ -226,8 +227,8 @@ impl Peer {
     }
 
     pub(super) fn handle_role_summary(&mut self, link: LinkId, summary: Summary) {
-        let is_neighbor_behind = self.is_ready()
-            && (summary.all_records.count as usize) < self.roles.get_records().len();
+        let is_neighbor_behind =
+            self.is_ready() && (summary.record_count as usize) < self.roles.get_records().len();
         if let Some(state) = self.authority.links.get_mut(&link) {
             if state.differing_summary.replace(summary).is_none() && is_neighbor_behind {
                 state.next_pull_at = state.next_pull_at.max(self.now + CATCH_UP_DELAY);
@@ -244,7 +245,7 @@ impl Peer {
         let mut equal_links = Vec::new();
         for (link, state) in &mut self.authority.links {
             let is_empty_or_equal =
-                |summary: &mut Summary| *summary == own_summary || summary.all_records.count == 0;
+                |summary: &mut Summary| *summary == own_summary || summary.record_count == 0;
             if state.differing_summary.take_if(is_empty_or_equal).is_some() {
                 equal_links.push(*link);
             }
@@ -254,11 +255,9 @@ impl Peer {
                 .is_some()
             {
                 state.differing_summary.get_or_insert(Summary {
-                    all_records: RangeDigest {
-                        count: u32::MAX,
-                        sum: [0; 8],
-                    },
-                    roster_sum: [0; 8],
+                    record_count: u32::MAX,
+                    hash: [0; 16],
+                    roster_hash: [0; 8],
                 });
             }
         }
@@ -274,11 +273,7 @@ impl Peer {
                     .links
                     .get(link)
                     .is_some_and(|link| self.roles.is_member(&link.peer));
-                (
-                    !links[link].is_reconciled,
-                    is_member,
-                    summary.all_records.count,
-                )
+                (!links[link].is_reconciled, is_member, summary.record_count)
             });
         if let Some((link, summary)) = next_link.filter(|_| !is_pull_progressing) {
             self.start_role_pull(link, summary, own_summary);
@@ -305,8 +300,8 @@ impl Peer {
             prefix: 0,
             is_rosters_only: false,
         };
-        let mut ranges = vec![(all_records, summary.all_records.count as usize)];
-        if summary.roster_sum != own_summary.roster_sum {
+        let mut ranges = vec![(all_records, summary.record_count as usize)];
+        if summary.roster_hash != own_summary.roster_hash {
             ranges.push((
                 IdRange {
                     is_rosters_only: true,
@@ -317,6 +312,7 @@ impl Peer {
         }
         state.differing_summary = None;
         state.pull = Some(Pull {
+            salt: PullSalt(self.rng.random()),
             ranges,
             split_ranges: Vec::new(),
             answered_at: self.now,
@@ -344,20 +340,22 @@ impl Peer {
                 .ranges
                 .pop_if(|(range, _)| range.is_rosters_only == is_roster_step)
         {
-            let own_ids = range.list_records(&self.roles).map(get_id_suffix);
-            let own_ids: Vec<_> = own_ids.take(MAX_BATCH_COUNT).collect();
+            let own_ids = range.list_records(&self.roles).take(MAX_BATCH_COUNT);
+            let own_ids: Vec<_> = own_ids.map(|record| record.id()).collect();
             let is_small =
                 own_ids.len() <= MAX_LISTED_ID_COUNT && remote_count <= MAX_STEP_RECORD_COUNT;
             if is_small || range.prefix_bits >= MAX_SPLIT_PREFIX_BITS {
                 record_count += remote_count;
-                requests.push(PullRequest::Fetch(range, own_ids));
+                let hashes = own_ids.into_iter().map(|id| pull.salt.hash_ids([id]));
+                requests.push(PullRequest::Fetch(range, hashes.collect()));
             } else {
                 pull.split_ranges.push(range);
                 requests.push(PullRequest::Split(range));
             }
         }
         if !requests.is_empty() {
-            return self.send(link, Channel::Control, AuthorityMessage::Pull(requests));
+            let message = AuthorityMessage::Pull(pull.salt, requests);
+            return self.send(link, Channel::Control, message);
         }
         let added_count = pull.added_count;
         state.pull = None;
@@ -415,7 +413,7 @@ impl Peer {
         pull.answered_at = self.now;
         let parts = pull.split_ranges.drain(..).flat_map(IdRange::list_parts);
         for (range, digest) in parts.zip(digests) {
-            if digest.count > 0 && *digest != range.compute_digest(&self.roles) {
+            if digest.count > 0 && *digest != range.compute_digest(&self.roles, pull.salt) {
                 pull.ranges.push((range, digest.count as usize));
             }
         }
@@ -426,6 +424,7 @@ impl Peer {
     pub(super) fn serve_role_pull(
         &mut self,
         link: LinkId,
+        salt: PullSalt,
         requests: Vec<PullRequest>,
     ) -> Result<(), Violation> {
         check_batch_count(requests.len())?;
@@ -445,13 +444,15 @@ impl Peer {
                 PullRequest::Split(_) => digests.extend(
                     range
                         .list_parts()
-                        .map(|part| part.compute_digest(&self.roles)),
+                        .map(|part| part.compute_digest(&self.roles, salt)),
                 ),
                 PullRequest::Fetch(_, mut known_ids) => {
                     check_batch_count(known_ids.len())?;
                     known_ids.sort_unstable();
                     let is_unknown = |record: &&VerifiedAuthority| {
-                        known_ids.binary_search(&get_id_suffix(record)).is_err()
+                        known_ids
+                            .binary_search(&salt.hash_ids([record.id()]))
+                            .is_err()
                     };
                     records.extend(range.list_records(&self.roles).filter(is_unknown).cloned());
                     if records.len() > 4 * MAX_STEP_RECORD_COUNT {

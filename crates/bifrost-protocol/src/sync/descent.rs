@@ -2,14 +2,15 @@
 //!
 //! A small prefix is listed, and one in which this peer has almost nothing is downloaded. A
 //! difference that an edit in flight causes is gone one round trip later, so it ends the descent
-//! after a level or two.
+//! after a level or two. If chosen edits cancel out in the fingerprints, the catalog's checksum
+//! still differs, and all winners are listed.
 
 use bifrost_record::decode;
 
 use super::message::{
     FingerprintPage, MAX_PREFIXES_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, ReferenceLists, Request,
 };
-use super::prefix::{Prefix, Reference, Salt};
+use super::prefix::{CatalogHashes, Prefix, Reference, Salt};
 use super::pull::{PullError, PullId, check_response};
 use crate::Peer;
 
@@ -38,6 +39,8 @@ pub(super) struct Descent {
     has_streamed: bool,
     /// Whether the root is compared again only once the turn is available.
     awaits_turn: bool,
+    /// Whether a collision has made this pull list the whole catalog.
+    has_listed_catalog: bool,
 }
 
 impl Descent {
@@ -50,6 +53,7 @@ impl Descent {
             is_difference_large: false,
             has_streamed,
             awaits_turn: false,
+            has_listed_catalog: false,
         }
     }
 
@@ -64,6 +68,7 @@ impl Descent {
         if is_needed {
             *self = Self {
                 awaits_turn: true,
+                has_listed_catalog: self.has_listed_catalog,
                 is_difference_large: self.is_difference_large,
                 ..Self::new(true, false)
             };
@@ -119,6 +124,15 @@ impl Peer {
                 return Ok(());
             };
             pull.cursor.get_or_insert(page.position);
+            if parents == [Prefix::ROOT]
+                && CatalogHashes::from_store(salt, &*peer.reader).is_collision(page.catalog)
+                && !std::mem::replace(&mut pull.descent.has_listed_catalog, true)
+            {
+                peer.metrics
+                    .add("sync_fingerprint_collisions", "catalog", 1);
+                pull.descent.listings.push(Prefix::ROOT);
+                return Ok(());
+            }
             for (child, local_count) in differing {
                 let expected_count = child.estimate_count(page.video_count);
                 if local_count <= expected_count / DOWNLOAD_RATIO {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
-use super::prefix::{CHILD_COUNT, Prefix, Reference, Salt, ShortHash, ShortKey};
+use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
 use crate::packing::PackedEdit;
 use crate::store::WinnerSummary;
 
@@ -101,6 +101,7 @@ pub struct FingerprintPage {
     pub position: u64,
     /// Whether the server is catching up, so that a difference may soon vanish.
     pub is_behind: bool,
+    pub catalog: CatalogHashes,
     pub children: Vec<[ShortHash; CHILD_COUNT]>,
 }
 

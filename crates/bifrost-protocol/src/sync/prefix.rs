@@ -32,6 +32,13 @@ pub struct Salt(pub [u8; 4]);
 /// A salted hash. Different inputs collide once in 2^32 comparisons, independently for each salt.
 pub type ShortHash = [u8; 4];
 
+/// Salted hashes of both results of [`StoreReader::get_checksum`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogHashes {
+    fingerprint: ShortHash,
+    checksum: ShortHash,
+}
+
 /// Names a video and one version of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reference {
@@ -100,6 +107,25 @@ impl ShortKey {
             value: self.0.iter().fold(0, append_byte),
         };
         prefix.get_keys()
+    }
+}
+
+impl CatalogHashes {
+    /// Hashes the catalog of `reader`.
+    pub fn from_store(salt: Salt, reader: &dyn StoreReader) -> Self {
+        let (fingerprint, checksum) = reader.get_checksum();
+        let digest = checksum.compute_digest();
+        Self {
+            fingerprint: salt.hash_fingerprint(fingerprint),
+            checksum: salt.hash_id(u128::from_be_bytes(std::array::from_fn(|index| {
+                digest[index]
+            }))),
+        }
+    }
+
+    /// Returns whether the catalogs differ although their fingerprints are equal.
+    pub fn is_collision(self, other: Self) -> bool {
+        self.fingerprint == other.fingerprint && self.checksum != other.checksum
     }
 }
 

@@ -12,7 +12,7 @@ use super::message::{
     MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
     ReferenceLists, Request, Served,
 };
-use super::prefix::{Prefix, Salt, ShortHash};
+use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
 use crate::packing::PackedEdit;
 use crate::store::{StoreError, StoreReader};
 
@@ -71,6 +71,7 @@ impl Responder {
             video_count: Prefix::ROOT.get_fingerprint(&*self.reader).count,
             position,
             is_behind: self.is_behind,
+            catalog: CatalogHashes::from_store(salt, &*self.reader),
             children: parents.iter().map(hash_children).collect(),
         }
     }

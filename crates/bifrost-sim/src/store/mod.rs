@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bifrost_protocol::store::{
-    Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, Store, StoreError,
-    StoreReader, Table, WinnerSummary, Write, WriteSequence, truncate_version,
+    CatalogChecksum, Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, Store,
+    StoreError, StoreReader, Table, WinnerSummary, Write, WriteSequence, truncate_version,
 };
 use bifrost_record::{EditId, RoleTable, VerifiedEdit, Version, VideoKey};
 use parking_lot::RwLock;
@@ -204,6 +204,11 @@ impl StoreReader for MemoryStore {
             "get_fingerprint: prefix {prefix} with prefix_bits {prefix_bits} is out of range"
         );
         self.state.read().compute_fingerprint(prefix_bits, prefix)
+    }
+
+    fn get_checksum(&self) -> (Fingerprint, CatalogChecksum) {
+        let state = self.state.read();
+        (state.compute_fingerprint(0, 0), state.checksum.clone())
     }
 
     fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use bifrost_protocol::store::{Fingerprint, WinnerSummary};
+use bifrost_protocol::store::{CatalogChecksum, Fingerprint, WinnerSummary};
 use bifrost_record::{EditId, RoleTable, VerifiedEdit, VideoKey, encode};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -17,6 +17,7 @@ pub struct SeedCatalog {
     pub(super) summaries: Vec<WinnerSummary>,
     /// The wrapping sum of the short ids up to and including each index.
     prefix_sums: Vec<u128>,
+    pub(super) checksum: CatalogChecksum,
     index_by_id: FxHashMap<EditId, usize>,
     pub(super) roles: Option<Arc<RoleTable>>,
     pub(super) authority_table: BTreeMap<Vec<u8>, Vec<u8>>,
@@ -39,6 +40,7 @@ impl SeedCatalog {
         });
         Self {
             prefix_sums: prefix_sums.collect(),
+            checksum: summaries.iter().map(|summary| summary.short_id).collect(),
             index_by_id: winners.iter().map(VerifiedEdit::id).zip(0..).collect(),
             authority_table: (roles.iter().flat_map(|roles| roles.get_records()))
                 .map(|(id, record)| (id.0.to_vec(), encode(&**record)))

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bifrost_protocol::store::{Change, Fingerprint, MetadataEntry, Table, WinnerSummary};
+use bifrost_protocol::store::{
+    CatalogChecksum, Change, Fingerprint, MetadataEntry, Table, WinnerSummary,
+};
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use hashbrown::HashTable;
 
@@ -62,6 +64,7 @@ pub(super) struct State {
     /// The newest log index of each edit id.
     index_by_id: HashTable<u32>,
     fingerprint: Fingerprint,
+    pub checksum: CatalogChecksum,
     /// `None` hides a value of the seed catalog.
     metadata: BTreeMap<MetadataKey, Option<Vec<u8>>>,
     staged_writes: VecDeque<Undo>,
@@ -74,6 +77,7 @@ impl State {
     pub fn new(seed: Arc<SeedCatalog>) -> Self {
         Self {
             fingerprint: seed.compute_fingerprint(&(VideoKey(0)..=VideoKey(u128::MAX))),
+            checksum: seed.checksum.clone(),
             seed,
             ..Self::default()
         }
@@ -115,8 +119,9 @@ impl State {
                 edit.video(),
                 edit.version()
             );
-            (self.fingerprint)
-                .replace_winner(previous_winner.map(get_short_id), get_short_id(&edit));
+            let (previous_id, id) = (previous_winner.map(get_short_id), get_short_id(&edit));
+            self.fingerprint.replace_winner(previous_id, id);
+            self.checksum.replace_winner(previous_id, id);
         }
         let id = edit.id();
         self.log.push(Entry {

@@ -2,6 +2,7 @@
 
 mod anti_entropy;
 mod catch_up;
+mod collision;
 mod readiness;
 
 use std::ops::Range;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_protocol::store::{Fingerprint, Store, StoreReader, Table, WinnerSummary, Write};
+use bifrost_protocol::store::{
+    CatalogChecksum, Fingerprint, Store, StoreReader, Table, WinnerSummary, Write,
+};
 use bifrost_record::{Body, EditKind, Identity, VerifiedEdit, VideoId, VideoKey};
 use bifrost_store::OpenedStore;
 use rand::{RngExt, SeedableRng};
@@ -148,6 +150,10 @@ impl Model {
     /// Asserts the same for the users' view. Every write must be durable.
     pub fn assert_durable_reads(&self, opened: &OpenedStore) {
         self.assert_reads(&*opened.store.get_reader());
+        let short_ids =
+            (self.winners.values()).map(|(_, edit)| WinnerSummary::from_edit(edit).short_id);
+        let expected_digest = CatalogChecksum::from_iter(short_ids).compute_digest();
+        assert_eq!(opened.reader.get_summary().catalog_digest, expected_digest);
         let winners = opened.reader.list_winners(None, usize::MAX).unwrap();
         let winners = winners
             .into_iter()
