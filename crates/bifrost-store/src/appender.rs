@@ -2,6 +2,9 @@
 //!
 //! Every append ends with an entry in the write-ahead log. So the highest address in that file is
 //! the durable end of the log, which tells a torn tail from corruption.
+//!
+//! A power loss can destroy all of each block that is being written. So a block of the log is
+//! written only while the write-ahead log has all of that block's durable bytes.
 
 use std::fs::File;
 use std::io;
@@ -10,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use crate::directory::sync_directory;
 use crate::log::{Address, Log, get_segment_path};
-use crate::wal::{MAX_PAYLOAD_BYTES, WriteAheadLog};
+use crate::wal::{BLOCK_BYTES, MAX_PAYLOAD_BYTES, WriteAheadLog};
 
 pub(crate) struct Appender {
     directory: PathBuf,
@@ -63,12 +66,12 @@ impl Appender {
         }
         self.needs_restore = true;
         if self.end.offset >= self.segment_bytes {
-            self.sync_segment()?;
+            self.sync_segment(self.end)?;
             let segment = self.end.segment + 1;
             self.file = open_segment(&self.directory, segment)?;
             self.end = Address { segment, offset: 0 };
         } else if self.wal.is_full() {
-            self.sync_segment()?;
+            self.sync_segment(self.end)?;
         }
         self.needs_restore = false;
         Ok(self.end)
@@ -83,18 +86,21 @@ impl Appender {
         if bytes.len() <= MAX_PAYLOAD_BYTES {
             self.wal.commit_entry(self.end, bytes)?;
         } else {
-            self.sync_segment()?;
-            self.wal.commit_entry(end, &[])?;
+            self.sync_segment(end)?;
         }
         self.end = end;
         self.needs_restore = false;
         Ok(())
     }
 
-    fn sync_segment(&mut self) -> io::Result<()> {
+    /// Synchronizes the segment up to `end`, and replaces the entries with one for its last block.
+    fn sync_segment(&mut self, end: Address) -> io::Result<()> {
         sync_file(&self.file)?;
         self.wal.release_entries();
-        Ok(())
+        let mut block = vec![0; end.offset as usize % BLOCK_BYTES];
+        let offset = end.offset - block.len() as u64;
+        self.file.read_exact_at(&mut block, offset)?;
+        self.wal.commit_entry(Address { offset, ..end }, &block)
     }
 
     /// Makes the files equal to the durable state.
@@ -102,17 +108,38 @@ impl Appender {
     /// When writeback fails, Linux marks the pages clean and reports the error once, so a second
     /// `fdatasync` proves nothing. Everything since the last successful one is written again.
     fn restore_files(&mut self) -> io::Result<()> {
-        for (address, payload) in self.wal.read_entries()? {
-            if address.segment == self.end.segment && address < self.end {
-                self.file.write_all_at(&payload, address.offset)?;
-            }
+        let mut entries = self.wal.read_entries()?;
+        entries.retain(|(address, _)| address.segment == self.end.segment && *address < self.end);
+        let first_offset = find_first_whole_block(&mut entries);
+        for (address, payload) in entries {
+            let skipped_bytes = first_offset.saturating_sub(address.offset);
+            let bytes = payload.get(skipped_bytes as usize..).unwrap_or_default();
+            self.file
+                .write_all_at(bytes, address.offset + skipped_bytes)?;
         }
-        self.sync_segment()?;
+        // A corrupt segment can be too short to have the last block.
+        if self.file.metadata()?.len() < self.end.offset {
+            self.file.set_len(self.end.offset)?;
+        }
         // The entry of a failed append must be gone before its frames are.
-        self.wal.commit_entry(self.end, &[])?;
+        self.sync_segment(self.end)?;
         self.file.set_len(self.end.offset)?;
-        self.sync_segment()
+        sync_file(&self.file)
     }
+}
+
+/// Returns the offset of the first block from which `entries` have no gap. Those since the last
+/// successful sync begin at a block, so they all follow it.
+fn find_first_whole_block(entries: &mut [(Address, Vec<u8>)]) -> u64 {
+    entries.sort_by_key(|(address, _)| *address);
+    let (mut start, mut end) = (0, 0);
+    for (address, payload) in entries {
+        if address.offset > end {
+            start = address.offset;
+        }
+        end = end.max(address.offset + payload.len() as u64);
+    }
+    start.next_multiple_of(BLOCK_BYTES as u64)
 }
 
 fn open_segment(directory: &Path, segment: u64) -> io::Result<File> {

@@ -4,6 +4,9 @@
 //! file is fully allocated and written with direct I/O, so a commit is one write of a few sectors
 //! and one cache flush. An entry is a copy of bytes of the main log, with their address. Those
 //! bytes never change, so entries can be applied in any order and any number of times.
+//!
+//! A power loss can destroy all of each block that is being written. So every entry starts a new
+//! block, although it writes only the sectors that it needs.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -14,10 +17,12 @@ use crate::directory::replace_file;
 use crate::log::Address;
 
 const FILE_NAME: &str = "wal";
-/// Holds about 330 typical edits, so under 1% of commits are near a sync of the main log.
+/// Holds about 90 typical commits between two syncs of the main log.
 const FILE_BYTES: usize = 512 << 10;
-/// The alignment of entries, and the unit that a disk is assumed to write independently.
+/// The unit of a write. Release 0.1.0 started entries at any multiple of it.
 const SECTOR_BYTES: usize = 512;
+/// The unit that a disk is assumed to write independently: its largest physical sector.
+pub(crate) const BLOCK_BYTES: usize = 4096;
 /// An alignment of memory that direct I/O accepts on every device.
 const PAGE_BYTES: usize = 4096;
 /// The checksum, the payload length, the segment and the offset.
@@ -70,7 +75,7 @@ impl WriteAheadLog {
     /// Returns whether the next entry could overwrite one that is still needed.
     pub fn is_full(&self) -> bool {
         // Wrapping around can skip up to the size of one entry.
-        self.used_bytes + 2 * compute_entry_bytes(MAX_PAYLOAD_BYTES) > FILE_BYTES
+        self.used_bytes + 2 * compute_occupied_bytes(MAX_PAYLOAD_BYTES) > FILE_BYTES
     }
 
     /// Frees all entries. The caller has synchronized the main log.
@@ -79,16 +84,15 @@ impl WriteAheadLog {
     }
 
     /// Writes an entry, and returns once it is durable. After a failure, the next entry overwrites
-    /// the header of the failed one.
+    /// the header of the failed one if its payload is at most one block.
     pub fn commit_entry(&mut self, address: Address, payload: &[u8]) -> io::Result<()> {
-        let entry_bytes = compute_entry_bytes(payload.len());
-        if self.next_offset + entry_bytes > FILE_BYTES {
+        if self.next_offset + compute_occupied_bytes(payload.len().max(BLOCK_BYTES)) > FILE_BYTES {
             self.used_bytes += FILE_BYTES - self.next_offset;
             self.next_offset = 0;
         }
         let mut storage = Vec::new();
-        let entry = allocate_aligned(&mut storage, entry_bytes);
         let content_bytes = HEADER_BYTES + payload.len();
+        let entry = allocate_aligned(&mut storage, content_bytes.next_multiple_of(SECTOR_BYTES));
         entry[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
         entry[8..16].copy_from_slice(&address.segment.to_le_bytes());
         entry[16..24].copy_from_slice(&address.offset.to_le_bytes());
@@ -97,8 +101,8 @@ impl WriteAheadLog {
         entry[..4].copy_from_slice(&checksum);
         self.file.write_all_at(entry, self.next_offset as u64)?;
         crate::appender::sync_file(&self.file)?;
-        self.next_offset += entry_bytes;
-        self.used_bytes += entry_bytes;
+        self.next_offset += compute_occupied_bytes(payload.len());
+        self.used_bytes += compute_occupied_bytes(payload.len());
         Ok(())
     }
 
@@ -123,8 +127,8 @@ impl WriteAheadLog {
     }
 }
 
-fn compute_entry_bytes(payload_bytes: usize) -> usize {
-    (HEADER_BYTES + payload_bytes).next_multiple_of(SECTOR_BYTES)
+fn compute_occupied_bytes(payload_bytes: usize) -> usize {
+    (HEADER_BYTES + payload_bytes).next_multiple_of(BLOCK_BYTES)
 }
 
 /// Returns `length` zeroed, page-aligned bytes inside `storage`.

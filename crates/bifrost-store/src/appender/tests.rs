@@ -12,6 +12,9 @@ use super::*;
 use crate::log::list_segments;
 
 const SEGMENT_BYTES: u64 = 1 << 20;
+const PHYSICAL_SECTOR_BYTES: usize = 4096;
+
+type Contents = HashMap<PathBuf, Vec<u8>>;
 
 thread_local! {
     static DISK: RefCell<Option<Disk>> = const { RefCell::new(None) };
@@ -20,7 +23,9 @@ thread_local! {
 /// What the files in `directory` would hold after a power loss.
 struct Disk {
     directory: PathBuf,
-    durable_contents: HashMap<PathBuf, Vec<u8>>,
+    durable_contents: Contents,
+    /// The same for a power loss during each sync, which destroys the sectors in transit.
+    torn_contents: Vec<Contents>,
     rng: ChaCha8Rng,
     failure_ratio: f64,
 }
@@ -30,6 +35,7 @@ struct Disk {
 pub(super) fn intercept_sync(file: &File) -> io::Result<()> {
     DISK.with_borrow_mut(|disk| {
         let Some(disk) = disk else { return Ok(()) };
+        disk.torn_contents.push(tear_changed_sectors(disk)?);
         let inode = file.metadata()?.ino();
         let mut paths = fs::read_dir(&disk.directory)?.map(|entry| entry.unwrap().path());
         let path = paths
@@ -52,11 +58,29 @@ pub(super) fn intercept_sync(file: &File) -> io::Result<()> {
     })
 }
 
-/// Returns the whole log, as a start after a power loss finds it.
+fn tear_changed_sectors(disk: &Disk) -> io::Result<Contents> {
+    let mut contents = disk.durable_contents.clone();
+    for (path, content) in &mut contents {
+        let written = fs::read(path)?;
+        let sectors = content.chunks_mut(PHYSICAL_SECTOR_BYTES);
+        for (sector, written_sector) in sectors.zip(written.chunks(PHYSICAL_SECTOR_BYTES)) {
+            if sector != written_sector {
+                sector.fill(0xee);
+            }
+        }
+    }
+    Ok(contents)
+}
+
+/// Returns the whole log, as a start finds it after a power loss now.
 fn recover_after_power_loss() -> Vec<u8> {
+    recover_log(&DISK.with_borrow(|disk| disk.as_ref().unwrap().durable_contents.clone()))
+}
+
+fn recover_log(contents: &Contents) -> Vec<u8> {
     let disk = DISK.take().unwrap();
     let directory = tempfile::tempdir().unwrap();
-    for (path, content) in &disk.durable_contents {
+    for (path, content) in contents {
         fs::write(directory.path().join(path.file_name().unwrap()), content).unwrap();
     }
     let last_segment = list_segments(directory.path()).unwrap().pop().unwrap_or(1);
@@ -76,6 +100,7 @@ fn every_reported_append_survives_failed_syncs_and_a_power_loss() {
     DISK.set(Some(Disk {
         directory: directory.path().to_owned(),
         durable_contents: HashMap::new(),
+        torn_contents: Vec::new(),
         rng: rng.clone(),
         failure_ratio: 0.0,
     }));
@@ -99,6 +124,14 @@ fn every_reported_append_survives_failed_syncs_and_a_power_loss() {
         let result = appender
             .prepare_append()
             .and_then(|_| appender.append_bytes(&bytes));
+        for contents in
+            DISK.with_borrow_mut(|disk| std::mem::take(&mut disk.as_mut().unwrap().torn_contents))
+        {
+            assert!(
+                recover_log(&contents).starts_with(&expected),
+                "a torn write of append {number} destroyed data"
+            );
+        }
         if result.is_ok() {
             expected.extend(bytes);
             assert!(
