@@ -41,8 +41,8 @@ pub struct Config {
     pub max_link_count: usize,
     /// Limit on the unacknowledged bytes of one link's reliable channels. Past it, the link closes.
     pub max_queued_bytes_per_link: usize,
-    /// Limit on the unacknowledged bytes and incomplete received frames of all links. Past it,
-    /// the link that holds the most closes.
+    /// Limit on the unacknowledged bytes, incomplete received frames and data behind a gap, of all
+    /// links. Past it, the link that holds the most closes.
     pub max_buffered_bytes: usize,
     /// Cap on sent IP bytes. Values below [`MIN_UPLOAD_BYTES_PER_SECOND`] are an error.
     pub upload_bytes_per_second: Option<u64>,

@@ -294,23 +294,26 @@ impl Link {
 
     /// Delivers the frames that have arrived on both streams.
     pub fn read_streams(&mut self, events: &mut VecDeque<Event>) -> Result<(), CloseReason> {
-        if self.phase != Phase::Up || self.is_reading_paused {
+        // A lingering link discards its frames, so that quinn does not buffer them.
+        if !matches!(self.phase, Phase::Up | Phase::Lingering { .. }) || self.is_reading_paused {
             return Ok(());
         }
-        let link = self.id;
+        let (link, is_up) = (self.id, self.phase == Phase::Up);
         for (index, (reader, channel)) in self.readers.iter_mut().zip(STREAM_CHANNELS).enumerate() {
             let stream_id = StreamId::new(!self.connection.side(), Dir::Uni, index as u64);
             let mut stream = self.connection.recv_stream(stream_id);
-            let mut chunks = stream.read(true).map_err(|_| CloseReason::Violation)?;
+            let mut chunks = stream.read(false).map_err(|_| CloseReason::Violation)?;
             loop {
                 match chunks.next(usize::MAX) {
-                    Ok(Some(chunk)) => reader.read(&chunk.bytes, |payload| {
-                        events.push_back(Event::Message {
-                            link,
-                            channel,
-                            payload,
-                        })
-                    })?,
+                    Ok(Some(chunk)) => {
+                        reader.read_segment(chunk.offset, &chunk.bytes, |payload| {
+                            events.extend(is_up.then_some(Event::Message {
+                                link,
+                                channel,
+                                payload,
+                            }))
+                        })?
+                    }
                     Err(ReadError::Blocked) => break,
                     // The streams last as long as the link.
                     Ok(None) | Err(ReadError::Reset(_)) => return Err(CloseReason::Violation),

@@ -38,7 +38,8 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 /// doublings, against five with the standard 10 packets.
 const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 * MAX_PACKET_BYTES as u64;
 
-/// Allows 35 MB/s per link at a 120 ms round trip. Memory is used only for data behind a gap.
+/// Allows 35 MB/s per link at a 120 ms round trip. quinn holds none of it, since streams are
+/// read out of order.
 const STREAM_RECEIVE_WINDOW_BYTES: u32 = 4 << 20;
 
 /// Larger than one stream's window, so that `Bulk` cannot use up the credit that `Control` needs.

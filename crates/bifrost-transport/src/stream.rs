@@ -1,6 +1,6 @@
 //! Length-prefixed frames on a QUIC stream, and the accounting of the memory that they hold.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -13,6 +13,9 @@ use crate::{CloseReason, MAX_FRAME_BYTES};
 /// Frames are copied into chunks of at most this size. quinn searches its chunks linearly for each
 /// packet, and frees a chunk only when all of it is acknowledged.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
+
+/// The memory that a segment behind a gap takes beside its bytes, here and in quinn's range set.
+const SEGMENT_OVERHEAD_BYTES: usize = 128;
 
 /// A shared count of bytes in memory. It is atomic only because `Bytes` must be `Send`.
 #[derive(Clone, Default)]
@@ -153,6 +156,13 @@ pub(crate) struct FrameReader {
     frame_length: Option<usize>,
     /// The received part of the current header or frame.
     buffer: CountedBuffer,
+    /// The stream offset after the last byte that arrived in order.
+    offset: u64,
+    /// The segments behind a gap, by offset. In quinn's own buffer they could not be counted.
+    early_segments: BTreeMap<u64, Box<[u8]>>,
+    /// The memory of `early_segments`, which `total_bytes` includes.
+    early_bytes: usize,
+    total_bytes: ByteCounter,
 }
 
 impl FrameReader {
@@ -160,19 +170,52 @@ impl FrameReader {
         Self {
             frame_length: None,
             buffer: CountedBuffer::new(total_bytes),
+            offset: 0,
+            early_segments: BTreeMap::new(),
+            early_bytes: 0,
+            total_bytes: total_bytes.clone(),
         }
     }
 
     pub fn get_buffered_bytes(&self) -> usize {
-        self.buffer.bytes.len()
+        self.buffer.bytes.len() + self.early_bytes
     }
 
-    /// Consumes the next bytes of the stream, and passes each completed frame to `deliver`.
-    pub fn read(
+    /// Consumes the `bytes` at `offset` of the stream, which overlap no earlier segment, and passes
+    /// each completed frame to `deliver`.
+    pub fn read_segment(
+        &mut self,
+        offset: u64,
+        bytes: &[u8],
+        mut deliver: impl FnMut(Bytes),
+    ) -> Result<(), CloseReason> {
+        if offset != self.offset {
+            self.early_segments.insert(offset, bytes.into());
+            self.set_early_bytes(self.early_bytes + bytes.len() + SEGMENT_OVERHEAD_BYTES);
+            return Ok(());
+        }
+        self.read_in_order(bytes, &mut deliver)?;
+        while let Some(bytes) = self.early_segments.remove(&self.offset) {
+            self.set_early_bytes(self.early_bytes - bytes.len() - SEGMENT_OVERHEAD_BYTES);
+            self.read_in_order(&bytes, &mut deliver)?;
+        }
+        Ok(())
+    }
+
+    fn set_early_bytes(&mut self, early_bytes: usize) {
+        self.total_bytes.0.fetch_add(early_bytes, Ordering::Relaxed);
+        self.total_bytes
+            .0
+            .fetch_sub(self.early_bytes, Ordering::Relaxed);
+        self.early_bytes = early_bytes;
+    }
+
+    fn read_in_order(
         &mut self,
         mut bytes: &[u8],
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), CloseReason> {
+        self.offset += bytes.len() as u64;
         loop {
             match self.frame_length {
                 None if bytes.is_empty() => return Ok(()),
@@ -187,10 +230,10 @@ impl FrameReader {
                     }
                 }
                 Some(frame_length) => {
-                    let length = bytes.len().min(frame_length - self.get_buffered_bytes());
+                    let length = bytes.len().min(frame_length - self.buffer.bytes.len());
                     self.buffer.append(&bytes[..length]);
                     bytes.advance(length);
-                    if self.get_buffered_bytes() < frame_length {
+                    if self.buffer.bytes.len() < frame_length {
                         return Ok(());
                     }
                     self.frame_length = None;
@@ -201,12 +244,18 @@ impl FrameReader {
     }
 }
 
+impl Drop for FrameReader {
+    fn drop(&mut self) {
+        self.set_early_bytes(0);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn frames_survive_any_segmentation_and_release_their_memory() {
+    fn frames_survive_any_segmentation_and_order_and_release_their_memory() {
         let total_bytes = ByteCounter::default();
         let frames: Vec<_> = [0, 1, 63, 64, 0, 16_384, 200_000, 0]
             .map(|length| Bytes::from(vec![length as u8; length]))
@@ -223,8 +272,15 @@ mod tests {
         for segment_size in [1, 2, 3, 1300, stream.len()] {
             let mut reader = FrameReader::new(&total_bytes);
             let mut received = Vec::new();
-            for segment in stream.chunks(segment_size) {
-                reader.read(segment, |frame| received.push(frame)).unwrap();
+            let mut segments: Vec<_> = (0..)
+                .step_by(segment_size)
+                .zip(stream.chunks(segment_size))
+                .collect();
+            segments.chunks_mut(5).for_each(<[_]>::reverse);
+            for (offset, segment) in segments {
+                reader
+                    .read_segment(offset, segment, |frame| received.push(frame))
+                    .unwrap();
             }
             assert_eq!(received, frames);
             assert_eq!(total_bytes.get(), 0);
@@ -235,8 +291,8 @@ mod tests {
     fn oversized_frame_is_rejected_at_its_header() {
         let mut header = Vec::new();
         VarInt::from_u32(MAX_FRAME_BYTES as u32 + 1).encode(&mut header);
-        let result =
-            FrameReader::new(&ByteCounter::default()).read(&header, |_| panic!("unexpected frame"));
+        let result = FrameReader::new(&ByteCounter::default())
+            .read_segment(0, &header, |_| panic!("unexpected frame"));
         assert_eq!(result, Err(CloseReason::Violation));
     }
 }

@@ -88,6 +88,38 @@ impl Host {
     }
 }
 
+/// A socket between two hosts that can drop their packets.
+struct Relay {
+    socket: UdpSocket,
+    addresses: [SocketAddr; 2],
+}
+
+impl Relay {
+    fn connect_hosts(dialer: &mut Host, listener: &mut Host) -> (Self, LinkId) {
+        let relay = Self {
+            socket: UdpSocket::bind("127.0.0.1:0").unwrap(),
+            addresses: [dialer.get_address(), listener.get_address()],
+        };
+        relay.socket.set_nonblocking(true).unwrap();
+        let link = dialer.dial(relay.socket.local_addr().unwrap());
+        wait_until(dialer, listener, |dialer, listener| {
+            relay.forward_packets(|| true);
+            !listener.events.is_empty() && dialer.is_idle() && listener.is_idle()
+        });
+        (relay, link)
+    }
+
+    fn forward_packets(&self, mut is_forwarded: impl FnMut() -> bool) {
+        let mut buffer = [0; 1500];
+        while let Ok((length, source)) = self.socket.recv_from(&mut buffer) {
+            let destination = self.addresses[usize::from(source == self.addresses[0])];
+            if is_forwarded() {
+                self.socket.send_to(&buffer[..length], destination).unwrap();
+            }
+        }
+    }
+}
+
 #[track_caller]
 fn wait_until(first: &mut Host, second: &mut Host, condition: impl Fn(&Host, &Host) -> bool) {
     let deadline = Instant::now() + TEST_TIMEOUT;
@@ -371,27 +403,7 @@ fn closed_port_ends_its_links_and_loses_no_other_packet() {
 #[test]
 fn datagram_after_an_outage_restarts_retransmission() {
     let (mut host, mut other) = (Host::start(1), Host::start(2));
-    let relay = UdpSocket::bind("127.0.0.1:0").unwrap();
-    relay.set_nonblocking(true).unwrap();
-    let addresses = [host.get_address(), other.get_address()];
-    let run_relay = |is_up: bool| {
-        let mut buffer = [0; 1500];
-        while let Ok((length, source)) = relay.recv_from(&mut buffer) {
-            if is_up {
-                relay
-                    .send_to(
-                        &buffer[..length],
-                        addresses[usize::from(source == addresses[0])],
-                    )
-                    .unwrap();
-            }
-        }
-        true
-    };
-    let link = host.dial(relay.local_addr().unwrap());
-    wait_until(&mut host, &mut other, |host, other| {
-        run_relay(true) && !other.events.is_empty() && host.is_idle() && other.is_idle()
-    });
+    let (relay, link) = Relay::connect_hosts(&mut host, &mut other);
 
     // The sender's clock jumps from timer to timer, until the next is beyond TEST_TIMEOUT.
     host.send(link, Channel::Control, b"delayed");
@@ -406,11 +418,59 @@ fn datagram_after_an_outage_restarts_retransmission() {
         now = deadline;
     }
     host.clock_offset = now - Instant::now();
-    run_relay(false);
+    relay.forward_packets(|| false);
     other.send(other.list_up_links()[0], Channel::Datagram, b"heartbeat");
     wait_until(&mut host, &mut other, |_, other| {
-        run_relay(true) && !other.list_messages(Channel::Control).is_empty()
+        relay.forward_packets(|| true);
+        !other.list_messages(Channel::Control).is_empty()
     });
+}
+
+#[test]
+fn data_behind_a_gap_counts_against_the_limit_of_all_links() {
+    let mut sender = Host::start(1);
+    let mut receiver = Host::start_with(2, |config| config.max_buffered_bytes = 5000);
+    let (relay, link) = Relay::connect_hosts(&mut sender, &mut receiver);
+    for _ in 0..100 {
+        sender.send(link, Channel::Bulk, &[0; 100]);
+    }
+    // The sender runs once, so it never repeats the dropped packet.
+    sender
+        .transport
+        .flush(Instant::now() + Duration::from_secs(1));
+    let mut packet_numbers = 0..;
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    let remote_link = receiver.list_up_links()[0];
+    while receiver.find_close_reason(remote_link).is_none() && Instant::now() < deadline {
+        relay.forward_packets(|| packet_numbers.next() != Some(1));
+        receiver.run_iteration();
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(
+        receiver.find_close_reason(remote_link),
+        Some(CloseReason::Overflow)
+    );
+    assert_eq!(receiver.transport.get_metrics().buffered_bytes, 0);
+}
+
+#[test]
+fn frames_arrive_in_order_when_a_tenth_of_the_packets_is_lost() {
+    let (mut sender, mut receiver) = (Host::start(1), Host::start(2));
+    let (relay, link) = Relay::connect_hosts(&mut sender, &mut receiver);
+    let frames: Vec<_> = (0..200)
+        .map(|index| vec![index as u8; 17 * index])
+        .collect();
+    frames
+        .iter()
+        .for_each(|frame| sender.send(link, Channel::Bulk, frame));
+    let packet_count = std::cell::Cell::new(0u32);
+    wait_until(&mut sender, &mut receiver, |_, receiver| {
+        relay.forward_packets(|| packet_count.replace(packet_count.get() + 1) % 10 != 3);
+        receiver.list_messages(Channel::Bulk).len() == frames.len()
+    });
+    let messages = receiver.list_messages(Channel::Bulk);
+    assert!(messages.iter().map(|(_, payload)| payload).eq(&frames));
+    assert_eq!(receiver.transport.get_metrics().buffered_bytes, 0);
 }
 
 #[test]
