@@ -9,6 +9,7 @@
 //! | `2`, sequence number | an entry of this peer's moderation log |
 //! | `3`, rollback id | a rollback and its progress |
 //! | `4`, edit id | the time of an own proposal that has no decision |
+//! | `5`, video key | a revert whose text may improve once a missing parent arrives |
 
 mod decision;
 mod log;
@@ -41,6 +42,7 @@ const DECISION_PREFIX: u8 = 1;
 const LOG_PREFIX: u8 = 2;
 const ROLLBACK_PREFIX: u8 = 3;
 const PROPOSAL_PREFIX: u8 = 4;
+const PROVISIONAL_PREFIX: u8 = 5;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -128,6 +130,9 @@ impl Peer {
     }
 
     pub(crate) fn resume_moderation(&mut self) {
+        if !self.moderation.rollbacks.rollbacks.is_empty() {
+            self.schedule_provisional_retry(std::time::Duration::ZERO);
+        }
         self.schedule_rollbacks();
     }
 

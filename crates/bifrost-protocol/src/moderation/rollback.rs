@@ -3,7 +3,7 @@
 //! A rollback is a durable cursor in the stream of this peer's winners. It goes back to the given
 //! time and also follows the stream, so it survives restarts and covers late arrivals.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_record::{
@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use super::decision::check_reason;
 use super::rollback_plan::{Cursor, PlanPage, PlannedRevert, Planner};
-use super::rollback_retry::ProvisionalRevert;
 use super::{LogAction, LogEntry, ModerationTimer, ROLLBACK_PREFIX, RollbackPreview, make_key};
 use crate::Peer;
 use crate::authority::{CommandError, visit_metadata};
@@ -62,7 +61,8 @@ pub struct Rollback {
 #[derive(Default)]
 pub(super) struct RollbackState {
     pub rollbacks: BTreeMap<u64, Rollback>,
-    pub provisional_reverts: VecDeque<ProvisionalRevert>,
+    /// The lowest key of the next provisional revert to retry, without its prefix.
+    pub retry_cursor: Vec<u8>,
     /// The page that is being reverted.
     current_page: Option<(u64, PlanPage)>,
     /// Whether a job, a fetch or a paced timer will continue the work.
@@ -323,10 +323,22 @@ impl Peer {
                 peer.resolve_revert(id, revert, fetch_count + 1);
             });
         }
-        match self.publish_revert(&revert, revert.winner.id(), &rollback.reason) {
+        let winner = self.reader.get_winner(revert.winner.key());
+        let is_replaced =
+            winner.is_ok_and(|winner| winner.map(|edit| edit.id()) != Some(revert.winner.id()));
+        if revert.missing_parent.is_none() || is_replaced {
+            return self.finish_revert(&rollback, &revert);
+        }
+        // The revert leaves this peer before it is durable, so its row must be durable first.
+        self.save_provisional_revert(&rollback, &revert, self.unix_ms);
+        self.run_when_durable(move |peer| peer.finish_revert(&rollback, &revert));
+    }
+
+    fn finish_revert(&mut self, rollback: &Rollback, revert: &PlannedRevert) {
+        let id = rollback.id;
+        match self.publish_revert(revert, revert.winner.id(), &rollback.reason) {
             Ok(None) => {}
-            Ok(Some(published_id)) => {
-                self.add_provisional_revert(id, revert, published_id);
+            Ok(Some(_)) => {
                 self.moderation
                     .rollbacks
                     .rollbacks

@@ -120,8 +120,8 @@ fn rollback_fetches_the_versions_that_the_moderator_skipped() {
     assert_eq!(get_title(&simulation, 5, 0), "Improved");
 }
 
-#[test]
-fn description_that_a_rollback_deleted_for_lack_of_history_is_restored_after_the_partition() {
+/// Returns a community whose isolated owner has deleted video 0, because it lacks the history.
+fn roll_back_without_history() -> Simulation {
     let mut simulation = start_community(Blueprint::with_members(5, 8).with_catalog(1));
     simulation.wipe(0);
     for (index, title) in [(1, "Improved"), (2, "Spam"), (2, "More spam")] {
@@ -139,7 +139,24 @@ fn description_that_a_rollback_deleted_for_lack_of_history_is_restored_after_the
     simulation.run_for(seconds(60));
     let winner = simulation.get_shown(0, make_video(0));
     assert!(winner.is_none_or(|winner| winner.body.deleted));
+    simulation
+}
+
+#[test]
+fn description_that_a_rollback_deleted_for_lack_of_history_is_restored_after_the_partition() {
+    let mut simulation = roll_back_without_history();
     simulation.heal();
+    simulation.run_for(seconds(180));
+    assert_eq!(get_title(&simulation, 5, 0), "Improved");
+}
+
+#[test]
+fn description_that_a_rollback_deleted_is_restored_after_a_restart_of_the_moderator() {
+    let mut simulation = roll_back_without_history();
+    simulation.kill(0);
+    simulation.heal();
+    simulation.run_for(seconds(60));
+    simulation.start(0);
     simulation.run_for(seconds(180));
     assert_eq!(get_title(&simulation, 5, 0), "Improved");
 }
