@@ -8,6 +8,7 @@ use bifrost_record::{CommunityId, EditKind, Identity, VerifiedEdit, VideoKey};
 use bifrost_sim::replay::{ReplayOptions, apply_setting, replay_trace};
 use bifrost_sim::store::{MemoryStore, SeedCatalog};
 use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
+use bifrost_trace::Action;
 use bifrost_trace::workload::{WorkloadOptions, generate_trace};
 
 const ALL_KEYS: std::ops::RangeInclusive<VideoKey> = VideoKey(0)..=VideoKey(u128::MAX);
@@ -189,4 +190,36 @@ fn setting_changes_one_field_or_names_the_error() {
         let error = format!("{:#}", apply_setting(&mut config, setting).unwrap_err());
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn replay_measures_convergence_after_a_heal() {
+    let workload = WorkloadOptions {
+        peer_count: 40,
+        catalog_size: 100,
+        duration_s: 60,
+        ..WorkloadOptions::default()
+    };
+    let mut trace = generate_trace(&workload).unwrap();
+    let sides = vec![(0..20).collect(), (20..40).collect()];
+    let partition = Action::Partition {
+        sides,
+        one_way: false,
+    };
+    for (t_ms, action) in [(5000, partition), (40_000, Action::Heal)] {
+        let index = trace.events.partition_point(|event| event.t_ms < t_ms);
+        trace
+            .events
+            .insert(index, bifrost_trace::Event { t_ms, action });
+    }
+    let report = replay_trace(trace, &ReplayOptions::default()).unwrap();
+    let healing = report.measurements.convergence_after_heal;
+    assert!(
+        healing.count >= 10 && healing.p50_ms > 0.0 && healing.max_ms < 30_000.0,
+        "{healing:?}"
+    );
+    assert_eq!(
+        report.save_overhead.latency.count,
+        report.time_to_saved.count
+    );
 }

@@ -25,6 +25,14 @@ pub struct PeerStatus {
     pub neighbor_count: u64,
     pub video_count: u64,
     pub catalog_digest: String,
+    #[serde(default)]
+    pub sync: SyncStatus,
+}
+
+/// The member `sync` of a [`PeerStatus`].
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct SyncStatus {
+    pub partners: Vec<String>,
 }
 
 impl PeerStatus {

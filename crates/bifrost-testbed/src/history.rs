@@ -100,6 +100,9 @@ pub enum Record {
     /// The peer is `ready`, and its event stream is open. Repeated after a gap in the stream.
     Ready {
         peer: usize,
+        /// The peers that it reconciled with while it was syncing.
+        #[serde(default)]
+        partners: Vec<usize>,
     },
     Stop {
         peer: usize,

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use bifrost_trace::Role;
 use bifrost_trace::measure::{
-    Arrival, Distribution, EditClass, LatencySummary, Measurements, Meter,
+    Arrival, Distribution, EditClass, LatencySummary, Measurements, Meter, SaveOverhead,
+    SaveOverheadSummary,
 };
 use serde::Serialize;
 
@@ -23,6 +24,8 @@ pub struct Report {
     pub measurements: Measurements,
     /// From an honest submission to the reply `saved`; a reply `queued` is a miss.
     pub time_until_saved: LatencySummary,
+    /// For each saved edit, that time minus the round trip to its third custodian.
+    pub save_overhead: SaveOverheadSummary,
     /// From process start until the state `ready`.
     pub time_until_ready: LatencySummary,
     /// Honest edits that were still `queued` at the end.
@@ -80,6 +83,7 @@ pub fn build_report(history: &History) -> Report {
         verdict: check_history(history),
         measurements: measure_delivery(&index),
         time_until_saved: LatencySummary::default(),
+        save_overhead: SaveOverheadSummary::default(),
         time_until_ready: measure_time_until_ready(history),
         unsaved_edit_count: 0,
         resources: measure_resources(history),
@@ -93,6 +97,8 @@ pub fn build_report(history: &History) -> Report {
         clock_offsets_us: history.clock_offsets_us.clone(),
     };
     let mut time_until_saved = Distribution::default();
+    let mut save_overhead = SaveOverhead::default();
+    let get_site = |peer: &usize| history.run.header.peers[*peer].site;
     for submission in index
         .submissions
         .values()
@@ -100,7 +106,15 @@ pub fn build_report(history: &History) -> Report {
     {
         match submission.statuses.first() {
             Some((t_us, status)) if status.is_saved() => {
-                time_until_saved.record_latency(unscale_time(history, t_us - submission.t_us));
+                let latency_us = unscale_time(history, t_us - submission.t_us);
+                time_until_saved.record_latency(latency_us);
+                let custodians = (status.acknowledged_by.iter())
+                    .filter_map(|id| index.peers_by_id.get(id.as_str()));
+                save_overhead.record_edit(
+                    latency_us,
+                    get_site(&submission.author),
+                    custodians.map(get_site),
+                );
             }
             Some(_) => time_until_saved.record_miss(),
             None => {}
@@ -113,6 +127,7 @@ pub fn build_report(history: &History) -> Report {
         );
     }
     report.time_until_saved = time_until_saved.summarize();
+    report.save_overhead = save_overhead.summarize();
     for entry in &history.entries {
         match &entry.record {
             Record::Counters { increments } => {
@@ -184,7 +199,7 @@ fn list_sightings<'a>(index: &Index<'a>) -> Vec<Sighting<'a>> {
     let mut sightings = Vec::new();
     for entry in entries {
         let (t_us, peer, key) = match &entry.record {
-            Record::Ready { peer } => {
+            Record::Ready { peer, .. } => {
                 ready_times_us.insert(*peer, entry.t_us);
                 continue;
             }
@@ -252,7 +267,7 @@ fn measure_delivery(index: &Index) -> Measurements {
         match entry.record {
             Record::Start { peer } => meter.record_arrival(t_us, peer, Arrival::Start),
             Record::Resume { peer } => meter.record_arrival(t_us, peer, Arrival::Resume),
-            Record::Ready { peer } => meter.record_ready(t_us, peer),
+            Record::Ready { peer, .. } => meter.record_ready(t_us, peer),
             Record::Stop { peer } | Record::Pause { peer } | Record::Crash { peer, .. } => {
                 meter.record_departure(t_us, peer)
             }
@@ -313,7 +328,7 @@ fn measure_time_until_ready(history: &History) -> LatencySummary {
         match entry.record {
             Record::Start { peer } => drop(start_times_us.insert(peer, entry.t_us)),
             Record::Pause { peer } => drop(start_times_us.remove(&peer)),
-            Record::Ready { peer } => {
+            Record::Ready { peer, .. } => {
                 if let Some(start_us) = start_times_us.remove(&peer) {
                     distribution.record_latency(unscale_time(history, entry.t_us - start_us));
                 }

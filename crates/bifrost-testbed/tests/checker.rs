@@ -167,6 +167,8 @@ fn correct_history_passes_every_check_and_is_measured() {
     assert_eq!(report.measurements.staleness.count, 4);
     assert_eq!(report.measurements.staleness_p99_ms.floor(), 50.0);
     assert_eq!(report.time_until_saved.p99_ms.floor(), 100.0);
+    assert_eq!(report.save_overhead.latency.p99_ms.floor(), 80.0);
+    assert_eq!(report.save_overhead.late_count, 1);
     assert_eq!(report.verdict.final_convergence_ms, Some(1000));
 }
 
@@ -227,6 +229,14 @@ fn regression_after_a_wipe_is_excused_only_without_current_partners() {
         add_regression_after_restart(entries, true);
         entries.push(build_entry(19_000, "partition", json!({})));
     });
+    assert_violations(
+        &[(Promise::Convergence, "version_decreased_after_disk_loss")],
+        |entries| {
+            add_regression_after_restart(entries, true);
+            find_entry(entries, "ready")["partners"] = json!([2]);
+            entries.push(build_entry(19_000, "partition", json!({})));
+        },
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use bifrost_protocol::custody::{Change, EditRequest, SaveState, SubmitError};
 use bifrost_protocol::{Event as PeerEvent, Instant};
 use bifrost_record::{EditId, Validity, VerifiedEdit, Version, VideoKey};
 use bifrost_trace::measure::{
-    Arrival, DELIVERY_GRACE_US, Distribution, EditClass, EditHandle, Meter,
+    Arrival, DELIVERY_GRACE_US, Distribution, EditClass, EditHandle, Meter, SaveOverhead,
 };
 use bifrost_trace::{Action, Event, Header, Role, StopMode};
 
@@ -39,6 +39,7 @@ pub(super) struct Driver {
     recent_guest_edits: VecDeque<(u64, EditHandle)>,
     submission_times_us: BTreeMap<(usize, EditId), u64>,
     time_to_saved: Distribution,
+    save_overhead: SaveOverhead,
     refused_edit_counts: BTreeMap<String, u64>,
 }
 
@@ -56,6 +57,7 @@ impl Driver {
             recent_guest_edits: VecDeque::new(),
             submission_times_us: BTreeMap::new(),
             time_to_saved: Distribution::default(),
+            save_overhead: SaveOverhead::default(),
             refused_edit_counts: BTreeMap::new(),
             simulation,
             header,
@@ -90,6 +92,7 @@ impl Driver {
         Ok(Report {
             violations: violations.into_iter().collect(),
             time_to_saved: self.time_to_saved.summarize(),
+            save_overhead: self.save_overhead.summarize(),
             convergence_ms,
             received_bytes_per_edit_by_kind: counters
                 .compute_breakdown(measurements.received_bytes_per_edit),
@@ -190,6 +193,14 @@ impl Driver {
             && let Some(submitted_us) = self.submission_times_us.remove(&(index, id))
         {
             self.time_to_saved.record_latency(time_us - submitted_us);
+            let get_site = |index: usize| self.header.peers[index].site;
+            let custodians = (status.custody.acknowledged_by.iter())
+                .filter_map(|id| self.simulation.find_index(id));
+            self.save_overhead.record_edit(
+                time_us - submitted_us,
+                get_site(index),
+                custodians.map(get_site),
+            );
         }
     }
 
@@ -245,15 +256,17 @@ impl Driver {
                 }
             }
             Action::Start { .. } | Action::Resume { .. } => {}
-            Action::Partition {
-                sides,
-                one_way: false,
-            } => simulation.partition(&sides),
-            Action::Partition {
-                sides,
-                one_way: true,
-            } => simulation.partition_one_way(&sides),
-            Action::Heal => simulation.heal(),
+            Action::Partition { sides, one_way } => {
+                match one_way {
+                    false => simulation.partition(&sides),
+                    true => simulation.partition_one_way(&sides),
+                }
+                self.meter.record_partition();
+            }
+            Action::Heal => {
+                simulation.heal();
+                self.meter.record_heal(now_us);
+            }
             Action::Loss { peer, ratio } => {
                 select_peers(peer).for_each(|index| simulation.set_loss(index, ratio));
             }

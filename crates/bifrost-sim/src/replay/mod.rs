@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bifrost_protocol::Config;
 use bifrost_trace::Trace;
-use bifrost_trace::measure::{LatencySummary, Measurements};
+use bifrost_trace::measure::{LatencySummary, Measurements, SaveOverheadSummary};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -40,6 +40,8 @@ pub struct Report {
     pub measurements: Measurements,
     /// From an honest edit's submission until its author has 3 acknowledgements.
     pub time_to_saved: LatencySummary,
+    /// For each such edit, that time minus the round trip to its third custodian.
+    pub save_overhead: SaveOverheadSummary,
     /// From the end of the trace, where all network and disk faults end, until convergence.
     pub convergence_ms: Option<u64>,
     /// `received_bytes_per_edit`, divided among message kinds and packet overhead.

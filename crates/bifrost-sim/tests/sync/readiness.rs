@@ -1,5 +1,7 @@
 //! When a peer leaves the `syncing` state.
 
+use bifrost_protocol::custody::{Change, EditRequest, SaveState};
+
 use super::*;
 
 #[test]
@@ -126,4 +128,47 @@ fn peer_with_a_detected_disk_loss_finds_its_only_current_neighbor() {
         simulation.start(8);
         assert_current_when_ready(&mut simulation, 8, seconds(10), &edits);
     }
+}
+
+#[test]
+fn whole_community_recovers_from_a_cold_start() {
+    const PEER_COUNT: usize = 150;
+    let mut blueprint = Blueprint::with_roles(1, 3, 97, 50).with_catalog(2000);
+    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+        peer.inbound = index % 3 == 0;
+    }
+    let mut simulation = start_community(blueprint);
+    simulation.run_for(seconds(120));
+    // The peers stop in three groups, so that each group has other winners.
+    let mut edits_by_group = Vec::new();
+    for group in 0..3 {
+        edits_by_group.push(edit_on_active_peers(&simulation, group as u64 * 100..300));
+        (0..PEER_COUNT)
+            .filter(|index| index % 5 % 3 == group)
+            .for_each(|index| simulation.kill(index));
+        simulation.run_for(seconds(60));
+    }
+    simulation.run_for(seconds(86_400));
+    (0..PEER_COUNT).for_each(|index| simulation.start(index));
+    simulation.wait_until(seconds(60), "convergence", Simulation::is_converged);
+    for edit in edits_by_group.iter().flat_map(|edits| &edits[..100]) {
+        simulation.wait_until_shown(seconds(1), edit);
+    }
+
+    let request = EditRequest::new(
+        make_video(0),
+        Change::Patch {
+            title: Some("After the start".into()),
+            tags: None,
+            synopsis: None,
+        },
+    );
+    let edit = simulation
+        .call(10, |peer| peer.submit_edit(request))
+        .unwrap();
+    simulation.wait_until_shown(seconds(5), &edit);
+    simulation.wait_until(seconds(5), "three acknowledgements", |simulation| {
+        let status = simulation.get_peer(10).get_edit_status(&edit.id()).unwrap();
+        status.is_some_and(|status| status.custody.state == SaveState::Saved)
+    });
 }

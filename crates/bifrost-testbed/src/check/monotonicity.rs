@@ -34,14 +34,15 @@ impl<'a> Timeline<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct PeerState {
+struct PeerState<'a> {
     started_us: i64,
     disk_lost_us: Option<i64>,
     is_ready: bool,
+    partners: &'a [usize],
 }
 
 struct Checker<'a> {
-    peers: Vec<PeerState>,
+    peers: Vec<PeerState<'a>>,
     timelines: HashMap<(usize, &'a str), Timeline<'a>>,
     /// `i64::MAX` during a partition.
     healed_us: i64,
@@ -53,6 +54,7 @@ pub(super) fn check_monotonicity(index: &Index, verdict: &mut Verdict) {
             started_us: i64::MIN,
             disk_lost_us: None,
             is_ready: spec.online && spec.role.is_honest(),
+            partners: &[],
         })
         .collect();
     let mut checker = Checker {
@@ -63,8 +65,14 @@ pub(super) fn check_monotonicity(index: &Index, verdict: &mut Verdict) {
     for entry in &index.history.entries {
         let t_us = entry.t_us;
         match entry.record {
-            Record::Start { peer } => checker.peers[peer].started_us = t_us,
-            Record::Ready { peer } => checker.peers[peer].is_ready = true,
+            Record::Start { peer } => {
+                checker.peers[peer].started_us = t_us;
+                checker.peers[peer].partners = &[];
+            }
+            Record::Ready { peer, ref partners } => {
+                checker.peers[peer].is_ready = true;
+                checker.peers[peer].partners = partners;
+            }
             Record::Stop { peer } | Record::Pause { peer } | Record::Crash { peer, .. } => {
                 checker.peers[peer].is_ready = false;
             }
@@ -124,8 +132,9 @@ impl<'a> Checker<'a> {
                 .map_or(t_us, |rise| rise.0);
         }
         if version < highest {
-            if self.is_excused(peer, video, highest, seen_us) {
+            if let Some(excuse) = self.find_excuse(peer, video, highest, seen_us) {
                 verdict.count_check("regressions_excused_by_disk_loss");
+                verdict.count_check(excuse);
                 timeline = Timeline::default();
             } else {
                 let source = if sent_us.is_some() {
@@ -158,31 +167,49 @@ impl<'a> Checker<'a> {
     }
 
     /// A peer whose disk was lost since `seen_us` can recover `version` only from a current sync
-    /// partner. It is excused unless any choice of partners had one.
-    fn is_excused(&self, peer: usize, video: &'a str, version: &str, seen_us: i64) -> bool {
+    /// partner. It is excused unless its partners, or any choice of partners, included one. Returns
+    /// the name under which the excuse is counted.
+    fn find_excuse(
+        &self,
+        peer: usize,
+        video: &'a str,
+        version: &str,
+        seen_us: i64,
+    ) -> Option<&'static str> {
         let PeerState {
             started_us,
             disk_lost_us,
+            partners,
             ..
         } = self.peers[peer];
         if disk_lost_us.is_none_or(|lost_us| lost_us < seen_us) {
-            return false;
+            return None;
         }
         let was_current = |other: usize| {
-            let timeline = self.timelines.get(&(other, video));
-            timeline.is_some_and(|timeline| {
-                timeline
-                    .get_highest_before(started_us - PROPAGATION_MARGIN_US)
-                    .1
-                    >= version
+            self.timelines.get(&(other, video)).is_some_and(|timeline| {
+                let (shown_us, shown) =
+                    timeline.get_highest_before(started_us - PROPAGATION_MARGIN_US);
+                shown >= version
+                    && self.peers[other]
+                        .disk_lost_us
+                        .is_none_or(|lost_us| lost_us < shown_us)
             })
         };
+        if partners.iter().any(|partner| was_current(*partner)) {
+            return None;
+        }
         let others =
             (0..self.peers.len()).filter(|&other| other != peer && self.peers[other].is_ready);
         let (current_peers, stale_peers): (Vec<_>, Vec<_>) =
             others.partition(|&other| was_current(other));
-        self.healed_us.saturating_add(HEAL_MARGIN_US) > started_us
-            || current_peers.is_empty()
-            || stale_peers.len() >= SYNC_PARTNER_COUNT
+        if current_peers.is_empty() {
+            Some("regressions_without_a_current_peer")
+        } else if self.healed_us > started_us {
+            Some("regressions_after_a_start_in_a_partition")
+        } else if self.healed_us.saturating_add(HEAL_MARGIN_US) > started_us {
+            Some("regressions_after_a_start_soon_after_a_heal")
+        } else {
+            (stale_peers.len() >= SYNC_PARTNER_COUNT).then_some("regressions_with_stale_partners")
+        }
     }
 }

@@ -257,7 +257,10 @@ impl Replay {
         }
         self.sample_bytes(peer);
         self.sessions[peer].lock().is_ready = true;
-        self.record(Record::Ready { peer });
+        let partners = (status.sync.partners.iter())
+            .filter_map(|id| self.cluster.find_peer(id))
+            .collect();
+        self.record(Record::Ready { peer, partners });
         let videos = self.observations.lock().list_unconfirmed_videos(peer);
         self.read_videos(peer, client, &videos, ReadPurpose::Scan)
             .await;

@@ -6,11 +6,13 @@
 mod distribution;
 mod meter;
 mod report;
+mod saving;
 mod traffic;
 
 pub use distribution::{Distribution, LatencySummary};
 pub use meter::{Arrival, EditClass, EditHandle, Meter};
 pub use report::{Measurements, TrafficSummary};
+pub use saving::{SaveOverhead, SaveOverheadSummary};
 
 /// A peer that goes offline sooner than this after a submission, without showing the edit, is
 /// left out of that edit's sample. If it stays longer and never shows it, that is a miss.
