@@ -30,6 +30,10 @@ pub(crate) enum ClientError {
     CredentialsMissing,
     #[error("qBittorrent has banned this address after failed logins")]
     Banned,
+    #[error(
+        "qBittorrent refused the Host header; qbittorrent.url needs the Web UI's own port, also through a tunnel or a container, and an IP address or a name in its server domains"
+    )]
+    HostRefused,
     #[error("qBittorrent answered {0}")]
     UnexpectedStatus(StatusCode),
     #[error("cannot reach qBittorrent: {0}")]
@@ -142,8 +146,15 @@ impl Client {
             self.log_in()?;
             response = self.send_get(path, query)?;
         }
-        if !response.status().is_success() {
-            return Err(ClientError::UnexpectedStatus(response.status()));
+        let has_challenge = response.headers().contains_key(header::WWW_AUTHENTICATE);
+        match response.status() {
+            // Since Web API 2.17, this is the reply to a wrong API key; before, it is 403.
+            StatusCode::UNAUTHORIZED if has_challenge => {
+                return Err(ClientError::CredentialsRefused);
+            }
+            StatusCode::UNAUTHORIZED => return Err(ClientError::HostRefused),
+            status if !status.is_success() => return Err(ClientError::UnexpectedStatus(status)),
+            _ => {}
         }
         let bytes = response
             .body_mut()
@@ -248,7 +259,13 @@ mod tests {
                     let reply = |status: u16, text: &str| {
                         tiny_http::Response::from_string(text).with_status_code(status)
                     };
-                    let response = if request.url() == "/api/v2/auth/login" {
+                    let response = if request.url().starts_with("/other-host/") {
+                        reply(401, "Unauthorized")
+                    } else if has_header("Bearer wrong-since-2.17") {
+                        let challenge: tiny_http::Header =
+                            "WWW-Authenticate: Bearer".parse().unwrap();
+                        reply(401, "Unauthorized").with_header(challenge)
+                    } else if request.url() == "/api/v2/auth/login" {
                         login_count.fetch_add(1, Ordering::Relaxed);
                         remaining_call_count = 2;
                         let cookie: tiny_http::Header =
@@ -323,6 +340,16 @@ mod tests {
     }
 
     #[test]
+    fn refused_host_is_not_reported_as_a_wrong_password() {
+        let server = MockServer::start();
+        let mut client = server.create_client(Some(PASSWORD), None);
+        client.settings.url += "other-host";
+        let error = client.fetch_connections("hash").unwrap_err();
+        assert!(matches!(error, ClientError::HostRefused), "{error}");
+        assert_eq!(server.login_count.load(Ordering::Relaxed), 0);
+    }
+
+    #[test]
     fn wrong_and_missing_credentials_are_told_apart() {
         let server = MockServer::start();
         let get_error = |password, api_key| {
@@ -335,10 +362,12 @@ mod tests {
             get_error(Some("wrong"), None),
             ClientError::CredentialsRefused
         ));
-        assert!(matches!(
-            get_error(None, Some("wrong")),
-            ClientError::CredentialsRefused
-        ));
+        for api_key in ["wrong", "wrong-since-2.17"] {
+            assert!(matches!(
+                get_error(None, Some(api_key)),
+                ClientError::CredentialsRefused
+            ));
+        }
         assert!(matches!(
             get_error(None, None),
             ClientError::CredentialsMissing
