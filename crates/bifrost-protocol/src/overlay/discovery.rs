@@ -286,8 +286,10 @@ impl Peer {
     }
 
     pub(super) fn request_sample_from(&mut self, link: LinkId) {
-        self.overlay.discovery.sampled_link = Some(link);
-        self.send(link, Channel::Datagram, OverlayMessage::SampleRequest);
+        if self.config.overlay.use_samples {
+            self.overlay.discovery.sampled_link = Some(link);
+            self.send(link, Channel::Datagram, OverlayMessage::SampleRequest);
+        }
     }
 
     /// Lists the usable links to trusted neighbors or, if there are none, all usable links.

@@ -53,6 +53,9 @@ pub struct OverlayConfig {
     pub max_inbound_link_count: usize,
     /// The longest silence towards a neighbor. All peers of a community need the same value.
     pub heartbeat_interval_ms: u64,
+    /// Whether neighbors are asked for addresses. A NAT test turns it off on one peer, which then
+    /// probes another only when a common neighbor tells it to.
+    pub use_samples: bool,
 }
 
 impl Default for OverlayConfig {
@@ -66,6 +69,7 @@ impl Default for OverlayConfig {
             far_preference_percent: 50,
             max_inbound_link_count: 112,
             heartbeat_interval_ms: 6000,
+            use_samples: true,
         }
     }
 }

@@ -3,18 +3,21 @@
 //! Each test runs itself again under `unshare`, and is skipped where that or `nft` is unavailable.
 #![cfg(target_os = "linux")]
 
+#[path = "../common/mod.rs"]
 mod common;
+mod router_services;
 
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::process::Command;
-use std::sync::mpsc;
+use std::sync::mpsc::Receiver;
 
 use bifrost_node::NodeConfig;
 use bifrost_record::Ticket;
 use common::{TestNode, block_on, wait_until};
 use nix::sched::{CloneFlags, setns, unshare};
+use router_services::{EXTERNAL_PORT, MappingRequest, Router};
 
 const INNER_RUN_VARIABLE: &str = "BIFROST_TEST_IN_NAMESPACE";
 const PUBLIC_ADDRESS: &str = "203.0.113.1:7000";
@@ -151,34 +154,11 @@ impl Home {
             .enter(|| TestNode::create(ticket, WILDCARD_ADDRESS, configure))
     }
 
-    /// Starts a NAT-PMP server (RFC 6886) that forwards `external_port`, and returns the lifetime of
-    /// each mapping request. A lifetime of 0 is a release.
-    fn serve_nat_pmp(&self, external_port: u16) -> mpsc::Receiver<u32> {
-        let (sender, receiver) = mpsc::channel();
-        let public_ip = self.public_ip;
-        self.router.enter(move || {
-            let socket = UdpSocket::bind("192.168.1.1:5351").unwrap();
-            std::thread::spawn(move || {
-                let mut request = [0; 1100];
-                while let Ok((length, client)) = socket.recv_from(&mut request) {
-                    let mut reply = vec![0, 128 + request[1], 0, 0, 0, 0, 0, 1];
-                    match request[..length] {
-                        [0, 0] => reply.extend(public_ip.octets()),
-                        [0, 1, _, _, port_high, port_low, _, _, ..] => {
-                            let port = u16::from_be_bytes([port_high, port_low]);
-                            run_script(&format!("nft add rule nat inbound iifname wan udp dport {external_port} dnat to {}:{port}", client.ip()));
-                            let lifetime = request[8..12].try_into().unwrap();
-                            reply.extend([port.to_be_bytes(), external_port.to_be_bytes()].as_flattened());
-                            reply.extend(lifetime);
-                            sender.send(u32::from_be_bytes(lifetime)).unwrap();
-                        }
-                        _ => continue,
-                    }
-                    socket.send_to(&reply, client).unwrap();
-                }
-            });
-        });
-        receiver
+    /// Starts a port mapping service on the router, and returns the requests that it grants.
+    fn start_service(&self, serve: fn(Router)) -> Receiver<MappingRequest> {
+        let (router, requests) = Router::new(self.public_ip);
+        self.router.enter(|| serve(router));
+        requests
     }
 }
 
@@ -195,7 +175,11 @@ fn peers_behind_separate_nats_connect_directly_through_a_third() {
         let owner = owner_home
             .host
             .enter(|| TestNode::start(directory, WILDCARD_ADDRESS.parse().unwrap(), |_| {}));
-        let guest = guest_home.start_node(Some(&ticket), |_| {});
+        // The guest learns no address by itself, so only the third peer's request can make it send
+        // the packet that opens its NAT.
+        let guest = guest_home.start_node(Some(&ticket), |config| {
+            config.protocol.overlay.use_samples = false;
+        });
 
         wait_until("the two are neighbors", || {
             owner.find_neighbor(&guest).is_some() && guest.find_neighbor(&owner).is_some()
@@ -209,6 +193,16 @@ fn peers_behind_separate_nats_connect_directly_through_a_third() {
             owner_home.public_ip
         );
         assert!(!owner.call(|peer| peer.accepts_inbound()));
+        let count_punches = |node: &TestNode, outcome: &'static str| {
+            node.call(move |peer| {
+                let mut counters = peer.get_metrics().list_counters();
+                let counter =
+                    counters.find(|(name, label, _)| (*name, *label) == ("hole_punches", outcome));
+                counter.map_or(0, |(.., count)| count)
+            })
+        };
+        assert!(count_punches(&owner, "completed") > 0);
+        assert_eq!(count_punches(&guest, "started"), 0);
         public.node.shut_down().unwrap();
         let edit = owner.submit_edit(1);
         wait_until("the edit crosses the direct link", || guest.has_edit(&edit));
@@ -231,11 +225,26 @@ fn peer_behind_a_symmetric_nat_on_a_small_mtu_stays_current() {
 }
 
 #[test]
-fn mapped_port_is_listed_in_tickets_announced_and_released() {
+fn nat_pmp_maps_the_port() {
+    check_port_mapping(Router::serve_nat_pmp);
+}
+
+#[test]
+fn pcp_maps_the_port() {
+    check_port_mapping(Router::serve_pcp);
+}
+
+#[test]
+fn upnp_maps_the_port() {
+    check_port_mapping(Router::serve_upnp);
+}
+
+/// The mapped port is announced, listed in tickets, reachable, and released by a clean stop.
+fn check_port_mapping(serve: fn(Router)) {
     run_isolated(|| {
         let [mapped_home, other_home] = [2, 3].map(|number| Home::create(number, ""));
-        let lifetimes = mapped_home.serve_nat_pmp(40_000);
-        let mapped_address = SocketAddr::from((mapped_home.public_ip, 40_000));
+        let requests = mapped_home.start_service(serve);
+        let mapped_address = SocketAddr::from((mapped_home.public_ip, EXTERNAL_PORT));
         let public = TestNode::create(None, PUBLIC_ADDRESS, |_| {});
         let mapped = mapped_home.start_node(Some(&public.create_ticket()), |config| {
             config.enable_port_mapping = true
@@ -253,7 +262,9 @@ fn mapped_port_is_listed_in_tickets_announced_and_released() {
         });
         assert!(mapped.call(|peer| peer.accepts_inbound()));
         mapped.node.shut_down().unwrap();
-        wait_until("the mapping is released", || lifetimes.try_recv() == Ok(0));
+        wait_until("the mapping is released", || {
+            requests.try_recv() == Ok(MappingRequest::Release)
+        });
     });
 }
 
