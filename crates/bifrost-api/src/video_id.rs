@@ -16,8 +16,8 @@ const MAX_QUOTED_CHARACTERS: usize = 80;
 )]
 pub struct InvalidVideoId(String);
 
-/// Parses an infohash in hex or base32, in any letter case and optionally in groups, a `btih` or
-/// `btmh` URN, or a magnet link. A hybrid torrent's link gives its version 1 infohash.
+/// Parses an infohash in base32 or in hex, which may be in groups, in any letter case; a `btih` or
+/// `btmh` URN; or a magnet link. A hybrid torrent's link gives its version 1 infohash.
 pub fn parse_video_id(text: &str) -> Result<VideoId, InvalidVideoId> {
     let lower_text = text.trim().to_ascii_lowercase();
     let video = match lower_text.strip_prefix("magnet:?") {
@@ -49,12 +49,14 @@ fn parse_infohash(text: &str) -> Option<VideoId> {
     let digits = ["btih:", "btmh:", "0x"]
         .iter()
         .find_map(|prefix| text.strip_prefix(prefix));
-    let digits = digits.unwrap_or(text).replace([' ', ':', '-'], "");
+    let digits = digits.unwrap_or(text).trim();
+    // Base32 has no groups, because then any sentence of 32 letters would be an infohash.
+    if digits.len() == 32 {
+        let bytes = BASE32_NOPAD.decode(digits.to_ascii_uppercase().as_bytes());
+        return bytes.ok()?.try_into().ok().map(VideoId::V1);
+    }
+    let digits = digits.replace([' ', ':', '-'], "");
     match digits.len() {
-        32 => {
-            let bytes = BASE32_NOPAD.decode(digits.to_ascii_uppercase().as_bytes());
-            bytes.ok()?.try_into().ok().map(VideoId::V1)
-        }
         68 => digits.strip_prefix(SHA256_MULTIHASH_PREFIX)?.parse().ok(),
         _ => digits.parse().ok(),
     }
@@ -94,6 +96,7 @@ mod tests {
             &V1[..39],
             &V1[..32],
             "magnet:?dn=name",
+            "The lighthouse keeper and the long sea",
             &format!("magnet:?xt.1=urn:btih:{V1}&xt.2=urn:btih:{other_v1}"),
         ];
         for text in texts {
