@@ -87,7 +87,7 @@ paths:
       responses: *edit_responses
   /v1/search:
     get:
-      summary: Matching winners, best first; 503 with the code indexing while the index is built
+      summary: Matching winners, best first; while the index is built, 503 with the code indexing, indexed_count, total_count and partial_results
       parameters:
         - { name: q, in: query, required: true, description: "Words, an infohash or a magnet link", schema: *string }
         - { name: offset, in: query, description: offset plus limit is at most 1000, schema: *count }
@@ -98,10 +98,36 @@ paths:
           description: One page
           content: { application/json: { schema: { type: object, required: [results], properties: { results: { type: array, items: *version }, next_offset: { type: [integer, "null"] } } } } }
         default: *problem
+  /v1/search/index:
+    put:
+      summary: Start to build the search index in the background, unless it exists; 503 while the peer is syncing
+      responses:
+        "202": { description: The index exists or is being built, content: { application/json: { schema: { type: object } } } }
+        default: *problem
+  /v1/infohash:
+    post:
+      summary: The video id of a .torrent file, which is not kept
+      requestBody: { required: true, content: { application/x-bittorrent: {} } }
+      responses:
+        "200": { description: The id, content: { application/json: { schema: { type: object, properties: { video_id: *string } } } } }
+        default: *problem
+  /v1/disk:
+    get:
+      summary: The size of the store's files
+      responses:
+        "200":
+          description: history_bytes and search_bytes are parts of total_bytes
+          content: { application/json: { schema: { type: object, properties: { total_bytes: *count, history_bytes: *count, search_bytes: *count, limit_bytes: { type: [integer, "null"] } } } } }
+        default: *problem
   /v1/changes:
     get:
       summary: Current winners, most recently stored first
-      parameters: [*local, *limit, { name: before, in: query, description: next_before of the previous page, schema: *count }]
+      parameters:
+        - *local
+        - *limit
+        - { name: before, in: query, description: next_before of the previous page, schema: *count }
+        - { name: after, in: query, description: Only winners with a higher position, schema: *count }
+        - { name: authors, in: query, description: "Peer ids, separated by commas. A page may then be short or empty although next_before is set", schema: *string }
       responses:
         "200":
           description: One page
@@ -428,6 +454,24 @@ paths:
     delete:
       summary: Stop watching a video
       responses: *watch_responses
+  /v1/watched-authors:
+    get:
+      summary: The watched authors, at most 100; /v1/changes lists their winners after seen_position
+      responses: &watched_author_responses
+        "200":
+          description: The whole list
+          content: { application/json: { schema: { type: object, properties: { authors: { type: array, items: { type: object, properties: { peer_id: *id, seen_position: *count } } } } } } }
+        default: *problem
+  /v1/watched-authors/{peer_id}:
+    parameters: [*peer_id]
+    put:
+      summary: Watch an author, and mark its edits up to a position as seen, by default all; 409 if the list is full
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { seen_position: *count } } } }
+      responses: *watched_author_responses
+    delete:
+      summary: Stop watching an author
+      responses: *watched_author_responses
   /v1/login-codes:
     post:
       summary: Create a single-use code for a browser
@@ -539,7 +583,7 @@ components:
         timestamp_ms: { type: integer, description: "The author's clock, which may be wrong" }
     StoredVersion:
       allOf: [*version]
-      properties: { stored_at_ms: *count }
+      properties: { stored_at_ms: *count, position: *count }
     EditStatus:
       allOf: [*version]
       required: [state, acknowledged_by, visibility]

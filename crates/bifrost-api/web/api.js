@@ -87,6 +87,16 @@ export function submitEdit(method, path, body) {
   return sendJson(method, `${path}?timeout_ms=0`, body);
 }
 
+/** Returns the video id of a `.torrent` file. @param {File} file @returns {Promise<string>} */
+export async function fetchInfohash(file) {
+  return (await (await sendRequest("/v1/infohash", { method: "POST", body: file })).json()).video_id;
+}
+
+/** @returns {Promise<WatchedAuthor[]>} */
+export async function fetchWatchedAuthors() {
+  return (await fetchJson("/v1/watched-authors")).authors;
+}
+
 /** @param {string} code */
 export async function logIn(code) {
   localStorage.setItem(TOKEN_KEY, (await sendJson("POST", "/v1/login", { code })).token);

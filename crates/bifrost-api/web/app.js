@@ -1,7 +1,8 @@
 // The entry point: login, routing and the status poll.
 
-import { fetchJson, formatQuery, hasStatus, logIn, session } from "./api.js";
+import { fetchJson, formatQuery, hasStatus, logIn, sendJson, session } from "./api.js";
 import { renderEmptyState, renderError } from "./components/elements.js";
+import { readTorrentFile, renderTorrentPicker } from "./components/torrent-picker.js";
 import { getElement, h, setChildren } from "./dom.js";
 import { restartStream, sleep } from "./events.js";
 import { renderChangesPage } from "./pages/changes.js";
@@ -43,6 +44,7 @@ const searchInput = /** @type {HTMLInputElement} */ (getElement("search").firstE
 let pageController = new AbortController();
 /** @type {unknown} */
 let statusError = null;
+let isIndexRequested = false;
 
 async function updateStatus() {
   try {
@@ -53,6 +55,16 @@ async function updateStatus() {
     statusError = error;
   }
   updateShell(statusError);
+  if (!statusError && !isIndexRequested && session.status.state === "ready") {
+    isIndexRequested = true;
+    // The index is then built before the first search, which reports any failure.
+    sendJson("PUT", "/v1/search/index").catch(() => {});
+  }
+}
+
+/** @param {string} videoId */
+function openVideo(videoId) {
+  location.hash = `#/videos/${videoId}`;
 }
 
 /** @param {string} pattern @param {Page} page @returns {Promise<Child>} */
@@ -103,6 +115,13 @@ getElement("skip").addEventListener("click", () => main.focus());
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
   if (searchInput.value.trim()) location.hash = `#/search${formatQuery({ q: searchInput.value.trim() })}`;
+});
+getElement("search").append(...renderTorrentPicker("torrent", openVideo));
+addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
+addEventListener("drop", (event) => {
+  if (!event.dataTransfer?.files.length) return;
+  event.preventDefault();
+  readTorrentFile(event.dataTransfer.files[0], openVideo);
 });
 addEventListener("keydown", (event) => {
   if (event.key !== "/" || document.activeElement?.matches("input, textarea, select")) return;

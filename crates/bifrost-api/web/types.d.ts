@@ -17,7 +17,7 @@ interface Page {
 /** A server-sent event. `resync` means that events may have been missed. */
 interface PeerEvent {
   name: string;
-  data: { video_id?: string; edit_id?: string };
+  data: { video_id?: string; edit_id?: string; author?: string };
 }
 
 /** The base tokens from `start` up to `end` are replaced by `text`. */
@@ -45,6 +45,27 @@ interface Version extends Description {
   endorser: string | null;
   timestamp_ms: number;
   stored_at_ms?: number;
+}
+
+interface StoredVersion extends Version {
+  position: number;
+}
+
+interface WatchedAuthor {
+  peer_id: string;
+  seen_position: number;
+}
+
+interface Rate {
+  per_minute: number;
+  burst: number;
+}
+
+interface Policy {
+  endorsement_price_bytes: number;
+  guest_allowance: Rate;
+  member_rate: Rate;
+  allowance_status: { closed: boolean; under_attack: boolean };
 }
 
 interface EditStatus extends Version {
@@ -79,6 +100,13 @@ interface Status {
   invite_refusal: string | null;
   write_error: string | null;
   release: string;
+}
+
+interface DiskUsage {
+  total_bytes: number;
+  history_bytes: number;
+  search_bytes: number;
+  limit_bytes: number | null;
 }
 
 interface Neighbor {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bifrost_protocol::store::{MetadataEntry, StoreError, Table};
 use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
 
-use crate::search::{SearchError, SearchPage, search_winners};
+use crate::disk_limit::{DiskUsage, measure_disk_usage};
+use crate::search::{SearchError, SearchPage, prepare_search, search_winners};
 use crate::staging::Shared;
 
 /// Reads durable state. Calls may block on the disk. Cloning is cheap.
@@ -115,12 +116,21 @@ impl CatalogReader {
         after_key: Option<VideoKey>,
         limit: usize,
     ) -> Result<Vec<StoredEdit>, StoreError> {
+        self.read_winners(self.list_winner_keys(after_key, limit)?)
+    }
+
+    /// Lists the keys of [`Self::list_winners`], which takes a small part of its time.
+    pub fn list_winner_keys(
+        &self,
+        after_key: Option<VideoKey>,
+        limit: usize,
+    ) -> Result<Vec<VideoKey>, StoreError> {
         let Some(first_key) = after_key.map_or(Some(0), |key| key.0.checked_add(1)) else {
             return Ok(Vec::new());
         };
         let keys = VideoKey(first_key)..=VideoKey(u128::MAX);
         let winners = self.shared.database.list_winners(keys, limit)?;
-        self.read_winners(winners.iter().map(|winner| winner.key).collect())
+        Ok(winners.iter().map(|winner| winner.key).collect())
     }
 
     /// Lists the newest `limit` current winners with a position below `before_position`, newest
@@ -152,6 +162,16 @@ impl CatalogReader {
         timeout: Duration,
     ) -> Result<SearchPage, SearchError> {
         search_winners(&self.shared, query, offset, limit, timeout)
+    }
+
+    /// Starts to build or update the search index in the background, as the first search would.
+    pub fn prepare_search(&self) -> Result<(), SearchError> {
+        prepare_search(&self.shared)
+    }
+
+    /// Lists the store's files, and returns their total size.
+    pub fn measure_disk_usage(&self) -> DiskUsage {
+        measure_disk_usage(&self.shared)
     }
 
     /// Returns one value.
@@ -193,7 +213,8 @@ impl CatalogReader {
         }
     }
 
-    fn read_winners(&self, keys: Vec<VideoKey>) -> Result<Vec<StoredEdit>, StoreError> {
+    /// Returns the winners of those `keys` that have one, in the same order.
+    pub fn read_winners(&self, keys: Vec<VideoKey>) -> Result<Vec<StoredEdit>, StoreError> {
         let database = &self.shared.database;
         database.prefetch_winners(&keys);
         (keys

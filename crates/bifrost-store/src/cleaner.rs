@@ -43,7 +43,7 @@ enum Decision {
 /// Chooses the segment that frees the most space per byte copied, if any needs cleaning.
 pub(crate) fn select_victim(engine: &Engine, options: &StoreOptions) -> Option<Victim> {
     // The margin covers the history that arrives while a segment is cleaned.
-    let threshold_bytes = options.history_budget_bytes / 16 * 15;
+    let threshold_bytes = engine.get_history_budget(options) / 16 * 15;
     let evicts_history = engine.is_history_limited == Some(true)
         && engine.totals.sum_obsolete_bytes() > threshold_bytes;
     let compute_free_ratio = |usage: &SegmentUsage| {

@@ -31,6 +31,8 @@ pub(crate) struct Engine {
     /// Whether the history budget applies. `None` until the protocol has had its chance to write
     /// `SetArchive`, which is before its first edit.
     pub is_history_limited: Option<bool>,
+    /// What the disk limit leaves for history; see [`crate::disk_limit`].
+    pub max_history_bytes: u64,
     /// The size of the frames since the last checkpoint began.
     pub replay_bytes: u64,
     /// Scales the checkpoint interval, so that peers on one disk do not checkpoint together.
@@ -74,9 +76,15 @@ impl Engine {
             appender,
             totals,
             is_history_limited: None,
+            max_history_bytes: u64::MAX,
             replay_bytes,
             interval_percent: rand::random_range(75..=100),
         }
+    }
+
+    /// Returns the history budget, as far as the disk limit leaves room for it.
+    pub fn get_history_budget(&self, options: &StoreOptions) -> u64 {
+        options.history_budget_bytes.min(self.max_history_bytes)
     }
 
     /// Makes the frames that `fill_batch` adds durable, and only then visible in the index. After
@@ -88,7 +96,8 @@ impl Engine {
         fill_batch: impl FnOnce(&mut Batch) -> Result<(), StoreError>,
     ) -> Result<Vec<Replacement>, StoreError> {
         let index = database.get_index();
-        let (totals, epoch_bytes) = (self.totals.clone(), options.get_epoch_bytes());
+        let epoch_bytes = options.get_epoch_bytes().min(self.max_history_bytes / 8);
+        let totals = self.totals.clone();
         let mut batch = Batch {
             transaction: Transaction::new(&index, database.community, epoch_bytes, totals),
             checksum_seed: database.log.checksum_seed,

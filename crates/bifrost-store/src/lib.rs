@@ -12,6 +12,7 @@ mod catalog_reader;
 mod cleaner;
 mod database;
 mod directory;
+mod disk_limit;
 mod engine;
 mod error;
 mod frame;
@@ -35,8 +36,11 @@ use bifrost_record::CommunityId;
 
 pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};
 pub use directory::read_disk_marker;
+pub use disk_limit::DiskUsage;
 pub use error::{FlushError, OpenError};
-pub use search::{MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage};
+pub use search::{
+    IndexProgress, MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage,
+};
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of another version is refused, and left unchanged.
@@ -48,6 +52,9 @@ pub struct StoreOptions {
     /// Limit on the disk space of superseded versions and other obsolete records. The most
     /// recently superseded eighth of it is never deleted.
     pub history_budget_bytes: u64,
+    /// Limit on the size of the store's directory. History shrinks to meet it, and the search index
+    /// is built only if it fits. Winners and retained edits are kept even beyond it.
+    pub disk_limit_bytes: Option<u64>,
     /// The memory for writes that are not yet durable, above which new edits are refused.
     pub staged_budget_bytes: usize,
 }
@@ -57,6 +64,7 @@ impl Default for StoreOptions {
         Self {
             // About two days of edits at 300 a minute.
             history_budget_bytes: 1 << 30,
+            disk_limit_bytes: None,
             // About 0.2 s of a first download at 50,000 records a second.
             staged_budget_bytes: 24 << 20,
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bifrost_protocol::store::StoreError;
 
 use crate::cleaner::{Cleaner, select_victim};
+use crate::disk_limit::DiskLimit;
 use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
 use crate::recovery::Recovery;
@@ -39,7 +40,9 @@ pub(crate) fn run_maintenance(shared: &Shared) {
             unwritten_checkpoint: None,
         };
         let mut has_failed = false;
+        let mut disk_limit = DiskLimit::default();
         while !shared.state.lock().is_closing {
+            disk_limit.update_history_budget(shared);
             let result = maintenance.run_step();
             if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "store maintenance failed; retrying");

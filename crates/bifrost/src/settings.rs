@@ -15,6 +15,10 @@ use crate::exit_code::Failure;
 /// The optional settings file in the data directory.
 const CONFIG_FILE_NAME: &str = "config.toml";
 pub const DEFAULT_LISTEN_PORT: u16 = 7420;
+/// At this rate a day's absence takes 13 minutes, and a first download of 2 million videos 6 hours.
+const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 100_000;
+/// A smaller value is probably a number without its unit.
+const MIN_DISK_LIMIT_BYTES: u64 = 10_000_000;
 
 /// The settings that were given. `None` means the default.
 #[derive(Debug, Default, Deserialize, clap::Args)]
@@ -32,10 +36,16 @@ pub struct Settings {
     /// Cap on the bytes sent per second, such as 200KB [default: none]
     #[arg(long, value_name = "SIZE")]
     pub upload_limit: Option<ByteSize>,
+    /// Cap on the bytes fetched per second to catch up, such as 1MB [default: none]
+    #[arg(long, value_name = "SIZE")]
+    pub download_limit: Option<ByteSize>,
+    /// Cap on the whole store, such as 4GB; current descriptions are never dropped [default: none]
+    #[arg(long, value_name = "SIZE")]
+    pub disk_limit: Option<ByteSize>,
     /// Cap on the disk space of superseded versions, unless this peer is an archive [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub history_limit: Option<ByteSize>,
-    /// Keep all superseded versions [default: true for a moderator without --history-limit]
+    /// Keep all superseded versions [default: true for a moderator without a disk or history limit]
     #[arg(long, value_name = "BOOL")]
     pub archive: Option<bool>,
     /// Ask the home router to forward the port; never done on loopback [default: true]
@@ -76,6 +86,8 @@ impl Settings {
             api: self.api.or(file.api),
             advertise: self.advertise.or(file.advertise),
             upload_limit: self.upload_limit.or(file.upload_limit),
+            download_limit: self.download_limit.or(file.download_limit),
+            disk_limit: self.disk_limit.or(file.disk_limit),
             history_limit: self.history_limit.or(file.history_limit),
             archive: self.archive.or(file.archive),
             port_mapping: self.port_mapping.or(file.port_mapping),
@@ -102,17 +114,43 @@ impl Settings {
             config.store.history_budget_bytes = size.as_u64();
             config.protocol.archive = Some(false);
         }
+        if let Some(size) = self.disk_limit {
+            config.store.disk_limit_bytes = Some(size.as_u64());
+            // The budget also sets the size of the log's segments, which must be small enough.
+            let history_bytes = &mut config.store.history_budget_bytes;
+            *history_bytes = (size.as_u64() / 2).min(*history_bytes);
+            config.protocol.archive = Some(false);
+        }
+        config.protocol.sync.download_bytes_per_second =
+            self.download_limit.map(|size| size.as_u64());
         Ok(config)
     }
 
     fn check_values(&self) -> Result<(), String> {
-        if let Some(size) = self.upload_limit
-            && size.as_u64() < MIN_UPLOAD_BYTES_PER_SECOND
-        {
-            return Err(format!(
-                "upload_limit is {} bytes per second; the minimum is {MIN_UPLOAD_BYTES_PER_SECOND}",
-                size.as_u64()
-            ));
+        let limits = [
+            (
+                "upload_limit",
+                self.upload_limit,
+                MIN_UPLOAD_BYTES_PER_SECOND,
+                "bytes per second",
+            ),
+            (
+                "download_limit",
+                self.download_limit,
+                MIN_DOWNLOAD_BYTES_PER_SECOND,
+                "bytes per second",
+            ),
+            ("disk_limit", self.disk_limit, MIN_DISK_LIMIT_BYTES, "bytes"),
+        ];
+        for (name, limit, minimum, unit) in limits {
+            if let Some(value) = limit
+                .map(|size| size.as_u64())
+                .filter(|value| *value < minimum)
+            {
+                return Err(format!(
+                    "{name} is {value} {unit}; the minimum is {minimum}"
+                ));
+            }
         }
         if let Some(address) = self.advertise
             && (address.ip().is_unspecified() || address.port() == 0)
@@ -122,8 +160,10 @@ impl Settings {
         if let Some(settings) = &self.qbittorrent {
             settings.check_values().map_err(|error| error.to_string())?;
         }
-        if self.archive == Some(true) && self.history_limit.is_some() {
-            return Err("archive keeps all history, so it excludes history_limit".to_owned());
+        if self.archive == Some(true) && self.history_limit.or(self.disk_limit).is_some() {
+            return Err(
+                "archive keeps all history, so it excludes history_limit and disk_limit".to_owned(),
+            );
         }
         Ok(())
     }

@@ -8,17 +8,23 @@ use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use bifrost_protocol::store::StoreError;
 use bifrost_record::VideoKey;
 use bifrost_store::CatalogReader;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 
 use crate::catalog_file::Format;
 use crate::extract::Readable;
 use crate::state::ApiState;
 
-/// About 0.5 MB of typical descriptions. Memory holds one page, however slow the client is.
+/// About 0.6 MB of typical descriptions.
 const PAGE_LENGTH: usize = 256;
+/// The pages that are read at once, and so all that memory holds, however slow the client is. It
+/// leaves one of the API's blocking threads to other calls.
+const CONCURRENT_PAGE_COUNT: usize = 3;
+/// The keys that are listed at a time.
+const KEY_LIST_LENGTH: usize = 64 * PAGE_LENGTH;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new().route("/v1/export", get(export_catalog))
@@ -36,26 +42,43 @@ async fn export_catalog(
     Query(ExportQuery { format }): Query<ExportQuery>,
     _: Readable,
 ) -> impl IntoResponse {
-    let pages = stream::try_unfold(None, move |after_key| {
-        let reader = state.get_reader().clone();
-        async move { tokio::task::spawn_blocking(move || read_page(&reader, format, after_key)).await? }
+    let reader = state.get_reader().clone();
+    let key_lists = stream::try_unfold((reader.clone(), None), |(reader, after_key)| async move {
+        let list_keys = move |reader: &CatalogReader| {
+            (reader.list_winner_keys(after_key, KEY_LIST_LENGTH)).map_err(convert_store_error)
+        };
+        let keys = run_blocking(reader.clone(), list_keys).await?;
+        let pages = Vec::from_iter(keys.chunks(PAGE_LENGTH).map(|page| Ok(page.to_vec())));
+        let next_state = keys.last().map(|key| (reader, Some(*key)));
+        io::Result::Ok(next_state.map(|state| (stream::iter(pages), state)))
     });
+    let read_rows = move |keys| {
+        run_blocking(reader.clone(), move |reader| {
+            read_page(reader, format, keys)
+        })
+    };
+    let pages = (key_lists.try_flatten().map_ok(read_rows)).try_buffered(CONCURRENT_PAGE_COUNT);
     let preamble = stream::iter([io::Result::Ok(format.get_preamble().as_bytes().to_vec())]);
     let content_type = [(header::CONTENT_TYPE, format.get_content_type())];
     (content_type, Body::from_stream(preamble.chain(pages)))
 }
 
-/// Returns the rows after `after_key` and the key to continue from, or `None` at the end.
-fn read_page(
-    reader: &CatalogReader,
-    format: Format,
-    after_key: Option<VideoKey>,
-) -> io::Result<Option<(Vec<u8>, Option<VideoKey>)>> {
-    let winners = (reader.list_winners(after_key, PAGE_LENGTH))
-        .inspect_err(|error| tracing::warn!(%error, "an export failed"))
-        .map_err(io::Error::other)?;
+async fn run_blocking<T: Send + 'static>(
+    reader: CatalogReader,
+    read: impl FnOnce(&CatalogReader) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(move || read(&reader)).await?
+}
+
+fn read_page(reader: &CatalogReader, format: Format, keys: Vec<VideoKey>) -> io::Result<Vec<u8>> {
+    let winners = reader.read_winners(keys).map_err(convert_store_error)?;
     let edits = winners.iter().map(|stored| &stored.edit);
     let mut bytes = Vec::new();
     format.write_rows(edits.filter(|edit| !edit.body.deleted), &mut bytes)?;
-    Ok(winners.last().map(|last| (bytes, Some(last.edit.key()))))
+    Ok(bytes)
+}
+
+fn convert_store_error(error: StoreError) -> io::Error {
+    tracing::warn!(%error, "an export failed");
+    io::Error::other(error)
 }

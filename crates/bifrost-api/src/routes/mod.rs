@@ -16,10 +16,12 @@ macro_rules! merge_routers {
     };
 }
 
+mod changes;
 mod edits;
 mod events;
 mod export;
 mod import;
+mod infohash;
 mod invites;
 mod login;
 mod metrics;
@@ -32,14 +34,17 @@ mod rollbacks;
 mod search;
 mod status;
 mod videos;
+mod watched_authors;
 mod watchlist;
 mod web;
 
 merge_routers! {
+    changes,
     edits,
     events,
     export,
     import,
+    infohash,
     invites,
     login,
     metrics,
@@ -52,6 +57,7 @@ merge_routers! {
     search,
     status,
     videos,
+    watched_authors,
     watchlist,
     web,
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
-use axum::routing::get;
+use axum::routing::{get, put};
 use axum::{Json, Router};
-use bifrost_store::{SearchError, SearchPage};
+use bifrost_store::{SearchError, SearchPage, StoredEdit};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::documents::VersionDocument;
 use crate::extract::Readable;
@@ -18,11 +18,17 @@ use crate::state::ApiState;
 
 const DEFAULT_PAGE_LENGTH: usize = 20;
 const MAX_PAGE_LENGTH: usize = 100;
-/// How long a call waits for the index. It covers the first search of about 30,000 videos.
+/// How long a call waits for the index of a catalog of up to [`MAX_AWAITED_VIDEO_COUNT`] videos.
 const INDEXING_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a busy machine indexes within [`INDEXING_TIMEOUT`].
+const MAX_AWAITED_VIDEO_COUNT: u64 = 50_000;
+/// How long a call waits with a larger catalog, before it answers with partial results.
+const PARTIAL_RESULT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) fn create_router() -> Router<ApiState> {
-    Router::new().route("/v1/search", get(search_videos))
+    Router::new()
+        .route("/v1/search", get(search_videos))
+        .route("/v1/search/index", put(prepare_index))
 }
 
 #[derive(Deserialize)]
@@ -46,28 +52,49 @@ async fn search_videos(
     _: Readable,
 ) -> ApiResult<Json<SearchDocument>> {
     let limit = (query.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).clamp(1, MAX_PAGE_LENGTH);
-    let page = state.read_blocking(move |reader| match parse_video_id(&query.q) {
-        Ok(video) => {
-            let winner = reader
-                .get_winner(&video)?
-                .filter(|winner| !winner.edit.body.deleted);
-            let winners = winner.into_iter().skip(query.offset).collect();
-            Ok(SearchPage {
-                winners,
-                next_offset: None,
-            })
+    let page = state.read_blocking(move |reader| {
+        if let Ok(video) = parse_video_id(&query.q) {
+            let winner = (reader.get_winner(&video)?).filter(|winner| !winner.edit.body.deleted);
+            // A word of 32 letters is also valid base32.
+            let is_word = query
+                .q
+                .trim()
+                .chars()
+                .all(|letter| letter.is_ascii_alphabetic());
+            if winner.is_some() || !is_word {
+                return Ok(SearchPage {
+                    winners: winner.into_iter().skip(query.offset).collect(),
+                    next_offset: None,
+                });
+            }
         }
-        Err(_) => reader.search(&query.q, query.offset, limit, INDEXING_TIMEOUT),
+        let timeout = match reader.get_summary().winner_count {
+            ..=MAX_AWAITED_VIDEO_COUNT => INDEXING_TIMEOUT,
+            _ => PARTIAL_RESULT_TIMEOUT,
+        };
+        reader.search(&query.q, query.offset, limit, timeout)
     });
     let SearchPage {
         winners,
         next_offset,
     } = page.await?;
-    let results = winners.iter().map(|winner| (&winner.edit).into()).collect();
     Ok(Json(SearchDocument {
-        results,
+        results: describe_winners(&winners),
         next_offset,
     }))
+}
+
+/// It is refused while the peer is `syncing`, so that the build never competes with a catch-up.
+async fn prepare_index(State(state): State<ApiState>) -> ApiResult<(StatusCode, Json<Value>)> {
+    state.wait_until_ready().await?;
+    state
+        .read_blocking(|reader| reader.prepare_search())
+        .await?;
+    Ok((StatusCode::ACCEPTED, Json(json!({}))))
+}
+
+fn describe_winners(winners: &[StoredEdit]) -> Vec<VersionDocument> {
+    winners.iter().map(|winner| (&winner.edit).into()).collect()
 }
 
 impl From<SearchError> for Problem {
@@ -77,13 +104,19 @@ impl From<SearchError> for Problem {
                 Self::bad_request(error)
             }
             SearchError::Indexing {
-                indexed_count,
-                total_count,
-            } => Self::new(StatusCode::SERVICE_UNAVAILABLE, "indexing", error)
+                progress,
+                ref partial_winners,
+            } => Self::new(StatusCode::SERVICE_UNAVAILABLE, "indexing", &error)
                 .with_retry_after(Duration::from_secs(1))
-                .with_extensions(
-                    json!({"indexed_count": indexed_count, "total_count": total_count}),
-                ),
+                .with_extensions(json!({
+                    "indexed_count": progress.indexed_count,
+                    "total_count": progress.total_count,
+                    "partial_results": describe_winners(partial_winners),
+                })),
+            SearchError::DiskLimit { .. } => {
+                Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk_limit", error)
+                    .with_advice("raise it in config.toml and restart the peer")
+            }
             SearchError::Index(_) => Self::internal(error),
             SearchError::Store(error) => error.into(),
         }

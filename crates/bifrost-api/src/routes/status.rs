@@ -1,9 +1,10 @@
-//! The peer's state and its neighbors.
+//! The peer's state, its disk usage and its neighbors.
 
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use bifrost_record::Role;
+use bifrost_store::DiskUsage;
 use data_encoding::HEXLOWER;
 use serde_json::{Value, json};
 
@@ -13,6 +14,7 @@ use crate::state::ApiState;
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
         .route("/v1/status", get(get_status))
+        .route("/v1/disk", get(get_disk_usage))
         .route("/v1/neighbors", get(list_neighbors))
 }
 
@@ -51,6 +53,10 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     status["listen_address"] = json!(state.get_node().get_local_address());
     status["write_error"] = json!(state.get_reader().get_metrics().write_error);
     Ok(Json(status))
+}
+
+async fn get_disk_usage(State(state): State<ApiState>) -> ApiResult<Json<DiskUsage>> {
+    (state.read_blocking(|reader| ApiResult::Ok(Json(reader.measure_disk_usage())))).await
 }
 
 async fn list_neighbors(State(state): State<ApiState>) -> ApiResult<Json<Value>> {

@@ -48,7 +48,6 @@ pub(super) fn create_router() -> Router<ApiState> {
                 .delete(delete_video),
         )
         .route("/v1/videos/{video_id}/history", get(list_history))
-        .route("/v1/changes", get(list_changes))
 }
 
 #[derive(Deserialize)]
@@ -69,17 +68,17 @@ pub(super) struct SaveQuery {
 }
 
 #[derive(Deserialize)]
-struct PageQuery {
+pub(super) struct PageQuery {
     limit: Option<usize>,
-    before: Option<u64>,
 }
 
 /// A version, and when this peer stored it.
 #[derive(Serialize)]
-struct StoredDocument {
+pub(super) struct StoredDocument {
     #[serde(flatten)]
     version: VersionDocument,
     stored_at_ms: u64,
+    position: u64,
 }
 
 pub(super) type EditReply = ApiResult<(StatusCode, Json<EditStatusDocument>)>;
@@ -103,7 +102,7 @@ impl EditBody {
 }
 
 impl PageQuery {
-    fn get_limit(&self) -> usize {
+    pub fn get_limit(&self) -> usize {
         (self.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).clamp(1, MAX_PAGE_LENGTH)
     }
 }
@@ -113,6 +112,7 @@ impl From<&StoredEdit> for StoredDocument {
         Self {
             version: (&stored.edit).into(),
             stored_at_ms: stored.stored_at_ms,
+            position: stored.position,
         }
     }
 }
@@ -264,20 +264,4 @@ async fn list_history(
     versions.sort_by(|left, right| right.edit.version().cmp(left.edit.version()));
     let documents: Vec<StoredDocument> = versions.iter().map(Into::into).collect();
     Ok(Json(json!({ "versions": documents })))
-}
-
-async fn list_changes(
-    State(state): State<ApiState>,
-    Query(query): Query<PageQuery>,
-    _: Readable,
-) -> ApiResult<Json<Value>> {
-    let limit = query.get_limit();
-    let changes = state
-        .read_blocking(move |reader| reader.list_recent_changes(query.before, limit))
-        .await?;
-    let next_before = changes.get(limit - 1).map(|stored| stored.position);
-    let documents: Vec<StoredDocument> = changes.iter().map(Into::into).collect();
-    Ok(Json(
-        json!({ "changes": documents, "next_before": next_before }),
-    ))
 }

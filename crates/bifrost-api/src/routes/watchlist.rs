@@ -31,6 +31,14 @@ pub(super) fn create_router() -> Router<ApiState> {
         )
 }
 
+/// The application values whose keys start with `key_prefix`.
+pub(super) struct List {
+    pub key_prefix: &'static str,
+    pub max_count: usize,
+    /// What the entries are, in the plural.
+    pub noun: &'static str,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct WatchBody {
@@ -105,25 +113,46 @@ async fn write_entry(
     video: VideoId,
     value: Option<Vec<u8>>,
 ) -> ApiResult<Json<Value>> {
-    let write = state.call(move |peer| {
-        let key = encode_key(video);
-        let entries = peer.list_application_values(KEY_PREFIX.as_bytes(), MAX_VIDEO_COUNT)?;
-        let is_other_video =
-            |other_key: &[u8]| other_key.starts_with(KEY_PREFIX.as_bytes()) && other_key != key;
-        let other_count = entries
-            .iter()
-            .filter(|(key, _)| is_other_video(key))
-            .count();
-        if value.is_some() && other_count == MAX_VIDEO_COUNT {
-            let detail = format!("the watchlist has its limit of {MAX_VIDEO_COUNT} videos");
-            return Err(Problem::new(StatusCode::CONFLICT, "watchlist_full", detail));
-        }
-        if !peer.try_set_application_value(&key, value) {
-            return Err(SubmitError::StoreBusy.into());
-        }
-        Ok(())
-    });
-    write.await??;
-    state.wait_until_durable().await?;
+    let list = List {
+        key_prefix: KEY_PREFIX,
+        max_count: MAX_VIDEO_COUNT,
+        noun: "videos",
+    };
+    list.write_value(&state, encode_key(video), value).await?;
     get_entry(State(state), VideoPath(video)).await
+}
+
+impl List {
+    /// Sets or, with `None`, deletes the entry `key`, and returns once that is on disk.
+    pub async fn write_value(
+        self,
+        state: &ApiState,
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+    ) -> ApiResult<()> {
+        let Self {
+            key_prefix,
+            max_count,
+            noun,
+        } = self;
+        let write = state.call(move |peer| {
+            let entries = peer.list_application_values(key_prefix.as_bytes(), max_count)?;
+            let is_other_entry =
+                |other_key: &[u8]| other_key.starts_with(key_prefix.as_bytes()) && other_key != key;
+            let other_count = entries
+                .iter()
+                .filter(|(key, _)| is_other_entry(key))
+                .count();
+            if value.is_some() && other_count == max_count {
+                let detail = format!("the watchlist has its limit of {max_count} {noun}");
+                return Err(Problem::new(StatusCode::CONFLICT, "watchlist_full", detail));
+            }
+            if !peer.try_set_application_value(&key, value) {
+                return Err(SubmitError::StoreBusy.into());
+            }
+            Ok(())
+        });
+        write.await??;
+        state.wait_until_durable().await
+    }
 }

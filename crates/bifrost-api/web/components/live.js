@@ -3,7 +3,7 @@
 import { ApiError, session } from "../api.js";
 import { h, updateChildren } from "../dom.js";
 import { sleep, subscribe } from "../events.js";
-import { renderEmptyState, renderError, renderProgress } from "./elements.js";
+import { renderEmptyState, renderError } from "./elements.js";
 
 /** The least time between two loads, so that a flood of edits causes few requests. */
 const MIN_RELOAD_INTERVAL_MS = 250;
@@ -12,11 +12,7 @@ const RETRY_DELAY_MS = 1000;
 /** Returns what to show during a transient `error`, or null for any other. @param {unknown} error */
 function renderTransientError(error) {
   if (!(error instanceof ApiError) || (error.status !== 503 && error.status !== 0)) return null;
-  const { code, indexed_count, total_count } = error.problem;
-  if (code === "indexing") {
-    return renderEmptyState("Building the search index", renderProgress("Indexing", indexed_count, total_count));
-  }
-  if (code === "syncing" && !session.isReadingLocalCopy) {
+  if (error.problem.code === "syncing" && !session.isReadingLocalCopy) {
     return renderEmptyState("Catching up", "This page appears once the peer has the newest edits.");
   }
   return renderError(error);
@@ -24,20 +20,22 @@ function renderTransientError(error) {
 
 /**
  * Shows the result of `load`, and retries transient errors.
- * @param {Page} page @param {() => Promise<Child>} load
- * @param {{isRelevant?: (event: PeerEvent) => boolean, intervalMs?: number, isStatic?: boolean}} triggers
+ * @param {Page} page @param {(requestReload: () => void) => Promise<Child>} load
+ * @param {{isRelevant?: (event: PeerEvent) => boolean, intervalMs?: number, isStatic?: boolean,
+ *   renderPending?: (problem: ApiError["problem"]) => Child}} options
  *   What causes a reload besides `resync`. Static content, such as a form, is never reloaded.
+ *   `renderPending` may render a problem after which to retry.
  */
-export async function createLiveRegion(page, load, { isRelevant, intervalMs, isStatic } = {}) {
+export async function createLiveRegion(page, load, { isRelevant, intervalMs, isStatic, renderPending } = {}) {
   const region = h("div", { class: "stack", tabindex: -1 });
   let [isOutdated, isLoading] = [false, true];
 
   async function loadOnce() {
     isOutdated = false;
     try {
-      updateChildren(region, await load());
+      updateChildren(region, await load(invalidate));
     } catch (error) {
-      const placeholder = renderTransientError(error);
+      const placeholder = (error instanceof ApiError && renderPending?.(error.problem)) || renderTransientError(error);
       updateChildren(region, placeholder ?? renderError(error));
       if (placeholder) setTimeout(invalidate, RETRY_DELAY_MS);
     }

@@ -15,7 +15,7 @@ import { h } from "../dom.js";
 import { requestResync } from "../events.js";
 
 /** @param {Version} version */
-function renderChange(version) {
+export function renderChange(version) {
   const diffLink = h("a", { href: `#/edits/${version.edit_id}` }, version.parent ? "diff" : "new");
   return h(
     "li",
@@ -38,7 +38,7 @@ export async function renderChangesPage(page) {
     if (!changes.length) {
       return renderEmptyState(
         "No changes",
-        "To describe a video, paste its magnet link or infohash into the search box.",
+        "To describe a video, paste its magnet link into the search box, or choose its torrent file.",
       );
     }
     return [

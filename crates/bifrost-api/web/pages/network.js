@@ -3,6 +3,7 @@
 import { fetchJson, logOut } from "../api.js";
 import { renderButton } from "../components/controls.js";
 import {
+  renderBadge,
   renderCard,
   renderEmptyState,
   renderHeading,
@@ -14,7 +15,7 @@ import {
 } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
-import { formatDuration } from "../format.js";
+import { formatBytes, formatDuration } from "../format.js";
 
 const POLL_INTERVAL_MS = 2000;
 
@@ -30,8 +31,22 @@ function renderNeighborRow(neighbor) {
   ];
 }
 
-/** @param {Status} status */
-function renderSummary(status) {
+/** @param {DiskUsage} disk */
+function renderDiskUsage({ total_bytes, history_bytes, search_bytes, limit_bytes }) {
+  const text = `${formatBytes(total_bytes)}, of which history ${formatBytes(history_bytes)} and search index ${formatBytes(search_bytes)} `;
+  if (limit_bytes === null) return text;
+  const isExceeded = total_bytes > limit_bytes;
+  return [
+    text,
+    renderBadge(
+      `${isExceeded ? "over the " : ""}limit of ${formatBytes(limit_bytes)}`,
+      isExceeded ? "danger" : "neutral",
+    ),
+  ];
+}
+
+/** @param {Status} status @param {DiskUsage} disk */
+function renderSummary(status, disk) {
   return [
     renderStatistics([
       ["State", status.state === "ready" ? "Caught up" : "Catching up"],
@@ -50,6 +65,7 @@ function renderSummary(status) {
             (status.has_unredeemed_invite && "You are a guest until the inviter's peer is online."),
         ],
         ["Own edits", status.has_queued_edits ? "Some wait for acknowledgements" : "All saved"],
+        ["Disk", renderDiskUsage(disk)],
         ["Peer id", h("code", {}, status.peer_id)],
         ["Address", h("code", {}, status.listen_address)],
         ["Catalog digest", h("code", {}, status.catalog_digest)],
@@ -62,9 +78,11 @@ function renderSummary(status) {
 /** @param {Page} page */
 export async function renderNetworkPage(page) {
   const load = async () => {
-    const [status, { neighbors }] = await Promise.all([fetchJson("/v1/status"), fetchJson("/v1/neighbors")]);
+    const [status, disk, { neighbors }] = await Promise.all(
+      ["/v1/status", "/v1/disk", "/v1/neighbors"].map((path) => fetchJson(path)),
+    );
     return [
-      renderSummary(status),
+      renderSummary(status, disk),
       neighbors.length
         ? renderTable(
             ["Neighbor", "Role", "State", "Address", "Round trip", "Connected for"],

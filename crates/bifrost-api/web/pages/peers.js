@@ -1,7 +1,7 @@
 // The transfer partners, and the verdict on one peer.
 
-import { fetchJson, isModerator, session } from "../api.js";
-import { renderField, renderForm, renderSubmitButton } from "../components/controls.js";
+import { fetchJson, fetchWatchedAuthors, isModerator, sendJson, session } from "../api.js";
+import { renderButton, renderField, renderForm, renderSubmitButton } from "../components/controls.js";
 import {
   formatPeer,
   renderBadge,
@@ -18,6 +18,7 @@ import {
 import { MAX_DRAWN_PATH_COUNT, renderFlowDiagram } from "../components/flow-diagram.js";
 import { createLiveRegion, isRoleChange } from "../components/live.js";
 import { h } from "../dom.js";
+import { requestResync } from "../events.js";
 import { formatBytes, formatCount } from "../format.js";
 import { renderRoleButton } from "./roles.js";
 
@@ -46,10 +47,11 @@ function renderFlows(peerId, reputation, kind) {
 /** @param {Page} page */
 export function renderPeerPage(page) {
   const load = async () => {
-    /** @type {[Reputation, KeyRole]} */
-    const [reputation, keyRole] = await Promise.all([
+    /** @type {[Reputation, KeyRole, WatchedAuthor[]]} */
+    const [reputation, keyRole, watchedAuthors] = await Promise.all([
       fetchJson(`/v1/reputation/${page.id}`),
       fetchJson(`/v1/roles/${page.id}`),
+      fetchWatchedAuthors(),
     ]);
     const peerId = keyRole.peer_id;
     const subtitle = [renderRole(keyRole.role), " ", h("code", {}, peerId)];
@@ -60,9 +62,12 @@ export function renderPeerPage(page) {
       ];
     }
     const [tone, explanation] = VERDICTS[reputation.verdict];
-    const actions = isModerator() && [
-      renderRoleButton(keyRole, ""),
-      renderLinkButton("Roll back", `#/rollback?targets=${peerId}`),
+    const isWatched = watchedAuthors.some((author) => author.peer_id === peerId);
+    const toggleWatch = () =>
+      sendJson(isWatched ? "DELETE" : "PUT", `/v1/watched-authors/${peerId}`).then(requestResync);
+    const actions = [
+      renderButton(isWatched ? "Unwatch" : "Watch", toggleWatch),
+      isModerator() && [renderRoleButton(keyRole, ""), renderLinkButton("Roll back", `#/rollback?targets=${peerId}`)],
     ];
     return [
       renderHeading(`Peer ${formatPeer(peerId)}`, subtitle, actions),

@@ -12,6 +12,7 @@ import {
 import { renderByline, renderDiff, renderTitleLink } from "../components/description.js";
 import {
   PAGE_LENGTH,
+  formatRoute,
   getOffset,
   renderActions,
   renderBadge,
@@ -21,6 +22,7 @@ import {
   renderPager,
 } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
+import { renderTorrentPicker } from "../components/torrent-picker.js";
 import { h } from "../dom.js";
 import { requestResync } from "../events.js";
 import { formatBytes, formatCount } from "../format.js";
@@ -121,6 +123,7 @@ export async function renderReviewPage(page) {
           placeholder: "Infohash or magnet link",
         }),
       ),
+      renderTorrentPicker("video_torrent", (video) => (location.hash = formatRoute(page, { video, offset: null }))),
     ),
     await createLiveRegion(page, load),
   ];

@@ -1,4 +1,4 @@
-// Roles, blocks and the guest allowance.
+// Roles and blocks.
 
 import { fetchJson, sendJson, session } from "../api.js";
 import {
@@ -12,8 +12,6 @@ import {
 import {
   PAGE_LENGTH,
   getOffset,
-  renderBadge,
-  renderCard,
   renderEmptyState,
   renderHeading,
   renderPager,
@@ -25,7 +23,7 @@ import {
 } from "../components/elements.js";
 import { createLiveRegion, isRoleChange } from "../components/live.js";
 import { h } from "../dom.js";
-import { formatBytes, formatCount } from "../format.js";
+import { loadPolicy } from "./policy.js";
 
 const ROLE_FILTERS = {
   "": "All",
@@ -96,21 +94,6 @@ function renderRoleRow(keyRole) {
   ];
 }
 
-async function loadAllowance() {
-  const { guest_allowance, endorsement_price_bytes, allowance_status } = await fetchJson("/v1/policy");
-  const { closed, under_attack } = allowance_status;
-  const state = closed
-    ? renderBadge("blocked", "danger")
-    : under_attack
-      ? renderBadge("under attack", "warning")
-      : renderBadge("open", "success");
-  const text = `Guests share ${formatCount(guest_allowance.per_minute, "free edit")} a minute. Beyond that, an endorsement costs ${formatBytes(endorsement_price_bytes)} of uploads.`;
-  return renderCard(
-    ["Guest allowance ", state],
-    h("div", { class: "row" }, h("p", {}, text), renderBlockButton("allowance", closed)),
-  );
-}
-
 /** @param {Page} page */
 export async function renderRolesPage(page) {
   const role = page.query.get("role");
@@ -133,7 +116,9 @@ export async function renderRolesPage(page) {
       "Every other key is a guest. Only the owner appoints moderators.",
       renderButton("Set a role", () => openRoleDialog("", "member"), "primary"),
     ),
-    await createLiveRegion(page, loadAllowance, { isRelevant: isRoleChange }),
+    await createLiveRegion(page, () => loadPolicy((isBlocked) => renderBlockButton("allowance", isBlocked)), {
+      isRelevant: isRoleChange,
+    }),
     renderFilters(page, renderField("Role", renderSelect("role", ROLE_FILTERS, role))),
     await createLiveRegion(page, loadRoles, { isRelevant: isRoleChange }),
   ];

@@ -2,7 +2,15 @@
 
 import { fetchJson, fetchOptional } from "../api.js";
 import { renderTags, renderTitleLink } from "../components/description.js";
-import { getOffset, renderBadge, renderEmptyState, renderHeading, renderPager } from "../components/elements.js";
+import {
+  getOffset,
+  renderBadge,
+  renderEmptyState,
+  renderHeading,
+  renderNotice,
+  renderPager,
+  renderProgress,
+} from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
 
@@ -19,6 +27,21 @@ function renderResult(version) {
   );
 }
 
+/** @param {import("../api.js").ApiError["problem"]} problem */
+function renderPartialResults({ code, indexed_count, total_count, partial_results }) {
+  if (code !== "indexing") return null;
+  const percent = Math.floor((100 * indexed_count) / total_count);
+  return [
+    renderNotice(
+      "accent",
+      h("h2", {}, "Building the search index"),
+      renderProgress("Indexing", indexed_count, total_count),
+      `These results are incomplete: they cover ${percent}% of the catalog. They update by themselves.`,
+    ),
+    partial_results.length > 0 && h("ol", { class: "card list" }, partial_results.map(renderResult)),
+  ];
+}
+
 /** @param {string} query */
 async function renderNoResults(query) {
   // The peer decides which spellings are video ids: it answers 400 for any other text.
@@ -31,7 +54,10 @@ async function renderNoResults(query) {
     ));
   return isVideoId
     ? renderEmptyState("This video has no description", h("a", { href: `#${videoPath}/edit` }, "Write one"))
-    : renderEmptyState("No results", "Try fewer words. To describe a new video, paste its magnet link or infohash.");
+    : renderEmptyState(
+        "No results",
+        "Try fewer words. To describe a new video, paste its magnet link or choose its torrent file.",
+      );
 }
 
 /** @param {Page} page */
@@ -53,6 +79,6 @@ export async function renderSearchPage(page) {
   };
   return [
     renderHeading("Search", ["Best matches for ", h("q", { dir: "auto" }, query)]),
-    await createLiveRegion(page, load),
+    await createLiveRegion(page, load, { renderPending: renderPartialResults }),
   ];
 }

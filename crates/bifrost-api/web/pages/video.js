@@ -35,6 +35,19 @@ function openRestoreDialog(version, winner) {
 }
 
 /** @param {Version} winner */
+function renderDeleteButton(winner) {
+  const effect =
+    winner.protected && !isModerator()
+      ? "The description is protected, so a moderator reviews the deletion first."
+      : "Every peer stops showing the description. It can be restored from the history.";
+  const submit = async (/** @type {string} */ summary) => {
+    const status = await submitEdit("DELETE", `/v1/videos/${winner.video_id}`, { parent: winner.edit_id, summary });
+    location.hash = `#/edits/${status.edit_id}`;
+  };
+  return renderButton("Delete", () => openReasonDialog("Delete", h("p", {}, effect), submit));
+}
+
+/** @param {Version} winner */
 function renderProtectButton(winner) {
   const [verb, effect] = winner.protected
     ? ["Unprotect", "Everyone can edit the description again."]
@@ -115,6 +128,7 @@ export function renderVideoPage(page) {
     const editVerb = !winner ? "Describe" : isModerator() ? "Fix" : winner.protected ? "Propose a change" : "Edit";
     const actions = [
       renderButton(watch.watched ? "Unwatch" : "Watch", toggleWatch),
+      winner && session.status.role !== "blocked" && renderDeleteButton(winner),
       winner && isModerator() && renderProtectButton(winner),
       session.status.role !== "blocked" && renderLinkButton(editVerb, `#/videos/${page.id}/edit`, "primary"),
     ];

@@ -1,4 +1,4 @@
-// The watched videos, and what changed since the last visit.
+// The watched videos and authors, and what changed since the last visit.
 
 import { fetchJson, fetchOptional, sendJson } from "../api.js";
 import { renderButton } from "../components/controls.js";
@@ -7,6 +7,7 @@ import { renderActions, renderBadge, renderEmptyState, renderHeading } from "../
 import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
 import { requestResync } from "../events.js";
+import { createAuthorRegion } from "./watched-authors.js";
 
 /** Each diff takes a request, so only the newest changes have one. */
 const MAX_DIFF_COUNT = 30;
@@ -38,14 +39,18 @@ export async function renderWatchlistPage(page) {
   let entries = [];
   const load = async () => {
     ({ entries } = await fetchJson("/v1/watchlist"));
-    if (!entries.length) return renderEmptyState("Your watchlist is empty", "Choose Watch on a video's page.");
+    if (!entries.length) return renderEmptyState("No watched videos", "Choose Watch on a video's page.");
     const getTime = (/** @type {WatchlistEntry} */ entry) => entry.winner?.timestamp_ms ?? 0;
     entries.sort((left, right) => Number(right.changed) - Number(left.changed) || getTime(right) - getTime(left));
     return h("ol", { class: "card list" }, await Promise.all(entries.map(renderEntry)));
   };
   const isRelevant = (/** @type {PeerEvent} */ { data }) => entries.some((entry) => entry.video_id === data.video_id);
+  const [videos, authors] = await Promise.all([createLiveRegion(page, load, { isRelevant }), createAuthorRegion(page)]);
   return [
     renderHeading("Watchlist", "Stored at your peer. No other peer learns what you watch."),
-    await createLiveRegion(page, load, { isRelevant }),
+    h("h2", {}, "Videos"),
+    videos,
+    h("h2", {}, "Authors"),
+    authors,
   ];
 }

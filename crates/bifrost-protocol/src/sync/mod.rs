@@ -12,6 +12,7 @@ mod fetch;
 mod load;
 mod lookup;
 pub mod message;
+mod pacing;
 pub mod prefix;
 mod pull;
 mod readiness;
@@ -48,6 +49,8 @@ pub struct SyncConfig {
     pub use_deltas: bool,
     /// Limit on the neighbors from which one catch-up fetches edits in parallel.
     pub max_source_count: usize,
+    /// Limit on the mean rate of the responses to pulls. Pushed edits are never delayed.
+    pub download_bytes_per_second: Option<u64>,
     /// A value that differs between a store and its copies; the runtime sets it.
     pub disk_marker: Option<u64>,
 }
@@ -58,6 +61,7 @@ impl Default for SyncConfig {
             use_change_stream: true,
             use_deltas: true,
             max_source_count: 8,
+            download_bytes_per_second: None,
             disk_marker: None,
         }
     }
@@ -100,6 +104,8 @@ pub(crate) struct SyncState {
     lookups: lookup::Lookups,
     archives: archive::ArchiveLookups,
     load: load::LoadMeter,
+    /// When the responses so far would have arrived at the download limit.
+    download_ends_at: Instant,
 }
 
 /// The sync module's state for one link.

@@ -86,6 +86,8 @@ pub(super) struct Pull {
     pub step_count: usize,
     /// When a request or job last finished.
     pub progress_at: Instant,
+    /// Whether the download limit delays the next request.
+    pub is_paced: bool,
     pub won_count: usize,
     /// Bytes from the partner.
     pub received_bytes: usize,
@@ -97,6 +99,11 @@ impl Pull {
     /// Returns the bytes from the partner that led to no new winner.
     pub fn get_wasted_bytes(&self) -> usize {
         self.received_bytes.saturating_sub(self.justified_bytes)
+    }
+
+    /// Returns whether this peer's own store or download limit is the delay, and not the partner.
+    pub fn is_delayed_locally(&self) -> bool {
+        !self.fetched.is_empty() || self.is_paced
     }
 
     /// Returns how many versions are listed and not yet requested.
@@ -153,6 +160,7 @@ impl Peer {
             fetched: VecDeque::new(),
             step_count: 0,
             progress_at: self.now,
+            is_paced: false,
             won_count: 0,
             received_bytes: 0,
             justified_bytes: 0,
@@ -173,6 +181,9 @@ impl Peer {
 
     /// Returns false if the pull has ended or must wait.
     fn start_next_step(&mut self, id: PullId) -> bool {
+        if self.pace_pull(id) {
+            return false;
+        }
         let Some(pull) = self.sync.pulls.get_mut(&id) else {
             return false;
         };

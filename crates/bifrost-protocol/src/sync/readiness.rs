@@ -60,7 +60,7 @@ pub(super) struct Readiness {
     evaluated_at: Instant,
     /// When the required number of ready, trusted partners was reached.
     quorum_at: Option<Instant>,
-    /// When a pull last fetched a winner, or waited for the store.
+    /// When a pull last fetched a winner, or waited for the store or the download limit.
     progress_at: Instant,
     progress_count: u64,
     /// Since when neighbors of every kind count as partners.
@@ -190,12 +190,12 @@ impl Peer {
     fn update_grace_period(&mut self) {
         let has_tried_all_addresses = self.has_tried_all_addresses();
         let (readiness, now) = (&mut self.sync.readiness, self.now);
-        let is_store_busy = self
+        let is_delayed_locally = self
             .sync
             .pulls
             .values()
-            .any(|pull| !pull.fetched.is_empty());
-        if readiness.progress_count != self.sync.fetched_count || is_store_busy {
+            .any(|pull| pull.is_delayed_locally());
+        if readiness.progress_count != self.sync.fetched_count || is_delayed_locally {
             readiness.progress_count = self.sync.fetched_count;
             readiness.progress_at = now;
         }
@@ -221,7 +221,7 @@ impl Peer {
             let timeout =
                 DISSENT_TIMEOUT + DISSENT_TIMEOUT_PER_WINNER.mul_f64(pull.won_count as f64);
             let is_awaited = (pull.descent.is_difference_large || pull.won_count > 0)
-                && (self.now - quorum_at < timeout || !pull.fetched.is_empty());
+                && (self.now - quorum_at < timeout || pull.is_delayed_locally());
             self.rank_partner(id.link) == (true, true) && is_awaited
         })
     }

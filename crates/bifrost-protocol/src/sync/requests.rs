@@ -82,6 +82,7 @@ impl Peer {
         }
         self.metrics
             .add("sync_response_bytes", request.kind, byte_count);
+        self.charge_download(byte_count);
         (request.handler)(self, payload.ok_or(RequestError::Busy));
     }
 

@@ -18,7 +18,7 @@ const LISTING_EXTENSION: Duration = Duration::from_millis(2);
 /// Limit on the time that a turn can accumulate.
 const MAX_DURATION: Duration = Duration::from_secs(4);
 /// A pull that has wasted more than this earns no extension.
-const MAX_WASTED_BYTES: usize = 1 << 20;
+pub(super) const MAX_WASTED_BYTES: usize = 1 << 20;
 
 /// The right to transfer data.
 #[derive(Clone, Copy)]

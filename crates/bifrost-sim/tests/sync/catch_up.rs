@@ -238,3 +238,29 @@ fn download_on_a_slow_link_fetches_little_twice() {
     simulation.wait_until(seconds(180), "convergence", Simulation::is_converged);
     assert!(simulation.get_counter(5, "pulled_edits", "duplicate") < 2000);
 }
+
+#[test]
+fn download_limit_paces_a_catch_up_that_still_ends_current() {
+    const BYTES_PER_SECOND: u64 = 100_000;
+    let mut simulation = start_community(Blueprint::with_members(12, 6).with_catalog(20_000));
+    simulation.configure(5, |config, _| {
+        config.sync.download_bytes_per_second = Some(BYTES_PER_SECOND);
+    });
+    // First a return after edits of half the catalog, then a download to an empty disk.
+    for is_wiped in [false, true] {
+        match is_wiped {
+            true => simulation.wipe(5),
+            false => simulation.stop(5),
+        }
+        let edits = edit_on_active_peers(&simulation, 0..10_000);
+        let started_at = simulation.get_time();
+        simulation.start(5);
+        assert_current_when_ready(&mut simulation, 5, seconds(600), &edits);
+        let duration = (simulation.get_time() - started_at).as_secs_f64();
+        let ratio = get_sync_bytes(&simulation, 5) as f64 / duration / BYTES_PER_SECOND as f64;
+        assert!(
+            duration > 5.0 && (0.7..1.05).contains(&ratio),
+            "{ratio} in {duration} s"
+        );
+    }
+}

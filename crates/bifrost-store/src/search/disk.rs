@@ -1,6 +1,7 @@
 //! The inverted index on disk. It covers the winners up to a position, and stores no text.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use bifrost_protocol::store::Change;
 use bifrost_record::VideoKey;
@@ -12,19 +13,22 @@ use tantivy::query::{BooleanQuery, Occur, Query, TermQuery, TermSetQuery};
 use tantivy::schema::{
     FAST, Field, INDEXED, IndexRecordOption, Schema, TextFieldIndexing, TextOptions,
 };
-use tantivy::{
-    Index, IndexWriter, ReloadPolicy, Score, Searcher, TantivyDocument, TantivyError, Term,
-};
+use tantivy::{Index, IndexWriter, ReloadPolicy, Score, Searcher, TantivyError, Term};
 
-use super::analyzer::{Analysis, TIER_COUNT};
+use super::SearchError;
+use super::analyzer::TIER_COUNT;
+use super::document::{DocumentSource, TermTokenizer, WinnerDocument};
+use crate::staging::Shared;
 
 /// Raise this when the analyzer changes; an index of another version is built again.
 const FORMAT_VERSION: u32 = 1;
 /// The field by which documents are deleted. The two halves of the key follow it.
 const KEY_FIELD: Field = Field::from_field_id(TIER_COUNT as u32);
 const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
-/// The memory of one indexing thread. The library's minimum is 15 MB.
-const WRITER_THREAD_BYTES: usize = 20_000_000;
+const TOKENIZER_NAME: &str = "whitespace";
+/// The memory of one indexing thread. With the library's minimum of 15 MB, segments are so small
+/// that a build writes four times as much.
+const WRITER_THREAD_BYTES: usize = 27_000_000;
 
 pub(super) struct DiskIndex {
     index: Index,
@@ -43,7 +47,8 @@ pub(super) struct Progress {
 
 /// Adds winners in the order of their positions.
 pub(super) struct DiskWriter {
-    writer: IndexWriter,
+    writer: IndexWriter<WinnerDocument>,
+    source: Arc<DocumentSource>,
     progress: Progress,
 }
 
@@ -52,6 +57,7 @@ impl DiskIndex {
     pub fn open(path: &Path, last_position: u64) -> tantivy::Result<Self> {
         std::fs::create_dir_all(path)?;
         let index = Index::open_or_create(MmapDirectory::open(path)?, build_schema())?;
+        (index.tokenizers()).register(TOKENIZER_NAME, TermTokenizer::default());
         let progress = match index.load_metas()?.payload {
             Some(payload) => serde_json::from_str(&payload)?,
             None => Progress {
@@ -79,7 +85,11 @@ impl DiskIndex {
         Ok(builder.try_into()?.searcher())
     }
 
-    pub fn create_writer(&self, thread_count: usize) -> tantivy::Result<DiskWriter> {
+    pub fn create_writer(
+        &self,
+        shared: &Arc<Shared>,
+        thread_count: usize,
+    ) -> tantivy::Result<DiskWriter> {
         let options = IndexWriterOptions::builder()
             .memory_budget_per_thread(WRITER_THREAD_BYTES)
             .num_worker_threads(thread_count)
@@ -87,6 +97,10 @@ impl DiskIndex {
         let writer = self.index.writer_with_options(options.build())?;
         Ok(DiskWriter {
             writer,
+            source: Arc::new(DocumentSource {
+                shared: shared.clone(),
+                error: Default::default(),
+            }),
             progress: self.progress,
         })
     }
@@ -109,26 +123,20 @@ impl DiskWriter {
         Ok(())
     }
 
-    pub fn add_winner(&self, key: VideoKey, analysis: &Analysis) -> tantivy::Result<()> {
-        let mut document = TantivyDocument::new();
-        for tier in 0..TIER_COUNT {
-            document.add_text(get_tier_field(tier), analysis.get_tier(tier));
-        }
-        document.add_bytes(KEY_FIELD, &key.0.to_be_bytes());
-        for (field_offset, half) in [(1, (key.0 >> 64) as u64), (2, key.0 as u64)] {
-            document.add_u64(
-                Field::from_field_id(KEY_FIELD.field_id() + field_offset),
-                half,
-            );
-        }
+    /// Queues the video `key`. An indexing thread reads the winner that is current by then.
+    pub fn add_winner(&self, key: VideoKey) -> tantivy::Result<()> {
+        let document = WinnerDocument::new(self.source.clone(), key);
         self.writer.add_document(document).map(drop)
     }
 
     /// Makes the winners up to `position` durable and searchable.
-    pub fn commit_winners(&mut self, position: u64) -> tantivy::Result<Progress> {
-        self.progress.position = position;
+    pub fn commit_winners(&mut self, position: u64) -> Result<Progress, SearchError> {
         let mut commit = self.writer.prepare_commit()?;
-        commit.set_payload(&serde_json::to_string(&self.progress)?);
+        if let Some(error) = self.source.error.get() {
+            return Err(error.clone().into());
+        }
+        self.progress.position = position;
+        commit.set_payload(&serde_json::to_string(&self.progress).map_err(TantivyError::from)?);
         commit.commit()?;
         Ok(self.progress)
     }
@@ -185,7 +193,7 @@ fn get_tier_field(tier: usize) -> Field {
 /// Without positions the index is less than half as large; in return there are no phrase queries.
 fn build_schema() -> Schema {
     let indexing = TextFieldIndexing::default()
-        .set_tokenizer("whitespace")
+        .set_tokenizer(TOKENIZER_NAME)
         .set_index_option(IndexRecordOption::WithFreqs);
     let mut builder = Schema::builder();
     for name in ["title", "title_and_tags", "all_text"] {

@@ -6,6 +6,7 @@
 
 mod analyzer;
 mod disk;
+mod document;
 mod updater;
 mod view;
 
@@ -21,6 +22,7 @@ use crate::StoredEdit;
 use crate::database::Database;
 use crate::staging::Shared;
 use analyzer::{Analysis, analyze_query};
+pub(crate) use updater::get_index_path;
 use view::View;
 
 /// Limit on the UTF-8 length of a query: the longest title.
@@ -47,16 +49,33 @@ pub enum SearchError {
     TooManyResults { result_count: usize },
     /// The index did not become current within the timeout. The work continues.
     #[error(
-        "the search index is being updated: {indexed_count} of at most {total_count} descriptions"
+        "the search index is being updated: it covers {} of {} descriptions",
+        .progress.indexed_count,
+        .progress.total_count
     )]
     Indexing {
-        indexed_count: u64,
-        total_count: u64,
+        progress: IndexProgress,
+        /// The best current winners among those that the index covers.
+        partial_winners: Vec<StoredEdit>,
+    },
+    #[error(
+        "the search index needs about {required_bytes} bytes, but disk_limit leaves {available_bytes}"
+    )]
+    DiskLimit {
+        required_bytes: u64,
+        available_bytes: u64,
     },
     #[error("the search index failed: {0}")]
     Index(String),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+/// How much of the catalog an incomplete index covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexProgress {
+    pub indexed_count: u64,
+    pub total_count: u64,
 }
 
 /// One page of search results.
@@ -82,8 +101,6 @@ struct SearchState {
     has_updater: bool,
     is_update_due: bool,
     usage_recorded_at: Option<Instant>,
-    /// The winners that the current update of the disk index has added.
-    indexed_count: u64,
     /// Why the last update failed.
     error: Option<SearchError>,
 }
@@ -102,7 +119,7 @@ pub(crate) fn resume_indexing(shared: &Arc<Shared>) {
         .metadata()
         .and_then(|metadata| metadata.modified());
     let is_in_use = used_at.is_ok_and(|time| time.elapsed().unwrap_or_default() < USAGE_LIFETIME);
-    if is_in_use && updater::get_index_path(directory).exists() {
+    if is_in_use && get_index_path(directory).exists() {
         // The first search tries again.
         let _ = start_updater(shared, &mut shared.search.state.lock());
     }
@@ -128,7 +145,7 @@ pub(crate) fn search_winners(
     if terms.is_empty() {
         return Ok(SearchPage::default());
     }
-    let keys = find_keys(shared, &terms, result_count + 1, Instant::now() + timeout)?;
+    let (keys, progress) = find_keys(shared, &terms, result_count + 1, Instant::now() + timeout)?;
     let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
     let keys = &keys[offset.min(keys.len())..result_count.min(keys.len())];
     shared.database.prefetch_winners(keys);
@@ -140,19 +157,36 @@ pub(crate) fn search_winners(
             winner.filter(|winner| Analysis::from_body(&winner.edit.body).contains_all(&terms)),
         );
     }
-    Ok(SearchPage {
-        winners,
-        next_offset: has_next_page.then_some(result_count),
-    })
+    match progress {
+        Some(progress) => Err(SearchError::Indexing {
+            progress,
+            partial_winners: winners,
+        }),
+        None => Ok(SearchPage {
+            winners,
+            next_offset: has_next_page.then_some(result_count),
+        }),
+    }
 }
 
-/// Searches a view that includes every winner that was durable at the time of the call.
+/// See [`crate::CatalogReader::prepare_search`].
+pub(crate) fn prepare_search(shared: &Arc<Shared>) -> Result<(), SearchError> {
+    let mut state = shared.search.state.lock();
+    start_updater(shared, &mut state)?;
+    state.is_update_due = true;
+    shared.search.update_requested.notify_one();
+    record_usage(shared, &mut state);
+    Ok(())
+}
+
+/// Searches a view that includes every winner that was durable at the time of the call. At
+/// `deadline` it searches the view that exists, and returns the progress too.
 fn find_keys(
     shared: &Arc<Shared>,
     terms: &[String],
     limit: usize,
     deadline: Instant,
-) -> Result<Vec<VideoKey>, SearchError> {
+) -> Result<(Vec<VideoKey>, Option<IndexProgress>), SearchError> {
     let (last_position, total_count) = {
         let state = shared.state.lock();
         (
@@ -163,34 +197,38 @@ fn find_keys(
     let search = &shared.search;
     let mut state = search.state.lock();
     start_updater(shared, &mut state)?;
-    if state
-        .usage_recorded_at
-        .is_none_or(|time| time.elapsed() > USAGE_RESOLUTION)
-    {
-        state.usage_recorded_at = Some(Instant::now());
-        // Without this file, the first search after the next start merely waits longer.
-        let file = File::create(shared.database.log.directory.join(USAGE_FILE_NAME));
-        let _ = file.and_then(|file| file.set_modified(SystemTime::now()));
-    }
+    record_usage(shared, &mut state);
     loop {
         if let Some(view) = &mut state.view
             && view.catch_up(&shared.database, last_position)?
         {
-            return view.find_keys(terms, limit);
+            return Ok((view.find_keys(terms, limit)?, None));
         }
         state.is_update_due = true;
         search.update_requested.notify_one();
-        if search
-            .view_updated
-            .wait_until(&mut state, deadline)
-            .timed_out()
-        {
-            let indexed_count = state.indexed_count;
-            return Err((state.error.clone()).unwrap_or(SearchError::Indexing {
-                indexed_count,
-                total_count,
-            }));
+        if Instant::now() >= deadline {
+            break;
         }
+        search.view_updated.wait_until(&mut state, deadline);
+    }
+    if let Some(error) = &state.error {
+        return Err(error.clone());
+    }
+    let empty_view = View::default();
+    let view = state.view.as_ref().unwrap_or(&empty_view);
+    let progress = IndexProgress {
+        indexed_count: view.estimate_indexed_count(last_position, total_count),
+        total_count,
+    };
+    Ok((view.find_keys(terms, limit)?, Some(progress)))
+}
+
+fn record_usage(shared: &Shared, state: &mut SearchState) {
+    if (state.usage_recorded_at).is_none_or(|time| time.elapsed() > USAGE_RESOLUTION) {
+        state.usage_recorded_at = Some(Instant::now());
+        // Without this file, the first search after the next start merely waits longer.
+        let file = File::create(shared.database.log.directory.join(USAGE_FILE_NAME));
+        let _ = file.and_then(|file| file.set_modified(SystemTime::now()));
     }
 }
 

@@ -2,37 +2,46 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
+use super::SearchError;
 use super::disk::DiskIndex;
 use super::view::{MAX_RECENT_COUNT, View};
-use super::{SearchError, analyze_changes};
+use crate::disk_limit::check_search_space;
 use crate::staging::Shared;
 
 /// How often recent winners are analyzed, so that a search has few left to do.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay after a failure, such as a full disk.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// The winners that are read and analyzed at a time.
+/// The winners that are listed and prefetched at a time.
 const PAGE_LENGTH: usize = 1024;
-/// The winners per commit of a long update, which is the most that a restart repeats.
-const COMMIT_LENGTH: usize = 256 * PAGE_LENGTH;
-/// Indexing threads of a long update. Analysis on the updater thread keeps this many busy.
-const BULK_THREAD_COUNT: usize = 2;
+/// The winners in the first commit of a long update. Each commit is as long as all before it, so
+/// searches get their first partial results early.
+const MIN_COMMIT_LENGTH: u64 = 8 * PAGE_LENGTH as u64;
+/// Limit on the winners per commit, which is the most that a restart repeats.
+const MAX_COMMIT_LENGTH: u64 = 256 * PAGE_LENGTH as u64;
+/// Limit on the indexing threads of a long update, by their memory. One more thread merges.
+const MAX_BULK_THREAD_COUNT: usize = 3;
+/// The nice value of a long update: gossip and catch-up get three quarters of a contested core.
+#[cfg(target_os = "linux")]
+const BULK_NICE_VALUE: i32 = 5;
 const INDEX_DIRECTORY_NAME: &str = "search";
 
 struct Updater<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     path: PathBuf,
     disk: Option<DiskIndex>,
 }
 
-pub(super) fn get_index_path(directory: &Path) -> PathBuf {
+pub(crate) fn get_index_path(directory: &Path) -> PathBuf {
     directory.join(INDEX_DIRECTORY_NAME)
 }
 
 /// Runs until the store closes. Does nothing for `delay`, unless a search is waiting.
-pub(super) fn run_updater(shared: &Shared, mut delay: Duration) {
+pub(super) fn run_updater(shared: &Arc<Shared>, mut delay: Duration) {
     let path = get_index_path(&shared.database.log.directory);
     let mut updater = Updater {
         shared,
@@ -113,39 +122,54 @@ impl Updater<'_> {
     }
 
     fn update_disk_index(&mut self) -> Result<(), SearchError> {
+        let shared = self.shared;
+        if !self.path.exists() {
+            check_search_space(shared)?;
+        }
+        let position = self.open_disk_index()?.progress.position;
+        let changes = (shared.database).list_changes(position, MAX_RECENT_COUNT + 1)?;
+        if changes.len() <= MAX_RECENT_COUNT {
+            return self.index_changes(1);
+        }
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        // A thread cannot raise its priority again, so a long update has its own.
+        thread::scope(|scope| {
+            let thread = thread::Builder::new().spawn_scoped(scope, || {
+                lower_thread_priority();
+                self.index_changes(core_count.min(MAX_BULK_THREAD_COUNT))
+            });
+            let result = thread.map_err(tantivy::TantivyError::from)?.join();
+            result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    fn index_changes(&mut self, thread_count: usize) -> Result<(), SearchError> {
         let (shared, last_position) = (self.shared, self.get_last_position());
         let disk = self.open_disk_index()?;
         let mut position = disk.progress.position;
-        let is_bulk = shared
-            .database
-            .list_changes(position, 2 * MAX_RECENT_COUNT)?
-            .len()
-            > MAX_RECENT_COUNT;
-        let mut writer = disk.create_writer(if is_bulk { BULK_THREAD_COUNT } else { 1 })?;
-        shared.search.state.lock().indexed_count = 0;
-        let mut uncommitted_count = 0;
+        let mut writer = disk.create_writer(shared, thread_count)?;
+        let (mut committed_count, mut queued_count) = (0u64, 0);
         while position < last_position {
-            if shared.state.lock().is_closing {
+            if self.is_closing() {
                 return Ok(());
             }
             let mut changes = shared.database.list_changes(position, PAGE_LENGTH)?;
             changes.retain(|change| change.position <= last_position);
             writer.delete_replaced(&changes)?;
-            for result in analyze_changes(&shared.database, &changes) {
-                let (change, analysis) = result?;
-                writer.add_winner(change.winner.key, &analysis)?;
-            }
+            let keys = Vec::from_iter(changes.iter().map(|change| change.winner.key));
+            shared.database.prefetch_winners(&keys);
+            keys.iter().try_for_each(|key| writer.add_winner(*key))?;
             position = changes
                 .last()
                 .map_or(last_position, |change| change.position);
-            shared.search.state.lock().indexed_count += changes.len() as u64;
-            uncommitted_count += changes.len();
-            if uncommitted_count >= COMMIT_LENGTH || position == last_position {
-                disk.progress = writer.commit_winners(position)?;
-                uncommitted_count = 0;
+            queued_count += keys.len() as u64;
+            let commit_length = committed_count.clamp(MIN_COMMIT_LENGTH, MAX_COMMIT_LENGTH);
+            if queued_count - committed_count >= commit_length || position == last_position {
+                self.open_disk_index()?.progress = writer.commit_winners(position)?;
+                committed_count = queued_count;
+                self.publish_view()?;
             }
         }
-        self.publish_view()?;
         writer.finish_merges()?;
         // The new view releases the files that were merged.
         self.publish_view()
@@ -161,4 +185,10 @@ impl Updater<'_> {
         self.shared.search.view_updated.notify_all();
         Ok(())
     }
+}
+
+/// On Linux the nice value belongs to the calling thread, and the threads that it starts inherit it.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::setpriority_process(None, BULK_NICE_VALUE);
 }

@@ -54,6 +54,16 @@ impl View {
         self.recent.len()
     }
 
+    /// Estimates how many of the `total_count` winners up to `last_position` the view includes.
+    pub fn estimate_indexed_count(&self, last_position: u64, total_count: u64) -> u64 {
+        let document_count = self.searcher.as_ref().map_or(0, Searcher::num_docs);
+        if document_count + (MAX_RECENT_COUNT as u64) < total_count {
+            return document_count;
+        }
+        // Nearly every video has a document, and each later position may have outdated one.
+        total_count.saturating_sub(last_position.saturating_sub(self.position))
+    }
+
     /// Adds the winners up to `last_position`. Returns false if they do not fit in memory.
     pub fn catch_up(
         &mut self,

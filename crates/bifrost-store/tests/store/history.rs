@@ -2,9 +2,12 @@
 
 use bifrost_protocol::store::{Store, Table, Write};
 use bifrost_record::{Edit, encode};
+use bifrost_store::StoreOptions;
 
 use crate::model::Model;
-use crate::{SMALL_BUDGET_BYTES, TIMEOUT, list_segments, open_store, wait_until};
+use crate::{
+    COMMUNITY, SMALL_BUDGET_BYTES, TIMEOUT, list_segments, make_options, open_store, wait_until,
+};
 
 fn measure_log_bytes(directory: &std::path::Path) -> u64 {
     let sizes = list_segments(directory)
@@ -45,6 +48,29 @@ fn log_stays_within_the_budget_and_keeps_recent_history() {
         opened.reader.get_edit(&edit.id()).unwrap().is_none()
     };
     assert!(model.history.iter().filter(is_evicted).count() > model.history.len() / 2);
+}
+
+#[test]
+fn disk_limit_evicts_history_and_never_a_winner_or_a_retained_edit() {
+    // The log's share of the limit is what the 512 KiB `wal` and the index leave.
+    for (limit_bytes, is_attainable) in [(3 << 20, true), (1, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = StoreOptions {
+            disk_limit_bytes: Some(limit_bytes),
+            ..make_options(3 << 20)
+        };
+        let mut opened = bifrost_store::open(directory.path(), COMMUNITY, options, |_| {}).unwrap();
+        let mut model = Model::new(1, 100);
+        model.commit_writes(&mut opened, 12_000);
+        wait_until("history has shrunk", || {
+            let usage = opened.reader.measure_disk_usage();
+            match is_attainable {
+                true => usage.total_bytes <= limit_bytes,
+                false => usage.history_bytes < 1 << 20,
+            }
+        });
+        model.assert_durable_reads(&opened);
+    }
 }
 
 #[test]

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::time::Duration;
 
 use bifrost_protocol::store::{Store, Write};
 use bifrost_record::{Body, EditKind, Identity, VideoId};
-use bifrost_store::{OpenedStore, SearchError};
+use bifrost_store::{OpenedStore, SearchError, StoreOptions};
 
 use crate::{COMMUNITY, TIMEOUT, copy_store, flip_bit, list_files, open_store, wait_until};
 
@@ -189,6 +190,60 @@ fn large_catalog_is_indexed_on_the_first_search_and_stays_current() {
             );
         }
     }
+}
+
+#[test]
+fn incomplete_index_gives_labelled_partial_results() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = create_large_store(directory.path());
+    assert_eq!(search_titles(&opened, "shelf7").len(), 90);
+    // The index cannot be updated while this test holds its lock.
+    let writer_lock =
+        std::fs::File::open(directory.path().join("search/.tantivy-writer.lock")).unwrap();
+    writer_lock.lock().unwrap();
+    let new_numbers = LARGE_VIDEO_COUNT..2 * LARGE_VIDEO_COUNT;
+    let new_videos = new_numbers.map(|number| (number, make_body("Sequel", "", "")));
+    write_bodies(&mut opened, new_videos);
+    let result = opened.reader.search("shelf7", 0, 100, Duration::ZERO);
+    let Err(SearchError::Indexing {
+        progress,
+        partial_winners,
+    }) = result
+    else {
+        panic!("{result:?}");
+    };
+    assert_eq!(partial_winners.len(), 90);
+    assert_eq!(progress.total_count, u64::from(2 * LARGE_VIDEO_COUNT));
+    assert!((1..progress.total_count).contains(&progress.indexed_count));
+}
+
+#[test]
+fn index_is_built_on_request_unless_the_disk_limit_leaves_no_room() {
+    let directory = tempfile::tempdir().unwrap();
+    create_large_store(directory.path())
+        .handle
+        .close(TIMEOUT)
+        .unwrap();
+    let open_with_limit = |disk_limit_bytes| {
+        let options = StoreOptions {
+            disk_limit_bytes,
+            ..StoreOptions::default()
+        };
+        bifrost_store::open(directory.path(), COMMUNITY, options, |_| {}).unwrap()
+    };
+    let opened = open_with_limit(Some(1 << 20));
+    wait_until("the search is refused", || {
+        let result = opened.reader.search("film", 0, 1, Duration::ZERO);
+        matches!(result, Err(SearchError::DiskLimit { .. }))
+    });
+    assert!(!directory.path().join("search").exists());
+    opened.handle.close(TIMEOUT).unwrap();
+
+    let opened = open_with_limit(Some(1 << 30));
+    opened.reader.prepare_search().unwrap();
+    wait_until("the index has files", || {
+        opened.reader.measure_disk_usage().search_bytes > 0
+    });
 }
 
 #[test]

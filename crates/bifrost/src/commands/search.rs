@@ -1,5 +1,7 @@
 //! Full-text search.
 
+use std::io::{self, Write};
+use std::path::Path;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -7,17 +9,23 @@ use serde_json::Value;
 
 use crate::Context;
 use crate::client::{Client, ClientError};
+use crate::exit_code::Failure;
 use crate::output::{format_value, list_items};
+use crate::video_argument::parse_video_argument;
 
 /// The pause before a search is repeated. The peer itself also waits for its index.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Limit on the partial results under the progress bar, so that they fit a small terminal.
+const MAX_PARTIAL_RESULT_COUNT: usize = 10;
+const PROGRESS_TEMPLATE: &str = "Indexing {wide_bar} {human_pos}/{human_len}, {eta} left\n{msg}";
 
 /// Find descriptions that contain all the given words, best first
 ///
-/// The first search of a large catalog waits until the peer has built its index.
+/// The first search of a large catalog waits until the peer has built its index, and meanwhile
+/// shows the matches so far on standard error.
 #[derive(clap::Args)]
 pub struct Search {
-    /// Words of a title, tags or synopsis; or an infohash or a magnet link
+    /// Words of a title, tags or synopsis; or an infohash, a magnet link or a .torrent file
     #[arg(required = true)]
     words: Vec<String>,
     /// The greatest number of results to list, up to 100
@@ -39,25 +47,45 @@ impl Search {
             offset,
             is_local,
         } = self;
-        let query = String::from_iter(form_urlencoded::byte_serialize(words.join(" ").as_bytes()));
+        let mut text = words.join(" ");
+        if text.to_ascii_lowercase().ends_with(".torrent") && Path::new(&text).is_file() {
+            let video = parse_video_argument(&text).map_err(|message| {
+                Failure::InvalidInput.with_message(format!("{text}: {message}"))
+            })?;
+            text = video.to_string();
+        }
+        let query = String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
         let path = format!("/v1/search?q={query}&limit={limit}&offset={offset}&local={is_local}");
         context.print(
-            &get_when_indexed(&context.connect()?, &path)?,
+            &get_when_indexed(&context.connect()?, &path, context.is_json)?,
             format_results,
         )
     }
 }
 
 /// Repeats `GET path` while the peer updates its search index, and shows the progress.
-fn get_when_indexed(client: &Client, path: &str) -> anyhow::Result<Value> {
-    let style = ProgressStyle::with_template("Indexing {wide_bar} {human_pos}/{human_len}")?;
+fn get_when_indexed(client: &Client, path: &str, is_json: bool) -> anyhow::Result<Value> {
+    let style = ProgressStyle::with_template(PROGRESS_TEMPLATE)?;
     let progress_bar = ProgressBar::no_length().with_style(style);
+    // Without a terminal there is no bar, and one line explains the wait.
+    let mut needs_notice = progress_bar.is_hidden() && !is_json;
     loop {
         let result = client.get(path);
         match result.as_ref().err().and_then(|error| error.downcast_ref()) {
             Some(ClientError::Problem { document, .. }) if document["code"] == "indexing" => {
+                if std::mem::take(&mut needs_notice) {
+                    let _ = writeln!(
+                        io::stderr(),
+                        "Waiting: {}.",
+                        format_value(&document["detail"])
+                    );
+                }
                 progress_bar.set_length(document["total_count"].as_u64().unwrap_or(0));
                 progress_bar.set_position(document["indexed_count"].as_u64().unwrap_or(0));
+                let results = list_items(&document["partial_results"]).iter();
+                let lines =
+                    String::from_iter(results.take(MAX_PARTIAL_RESULT_COUNT).map(format_result));
+                progress_bar.set_message(format!("Matches so far, incomplete:\n{lines}"));
                 std::thread::sleep(RETRY_DELAY);
             }
             _ => {
@@ -68,14 +96,15 @@ fn get_when_indexed(client: &Client, path: &str) -> anyhow::Result<Value> {
     }
 }
 
+fn format_result(result: &Value) -> String {
+    format!(
+        "{}  {}\n",
+        format_value(&result["video_id"]),
+        format_value(&result["title"])
+    )
+}
+
 fn format_results(page: &Value) -> String {
-    let format_result = |result: &Value| {
-        format!(
-            "{}  {}\n",
-            format_value(&result["video_id"]),
-            format_value(&result["title"])
-        )
-    };
     let lines: String = list_items(&page["results"])
         .iter()
         .map(format_result)

@@ -1,6 +1,8 @@
 //! The state of the running peer, or of one edit.
 
 use bifrost_record::EditId;
+use bytesize::ByteSize;
+use serde_json::Value;
 
 use super::edit::format_edit_status;
 use crate::Context;
@@ -19,7 +21,11 @@ impl Status {
         if let Some(id) = self.edit_id {
             return context.print(&client.get(&format!("/v1/edits/{id}"))?, format_edit_status);
         }
-        context.print(&client.get("/v1/status")?, |status| {
+        let mut status = client.get("/v1/status")?;
+        if !context.is_json {
+            status["disk"] = format_disk_usage(&client.get("/v1/disk")?).into();
+        }
+        context.print(&status, |status| {
             let fields = [
                 ("Community", "community_name"),
                 ("Peer id", "peer_id"),
@@ -28,6 +34,7 @@ impl Status {
                 ("Listening on", "listen_address"),
                 ("Neighbors", "neighbor_count"),
                 ("Videos", "video_count"),
+                ("Disk", "disk"),
                 ("Catalog digest", "catalog_digest"),
                 ("Queued edits", "has_queued_edits"),
                 ("Transfer pairs", "transfer_pair_count"),
@@ -39,4 +46,22 @@ impl Status {
             format_fields(status, &fields) + if is_alone { note } else { "" }
         })
     }
+}
+
+fn format_disk_usage(usage: &Value) -> String {
+    let get_size = |name: &str| usage[name].as_u64().map(ByteSize);
+    let format_size = |name: &str| get_size(name).unwrap_or_default().display().si();
+    let limit = match get_size("limit_bytes") {
+        None => String::new(),
+        limit if get_size("total_bytes") > limit => {
+            format!("; over the limit of {}", format_size("limit_bytes"))
+        }
+        Some(_) => format!("; the limit is {}", format_size("limit_bytes")),
+    };
+    format!(
+        "{}, of which history {} and search index {}{limit}",
+        format_size("total_bytes"),
+        format_size("history_bytes"),
+        format_size("search_bytes"),
+    )
 }

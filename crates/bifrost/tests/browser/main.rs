@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use bifrost_testbed::cluster::{Cluster, ClusterOptions, describe_peers};
 use bifrost_trace::{Role, Seed, StopMode};
 use serde_json::{Value, json};
+use sha1::{Digest, Sha1};
 use tokio::runtime::Runtime;
 
 use crate::webdriver::{Browser, ENTER_KEY, retry_until_ok};
@@ -49,6 +50,7 @@ fn community_edits_and_moderates_through_the_pages() -> Result<()> {
         check_vandalism_and_rollback,
         check_review,
         check_new_video,
+        check_torrent_file_and_deletion,
         check_reputation,
         check_administration,
         check_catch_up,
@@ -243,6 +245,52 @@ fn check_new_video(scenario: &Scenario) -> Result<()> {
     scenario.wait_for_heading("Blue Boat")
 }
 
+/// A `.torrent` file leads to its video. The observer watches the author, who then deletes the text.
+fn check_torrent_file_and_deletion(scenario: &Scenario) -> Result<()> {
+    let member_route = format!("/peers/{}", scenario.cluster.get_peer_id(MEMBER));
+    let browser = scenario.show_route(OBSERVER, &member_route)?;
+    browser.wait_for_text("Verdict")?;
+    browser.press_control("Watch")?;
+    browser.wait_for_text("Unwatch")?;
+    browser.navigate_to_route("/watchlist")?;
+    browser.wait_for_text("No new edits")?;
+
+    let directory = tempfile::tempdir()?;
+    let choose_file = |name: &str, content: &str| {
+        let path = directory.path().join(name);
+        std::fs::write(&path, content)?;
+        browser.type_text("torrent", &path.display().to_string())
+    };
+    let info = "d6:lengthi1e4:name1:a6:pieces0:e";
+    scenario.select_peer(MEMBER)?;
+    choose_file("page.torrent", "<html>")?;
+    browser.wait_for_text("The file is not a torrent")?;
+    choose_file("film.torrent", &format!("d4:info{info}e"))?;
+    browser.press_control("Describe")?;
+    browser.type_text("title", "Salt Marsh")?;
+    browser.press_control("Publish")?;
+    browser.press_control("Go to the video")?;
+    let video_id = data_encoding::HEXLOWER.encode(&Sha1::digest(info));
+    browser.wait_for_text(&video_id)?;
+
+    scenario
+        .select_peer(OBSERVER)?
+        .wait_for_text("Salt Marsh")?;
+    scenario.check_layout("watchlist-authors", "1 edit since your visit")?;
+    browser.press_control("Mark as seen")?;
+    browser.wait_for_text("No new edits")?;
+
+    scenario.select_peer(MEMBER)?.press_control("Delete")?;
+    browser.type_text("reason", "A duplicate")?;
+    scenario.check_layout("delete", "Every peer stops showing")?;
+    browser.press_control("Delete")?;
+    scenario
+        .select_peer(OBSERVER)?
+        .wait_for_text("Deleted description")?;
+    browser.press_control("Deleted description")?;
+    scenario.check_layout("video-deleted", "This video has no description")
+}
+
 /// The observer sees the member's uploads first-hand, and through two partners' reports.
 fn check_reputation(scenario: &Scenario) -> Result<()> {
     let transfers_in_megabytes = [
@@ -283,7 +331,17 @@ fn check_administration(scenario: &Scenario) -> Result<()> {
     browser.type_text("role", "Moderator")?;
     browser.press_control("Set role")?;
     browser.wait_for_page(|text| !text.contains("Cancel"))?;
-    scenario.check_layout("roles", "Guest allowance")?;
+    browser.press_control("Change policy")?;
+    browser.replace_text("allowance_per_minute", "45")?;
+    browser.replace_text("price", "2.5")?;
+    scenario.check_layout("policy", "Price of an endorsement")?;
+    browser.press_control("Change policy")?;
+    scenario.check_layout("roles", "45 edits a minute")?;
+    retry_until_ok(|| {
+        let policy = scenario.call_api(OBSERVER, "GET", "/v1/policy", None)?;
+        ensure!(policy["endorsement_price_bytes"] == 2_500_000, "{policy}");
+        Ok(())
+    })?;
     browser.navigate_to_route("/log")?;
     scenario.check_layout("log", "Rolled back")?;
     browser.navigate_to_route("/network")?;
@@ -412,7 +470,7 @@ impl Scenario {
         const LIST_DEFECTS: &str = "
             const isDefective = (element) => element.matches('img, script')
                 || element.getBoundingClientRect().right > innerWidth
-                || (element.matches('input, select, textarea') && !element.labels.length);
+                || (element.matches('input:not([hidden]), select, textarea') && !element.labels.length);
             return [...document.querySelectorAll('#content *, dialog *')].filter(isDefective)
                 .map((element) => element.outerHTML);";
         self.browser.wait_for_text(expected_text)?;

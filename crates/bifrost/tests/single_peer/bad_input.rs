@@ -138,6 +138,12 @@ fn bad_settings_are_named() {
         ("upload_limit = \"fast\"", "line 1"),
         ("upload_limit = 5", "the minimum is"),
         (
+            "download_limit = \"1KB\"",
+            "download_limit is 1000 bytes per",
+        ),
+        ("disk_limit = 4", "disk_limit is 4 bytes"),
+        ("archive = true\ndisk_limit = \"4GB\"", "and disk_limit"),
+        (
             "archive = true\nhistory_limit = \"1GB\"",
             "excludes history_limit",
         ),

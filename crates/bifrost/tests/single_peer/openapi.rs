@@ -123,6 +123,8 @@ fn documented_methods_and_replies_match_the_peer() {
         ("post", "/v1/invites", json!({})),
         ("post", "/v1/login-codes", json!({})),
         ("put", "/v1/watchlist/{video_id}", json!({})),
+        ("put", "/v1/watched-authors/{peer_id}", json!({})),
+        ("put", "/v1/search/index", json!({})),
         ("put", "/v1/roles/{peer_id}", json!({ "role": "member" })),
         ("put", "/v1/blocks/{target}", json!({})),
         (
@@ -141,6 +143,7 @@ fn documented_methods_and_replies_match_the_peer() {
     for (method, template, body) in changes {
         check_call(method, template, body.to_string().as_bytes());
     }
+    check_call("post", "/v1/infohash", b"d4:infod6:pieces0:ee");
     for (template, operations) in document["paths"].as_object().unwrap() {
         let reply = peer.send(
             "OPTIONS",

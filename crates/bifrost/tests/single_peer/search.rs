@@ -52,6 +52,68 @@ fn search_ranks_pages_and_follows_edits() {
 }
 
 #[test]
+fn words_of_32_letters_are_searched_and_not_taken_for_an_infohash() {
+    let peer = TestPeer::start_founder();
+    let queries = [
+        "The lighthouse keeper and the long sea",
+        "Leuchtturmwaerterausbildungsjahr",
+    ];
+    peer.run_edit(&["edit", VIDEO_ID, "--title", &queries.join(" ")]);
+    for query in queries {
+        assert_eq!(query.replace(' ', "").len(), 32);
+        assert_eq!(
+            list_titles(&peer.run_json(&["search", query])).len(),
+            1,
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn torrent_file_finds_its_video() {
+    let peer = TestPeer::start_founder();
+    let torrent = "d4:infod6:lengthi1e4:name1:a6:pieces0:ee";
+    std::fs::write(peer.get_path("film.torrent"), torrent).unwrap();
+    let edit = peer.run_edit(&["edit", "film.torrent", "--title", "Harbor"]);
+    assert_eq!(
+        list_titles(&peer.run_json(&["search", "film.torrent"])),
+        ["Harbor"]
+    );
+    let reply = peer.send("POST", "/v1/infohash", torrent.as_bytes());
+    assert_eq!(reply.parse_json()["video_id"], edit["video_id"]);
+    (peer.send("POST", "/v1/infohash", b"<html>")).assert_problem(422, "not a torrent");
+}
+
+#[test]
+fn changes_are_filtered_by_author_and_position() {
+    let peer = TestPeer::start_founder();
+    let author = peer.run_edit(&["edit", VIDEO_ID, "--title", "Seen"])["author"].clone();
+    let watch_path = format!("/v1/watched-authors/{}", get_text(&author));
+    let list = peer.send("PUT", &watch_path, b"").parse_json();
+    peer.run_edit(&["edit", OTHER_VIDEO_ID, "--title", "Unseen"]);
+    let list_changes = |author: &str| {
+        let position = &list["authors"][0]["seen_position"];
+        let page = peer.get_json(&format!("/v1/changes?after={position}&authors={author}"));
+        assert_eq!(page["next_before"], Value::Null);
+        Vec::from_iter(
+            page["changes"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|change| change["title"].clone()),
+        )
+    };
+    assert_eq!(list_changes(get_text(&author)), ["Unseen"]);
+    let stranger = bifrost_record::Identity::from_seed([1; 32]).peer_id();
+    assert!(list_changes(&stranger.to_string()).is_empty());
+    (peer.send("GET", "/v1/changes?authors=abc", b"")).assert_problem(400, "authors");
+    assert_eq!(
+        peer.send("DELETE", &watch_path, b"").parse_json()["authors"],
+        json!([])
+    );
+}
+
+#[test]
 fn invalid_search_is_refused() {
     let peer = TestPeer::start_founder();
     let long_path = format!("/v1/search?q={}", "z".repeat(501));

@@ -1,0 +1,77 @@
+// The community's policy, which is shown with the roles.
+
+import { fetchJson, sendJson, session } from "../api.js";
+import { openDialog, renderButton, renderField } from "../components/controls.js";
+import { renderActions, renderBadge, renderCard, renderProperties } from "../components/elements.js";
+import { h } from "../dom.js";
+import { formatBytes, formatCount } from "../format.js";
+
+const BYTES_PER_MEGABYTE = 1_000_000;
+
+/** @param {string} name @param {number} value @param {number} step Also the least value, unless that is given. @param {number} min */
+function renderNumberInput(name, value, step, min = step) {
+  return h("input", { name, type: "number", value, min, step, required: true });
+}
+
+/** @param {string} name @param {string} label @param {Rate} rate @param {number} min */
+function createRateFields(name, label, rate, min) {
+  const perMinute = renderNumberInput(`${name}_per_minute`, rate.per_minute, 1, min);
+  const burst = renderNumberInput(`${name}_burst`, rate.burst, 1, min);
+  return {
+    element: h("div", { class: "fields" }, renderField(`${label} a minute`, perMinute), renderField("Burst", burst)),
+    getRate: () => ({ per_minute: perMinute.valueAsNumber, burst: burst.valueAsNumber }),
+  };
+}
+
+/** @param {Policy} policy */
+function openPolicyDialog(policy) {
+  const allowance = createRateFields("allowance", "Free guest edits", policy.guest_allowance, 0);
+  const memberRate = createRateFields("member", "A member's edits", policy.member_rate, 1);
+  const price = renderNumberInput("price", policy.endorsement_price_bytes / BYTES_PER_MEGABYTE, 1 / BYTES_PER_MEGABYTE);
+  const priceField = renderField(
+    "Price of an endorsement, in MB",
+    price,
+    "What a guest must upload for each further edit.",
+  );
+  openDialog("Change policy", [allowance.element, priceField, memberRate.element], () =>
+    sendJson("PATCH", "/v1/policy", {
+      guest_allowance: allowance.getRate(),
+      endorsement_price_bytes: Math.round(price.valueAsNumber * BYTES_PER_MEGABYTE),
+      member_rate: memberRate.getRate(),
+    }),
+  );
+}
+
+/** @param {Rate} rate */
+function formatRate(rate) {
+  return `${formatCount(rate.per_minute, "edit")} a minute, with a burst of ${rate.burst.toLocaleString("en")}`;
+}
+
+/** @param {(isBlocked: boolean) => Child} renderBlockButton For the guest allowance. */
+export async function loadPolicy(renderBlockButton) {
+  /** @type {Policy} */
+  const policy = await fetchJson("/v1/policy");
+  const { closed, under_attack } = policy.allowance_status;
+  const state = closed
+    ? renderBadge("blocked", "danger")
+    : under_attack
+      ? renderBadge("under attack", "warning")
+      : renderBadge("open", "success");
+  const changeButton = renderButton(
+    "Change policy",
+    async () => openPolicyDialog(await fetchJson("/v1/policy")),
+    "small",
+  );
+  return renderCard(
+    null,
+    h("div", { class: "row" }, h("h2", {}, "Policy"), session.status.is_owner && changeButton),
+    renderProperties([
+      [
+        "Guest allowance",
+        renderActions(`${formatRate(policy.guest_allowance)}, for all guests`, state, renderBlockButton(closed)),
+      ],
+      ["Endorsement", `${formatBytes(policy.endorsement_price_bytes)} of uploads for each further guest edit`],
+      ["Member rate", formatRate(policy.member_rate)],
+    ]),
+  );
+}

@@ -1,0 +1,105 @@
+//! The limit on the store's whole directory, which is met by lowering the history budget.
+
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use crate::SearchError;
+use crate::search::get_index_path;
+use crate::staging::Shared;
+
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// One part in this many of the limit stays free for cleaning, compactions and merges.
+const RESERVE_DIVISOR: u64 = 16;
+/// History keeps one part in this many of the other data, even beyond the limit. With less, the
+/// cleaner would copy ever more bytes for each that it frees.
+const MIN_HISTORY_DIVISOR: u64 = 16;
+/// The search index is at most about one part in this many of the catalog's size.
+const SEARCH_INDEX_DIVISOR: u64 = 3;
+
+/// The size of a store's files, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct DiskUsage {
+    pub total_bytes: u64,
+    /// The part of the total that is superseded versions and other obsolete records.
+    pub history_bytes: u64,
+    /// The part of the total that is the search index.
+    pub search_bytes: u64,
+    pub limit_bytes: Option<u64>,
+}
+
+/// The maintenance thread's state for [`crate::StoreOptions::disk_limit_bytes`].
+#[derive(Default)]
+pub(crate) struct DiskLimit {
+    measured_at: Option<Instant>,
+    has_warned: bool,
+}
+
+impl DiskLimit {
+    /// Gives history the space that all other files leave. Does nothing without a limit.
+    pub fn update_history_budget(&mut self, shared: &Shared) {
+        let is_due = (self.measured_at).is_none_or(|time| time.elapsed() >= MEASUREMENT_INTERVAL);
+        let Some(limit_bytes) = shared.options.disk_limit_bytes.filter(|_| is_due) else {
+            return;
+        };
+        self.measured_at = Some(Instant::now());
+        let required_bytes = measure_disk_usage(shared).get_required_bytes();
+        shared.engine.lock().max_history_bytes = compute_free_bytes(limit_bytes, required_bytes)
+            .max(required_bytes / MIN_HISTORY_DIVISOR);
+        if required_bytes > limit_bytes && !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(
+                required_bytes,
+                limit_bytes,
+                "the store exceeds disk_limit even without history; no description is dropped"
+            );
+        }
+    }
+}
+
+impl DiskUsage {
+    fn get_required_bytes(&self) -> u64 {
+        self.total_bytes.saturating_sub(self.history_bytes)
+    }
+}
+
+pub(crate) fn measure_disk_usage(shared: &Shared) -> DiskUsage {
+    let directory = &shared.database.log.directory;
+    DiskUsage {
+        total_bytes: sum_file_bytes(directory),
+        history_bytes: shared.state.lock().metrics.history_bytes,
+        search_bytes: sum_file_bytes(&get_index_path(directory)),
+        limit_bytes: shared.options.disk_limit_bytes,
+    }
+}
+
+/// Returns an error if a new search index would not fit within the limit.
+pub(crate) fn check_search_space(shared: &Shared) -> Result<(), SearchError> {
+    let Some(limit_bytes) = shared.options.disk_limit_bytes else {
+        return Ok(());
+    };
+    let catalog_bytes = measure_disk_usage(shared).get_required_bytes();
+    let required_bytes = catalog_bytes / SEARCH_INDEX_DIVISOR;
+    let available_bytes = compute_free_bytes(limit_bytes, catalog_bytes);
+    if required_bytes > available_bytes {
+        return Err(SearchError::DiskLimit {
+            required_bytes,
+            available_bytes,
+        });
+    }
+    Ok(())
+}
+
+fn compute_free_bytes(limit_bytes: u64, used_bytes: u64) -> u64 {
+    (limit_bytes - limit_bytes / RESERVE_DIVISOR).saturating_sub(used_bytes)
+}
+
+/// A file that is deleted during the listing counts as empty.
+fn sum_file_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    let sizes = entries.map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => sum_file_bytes(&entry.path()),
+        Ok(metadata) => metadata.len(),
+        Err(_) => 0,
+    });
+    sizes.sum()
+}

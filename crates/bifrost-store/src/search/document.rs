@@ -1,0 +1,127 @@
+//! A winner as the input of the disk index.
+//!
+//! The writer queues 10,000 documents. Each holds only a key until an indexing thread takes it, so
+//! the queue needs no memory for text, and all threads share the reading and the analysis.
+
+use std::iter::Empty;
+use std::str::SplitTerminator;
+use std::sync::{Arc, OnceLock};
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{Body, VideoKey};
+use tantivy::schema::document::{ReferenceValue, ReferenceValueLeaf};
+use tantivy::schema::{Field, Value};
+use tantivy::tokenizer::{Token, TokenStream, Tokenizer};
+
+use super::analyzer::Analysis;
+use super::read_intact_winner;
+use crate::staging::Shared;
+
+/// The three tiers, the key, and its two halves, in the order of the schema.
+const FIELD_COUNT: usize = 6;
+
+/// Where documents read their text.
+pub(super) struct DocumentSource {
+    pub shared: Arc<Shared>,
+    /// The first failed read. Its document lacks text, so the writer must not commit.
+    pub error: OnceLock<StoreError>,
+}
+
+pub(super) struct WinnerDocument {
+    source: Arc<DocumentSource>,
+    key_bytes: [u8; 16],
+    analysis: OnceLock<Analysis>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct FieldValue<'a>(ReferenceValueLeaf<'a>);
+
+/// Splits a tier of an [`Analysis`] into its terms.
+#[derive(Clone, Default)]
+pub(super) struct TermTokenizer(Token);
+
+pub(super) struct TermStream<'a> {
+    terms: SplitTerminator<'a, [char; 1]>,
+    token: &'a mut Token,
+}
+
+impl WinnerDocument {
+    pub fn new(source: Arc<DocumentSource>, key: VideoKey) -> Self {
+        Self {
+            source,
+            key_bytes: key.0.to_be_bytes(),
+            analysis: OnceLock::new(),
+        }
+    }
+
+    fn analyze_winner(&self, key: VideoKey) -> Analysis {
+        let winner = read_intact_winner(&self.source.shared.database, key);
+        let winner = winner.unwrap_or_else(|error| {
+            self.source.error.get_or_init(|| error);
+            None
+        });
+        match winner {
+            Some(winner) => Analysis::from_body(&winner.edit.body),
+            None => Analysis::from_body(&Body::default()),
+        }
+    }
+}
+
+impl tantivy::Document for WinnerDocument {
+    type Value<'a> = FieldValue<'a>;
+    type FieldsValuesIter<'a> = std::array::IntoIter<(Field, FieldValue<'a>), FIELD_COUNT>;
+
+    fn iter_fields_and_values(&self) -> Self::FieldsValuesIter<'_> {
+        let key = u128::from_be_bytes(self.key_bytes);
+        let analysis = (self.analysis).get_or_init(|| self.analyze_winner(VideoKey(key)));
+        let get_value = |field_id| match field_id {
+            tier @ 0..3 => ReferenceValueLeaf::Str(analysis.get_tier(tier)),
+            3 => ReferenceValueLeaf::Bytes(&self.key_bytes),
+            4 => ReferenceValueLeaf::U64((key >> 64) as u64),
+            _ => ReferenceValueLeaf::U64(key as u64),
+        };
+        let make_pair = |id| (Field::from_field_id(id as u32), FieldValue(get_value(id)));
+        std::array::from_fn(make_pair).into_iter()
+    }
+}
+
+impl<'a> Value<'a> for FieldValue<'a> {
+    type ArrayIter = Empty<Self>;
+    type ObjectIter = Empty<(&'a str, Self)>;
+
+    fn as_value(&self) -> ReferenceValue<'a, Self> {
+        ReferenceValue::Leaf(self.0.clone())
+    }
+}
+
+impl Tokenizer for TermTokenizer {
+    type TokenStream<'a> = TermStream<'a>;
+
+    fn token_stream<'a>(&'a mut self, text: &'a str) -> TermStream<'a> {
+        self.0.reset();
+        TermStream {
+            terms: text.split_terminator([' ']),
+            token: &mut self.0,
+        }
+    }
+}
+
+impl TokenStream for TermStream<'_> {
+    fn advance(&mut self) -> bool {
+        let Some(term) = self.terms.next() else {
+            return false;
+        };
+        self.token.position = self.token.position.wrapping_add(1);
+        self.token.text.clear();
+        self.token.text.push_str(term);
+        true
+    }
+
+    fn token(&self) -> &Token {
+        self.token
+    }
+
+    fn token_mut(&mut self) -> &mut Token {
+        self.token
+    }
+}
