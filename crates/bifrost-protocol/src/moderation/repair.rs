@@ -107,13 +107,15 @@ impl Peer {
         None
     }
 
-    /// Counts `edit` if it is another peer's republication.
+    /// Counts `edit` if it is another peer's republication. Several members can take the last
+    /// token at once, so the overshoot is a debt, of at most one burst.
     pub(super) fn record_republication(&mut self, edit: &VerifiedEdit) {
-        if edit.body.summary == REPUBLICATION_SUMMARY && edit.endorsement.is_none() {
-            self.moderation
-                .repair
-                .republications
-                .try_take(self.now, 1.0);
+        let bucket = &mut self.moderation.repair.republications;
+        if edit.body.summary == REPUBLICATION_SUMMARY
+            && edit.endorsement.is_none()
+            && bucket.get_tokens(self.now) > -REPUBLICATION_BURST
+        {
+            bucket.take_with_debt(self.now, 1.0);
         }
     }
 
