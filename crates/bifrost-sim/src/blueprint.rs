@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bifrost_protocol::Config;
 use bifrost_record::{
-    Body, Charter, EditKind, Grant, Identity, Policy, RoleTable, Roster, Verified,
+    Body, Charter, EditKind, Grant, Identity, InviteId, Policy, RoleTable, Roster, Verified,
     VerifiedAuthority, VideoId,
 };
 use bifrost_trace::network::SITE_COUNT;
@@ -19,6 +19,7 @@ use crate::{make_body, make_video};
 pub const START_UNIX_MS: u64 = 1_767_225_600_000;
 /// Age of the founding records and the seed catalog: older than any recent-changes window.
 const SEED_AGE_MS: u64 = 90 * 86_400_000;
+const LEAKED_INVITE: InviteId = InviteId([1; 16]);
 
 /// All that determines a run. The fields are public: change them before [`crate::Simulation::new`].
 #[derive(Clone, Debug)]
@@ -34,6 +35,8 @@ pub struct Blueprint {
     pub timing: Timing,
     /// Whether every ticket has the owner's address, which in a large community overloads it.
     pub lists_owner_in_tickets: bool,
+    /// Whether the sybil identities are members, all by one invite.
+    pub leaks_member_invite: bool,
     /// Above 1, peers run in parallel. The result is the same.
     pub thread_count: usize,
 }
@@ -100,6 +103,7 @@ impl Blueprint {
             config: Config::default(),
             timing: Timing::default(),
             lists_owner_in_tickets: false,
+            leaks_member_invite: false,
             thread_count: 1,
         }
     }
@@ -143,11 +147,14 @@ impl Genesis {
             timestamp_ms,
         };
         let roster = (owner.sign(&community, roster)).expect("too many moderators for one roster");
-        let grants = list_keys(Role::Member).map(|member| {
+        let sybils = list_keys(Role::Sybil).filter(|_| blueprint.leaks_member_invite);
+        let members = (list_keys(Role::Member).map(|member| (member, None)))
+            .chain(sybils.map(|member| (member, Some(LEAKED_INVITE))));
+        let grants = members.map(|(member, invite)| {
             let grant = Grant {
                 issuer: owner.peer_id(),
                 member,
-                invite: None,
+                invite,
                 rate: blueprint.policy.member_rate,
                 timestamp_ms,
             };

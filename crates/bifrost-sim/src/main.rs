@@ -64,6 +64,9 @@ struct ReplayArguments {
     /// Cap on every access link, in each direction; 0 means none
     #[arg(long, default_value_t = 0)]
     bits_per_second: u64,
+    /// Make the sybil identities members, all by one invite
+    #[arg(long)]
+    leak_member_invite: bool,
     /// Number of threads, which does not affect the result [default: by the number of peers]
     #[arg(long = "threads")]
     thread_count: Option<usize>,
@@ -142,6 +145,7 @@ fn run_replay(trace: Trace, arguments: ReplayArguments) -> anyhow::Result<bool> 
         seed: arguments.simulation_seed,
         warm_up: Duration::from_secs(arguments.warm_up_s),
         bits_per_second: arguments.bits_per_second,
+        leaks_member_invite: arguments.leak_member_invite,
         thread_count: arguments
             .thread_count
             .unwrap_or(useful_thread_count.min(core_count)),

@@ -28,6 +28,8 @@ pub struct ReplayOptions {
     pub warm_up: Duration,
     /// A cap on every access link, until the trace changes it; 0 means none.
     pub bits_per_second: u64,
+    /// Whether the sybil identities are members, all by one invite.
+    pub leaks_member_invite: bool,
     pub thread_count: usize,
 }
 
@@ -62,6 +64,7 @@ impl Default for ReplayOptions {
             seed: None,
             warm_up: Duration::from_secs(60),
             bits_per_second: 0,
+            leaks_member_invite: false,
             thread_count: 1,
         }
     }
