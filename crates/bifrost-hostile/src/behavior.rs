@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bifrost_protocol::broadcast::{BroadcastMessage, Tag};
 use bifrost_protocol::message::Message;
-use bifrost_protocol::overlay::{OverlayMessage, Probe};
+use bifrost_protocol::overlay::{OverlayMessage, PeerLoad, Probe};
 use bifrost_protocol::store::{Store, StoreReader, Write, WriteSequence};
 use bifrost_protocol::sync::SyncMessage;
 use bifrost_record::{decode, encode};
@@ -26,7 +26,7 @@ pub enum Behavior {
     Withhold,
     /// Push a copy of every tenth edit with a corrupt signature
     InvalidSignatures,
-    /// Dial up to 64 honest peers, whatever load they report, and ignore their closing notices
+    /// Dial up to 64 honest peers, whatever they answer to a ping, and ignore their closing notices
     FillSlots,
     /// Once ready, keep the links alive, but read no stream and no edit
     StopReading,
@@ -87,11 +87,21 @@ pub(crate) fn is_closing_notice(message: &Message) -> bool {
     matches!(message, Message::Overlay(OverlayMessage::Closing))
 }
 
-/// Rewrites a pong so that its sender appears to have free slots.
+/// Rewrites a pong or a challenge so that its sender appears to have free slots.
 pub(crate) fn clear_reported_load(payload: Bytes) -> Bytes {
     match decode(&payload) {
         Ok(Probe::Pong { nonce, mut load }) => {
             (load.inbound_count, load.trusted_inbound_count) = (0, 0);
+            encode(&Probe::Pong { nonce, load }).into()
+        }
+        Ok(Probe::Challenge { nonce, .. }) => {
+            let load = PeerLoad {
+                is_member: true,
+                is_root: false,
+                inbound_count: 0,
+                trusted_inbound_count: 0,
+                uptime_seconds: [0; 2],
+            };
             encode(&Probe::Pong { nonce, load }).into()
         }
         _ => payload,

@@ -256,7 +256,7 @@ impl Host {
                 (self.transport).close(now, transport::LinkId(link.0), reason as u8);
             }
             Output::RunJob(job) => self.peer.handle_input(Input::JobFinished(job.run())),
-            Output::SaveTicket(_) | Output::Event(_) => {}
+            Output::IgnoreHandshakes { .. } | Output::SaveTicket(_) | Output::Event(_) => {}
         }
     }
 }

@@ -245,6 +245,9 @@ impl EventLoop {
                     self.transport
                         .close(now, transport::LinkId(link.0), reason as u8);
                 }
+                Output::IgnoreHandshakes { address, duration } => {
+                    self.transport.ignore_handshakes(address, now + duration)
+                }
                 Output::SaveTicket(ticket) => {
                     if let Err(error) = save_ticket(&self.data_directory, &ticket) {
                         tracing::warn!(%error, "the ticket is not updated; the next start retries");

@@ -80,6 +80,12 @@ pub enum Output {
         address: SocketAddr,
         payload: Bytes,
     },
+    /// Drop inbound handshakes from `address` for `duration`; zero ends that. This only saves work:
+    /// the peer closes such a link if the driver reports one.
+    IgnoreHandshakes {
+        address: SocketAddr,
+        duration: Duration,
+    },
     /// Keep this ticket apart from the store, and pass it to the next start. A founder's ticket
     /// gains its first neighbor's address, so that after losing its store the founder still knows
     /// that it is not alone, and syncs before it shows anything.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
-use crate::overlay::{LinkPurpose, PendingPing, RoundTripTest};
+use crate::overlay::{LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
 
@@ -35,6 +35,8 @@ pub(crate) struct Link {
     pub pinned_until: Instant,
     /// Limits the probes that this neighbor can cause.
     pub probe_budget: TokenBucket,
+    pub suspicion: LinkSuspicion,
+    pub pauses: Pauses,
     /// Encoded messages for the next datagram.
     pub datagram: Vec<u8>,
 }

@@ -28,6 +28,7 @@ pub enum RecordKind {
     RouteRoot = 12,
     Presence = 13,
     InviteProof = 14,
+    AddressProof = 15,
 }
 
 /// A value that can be signed.

@@ -359,6 +359,7 @@ impl Node {
                     .packets
                     .push((address, PacketBody::Probe(payload)));
             }
+            Output::IgnoreHandshakes { .. } => {}
             Output::SaveTicket(ticket) => self.ticket = *ticket,
             Output::RunJob(job) => {
                 let duration_us = self

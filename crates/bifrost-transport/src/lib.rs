@@ -15,6 +15,7 @@
 mod config;
 mod datagram;
 mod fingerprint;
+mod handshake_filter;
 #[cfg_attr(not(target_os = "linux"), path = "icmp_unsupported.rs")]
 mod icmp;
 mod link;

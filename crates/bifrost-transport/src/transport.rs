@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use quinn_proto::{Connection, ConnectionHandle};
 
+use crate::handshake_filter::HandshakeFilter;
 use crate::link::{BULK_INDEX, Backlog, CONTROL_INDEX, Link, Phase};
 use crate::quic::Quic;
 use crate::socket::{
@@ -36,6 +37,7 @@ pub struct Transport {
     /// Each list is in order of creation.
     links_by_address: HashMap<SocketAddr, Vec<LinkId>>,
     inbound_handshakes: BTreeSet<LinkId>,
+    handshake_filter: HandshakeFilter,
     next_link_id: u64,
     /// The next deadline of each link that has one. An idle link has none.
     deadlines: BTreeSet<(Instant, LinkId)>,
@@ -71,6 +73,7 @@ impl Transport {
             links_by_handle: HashMap::new(),
             links_by_address: HashMap::new(),
             inbound_handshakes: BTreeSet::new(),
+            handshake_filter: HandshakeFilter::default(),
             next_link_id: 0,
             deadlines: BTreeSet::new(),
             flush_queue: VecDeque::new(),
@@ -148,6 +151,12 @@ impl Transport {
             .connect(now, client_config, canonicalize_address(address), "bifrost")
             .map_err(|_| ConnectError::Unroutable(address))?;
         Ok(self.insert_link(now, handle, connection))
+    }
+
+    /// Drops the handshakes that `address` starts before `expiry`, which replaces an earlier one.
+    /// Its open links, and dials to it, are not affected.
+    pub fn ignore_handshakes(&mut self, address: SocketAddr, expiry: Instant) {
+        (self.handshake_filter).set_expiry(canonicalize_address(address), expiry);
     }
 
     /// Sends a datagram at once, or queues a frame until the next [`Self::flush`].

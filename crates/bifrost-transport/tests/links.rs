@@ -587,3 +587,26 @@ fn malformed_packets_change_nothing_and_are_not_amplified() {
         host.list_messages(Channel::Datagram).len() == 1
     });
 }
+
+#[test]
+fn ignored_address_gets_no_answer_until_the_filter_is_lifted() {
+    let (mut listener, mut ignored, mut other) = (Host::start(1), Host::start(2), Host::start(3));
+    let expiry = Instant::now() + 2 * TEST_TIMEOUT;
+    (listener.transport).ignore_handshakes(ignored.get_address(), expiry);
+    let link = ignored.dial(listener.get_address());
+    wait_until(&mut listener, &mut ignored, |_, ignored| {
+        ignored.find_close_reason(link) == Some(CloseReason::HandshakeTimeout)
+    });
+    assert_eq!(listener.transport.get_metrics().sum_sent_bytes(), 0);
+
+    // Another port of the same IP address is not affected.
+    other.dial(listener.get_address());
+    wait_until(&mut listener, &mut other, |listener, _| {
+        listener.list_up_links().len() == 1
+    });
+    (listener.transport).ignore_handshakes(ignored.get_address(), Instant::now());
+    ignored.dial(listener.get_address());
+    wait_until(&mut listener, &mut ignored, |listener, _| {
+        listener.list_up_links().len() == 2
+    });
+}

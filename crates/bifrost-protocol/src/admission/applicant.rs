@@ -17,6 +17,7 @@ use super::{
 };
 use crate::authority::{ShortId, shorten_id};
 use crate::message::Violation;
+use crate::overlay::RequestKind;
 use crate::packing::AddressedEdit;
 use crate::peer::Timer;
 use crate::routing::Route;
@@ -60,7 +61,8 @@ pub(super) struct ApplicantState {
 
 struct Application {
     edit: VerifiedEdit,
-    refused_at: Option<Instant>,
+    /// The end of [`RETRY_PERIOD`]; `None` until the first refusal.
+    retries_end_at: Option<Instant>,
     is_from_attack: bool,
     /// Whether the edit is too large for the reduced allowance of an attack.
     is_large: bool,
@@ -111,8 +113,7 @@ impl Peer {
                 .applications
                 .push_back(Application {
                     edit: edit.clone(),
-                    refused_at: refusal_age
-                        .map(|age| Instant(self.now.0.saturating_sub(age.as_micros() as u64))),
+                    retries_end_at: refusal_age.map(|age| self.now + (RETRY_PERIOD - age)),
                     is_large,
                     // The cause of a refusal before a restart is not known.
                     is_from_attack: refusal_age.is_some(),
@@ -159,7 +160,7 @@ impl Peer {
             if !is_finished(self, &application.edit) {
                 index += 1;
             } else if let Some(application) = self.admission.applicant.applications.remove(index) {
-                if application.refused_at.is_some() {
+                if application.retries_end_at.is_some() {
                     self.write_metadata(Table::Admission, &application.edit.id().0, None);
                 }
                 self.advance_timer(
@@ -174,11 +175,9 @@ impl Peer {
     pub(crate) fn send_endorsement_requests(&mut self) {
         let now = self.now;
         let state = &mut self.admission.applicant;
-        state.applications.retain(|application| {
-            application
-                .refused_at
-                .is_none_or(|time| now - time < RETRY_PERIOD)
-        });
+        state
+            .applications
+            .retain(|application| application.retries_end_at.is_none_or(|time| now < time));
         if state.applications.is_empty() {
             state.next_poll_at.take_if(|time| *time <= now);
             return;
@@ -220,7 +219,7 @@ impl Peer {
             });
             let is_paced = payer.is_none()
                 && match is_waiting {
-                    true => state.applications[index].refused_at.is_none(),
+                    true => state.applications[index].retries_end_at.is_none(),
                     false => outstanding_count < MAX_OUTSTANDING_COUNT,
                 };
             if is_paced && !limit.try_take(now, 1.0) {
@@ -233,7 +232,10 @@ impl Peer {
             let inviting_link = state
                 .inviting_link
                 .take_if(|_| can_use_allowance)
-                .filter(|link| self.links.contains_key(link));
+                .filter(|link| {
+                    self.links.contains_key(link)
+                        && !self.is_link_paused(*link, RequestKind::Endorsement)
+                });
             let destination = match inviting_link {
                 Some(link) => Some((self.links[&link].peer, Route::from_link(link))),
                 None if is_waiting || payer.is_some() => payer.clone(),
@@ -302,15 +304,16 @@ impl Peer {
             .list_endorser_links()
             .filter(|link| {
                 asked_members.len() < MAX_ASKED_COUNT
+                    && !self.is_link_paused(*link, RequestKind::Endorsement)
                     && !asked_members.contains(&self.links[link].peer)
             })
             .min_by_key(|link| self.estimate_publishing_delay(*link));
         let application = &mut self.admission.applicant.applications[index];
         if link.is_none() && !application.asked_members.is_empty() {
             application.asked_members.clear();
-            let refusal_age = application
-                .refused_at
-                .map_or(Duration::ZERO, |time| self.now - time);
+            let refusal_age = application.retries_end_at.map_or(Duration::ZERO, |time| {
+                RETRY_PERIOD.saturating_sub(time - self.now)
+            });
             application.deadline = self.now + (refusal_age / 2).max(MIN_ROUND_PAUSE);
             self.record_refusal(index);
         }
@@ -330,7 +333,7 @@ impl Peer {
     /// Reports a new edit as demand, without sending it.
     fn withhold_application(&mut self, index: usize) {
         if self.admission.applicant.applications[index]
-            .refused_at
+            .retries_end_at
             .is_none()
             && let Some(link) = self.choose_random_endorser_link()
         {
@@ -349,8 +352,8 @@ impl Peer {
         let state = &mut self.admission.applicant;
         let application = &mut state.applications[index];
         application.is_from_attack |= state.is_under_attack && state.next_poll_at.is_some();
-        if application.refused_at.is_none() {
-            application.refused_at = Some(self.now);
+        if application.retries_end_at.is_none() {
+            application.retries_end_at = Some(self.now + RETRY_PERIOD);
             let edit = application.edit.clone();
             self.write_metadata(Table::Admission, &edit.id().0, Some(encode(&self.unix_ms)));
             self.submit_for_review(&edit);
@@ -400,6 +403,8 @@ impl Peer {
         } else if wait.wait_ms == 0 {
             state.inviting_link = Some(link);
             state.is_under_attack = wait.is_under_attack;
+            (self.links.entry(link))
+                .and_modify(|link| link.pauses.end_pause(RequestKind::Endorsement));
         } else {
             self.start_allowance_wait(wait);
         }

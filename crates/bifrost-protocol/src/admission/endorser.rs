@@ -17,6 +17,7 @@ use super::{
 };
 use crate::authority::ShortId;
 use crate::message::Violation;
+use crate::overlay::RequestKind;
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routing::{Route, push_bounded};
 use crate::token_bucket::TokenBucket;
@@ -40,8 +41,8 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 const LOTTERY_INTERVAL: Duration = Duration::from_secs(10);
 /// The recent samples, authors and source addresses that a peer remembers.
 const HISTORY_LENGTH: usize = 64;
-/// Samples travel on announcement links, and on this many others in case guests separate those.
-const RANDOM_SAMPLE_LINK_COUNT: usize = 2;
+/// Gossip among members travels on announcement links, and on this many others in case guests separate those.
+const RANDOM_GOSSIP_LINK_COUNT: usize = 2;
 /// The time after a start in which a peer adopts its neighbors' estimates, even if it is ready.
 const USAGE_ADOPTION_PERIOD: Duration = Duration::from_secs(10);
 
@@ -88,6 +89,12 @@ impl Peer {
         }
     }
 
+    /// Returns whether the limits of an attack apply to the neighbor on `link`. They outlast the
+    /// attack for a suspect, because a ring that has lost its links causes no demand.
+    pub(crate) fn is_attack_assumed(&mut self, link: LinkId) -> bool {
+        self.get_allowance_meter().is_under_attack() || self.is_suspect_link(link)
+    }
+
     /// Accounts for `edit`, which was just published here or pushed to here. Pulled edits can be
     /// hours old, so they do not count.
     pub(crate) fn record_allowance_use(&mut self, edit: &VerifiedEdit) {
@@ -113,7 +120,9 @@ impl Peer {
         is_from_attack: bool,
     ) -> Result<(), Violation> {
         let answer = self.decide_endorsement(route, edit, is_from_attack)?;
-        if route.is_direct() && matches!(answer, Answer::Wait(_)) {
+        if route.is_direct()
+            && let Answer::Wait(wait) = answer
+        {
             self.metrics.add("endorsement_refusals", "allowance", 1);
             self.record_refused_demand(route.link);
             let now = self.now;
@@ -121,6 +130,11 @@ impl Peer {
                 return Err(Violation(
                     "endorsement requests continue during the stated wait".into(),
                 ));
+            }
+            // Outside an attack, a guest may ask again as soon as any member has served it.
+            if wait.is_under_attack {
+                let pause = Duration::from_millis(wait.wait_ms.into());
+                self.demand_pause(route.link, RequestKind::Endorsement, pause);
             }
         }
         self.send_endorsement_message(route, EndorsementMessage::Answer(id, answer));
@@ -144,7 +158,7 @@ impl Peer {
             .map(|link| link.peer);
         let mut refusal = None;
         if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
-            let is_under_attack = self.get_allowance_meter().is_under_attack();
+            let is_under_attack = self.is_attack_assumed(route.link);
             refusal = match (is_under_attack || is_from_attack) && exceeds_attack_limit(edit) {
                 true => Some(Answer::Wait(Wait {
                     wait_ms: MIN_ATTACK_WAIT.as_millis() as u32,
@@ -319,11 +333,12 @@ impl Peer {
             self.admission.endorser.lottery =
                 (self.rng.random_range(range), now + LOTTERY_INTERVAL);
         }
-        let applicant = self.describe_applicant(link, is_from_attack);
+        let is_under_attack = self.is_attack_assumed(link);
+        let applicant = self.describe_applicant(link, is_from_attack || is_under_attack);
         let lottery_value = self.admission.endorser.lottery.0;
-        let meter = self.get_allowance_meter();
-        let is_under_attack = meter.is_under_attack();
-        let mut wait = meter.compute_wait(applicant, lottery_value);
+        let mut wait = self
+            .get_allowance_meter()
+            .compute_wait(applicant, lottery_value);
         if self.roles.is_blocked(BlockTarget::GuestAllowance) {
             wait = MAX_WAIT;
         }
@@ -375,6 +390,11 @@ impl Peer {
             return self.record_refused_demand(link);
         }
         let wait = self.compute_allowance_wait(link, is_from_attack);
+        if wait.wait_ms == 0
+            && let Some(state) = self.links.get_mut(&link)
+        {
+            state.pauses.end_pause(RequestKind::Endorsement);
+        }
         self.send(link, Channel::Datagram, AdmissionMessage::PollAnswer(wait));
     }
 
@@ -413,15 +433,7 @@ impl Peer {
         if !is_informative {
             return;
         }
-        let (mut links, other_links): (Vec<_>, Vec<_>) = (self.links.keys().copied())
-            .filter(|link| Some(*link) != source && self.is_member_link(*link))
-            .partition(|link| self.is_announcement_link(*link));
-        links.extend(
-            other_links
-                .into_iter()
-                .sample(&mut self.rng, RANDOM_SAMPLE_LINK_COUNT),
-        );
-        for link in links {
+        for link in self.choose_member_gossip_links(source) {
             let message = AdmissionMessage::DemandSample {
                 nonce,
                 is_under_attack,
@@ -433,6 +445,15 @@ impl Peer {
                 self.send(link, Channel::Datagram, message);
             }
         }
+    }
+
+    /// Returns the members to which a message from `source` goes on, so that it reaches all members.
+    pub(crate) fn choose_member_gossip_links(&mut self, source: Option<LinkId>) -> Vec<LinkId> {
+        let (mut links, other_links): (Vec<_>, Vec<_>) = (self.links.keys().copied())
+            .filter(|link| Some(*link) != source && self.is_member_link(*link))
+            .partition(|link| self.is_announcement_link(*link));
+        links.extend((other_links.into_iter()).sample(&mut self.rng, RANDOM_GOSSIP_LINK_COUNT));
+        links
     }
 
     fn send_attack_notices(&mut self) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 
 use super::AdmissionTimer;
+use crate::overlay::RequestKind;
 use crate::peer::Timer;
 use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
 use crate::{Instant, LinkId, Peer};
@@ -159,6 +160,9 @@ impl Peer {
         let members = self.list_payable_members().into_iter();
         let mut routes: Vec<_> = members
             .filter_map(|member| Some((member, self.find_route(&member)?)))
+            .filter(|(_, route)| {
+                !(route.is_direct() && self.is_link_paused(route.link, RequestKind::Endorsement))
+            })
             .collect();
         routes.sort_by_key(|(_, route)| self.estimate_round_trip(route));
         routes

@@ -160,6 +160,7 @@ impl Peer {
                 }
                 parked.push_back((edit.clone(), path, link));
                 self.request_role_reconciliation(link);
+                self.check_refused_push(link, edit);
             }
             Acceptance::StoreFailed(StoreError::Corrupt(_)) => {
                 self.refetch_corrupt_winner(edit.key())

@@ -1,42 +1,31 @@
 //! The custodian's side: rate limits, verification, and the acknowledgement after fsync.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use bifrost_record::{
     EditId, PeerId, Rate, RecordError, Role, Validity, VerifiedEdit, verify_edits,
 };
 
+use super::guest_limit::{GUEST_RATE, GuestLimit};
 use super::submit::get_rate_bucket;
 use super::throttle::ATTACK_PAUSE;
 use super::{
-    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, LinkState,
-    check_batch_length, compute_batch_digest, list_ids,
+    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, check_batch_length,
+    compute_batch_digest, list_ids,
 };
 use crate::message::Violation;
+use crate::overlay::RequestKind;
 use crate::packing::UnpackError;
 use crate::peer::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Channel, CloseReason, Instant, LinkId, Peer};
+use crate::{Acceptance, Channel, Instant, LinkId, Peer};
 
 /// The wait for the push of an edit that came with a custody request. It is below the second that
 /// an advertisement reaches back.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(800);
 /// Limit on the winners that one check covers. The first edits of a larger batch represent it.
 const MAX_UNPUSHED_COUNT: usize = 64;
-/// The one rate for all guests without credit. It equals the default guest allowance, so that in a
-/// community of four, where each peer keeps every edit, custody is not the tighter limit.
-const GUEST_RATE: Rate = Rate {
-    per_minute: 120,
-    burst: 300,
-};
-/// That rate during an attack on the guest allowance. It keeps the ring's edits to a few percent of
-/// the bytes that a peer receives.
-const ATTACK_GUEST_RATE: Rate = Rate {
-    per_minute: 2,
-    burst: 2,
-};
 /// Limit on batches under verification, per link and in all. Each is at most one frame.
 const MAX_JOBS_PER_LINK: usize = 8;
 const MAX_JOBS: usize = 16;
@@ -48,19 +37,12 @@ const RATE_LIMIT_PAUSE: Duration = Duration::from_secs(5);
 /// The pause demanded of a blocked author.
 const BLOCKED_PAUSE: Duration = ATTACK_PAUSE;
 
-/// Requests that were already on their way arrive within this time after a refusal.
-const REFUSAL_GRACE: Duration = Duration::from_secs(2);
-/// The later requests within a demanded pause after which an untrusted neighbor's link is closed.
-/// A new handshake costs as much as several requests, so a lower limit would add traffic.
-const IGNORED_PAUSES_PER_SECOND: f64 = 0.5;
-const IGNORED_PAUSE_BURST: f64 = 20.0;
-
 /// A custodian asks for the whole edits of an import once its pulls have fetched nothing for this long.
 const PULL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct CustodianState {
-    guest_limit: Option<(Rate, TokenBucket)>,
+    guest_limit: GuestLimit,
     job_count: usize,
 }
 
@@ -71,9 +53,6 @@ pub(super) struct RequesterState {
     pull_progress: Option<(u64, Instant)>,
     limit: Option<(Rate, TokenBucket)>,
     job_count: usize,
-    /// The times at which the neighbor knows that it must not ask.
-    pause: Range<Instant>,
-    ignored_pauses: Option<TokenBucket>,
 }
 
 /// The verified edits of a batch, or `None` if the whole edits are needed.
@@ -189,23 +168,28 @@ impl Peer {
         edit_count: usize,
         is_endorsed: bool,
     ) -> Result<Option<&mut TokenBucket>, Duration> {
-        let author = self.links.get(&link).ok_or(BUSY_PAUSE)?.peer;
-        let (rate, is_shared) = match self.roles.get_role(&author) {
+        let neighbor = self.links.get(&link).ok_or(BUSY_PAUSE)?;
+        let (author, source) = (neighbor.peer, neighbor.address.ip());
+        let own_rate = match self.roles.get_role(&author) {
             Role::Moderator | Role::Owner => return Ok(None),
             Role::Blocked => return Err(BLOCKED_PAUSE),
-            Role::Member => (self.get_member_custody_rate(&author), false),
-            Role::Guest if is_endorsed || self.has_custody_credit(&author) => (GUEST_RATE, false),
-            Role::Guest if self.get_allowance_status().is_under_attack => (ATTACK_GUEST_RATE, true),
-            Role::Guest => (GUEST_RATE, true),
+            Role::Member => Some(self.get_member_custody_rate(&author)),
+            Role::Guest => (is_endorsed || self.has_custody_credit(&author)).then_some(GUEST_RATE),
         };
-        let limit = match is_shared {
-            true => &mut self.custody.custodian.guest_limit,
-            false => &mut self.custody.links.entry(link).or_default().inbound.limit,
+        let is_under_attack = own_rate.is_none() && self.is_attack_assumed(link);
+        let source = Some(source).filter(|_| !self.is_suspect_link(link));
+        let guest_limit = &mut self.custody.custodian.guest_limit;
+        let bucket = match own_rate {
+            Some(rate) => get_rate_bucket(
+                &mut self.custody.links.entry(link).or_default().inbound.limit,
+                rate,
+            ),
+            None if is_under_attack => guest_limit.get_attack_bucket(self.now, source, edit_count),
+            None => guest_limit.get_shared_bucket(),
         };
-        let bucket = get_rate_bucket(limit, rate);
         if bucket.get_tokens(self.now) >= edit_count as f64 {
             Ok(Some(bucket))
-        } else if rate == ATTACK_GUEST_RATE {
+        } else if is_under_attack {
             Err(ATTACK_PAUSE)
         } else {
             Err(bucket
@@ -288,20 +272,11 @@ impl Peer {
 
     fn refuse_custody(&mut self, link: LinkId, batch: BatchNumber, pause: Duration) {
         self.metrics.add("custody_edits", "refused", 1);
-        let now = self.now;
-        let is_trusted = self.links.get(&link).is_some_and(|link| link.is_trusted);
-        if let Some(LinkState { inbound, .. }) = self.get_custody_link(link).filter(|_| !is_trusted)
-        {
-            let budget = (inbound.ignored_pauses).get_or_insert_with(|| {
-                TokenBucket::new(IGNORED_PAUSES_PER_SECOND, IGNORED_PAUSE_BURST)
-            });
-            if now >= inbound.pause.end {
-                inbound.pause = now + REFUSAL_GRACE..now + pause.min(ATTACK_PAUSE);
-            } else if inbound.pause.contains(&now) && !budget.try_take(now, 1.0) {
-                self.metrics.add("links", "ignored_custody_pause", 1);
-                return self.close_link(link, CloseReason::Violation);
-            }
-        }
+        let kind = match pause >= ATTACK_PAUSE {
+            true => RequestKind::UnendorsedCustody,
+            false => RequestKind::Custody,
+        };
+        self.demand_pause(link, kind, pause);
         let message = CustodyMessage::Refuse {
             batch,
             retry_after_ms: u32::try_from(pause.as_millis()).unwrap_or(u32::MAX),

@@ -6,6 +6,7 @@
 
 mod archive;
 mod custodian;
+mod guest_limit;
 mod import;
 mod outbox;
 mod retained;

@@ -222,8 +222,13 @@ impl Peer {
             }
         }
         let mut candidates = self.list_loaded_candidates();
-        let pause_ends = (candidates.iter())
-            .flat_map(|candidate| [candidate.refused_until, candidate.deferred_until]);
+        let pause_ends = (candidates.iter()).flat_map(|candidate| {
+            [
+                candidate.refused_until,
+                candidate.unendorsed_refused_until,
+                candidate.deferred_until,
+            ]
+        });
         let outbox = &mut self.custody.outbox;
         let oldest_unendorsed = outbox.batches.iter().find(|(_, batch)| !batch.is_endorsed);
         outbox.throttle.admitted_batch = oldest_unendorsed.map(|(number, _)| *number);
@@ -514,6 +519,7 @@ impl Peer {
             .filter(|(_, candidate)| {
                 !holders.contains(&candidate.peer)
                     && candidate.refused_until <= self.now
+                    && (batch.is_endorsed || candidate.unendorsed_refused_until <= self.now)
                     && (candidate.is_ready || batch.priority == Priority::Interactive)
                     && is_group_allowed(candidate.group, &groups, candidates)
             })

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bifrost_record::{InviteId, PeerId, Role};
 
 use super::REQUIRED_ACKNOWLEDGEMENTS;
+use crate::overlay::RequestKind;
 use crate::{Instant, LinkId, Peer};
 
 /// What an author has learned about one neighbor as a custodian.
@@ -41,6 +42,8 @@ pub(super) struct Candidate {
     pub is_ready: bool,
     pub is_demoted: bool,
     pub refused_until: Instant,
+    /// The same, for an edit without an endorsement.
+    pub unendorsed_refused_until: Instant,
     pub deferred_until: Instant,
     pub round_trip: Duration,
     /// Requests to this neighbor that are unanswered and have not timed out, by priority.
@@ -98,7 +101,11 @@ impl Peer {
                     has_credit: self.has_custody_credit(&link.peer),
                     is_ready: link.is_ready(),
                     is_demoted: state.demoted_until > self.now,
-                    refused_until: state.refused_until,
+                    refused_until: (state.refused_until)
+                        .max(link.pauses.get_own_pause_end(RequestKind::Custody)),
+                    unendorsed_refused_until: link
+                        .pauses
+                        .get_own_pause_end(RequestKind::UnendorsedCustody),
                     deferred_until: state.deferred_until,
                     round_trip: link.round_trip,
                     request_counts: [0; 2],

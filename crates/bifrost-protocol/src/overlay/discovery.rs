@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_record::{MAX_TICKET_ADDRESSES, decode, encode};
+use bifrost_record::{MAX_TICKET_ADDRESSES, Signed, decode, encode};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
 use super::address_book::is_plausible_address;
-use super::{OverlayMessage, OverlayTimer};
+use super::{AddressProof, OverlayMessage, OverlayTimer};
 use crate::message::Violation;
 use crate::{Channel, Instant, LinkId, Output, Peer};
 
@@ -24,7 +24,7 @@ const MAX_CONTACT_COUNT: usize = 1024;
 const REACHABILITY_LIFETIME: Duration = Duration::from_secs(900);
 const MAX_REACHABILITY_INTERVAL: Duration = Duration::from_secs(300);
 
-/// A connectionless packet. A pong is no longer than a ping, so it cannot amplify traffic.
+/// A connectionless packet. No answer is longer than a ping, so a ping cannot amplify traffic.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Probe {
     Ping {
@@ -34,6 +34,17 @@ pub enum Probe {
     Pong {
         nonce: [u8; 4],
         load: PeerLoad,
+    },
+    /// Replaces the pong for a suspect address. `key_prefix` is of the sender's key.
+    Challenge {
+        nonce: [u8; 4],
+        key_prefix: [u8; 2],
+        cookie: [u8; 4],
+    },
+    /// Answers a challenge, and gets a pong if the receiver trusts the signer.
+    Proof {
+        nonce: [u8; 4],
+        proof: Signed<AddressProof>,
     },
 }
 
@@ -183,7 +194,7 @@ impl Peer {
         );
     }
 
-    fn send_probe(&mut self, address: SocketAddr, probe: &Probe) {
+    pub(super) fn send_probe(&mut self, address: SocketAddr, probe: &Probe) {
         let payload = encode(probe);
         self.metrics
             .add("sent_message_bytes", "probe", payload.len());
@@ -202,16 +213,26 @@ impl Peer {
                 community_prefix,
             }) if self.community.0.starts_with(&community_prefix) => {
                 self.record_inbound_packet(address);
-                let load = self.compute_own_load();
-                self.send_probe(address, &Probe::Pong { nonce, load });
+                self.answer_ping(address, nonce);
                 self.complete_hole_punch(address);
             }
             Ok(Probe::Pong { nonce, load }) => {
                 self.handle_host_pong(address);
                 self.handle_pong_probe(address, u32::from_le_bytes(nonce), load)
             }
+            Ok(Probe::Challenge {
+                nonce,
+                key_prefix,
+                cookie,
+            }) => self.answer_challenge(address, nonce, key_prefix, cookie),
+            Ok(Probe::Proof { nonce, proof }) => self.handle_address_proof(address, nonce, proof),
             Ok(Probe::Ping { .. }) | Err(_) => {}
         }
+    }
+
+    pub(super) fn send_pong(&mut self, address: SocketAddr, nonce: [u8; 4]) {
+        let load = self.compute_own_load();
+        self.send_probe(address, &Probe::Pong { nonce, load });
     }
 
     fn compute_own_load(&self) -> PeerLoad {

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::{LinkPurpose, OverlayMessage, OverlayTimer, RoundTripTest, Status};
+use super::suspects::compute_address_digest;
+use super::{
+    LinkPurpose, LinkSuspicion, OverlayMessage, OverlayTimer, Pauses, RoundTripTest, Status,
+};
 use crate::link::Link;
 use crate::message::Violation;
 use crate::token_bucket::TokenBucket;
@@ -39,7 +42,11 @@ impl Peer {
         if peer == self.peer_id() {
             self.overlay.book.entries.remove(&address);
         }
-        if let Err(reason) = self.make_room_for_link(&peer, is_inbound) {
+        let admission = match is_inbound && !self.admit_inbound_link(&peer, address) {
+            true => Err(CloseReason::Violation),
+            false => self.make_room_for_link(&peer, is_inbound),
+        };
+        if let Err(reason) = admission {
             self.outputs.push_back(Output::Close { link, reason });
             self.delay_redial(address);
             return;
@@ -78,6 +85,8 @@ impl Peer {
             sent_at: self.now,
             pinned_until: self.now + MIN_LINK_LIFETIME,
             probe_budget: TokenBucket::new(1.0, 10.0),
+            pauses: Pauses::default(),
+            suspicion: LinkSuspicion::new(compute_address_digest(&self.community, address)),
             datagram: Vec::new(),
         };
         self.links.insert(link, state);
@@ -96,6 +105,7 @@ impl Peer {
         }
         self.advance_overlay_timer(OverlayTimer::Liveness, Duration::from_secs(1));
         self.advance_overlay_timer(OverlayTimer::Selection, MIN_LINK_LIFETIME);
+        self.request_suspect_lists();
         self.on_link_opened(link);
     }
 
@@ -104,12 +114,7 @@ impl Peer {
         if *peer == self.peer_id() {
             return Err(CloseReason::Duplicate);
         }
-        if self
-            .overlay
-            .banned_until
-            .get(peer)
-            .is_some_and(|time| *time > self.now)
-        {
+        if self.is_banned(peer) {
             return Err(CloseReason::Violation);
         }
         if let Some(existing) = self.find_link(peer) {
@@ -202,7 +207,11 @@ impl Peer {
         }
     }
 
-    /// Closes `link`, and refuses its key for [`BAN_DURATION`].
+    pub(super) fn is_banned(&self, peer: &PeerId) -> bool {
+        (self.overlay.banned_until.get(peer)).is_some_and(|time| *time > self.now)
+    }
+
+    /// Closes `link`, refuses its key for [`BAN_DURATION`], and makes its address a suspect.
     pub(crate) fn ban_neighbor(&mut self, link: LinkId, violation: &Violation) {
         let Some(state) = self.links.get(&link) else {
             return;
@@ -218,6 +227,7 @@ impl Peer {
         }
         bans.insert(state.peer, self.now + BAN_DURATION);
         self.metrics.add("links", "violation", 1);
+        self.report_suspect(link);
         self.close_link(link, CloseReason::Violation);
     }
 }

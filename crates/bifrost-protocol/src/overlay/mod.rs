@@ -9,11 +9,14 @@ mod discovery;
 mod lifecycle;
 mod liveness;
 mod nat;
+mod pauses;
 mod probing;
 mod root_links;
 mod round_trip;
 mod selection;
 mod surplus;
+mod suspect_links;
+mod suspects;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -27,10 +30,15 @@ use crate::store::StoreError;
 use crate::{Channel, Instant, LinkId, Peer};
 use address_book::AddressBook;
 pub(crate) use address_book::is_plausible_address;
-pub use discovery::Probe;
+pub use discovery::{PeerLoad, Probe};
 pub(crate) use liveness::PendingPing;
+pub(crate) use pauses::Pauses;
+pub use pauses::RequestKind;
 pub(crate) use round_trip::RoundTripTest;
 pub(crate) use selection::LinkPurpose;
+pub use suspect_links::AddressProof;
+pub(crate) use suspects::LinkSuspicion;
+pub use suspects::SuspectReport;
 
 /// Settings of the overlay. `journal/overlay.md` has the measurements behind the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +118,17 @@ pub enum OverlayMessage {
     PunchRequest(SocketAddr),
     /// The sender accepts links on this port of the IP address that the receiver sees.
     ForwardedPort(u16),
+    /// A member says that untrusted neighbors at these addresses broke a rule. Members gossip it.
+    SuspectReports(Vec<SuspectReport>),
+    /// Asks for a `SuspectList`, which is sent only if it is not empty.
+    SuspectListRequest,
+    SuspectList(Vec<SuspectReport>),
+    /// The receiver must send no request of `kind` for `pause_ms`, and confirms that.
+    Pause {
+        kind: RequestKind,
+        pause_ms: u32,
+    },
+    PauseConfirmation(RequestKind),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,6 +138,7 @@ pub(crate) enum OverlayTimer {
     Sampling,
     Reachability,
     SaveAddressBook,
+    SuspectGossip,
 }
 
 #[derive(Default)]
@@ -129,6 +149,8 @@ pub(crate) struct OverlayState {
     banned_until: BTreeMap<PeerId, Instant>,
     discovery: discovery::DiscoveryState,
     nat: nat::NatState,
+    suspects: suspects::SuspectState,
+    suspect_links: suspect_links::SuspectLinkState,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,
@@ -216,6 +238,11 @@ impl Peer {
             OverlayMessage::Closing => self.mark_closing(link),
             OverlayMessage::PunchRequest(address) => self.handle_punch_request(link, address),
             OverlayMessage::ForwardedPort(port) => self.handle_forwarded_port(link, port),
+            OverlayMessage::SuspectReports(reports) => self.handle_suspect_reports(link, reports),
+            OverlayMessage::Pause { kind, pause_ms } => self.handle_pause(link, kind, pause_ms),
+            OverlayMessage::PauseConfirmation(kind) => self.handle_pause_confirmation(link, kind),
+            OverlayMessage::SuspectListRequest => self.send_suspect_list(link),
+            OverlayMessage::SuspectList(reports) => self.handle_suspect_list(link, reports),
         }
         Ok(())
     }
@@ -227,6 +254,7 @@ impl Peer {
             OverlayTimer::Sampling => self.request_sample(),
             OverlayTimer::Reachability => self.check_reachability(),
             OverlayTimer::SaveAddressBook => self.save_address_book(),
+            OverlayTimer::SuspectGossip => self.send_suspect_reports(),
         }
     }
 

@@ -96,7 +96,18 @@ impl Peer {
             })
             .collect();
         let probe_count = if is_isolated {
-            ISOLATED_PROBE_COUNT
+            let budget = &mut self.overlay.budgets.isolated_probes;
+            let count = (budget.get_tokens(self.now) as usize)
+                .min(ISOLATED_PROBE_COUNT)
+                .min(due_entries.len());
+            budget.try_take(self.now, count as f64);
+            if count < ISOLATED_PROBE_COUNT {
+                // The addresses take turns, so that each is probed within a bounded time.
+                let entries = &self.overlay.book.entries;
+                due_entries.sort_by_key(|(address, ..)| entries[address].probed_at);
+                due_entries.truncate(count);
+            }
+            count
         } else {
             missing_count * PROBES_PER_MISSING_LINK
         };

@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::OverlayTimer;
 use super::address_book::Entry;
+use super::suspects::compute_address_digest;
 use crate::link::Link;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, LinkId, Output, Peer};
@@ -47,6 +48,8 @@ pub(crate) enum LinkPurpose {
 /// Limits on the search of a peer that has enough links to work, but could use better ones.
 pub(super) struct SearchBudgets {
     pub probe_rounds: TokenBucket,
+    /// The probes of a peer without neighbors: the whole address book at once, then one a second.
+    pub isolated_probes: TokenBucket,
     pub root_samples: TokenBucket,
     pub far_rounds: TokenBucket,
 }
@@ -55,6 +58,7 @@ impl Default for SearchBudgets {
     fn default() -> Self {
         Self {
             probe_rounds: TokenBucket::new(1.0 / 15.0, 8.0),
+            isolated_probes: TokenBucket::new(1.0, 256.0),
             root_samples: TokenBucket::new(1.0 / 120.0, 5.0),
             far_rounds: TokenBucket::new(1.0 / 60.0, 6.0),
         }
@@ -127,6 +131,7 @@ impl Peer {
             .dials
             .retain(|_, dial| now - dial.started_at < DIAL_TIMEOUT);
         self.update_link_trust();
+        self.request_suspect_lists();
         self.test_round_trips();
         self.send_status_to_all();
         self.dial_near_candidates();
@@ -298,6 +303,11 @@ impl Peer {
             .entries
             .iter()
             .filter_map(convert_entry)
+            .filter(|candidate| {
+                candidate.is_trusted
+                    || is_isolated
+                    || !self.is_suspect(compute_address_digest(&self.community, candidate.address))
+            })
             .collect()
     }
 

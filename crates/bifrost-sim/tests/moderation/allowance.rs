@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bifrost_protocol::Channel;
 use bifrost_protocol::admission::{AdmissionMessage, EndorsementMessage};
-use bifrost_protocol::custody::{BatchContent, CustodyMessage};
+use bifrost_protocol::custody::{BatchContent, CustodyMessage, SaveState, Visibility};
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Basis, EndorsementKind};
 use bifrost_reputation::Transfer;
@@ -13,10 +13,10 @@ use bifrost_sim::{Blueprint, Simulation};
 
 use crate::*;
 
-const PRICE_BYTES: u64 = 50_000_000;
+pub const PRICE_BYTES: u64 = 50_000_000;
 
 /// Submits `edits_per_minute` edits of new videos, by `authors` in turn, for `duration`.
-fn submit_steadily(
+pub fn submit_steadily(
     simulation: &mut Simulation,
     authors: Range<usize>,
     edits_per_minute: u32,
@@ -38,7 +38,7 @@ fn submit_steadily(
 }
 
 /// Returns the number of edits with `title` that any peer has shown.
-fn count_shown(simulation: &Simulation, title: &str) -> usize {
+pub fn count_shown(simulation: &Simulation, title: &str) -> usize {
     let edits = list_shown(simulation).filter(|(_, edit)| edit.body.title == title);
     edits
         .map(|(_, edit)| edit.id())
@@ -46,7 +46,12 @@ fn count_shown(simulation: &Simulation, title: &str) -> usize {
         .len()
 }
 
-fn record_upload(simulation: &mut Simulation, uploader: usize, recipient: usize, byte_count: u64) {
+pub fn record_upload(
+    simulation: &mut Simulation,
+    uploader: usize,
+    recipient: usize,
+    byte_count: u64,
+) {
     for (index, partner, uploaded_bytes, downloaded_bytes) in [
         (uploader, recipient, byte_count, 0),
         (recipient, uploader, 0, byte_count),
@@ -394,4 +399,39 @@ fn guest_that_ignores_custody_refusals_is_disconnected() {
         simulation.run_for(Duration::from_millis(20));
     }
     panic!("the custodian kept the link after 1000 requests");
+}
+
+#[test]
+fn honest_guests_pending_edit_is_saved_during_an_attack() {
+    const GUEST: usize = 10;
+    let mut simulation = start_community(Blueprint::with_roles(14, 1, 9, 61));
+    submit_steadily(&mut simulation, 11..71, 5000, seconds(70), "Spam");
+    let edit = submit_large_edit(&mut simulation, GUEST, "By a guest");
+    submit_steadily(&mut simulation, 11..71, 5000, seconds(1), "Spam");
+    let status = simulation.get_peer(GUEST).get_edit_status(&edit.id());
+    let status = status.unwrap().unwrap();
+    assert_eq!(
+        (status.custody.state, status.visibility),
+        (SaveState::Saved, Visibility::Pending)
+    );
+}
+
+#[test]
+fn retries_end_five_minutes_after_the_first_refusal_even_across_a_restart() {
+    let mut simulation = start_community(Blueprint::with_roles(15, 1, 9, 30));
+    submit_steadily(&mut simulation, 10..40, 5000, seconds(20), "Spam");
+    let count_at_end = count_shown(&simulation, "Spam");
+    simulation.run_for(seconds(200));
+    for index in 10..25 {
+        simulation.kill(index);
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(101));
+    let shown_count = count_shown(&simulation, "Spam");
+    assert!(
+        (1..=5 * 12 + 3).contains(&(shown_count - count_at_end)),
+        "{shown_count} after {count_at_end}"
+    );
+    simulation.run_for(seconds(600));
+    assert_eq!(count_shown(&simulation, "Spam"), shown_count);
 }

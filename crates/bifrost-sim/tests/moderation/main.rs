@@ -7,6 +7,7 @@ mod invites;
 mod replication;
 mod review;
 mod rollback;
+mod suspects;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -58,6 +58,10 @@ impl Transport {
         self.socket.count_received(path, packet);
         match PacketClass::from_packet(packet) {
             PacketClass::Datagram => self.handle_datagram(now, path, packet),
+            PacketClass::QuicLongHeader
+                if self.handshake_filter.is_ignored(now, path.remote_address)
+                    && !(self.list_links(path.remote_address))
+                        .any(|link| link.is_handshaking() || link.phase == Phase::Up) => {}
             PacketClass::QuicShortHeader | PacketClass::QuicLongHeader => {
                 self.handle_quic_packet(now, path, packet)
             }

@@ -1,0 +1,129 @@
+//! The pauses that a peer demands of an untrusted neighbor, and the offense of ignoring them.
+//!
+//! Neither loss nor delay may incriminate an honest guest. So a demand travels reliably, and counts
+//! only once the neighbor has confirmed it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::OverlayMessage;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// Datagrams that were sent before a confirmation arrive at most this long after it.
+const REORDERING_GRACE: Duration = Duration::from_secs(2);
+/// A neighbor that asks again, and has not confirmed a demand of this age, ignores it.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A neighbor that is no suspect may ignore one pause in this time: a custodian that lacks the base
+/// of an endorsed edit cannot tell it from an unendorsed one.
+const IGNORED_PAUSE_INTERVAL: Duration = Duration::from_secs(120);
+/// Limit on a pause, so that one demand cannot silence a guest.
+const MAX_PAUSE: Duration = Duration::from_secs(60);
+
+/// The kinds of request that have separate pauses.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum RequestKind {
+    /// Any custody request.
+    Custody,
+    /// A custody request for an edit without an endorsement.
+    UnendorsedCustody,
+    Endorsement,
+}
+
+/// The pauses on one link, in both directions.
+#[derive(Default)]
+pub(crate) struct Pauses {
+    /// By [`RequestKind`].
+    demands: [Demand; 3],
+    tolerated_at: Option<Instant>,
+    /// By [`RequestKind`], the time before which this peer sends no request.
+    own_pause_ends: [Instant; 3],
+}
+
+#[derive(Default)]
+struct Demand {
+    unconfirmed_since: Option<Instant>,
+    /// The times at which the neighbor knows that it must not ask.
+    enforced: Range<Instant>,
+}
+
+impl Pauses {
+    /// Returns the time before which this peer must send no request of `kind`.
+    pub fn get_own_pause_end(&self, kind: RequestKind) -> Instant {
+        self.own_pause_ends[kind as usize]
+    }
+
+    /// Ends the pause for `kind` in both directions, because one side has invited a request.
+    pub fn end_pause(&mut self, kind: RequestKind) {
+        self.demands[kind as usize].enforced.end = Instant(0);
+        self.own_pause_ends[kind as usize] = Instant(0);
+    }
+}
+
+impl Peer {
+    /// Demands `pause` of the neighbor on `link`, whose request this peer refuses. Closes the link
+    /// if the neighbor keeps ignoring such demands. Trusted neighbors are exempt.
+    pub(crate) fn demand_pause(&mut self, link: LinkId, kind: RequestKind, pause: Duration) {
+        let (now, is_suspect) = (self.now, self.is_suspect_link(link));
+        let Some(state) = self.links.get_mut(&link) else {
+            return;
+        };
+        let demand = &mut state.pauses.demands[kind as usize];
+        let is_demand_in_flight = match demand.unconfirmed_since {
+            Some(time) => now - time < CONFIRMATION_TIMEOUT,
+            None => now < demand.enforced.start,
+        };
+        if state.is_trusted || pause <= REORDERING_GRACE || is_demand_in_flight {
+            return;
+        }
+        let pause = pause.min(MAX_PAUSE);
+        let is_ignored =
+            demand.unconfirmed_since.replace(now).is_some() || demand.enforced.contains(&now);
+        demand.enforced = now + CONFIRMATION_TIMEOUT..now + pause;
+        let is_offense = is_ignored
+            && (is_suspect
+                || (state.pauses.tolerated_at.replace(now))
+                    .is_some_and(|time| now - time < IGNORED_PAUSE_INTERVAL));
+        if is_offense {
+            let label = match kind {
+                RequestKind::Custody | RequestKind::UnendorsedCustody => "ignored_custody_pause",
+                RequestKind::Endorsement => "ignored_endorsement_pause",
+            };
+            self.close_offending_link(link, label);
+        } else {
+            let pause_ms = pause.as_millis() as u32;
+            self.send(
+                link,
+                Channel::Control,
+                OverlayMessage::Pause { kind, pause_ms },
+            );
+        }
+    }
+
+    pub(super) fn handle_pause(&mut self, link: LinkId, kind: RequestKind, pause_ms: u32) {
+        if let Some(state) = self.links.get_mut(&link) {
+            let pause = Duration::from_millis(pause_ms.into()).min(MAX_PAUSE);
+            state.pauses.own_pause_ends[kind as usize] = self.now + pause;
+            self.send(
+                link,
+                Channel::Control,
+                OverlayMessage::PauseConfirmation(kind),
+            );
+        }
+    }
+
+    pub(super) fn handle_pause_confirmation(&mut self, link: LinkId, kind: RequestKind) {
+        if let Some(state) = self.links.get_mut(&link)
+            && let demand = &mut state.pauses.demands[kind as usize]
+            && demand.unconfirmed_since.take().is_some()
+        {
+            demand.enforced.start = self.now + REORDERING_GRACE;
+        }
+    }
+
+    /// Returns whether the neighbor on `link` has demanded a pause for `kind` that has not ended.
+    pub(crate) fn is_link_paused(&self, link: LinkId, kind: RequestKind) -> bool {
+        (self.links.get(&link)).is_some_and(|link| self.now < link.pauses.get_own_pause_end(kind))
+    }
+}

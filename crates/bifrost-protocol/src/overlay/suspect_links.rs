@@ -1,0 +1,169 @@
+//! The admission of inbound links from the addresses of suspects.
+//!
+//! All suspects share one low rate of new links. Beyond it, a ping gets a challenge instead of a
+//! pong, and a suspect that dials anyway has its later handshakes dropped before any cryptography.
+//! A member, or a guest with credit here, signs the challenge, and is exempt from both.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bifrost_record::{Payload, PeerId, RecordKind, Signed, encode};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::Probe;
+use super::suspects::{AddressDigest, compute_address_digest};
+use crate::routing::push_bounded;
+use crate::token_bucket::TokenBucket;
+use crate::{Output, Peer};
+
+/// A link of a ring's identity costs under 10 kB until it is closed again. At this rate, that is
+/// under a tenth of what a reachable peer receives at 300 edits a minute.
+const SUSPECT_LINKS_PER_SECOND: f64 = 1.0 / 60.0;
+const SUSPECT_LINK_BURST: usize = 2;
+/// The time for which the transport drops the handshakes of an address.
+const HANDSHAKE_FILTER_DURATION: Duration = Duration::from_secs(600);
+/// The upload recipients among which a guest looks for the sender of a challenge.
+const MAX_RECIPIENT_COUNT: usize = 128;
+
+/// The answer to [`Probe::Challenge`]: `peer` receives packets at the address that `cookie` is for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AddressProof {
+    pub peer: PeerId,
+    pub cookie: [u8; 4],
+}
+
+pub(super) struct SuspectLinkState {
+    budget: TokenBucket,
+    /// The latest suspects that got a pong, and may each open one link.
+    invited_digests: VecDeque<AddressDigest>,
+    /// Drawn for the first challenge.
+    cookie_key: Option<[u8; 32]>,
+}
+
+impl Payload for AddressProof {
+    const KIND: RecordKind = RecordKind::AddressProof;
+    const NAME: &'static str = "address proof";
+
+    fn get_signer(&self) -> PeerId {
+        self.peer
+    }
+}
+
+impl Default for SuspectLinkState {
+    fn default() -> Self {
+        Self {
+            budget: TokenBucket::new(SUSPECT_LINKS_PER_SECOND, SUSPECT_LINK_BURST as f64),
+            invited_digests: VecDeque::new(),
+            cookie_key: None,
+        }
+    }
+}
+
+impl Peer {
+    /// Answers a ping with a pong, or with a challenge if `address` may not open a link now.
+    pub(super) fn answer_ping(&mut self, address: SocketAddr, nonce: [u8; 4]) {
+        let digest = compute_address_digest(&self.community, address);
+        if !self.is_suspect(digest) || self.try_invite_suspect(address, digest) {
+            return self.send_pong(address, nonce);
+        }
+        self.metrics.add("suspects", "challenged", 1);
+        let challenge = Probe::Challenge {
+            nonce,
+            key_prefix: std::array::from_fn(|index| self.peer_id().0[index]),
+            cookie: self.compute_cookie(address),
+        };
+        self.send_probe(address, &challenge);
+    }
+
+    /// Signs `cookie` if the peer with `key_prefix` is likely to trust this one.
+    pub(super) fn answer_challenge(
+        &mut self,
+        address: SocketAddr,
+        nonce: [u8; 4],
+        key_prefix: [u8; 2],
+        cookie: [u8; 4],
+    ) {
+        let is_awaited = (self.overlay.book.entries.get(&address))
+            .is_some_and(|entry| entry.nonce == Some(u32::from_le_bytes(nonce)));
+        if !is_awaited || !self.is_likely_trusted_by(key_prefix) {
+            return;
+        }
+        // The pong then measures one round trip.
+        (self.overlay.book.entries.entry(address))
+            .and_modify(|entry| entry.probed_at = Some(self.now));
+        let peer = self.peer_id();
+        if let Ok(proof) = (self.identity).sign(&self.community, AddressProof { peer, cookie }) {
+            let proof = proof.into_signed();
+            self.send_probe(address, &Probe::Proof { nonce, proof });
+        }
+    }
+
+    /// A proof can be relayed, so it only earns a handshake, which then shows the key.
+    pub(super) fn handle_address_proof(
+        &mut self,
+        address: SocketAddr,
+        nonce: [u8; 4],
+        proof: Signed<AddressProof>,
+    ) {
+        let AddressProof { peer, cookie } = proof.payload;
+        if cookie == self.compute_cookie(address)
+            && self.is_trusted(&peer)
+            && !self.is_banned(&peer)
+            && proof.verify(&self.community).is_ok()
+        {
+            self.metrics.add("suspects", "exempted", 1);
+            self.set_handshake_filter(address, Duration::ZERO);
+            self.send_pong(address, nonce);
+        }
+    }
+
+    /// Returns whether the inbound link of `peer` from `address` may stay.
+    pub(super) fn admit_inbound_link(&mut self, peer: &PeerId, address: SocketAddr) -> bool {
+        let digest = compute_address_digest(&self.community, address);
+        let is_admitted = !self.is_suspect(digest)
+            || !self.is_banned(peer)
+                && (self.is_trusted(peer) || self.try_invite_suspect(address, digest));
+        (self.overlay.suspect_links.invited_digests).retain(|invited| *invited != digest);
+        if !is_admitted {
+            self.metrics.add("suspects", "refused_link", 1);
+            self.set_handshake_filter(address, HANDSHAKE_FILTER_DURATION);
+        }
+        is_admitted
+    }
+
+    fn try_invite_suspect(&mut self, address: SocketAddr, digest: AddressDigest) -> bool {
+        let state = &mut self.overlay.suspect_links;
+        if state.invited_digests.contains(&digest) {
+            return true;
+        }
+        let is_invited = state.budget.try_take(self.now, 1.0);
+        if is_invited {
+            push_bounded(&mut state.invited_digests, digest, SUSPECT_LINK_BURST);
+            self.metrics.add("suspects", "invited", 1);
+            self.set_handshake_filter(address, Duration::ZERO);
+        }
+        is_invited
+    }
+
+    /// A peer without grants has lost its disk or is new, and cannot know its role.
+    fn is_likely_trusted_by(&self, key_prefix: [u8; 2]) -> bool {
+        let min_bytes = self.roles.get_policy().endorsement_price_bytes;
+        self.roles.is_member(&self.peer_id())
+            || self.roles.get_grant_count() == 0
+            || (self.list_upload_recipients(MAX_RECIPIENT_COUNT, min_bytes))
+                .iter()
+                .any(|recipient| recipient.0.starts_with(&key_prefix))
+    }
+
+    fn compute_cookie(&mut self, address: SocketAddr) -> [u8; 4] {
+        let key = (self.overlay.suspect_links.cookie_key).get_or_insert_with(|| self.rng.random());
+        let hash = blake3::keyed_hash(key, &encode(&address));
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    fn set_handshake_filter(&mut self, address: SocketAddr, duration: Duration) {
+        (self.outputs).push_back(Output::IgnoreHandshakes { address, duration });
+    }
+}
