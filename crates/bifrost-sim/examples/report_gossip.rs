@@ -1,50 +1,155 @@
-//! Measures the bytes and the coverage of the gossip of transfer reports.
+//! Measures the coverage and the bytes of the gossip of transfer reports.
 //!
-//! Usage: `report_gossip PEER_COUNT UPLOADERS_PER_PEER TRANSFERS_PER_PEER_PER_HOUR STEADY_MINUTES [SEED]`
+//! 40% of the peers are online, a third accept inbound links, and a fifth are guests. The phases:
 //!
-//! All peers log their whole history at once. After 5 minutes follows the steady phase, in which
-//! each restarts every 40 minutes on average, and trades at the given rate.
-//! The IP bytes are the difference from a run without any transfers,
-//! plus the message bytes of that run.
+//! 1. Each peer logs its whole history. The offline ones start once to do so.
+//! 2. The set of online peers is redrawn, as after many hours of churn.
+//! 3. Each online peer logs a download from an offline peer.
+//! 4. Peers trade, and stop after 40 minutes on average.
+//!
+//! The IP bytes of phase 4 are the difference from a run without any transfers, plus the message
+//! bytes of that run.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bifrost_reputation::{ReportVersion, Transfer};
 use bifrost_sim::{Blueprint, Simulation};
+use bifrost_trace::Role;
+use clap::Parser;
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+const ONLINE_SHARE: f64 = 0.4;
 const MEAN_SESSION_SECONDS: f64 = 2400.0;
+const MEAN_ABSENCE_SECONDS: f64 = MEAN_SESSION_SECONDS * (1.0 - ONLINE_SHARE) / ONLINE_SHARE;
 const EDITS_PER_SECOND: f64 = 5.0;
+
+/// Phases 1 and 2 start the peers in this many groups, each for `STEP_SECONDS`.
+const GROUP_COUNT: usize = 4;
+const STEP_SECONDS: u64 = 20;
+
+#[derive(Clone, Copy, Parser)]
+struct Options {
+    #[arg(long, default_value_t = 1000)]
+    peers: usize,
+    /// Downloads in each peer's history
+    #[arg(long, default_value_t = 10)]
+    uploaders: usize,
+    /// Downloads of each online peer in phase 4
+    #[arg(long, default_value_t = 6.0)]
+    downloads_per_hour: f64,
+    /// Duration of phase 4; 0 skips it
+    #[arg(long, default_value_t = 40)]
+    steady_minutes: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+}
+
+/// The indexes of an uploader and its downloader.
+type Pair = (usize, usize);
 
 struct Run {
     simulation: Simulation,
-    /// `(uploader, downloader)`, in the order of their transfers.
-    pairs: Vec<(usize, usize)>,
+    /// Transfers draw from their own generator, so that a run without any has the same churn.
+    trade_rng: ChaCha8Rng,
+    churn_rng: ChaCha8Rng,
+    activity: WeightedIndex<f64>,
+    /// The transfers that each peer logs when it next runs.
+    pending_transfers: Vec<Vec<Transfer>>,
+    /// The version of each peer's log.
+    versions: Vec<u64>,
     /// The message bytes of processes that have stopped.
     retired_message_bytes: u64,
 }
 
 impl Run {
-    fn record_transfer(&mut self, uploader: usize, downloader: usize, bytes: u64) {
-        if uploader == downloader {
-            return;
+    fn new(options: Options) -> Self {
+        let [mut trade_rng, mut churn_rng] =
+            [options.seed, !options.seed].map(ChaCha8Rng::seed_from_u64);
+        let mut blueprint = Blueprint::with_members(options.seed, options.peers);
+        blueprint.thread_count = options.threads;
+        for peer in blueprint.peers.iter_mut().skip(1) {
+            peer.inbound = churn_rng.random_ratio(1, 3);
+            peer.online = churn_rng.random_bool(ONLINE_SHARE);
+            if churn_rng.random_ratio(1, 5) {
+                peer.role = Role::Guest;
+            }
         }
-        self.pairs.push((uploader, downloader));
-        for (index, partner, uploaded_bytes, downloaded_bytes) in [
-            (uploader, downloader, bytes, 0),
+        // The sum of 12 uniform variates is close to normal, so the activity is log-normal.
+        let draw_activity =
+            |_| (1.2 * ((0..12).map(|_| trade_rng.random::<f64>()).sum::<f64>() - 6.0)).exp();
+        let activity =
+            WeightedIndex::new((0..options.peers).map(draw_activity)).expect("positive weights");
+        Self {
+            simulation: Simulation::new(blueprint),
+            trade_rng,
+            churn_rng,
+            activity,
+            pending_transfers: vec![Vec::new(); options.peers],
+            versions: vec![0; options.peers],
+            retired_message_bytes: 0,
+        }
+    }
+
+    fn advance_time(&mut self, seconds: u64) {
+        self.simulation.run_for(Duration::from_secs(seconds));
+        self.simulation.take_observations();
+    }
+
+    fn set_online(&mut self, index: usize, is_online: bool) {
+        match (self.simulation.is_running(index), is_online) {
+            (false, true) => {
+                self.simulation.start(index);
+                self.log_pending_transfers(index);
+            }
+            (true, false) => {
+                self.retired_message_bytes += self.get_message_bytes(index);
+                self.simulation.stop(index);
+            }
+            _ => {}
+        }
+    }
+
+    fn log_pending_transfers(&mut self, index: usize) {
+        if self.simulation.is_running(index) && !self.pending_transfers[index].is_empty() {
+            let transfers = std::mem::take(&mut self.pending_transfers[index]);
+            (self.simulation)
+                .call(index, |peer| peer.record_transfers(&transfers))
+                .expect("valid transfers");
+        }
+    }
+
+    /// Draws an uploader that `is_eligible` accepts, and adds a transfer to the pending ones of
+    /// `downloader` and, if `is_mutual`, of the uploader.
+    fn add_transfer(
+        &mut self,
+        downloader: usize,
+        is_mutual: bool,
+        is_eligible: impl Fn(&Simulation, usize) -> bool,
+    ) -> Pair {
+        let uploader = std::iter::repeat_with(|| self.trade_rng.sample(&self.activity))
+            .find(|&index| index != downloader && is_eligible(&self.simulation, index))
+            .expect("the iterator is infinite");
+        let bytes = self.trade_rng.random_range(1 << 24..1 << 30);
+        let sides = [
             (downloader, uploader, 0, bytes),
-        ] {
-            let transfer = Transfer {
+            (uploader, downloader, bytes, 0),
+        ];
+        for &(index, partner, uploaded_bytes, downloaded_bytes) in
+            &sides[..1 + usize::from(is_mutual)]
+        {
+            self.versions[index] += bytes;
+            self.pending_transfers[index].push(Transfer {
                 partner: self.simulation.get_peer_id(partner),
                 uploaded_bytes,
                 downloaded_bytes,
-            };
-            self.simulation
-                .call(index, |peer| peer.record_transfers(&[transfer]))
-                .expect("valid transfer");
+            });
         }
+        (uploader, downloader)
     }
 
     fn get_message_bytes(&self, index: usize) -> u64 {
@@ -52,145 +157,143 @@ impl Run {
             .get_counter(index, "received_message_bytes", "transfers")
     }
 
-    /// Returns the mean received message bytes and IP bytes per peer.
-    fn get_mean_bytes(&self) -> [f64; 2] {
-        let indexes = 0..self.simulation.count_peers();
-        let message_bytes = self.retired_message_bytes
-            + indexes
-                .clone()
-                .map(|index| self.get_message_bytes(index))
-                .sum::<u64>();
-        let ip_bytes = indexes
-            .clone()
+    /// Returns the received message bytes and IP bytes of all peers.
+    fn sum_bytes(&self) -> [f64; 2] {
+        let online_peers = self.simulation.list_active_peers();
+        let message_bytes: u64 = online_peers.map(|peer| self.get_message_bytes(peer)).sum();
+        let ip_bytes: u64 = (0..self.simulation.count_peers())
             .map(|index| self.simulation.get_traffic(index).received_bytes)
             .sum();
-        [message_bytes, ip_bytes].map(|bytes| bytes as f64 / indexes.len() as f64)
+        [self.retired_message_bytes + message_bytes, ip_bytes].map(|bytes| bytes as f64)
     }
 
-    fn print_coverage(&self, label: &str) {
-        let get_reputation = |index| self.simulation.get_peer(index).get_reputation();
-        let (mut held_count, mut current_count) = (0, 0);
-        for &(uploader, downloader) in &self.pairs {
-            let version = get_reputation(downloader)
-                .get_report_version(&self.simulation.get_peer_id(uploader));
-            held_count += usize::from(version.is_some());
-            current_count += usize::from(
-                version
-                    == Some(ReportVersion::from(
-                        get_reputation(uploader).get_log().get_totals(),
-                    )),
-            );
+    /// Prints the share of `pairs` with an online downloader that holds the uploader's report, and
+    /// the mean share of the uploader's traded bytes that such a report covers.
+    fn print_coverage(&self, label: &str, pairs: &BTreeSet<Pair>) {
+        let (mut pair_count, mut held_count, mut freshness_sum) = (0, 0, 0.0);
+        for &(uploader, downloader) in pairs {
+            if self.simulation.is_running(downloader) {
+                pair_count += 1;
+                let reputation = self.simulation.get_peer(downloader).get_reputation();
+                let reporter = self.simulation.get_peer_id(uploader);
+                if let Some(ReportVersion(version)) = reputation.get_report_version(&reporter) {
+                    held_count += 1;
+                    freshness_sum += version as f64 / self.versions[uploader] as f64;
+                }
+            }
         }
-        let [held, current] =
-            [held_count, current_count].map(|count| 100.0 * count as f64 / self.pairs.len() as f64);
-        if !self.pairs.is_empty() {
+        if pair_count > 0 {
             println!(
-                "{label}: viewers hold {held:.1}% of their uploaders' reports, {current:.1}% current"
+                "{label}: {:.1}% of {pair_count} reports held, which cover {:.1}% of their reporters' bytes",
+                100.0 * f64::from(held_count) / f64::from(pair_count),
+                100.0 * freshness_sum / f64::from(held_count),
             );
         }
     }
-}
 
-/// Returns the mean bytes per peer in the initial phase and in the steady phase.
-fn measure_run(
-    peer_count: usize,
-    uploader_count: usize,
-    hourly_rate: f64,
-    steady_seconds: u64,
-    seed: u64,
-) -> [[f64; 2]; 2] {
-    let mut blueprint = Blueprint::with_members(seed, peer_count);
-    blueprint.thread_count = peer_count.div_ceil(1000).min(8);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
-        peer.inbound = index % 3 == 0;
-    }
-    let mut run = Run {
-        simulation: Simulation::new(blueprint),
-        pairs: Vec::new(),
-        retired_message_bytes: 0,
-    };
-    run.simulation.run_for(Duration::from_secs(60));
-    let [mut rng, mut restart_rng] = [seed, !seed].map(ChaCha8Rng::seed_from_u64);
-    // The sum of 12 uniform variates is close to normal, so the activity is log-normal.
-    let mut draw_activity =
-        |_| (1.2 * ((0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0)).exp();
-    let activity =
-        WeightedIndex::new((0..peer_count).map(&mut draw_activity)).expect("positive weights");
-    let start_bytes = run.get_mean_bytes();
-    for downloader in (0..peer_count).flat_map(|index| std::iter::repeat_n(index, uploader_count)) {
-        run.record_transfer(
-            rng.sample(&activity),
-            downloader,
-            rng.random_range(1 << 24..1 << 30),
-        );
-    }
-    for (label, seconds) in [("after 5 s", 5), ("after 30 s", 25), ("after 5 min", 270)] {
-        run.simulation.run_for(Duration::from_secs(seconds));
-        run.print_coverage(label);
-    }
-    let initial_bytes = run.get_mean_bytes();
-    for _ in 0..steady_seconds {
-        for index in 0..peer_count {
-            if restart_rng.random_bool(1.0 / MEAN_SESSION_SECONDS) {
-                run.retired_message_bytes += run.get_message_bytes(index);
-                run.simulation.stop(index);
-                run.simulation.start(index);
-            }
-            if rng.random_bool(hourly_rate / 3600.0) {
-                run.record_transfer(
-                    rng.sample(&activity),
-                    index,
-                    rng.random_range(1 << 24..1 << 30),
-                );
+    fn log_history(&mut self, uploader_count: usize) -> BTreeSet<Pair> {
+        let peers = 0..self.simulation.count_peers();
+        let downloaders = (peers.clone()).flat_map(|peer| std::iter::repeat_n(peer, uploader_count));
+        let pairs = downloaders
+            .map(|downloader| self.add_transfer(downloader, true, |_, _| true))
+            .collect();
+        self.advance_time(STEP_SECONDS);
+        (peers.clone()).for_each(|peer| self.log_pending_transfers(peer));
+        for group in 0..GROUP_COUNT {
+            let visitors: Vec<_> = (peers.clone().skip(group).step_by(GROUP_COUNT))
+                .filter(|&peer| !self.simulation.is_running(peer))
+                .collect();
+            for is_online in [true, false] {
+                (visitors.iter()).for_each(|&peer| self.set_online(peer, is_online));
+                self.advance_time(if is_online { STEP_SECONDS } else { 0 });
             }
         }
-        run.simulation.run_for(Duration::from_secs(1));
-        run.simulation.take_observations();
+        pairs
     }
-    run.print_coverage("at the end");
-    let subtract = |end: [f64; 2], start: [f64; 2]| [end[0] - start[0], end[1] - start[1]];
-    [
-        subtract(initial_bytes, start_bytes),
-        subtract(run.get_mean_bytes(), initial_bytes),
-    ]
+
+    fn redraw_online_peers(&mut self) {
+        for group in 0..GROUP_COUNT {
+            for peer in (group..self.simulation.count_peers()).step_by(GROUP_COUNT) {
+                let is_online = self.churn_rng.random_bool(ONLINE_SHARE);
+                self.set_online(peer, is_online);
+            }
+            self.advance_time(STEP_SECONDS);
+        }
+    }
+
+    fn download_from_offline_peers(&mut self) -> BTreeSet<Pair> {
+        let downloaders: Vec<_> = self.simulation.list_active_peers().collect();
+        let download = |downloader| {
+            let pair = self.add_transfer(downloader, false, |simulation, uploader| {
+                !simulation.is_running(uploader)
+            });
+            self.log_pending_transfers(downloader);
+            pair
+        };
+        downloaders.into_iter().map(download).collect()
+    }
+
+    fn trade_with_churn(&mut self, options: Options) -> BTreeSet<Pair> {
+        let mut pairs = BTreeSet::new();
+        for _ in 0..60 * options.steady_minutes {
+            for peer in 0..options.peers {
+                let is_online = self.simulation.is_running(peer);
+                let mean_seconds = [MEAN_ABSENCE_SECONDS, MEAN_SESSION_SECONDS];
+                if (self.churn_rng).random_bool(1.0 / mean_seconds[usize::from(is_online)]) {
+                    self.set_online(peer, !is_online);
+                } else if is_online
+                    && (self.trade_rng).random_bool(options.downloads_per_hour / 3600.0)
+                {
+                    let (uploader, _) = self.add_transfer(peer, true, Simulation::is_running);
+                    self.log_pending_transfers(uploader);
+                    self.log_pending_transfers(peer);
+                    pairs.insert((uploader, peer));
+                }
+            }
+            self.advance_time(1);
+        }
+        pairs
+    }
 }
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [
-        peer_count,
-        uploader_count,
-        hourly_rate,
-        steady_minutes,
-        rest @ ..,
-    ] = &arguments[..]
-    else {
-        return Err(
-            "usage: report_gossip PEER_COUNT UPLOADERS_PER_PEER TRANSFERS_PER_PEER_PER_HOUR STEADY_MINUTES [SEED]"
-                .into(),
-        );
+/// Returns the message bytes and IP bytes of phase 4, per online peer and edit.
+fn measure_run(options: Options) -> [f64; 2] {
+    let mut run = Run::new(options);
+    let history = run.log_history(options.uploaders);
+    run.print_coverage("history, after phase 1", &history);
+    run.redraw_online_peers();
+    let late_pairs = match options.uploaders {
+        0 => BTreeSet::new(),
+        _ => run.download_from_offline_peers(),
     };
-    let steady_seconds = 60 * steady_minutes.parse::<u64>()?;
-    let seed = rest.first().map_or(Ok(1), |text| text.parse())?;
-    let [initial, steady] = measure_run(
-        peer_count.parse()?,
-        uploader_count.parse()?,
-        hourly_rate.parse()?,
-        steady_seconds,
-        seed,
-    );
-    let [idle_initial, idle_steady] =
-        measure_run(peer_count.parse()?, 0, 0.0, steady_seconds, seed);
-    println!(
-        "initial phase, per peer: {:.1} kB of messages, {:.1} kB of IP",
-        initial[0] / 1e3,
-        (initial[1] - idle_initial[1] + idle_initial[0]) / 1e3
-    );
-    let edit_count = EDITS_PER_SECOND * steady_seconds as f64;
-    println!(
-        "steady phase, per peer and edit: {:.1} B of messages, {:.1} B of IP",
-        steady[0] / edit_count,
-        (steady[1] - idle_steady[1] + idle_steady[0]) / edit_count,
-    );
-    Ok(())
+    for (label, seconds) in [("5 s", 5), ("30 s", 25), ("2 min", 90)] {
+        run.advance_time(seconds);
+        run.print_coverage(&format!("offline reporters, after {label}"), &late_pairs);
+    }
+    run.print_coverage("history, after phase 3", &history);
+    let start_bytes = run.sum_bytes();
+    let message_kilobytes = start_bytes[0] / options.peers as f64 / 1e3;
+    println!("phases 1 to 3: {message_kilobytes:.0} kB of messages per peer");
+    let new_pairs = run.trade_with_churn(options);
+    run.print_coverage("history, after phase 4", &history);
+    run.print_coverage("downloads of phase 4", &new_pairs);
+    let end_bytes = run.sum_bytes();
+    let online_seconds = ONLINE_SHARE * options.peers as f64 * 60.0 * options.steady_minutes as f64;
+    [0, 1].map(|kind| (end_bytes[kind] - start_bytes[kind]) / online_seconds / EDITS_PER_SECOND)
+}
+
+fn main() {
+    let options = Options::parse();
+    let [message_bytes, ip_bytes] = measure_run(options);
+    if options.steady_minutes > 0 {
+        let [idle_message_bytes, idle_ip_bytes] = measure_run(Options {
+            uploaders: 0,
+            downloads_per_hour: 0.0,
+            ..options
+        });
+        println!(
+            "phase 4, per online peer and edit: {message_bytes:.1} B of messages, {:.1} B of IP",
+            ip_bytes - idle_ip_bytes + idle_message_bytes,
+        );
+    }
 }
