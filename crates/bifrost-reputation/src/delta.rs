@@ -1,68 +1,94 @@
-//! The difference between two reports of one reporter.
+//! The difference between any two reports of one reporter.
+//!
+//! Pairs are grouped by the first byte of the partner's id. The peer with the older report sends a
+//! hash of each group, and receives the groups that differ. Neither side keeps old versions.
 
-use bifrost_record::{Signature, Signed};
+use bifrost_record::{Signature, Signed, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Counters, Pair, ReportVersion, TransferReport};
+use crate::{Counters, Pair, TransferReport};
 
-/// Rebuilds a signed report from an earlier one. One changed pair costs about 100 bytes, whatever
-/// the size of the report.
+/// A smaller group makes the digest longer, and a larger one makes each change cost more.
+const PAIRS_PER_GROUP: usize = 3;
+
+/// One byte of a partner's id selects its group.
+const MAX_GROUP_COUNT: usize = 256;
+
+/// A 2-byte hash of each group of a report's pairs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportDigest(Vec<[u8; 2]>);
+
+/// Rebuilds a signed report from the report of a [`ReportDigest`]. A changed group is missed once
+/// in 65,536 times; the signature of the result is then invalid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReportDelta {
-    base_version: ReportVersion,
     run_id: u32,
     totals: Counters,
-    /// Indexes into the base's pairs, each with new counters, or `None` if no longer listed.
-    changed_pairs: Vec<(u16, Option<Counters>)>,
-    added_pairs: Vec<Pair>,
+    /// Ascending.
+    changed_groups: Vec<u8>,
+    /// All pairs of `changed_groups`.
+    pairs: Vec<Pair>,
     signature: Signature,
 }
 
-impl ReportDelta {
-    /// Returns the delta that turns `base` into `target`.
-    pub fn compute(base: &TransferReport, target: &Signed<TransferReport>) -> Self {
-        let report = &target.payload;
-        let changed_pairs = (0..=u16::MAX).zip(&base.pairs).filter_map(|(index, pair)| {
-            let counters = report
-                .find_pair_index(&pair.partner)
-                .map(|index| report.pairs[index].counters);
-            (counters != Some(pair.counters)).then_some((index, counters))
-        });
-        let added_pairs = report
-            .pairs
-            .iter()
-            .filter(|pair| base.find_pair_index(&pair.partner).is_none());
-        Self {
-            base_version: base.get_version(),
-            run_id: report.run_id,
-            totals: report.totals,
-            changed_pairs: changed_pairs.collect(),
-            added_pairs: added_pairs.copied().collect(),
-            signature: target.signature,
+fn get_group(pair: &Pair, group_count: usize) -> u8 {
+    (usize::from(pair.partner.0[0]) * group_count / MAX_GROUP_COUNT) as u8
+}
+
+fn choose_group_count(report: &TransferReport) -> usize {
+    (report.pairs.len() / PAIRS_PER_GROUP).clamp(1, MAX_GROUP_COUNT)
+}
+
+impl ReportDigest {
+    /// Returns the digest of `report`: about 2% of its size, and at most 514 bytes.
+    pub fn compute(report: &TransferReport) -> Self {
+        Self::hash_groups(report, choose_group_count(report))
+    }
+
+    fn hash_groups(report: &TransferReport, group_count: usize) -> Self {
+        let mut hashes = vec![[0; 2]; group_count];
+        let is_same_group = |left: &Pair, right: &Pair| {
+            get_group(left, group_count) == get_group(right, group_count)
+        };
+        for group in report.pairs.chunk_by(is_same_group) {
+            let hash = blake3::hash(&encode(&group));
+            hashes[usize::from(get_group(&group[0], group_count))] =
+                [hash.as_bytes()[0], hash.as_bytes()[1]];
         }
+        Self(hashes)
     }
+}
 
-    /// Returns the version of the report that this delta applies to.
-    pub fn get_base_version(&self) -> ReportVersion {
-        self.base_version
-    }
-
-    /// Returns the unverified target report, or `None` if the delta does not fit `base`.
-    pub fn apply(&self, base: &TransferReport) -> Option<Signed<TransferReport>> {
-        if base.get_version() != self.base_version {
+impl ReportDelta {
+    /// Returns the delta from the report of `base` to `target`, or `None` if `base` does not have
+    /// 1 to 256 groups.
+    pub fn compute(base: &ReportDigest, target: &Signed<TransferReport>) -> Option<Self> {
+        let (report, group_count) = (&target.payload, base.0.len());
+        if !(1..=MAX_GROUP_COUNT).contains(&group_count) {
             return None;
         }
-        let mut slots: Vec<Option<Pair>> = base.pairs.iter().copied().map(Some).collect();
-        for &(index, counters) in &self.changed_pairs {
-            let partner = base.pairs.get(usize::from(index))?.partner;
-            slots[usize::from(index)] = counters.map(|counters| Pair { partner, counters });
-        }
-        let mut pairs: Vec<Pair> = slots
-            .iter()
-            .flatten()
-            .chain(&self.added_pairs)
-            .copied()
-            .collect();
+        let hashes = ReportDigest::hash_groups(report, group_count).0;
+        let is_changed = |group: u8| hashes[usize::from(group)] != base.0[usize::from(group)];
+        let groups = (0..=u8::MAX).take(group_count);
+        let pairs = report.pairs.iter().copied();
+        Some(Self {
+            run_id: report.run_id,
+            totals: report.totals,
+            changed_groups: groups.filter(|&group| is_changed(group)).collect(),
+            pairs: (pairs.filter(|pair| is_changed(get_group(pair, group_count)))).collect(),
+            signature: target.signature,
+        })
+    }
+
+    /// Returns the unverified target report. With another `base`, its signature is invalid.
+    pub fn apply(self, base: &TransferReport) -> Signed<TransferReport> {
+        let group_count = choose_group_count(base);
+        let unchanged_pairs = base.pairs.iter().filter(|pair| {
+            let group = get_group(pair, group_count);
+            self.changed_groups.binary_search(&group).is_err()
+        });
+        let mut pairs = self.pairs;
+        pairs.extend(unchanged_pairs);
         pairs.sort_by_key(|pair| pair.partner);
         let payload = TransferReport {
             reporter: base.reporter,
@@ -70,9 +96,9 @@ impl ReportDelta {
             totals: self.totals,
             pairs,
         };
-        Some(Signed {
+        Signed {
             payload,
             signature: self.signature,
-        })
+        }
     }
 }

@@ -27,7 +27,7 @@ mod row;
 
 pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT, Verdict, VerdictRule};
 pub use counters::Counters;
-pub use delta::ReportDelta;
+pub use delta::{ReportDelta, ReportDigest};
 pub use log::{MAX_TOTAL_BYTES, Transfer, TransferError, TransferLog};
 pub use report::{MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport};
 pub use reputation::{DEFAULT_MEMORY_BUDGET_BYTES, Reputation};

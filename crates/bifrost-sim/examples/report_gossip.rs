@@ -21,10 +21,26 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ONLINE_SHARE: f64 = 0.4;
 const MEAN_SESSION_SECONDS: f64 = 2400.0;
 const MEAN_ABSENCE_SECONDS: f64 = MEAN_SESSION_SECONDS * (1.0 - ONLINE_SHARE) / ONLINE_SHARE;
 const EDITS_PER_SECOND: f64 = 5.0;
+
+/// The counters that are summed over all processes. The first is that of all received messages.
+const COUNTERS: [(&str, &str); 6] = [
+    ("received_message_bytes", "transfers"),
+    ("report_bytes", "walk"),
+    ("report_bytes", "routed"),
+    ("report_bytes", "relayed_answer"),
+    ("report_bytes", "direct_answer"),
+    ("report_dials", "started"),
+];
+
+/// The value of each of [`COUNTERS`], and then the received IP bytes.
+type Totals = [f64; COUNTERS.len() + 1];
 
 /// Phases 1 and 2 start the peers in this many groups, each for `STEP_SECONDS`.
 const GROUP_COUNT: usize = 4;
@@ -40,8 +56,11 @@ struct Options {
     /// Downloads of each online peer in phase 4
     #[arg(long, default_value_t = 6.0)]
     downloads_per_hour: f64,
-    /// Duration of phase 4; 0 skips it
-    #[arg(long, default_value_t = 40)]
+    /// The first part of phase 4, whose bytes are not counted: returning peers fetch their history
+    #[arg(long, default_value_t = 60)]
+    settling_minutes: u64,
+    /// The second part of phase 4; 0 skips the phase
+    #[arg(long, default_value_t = 30)]
     steady_minutes: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -62,8 +81,8 @@ struct Run {
     pending_transfers: Vec<Vec<Transfer>>,
     /// The version of each peer's log.
     versions: Vec<u64>,
-    /// The message bytes of processes that have stopped.
-    retired_message_bytes: u64,
+    /// The counters of processes that have stopped.
+    retired_totals: Totals,
 }
 
 impl Run {
@@ -91,7 +110,7 @@ impl Run {
             activity,
             pending_transfers: vec![Vec::new(); options.peers],
             versions: vec![0; options.peers],
-            retired_message_bytes: 0,
+            retired_totals: Totals::default(),
         }
     }
 
@@ -107,7 +126,7 @@ impl Run {
                 self.log_pending_transfers(index);
             }
             (true, false) => {
-                self.retired_message_bytes += self.get_message_bytes(index);
+                self.retired_totals = self.add_counters(self.retired_totals, index);
                 self.simulation.stop(index);
             }
             _ => {}
@@ -152,19 +171,22 @@ impl Run {
         (uploader, downloader)
     }
 
-    fn get_message_bytes(&self, index: usize) -> u64 {
-        self.simulation
-            .get_counter(index, "received_message_bytes", "transfers")
+    fn add_counters(&self, mut totals: Totals, index: usize) -> Totals {
+        for (total, (name, kind)) in totals.iter_mut().zip(COUNTERS) {
+            *total += self.simulation.get_counter(index, name, kind) as f64;
+        }
+        totals
     }
 
-    /// Returns the received message bytes and IP bytes of all peers.
-    fn sum_bytes(&self) -> [f64; 2] {
-        let online_peers = self.simulation.list_active_peers();
-        let message_bytes: u64 = online_peers.map(|peer| self.get_message_bytes(peer)).sum();
-        let ip_bytes: u64 = (0..self.simulation.count_peers())
-            .map(|index| self.simulation.get_traffic(index).received_bytes)
+    fn sum_totals(&self) -> Totals {
+        let mut totals = (self.simulation.list_active_peers())
+            .fold(self.retired_totals, |totals, peer| {
+                self.add_counters(totals, peer)
+            });
+        totals[COUNTERS.len()] = (0..self.simulation.count_peers())
+            .map(|index| self.simulation.get_traffic(index).received_bytes as f64)
             .sum();
-        [self.retired_message_bytes + message_bytes, ip_bytes].map(|bytes| bytes as f64)
+        totals
     }
 
     /// Prints the share of `pairs` with an online downloader that holds the uploader's report, and
@@ -193,7 +215,8 @@ impl Run {
 
     fn log_history(&mut self, uploader_count: usize) -> BTreeSet<Pair> {
         let peers = 0..self.simulation.count_peers();
-        let downloaders = (peers.clone()).flat_map(|peer| std::iter::repeat_n(peer, uploader_count));
+        let downloaders =
+            (peers.clone()).flat_map(|peer| std::iter::repeat_n(peer, uploader_count));
         let pairs = downloaders
             .map(|downloader| self.add_transfer(downloader, true, |_, _| true))
             .collect();
@@ -233,9 +256,9 @@ impl Run {
         downloaders.into_iter().map(download).collect()
     }
 
-    fn trade_with_churn(&mut self, options: Options) -> BTreeSet<Pair> {
+    fn trade_with_churn(&mut self, options: Options, minutes: u64) -> BTreeSet<Pair> {
         let mut pairs = BTreeSet::new();
-        for _ in 0..60 * options.steady_minutes {
+        for _ in 0..60 * minutes {
             for peer in 0..options.peers {
                 let is_online = self.simulation.is_running(peer);
                 let mean_seconds = [MEAN_ABSENCE_SECONDS, MEAN_SESSION_SECONDS];
@@ -256,8 +279,8 @@ impl Run {
     }
 }
 
-/// Returns the message bytes and IP bytes of phase 4, per online peer and edit.
-fn measure_run(options: Options) -> [f64; 2] {
+/// Returns the totals of the measured part of phase 4, per online peer and edit.
+fn measure_run(options: Options) -> Totals {
     let mut run = Run::new(options);
     let history = run.log_history(options.uploaders);
     run.print_coverage("history, after phase 1", &history);
@@ -271,29 +294,41 @@ fn measure_run(options: Options) -> [f64; 2] {
         run.print_coverage(&format!("offline reporters, after {label}"), &late_pairs);
     }
     run.print_coverage("history, after phase 3", &history);
-    let start_bytes = run.sum_bytes();
-    let message_kilobytes = start_bytes[0] / options.peers as f64 / 1e3;
-    println!("phases 1 to 3: {message_kilobytes:.0} kB of messages per peer");
-    let new_pairs = run.trade_with_churn(options);
+    if options.uploaders > 0 {
+        let kilobytes = run.sum_totals()[0] / options.peers as f64 / 1e3;
+        println!("phases 1 to 3: {kilobytes:.0} kB of messages per peer");
+    }
+    if options.steady_minutes == 0 {
+        return Totals::default();
+    }
+    let mut new_pairs = run.trade_with_churn(options, options.settling_minutes);
+    let start_totals = run.sum_totals();
+    new_pairs.extend(run.trade_with_churn(options, options.steady_minutes));
     run.print_coverage("history, after phase 4", &history);
     run.print_coverage("downloads of phase 4", &new_pairs);
-    let end_bytes = run.sum_bytes();
+    let end_totals = run.sum_totals();
     let online_seconds = ONLINE_SHARE * options.peers as f64 * 60.0 * options.steady_minutes as f64;
-    [0, 1].map(|kind| (end_bytes[kind] - start_bytes[kind]) / online_seconds / EDITS_PER_SECOND)
+    let edit_count = online_seconds * EDITS_PER_SECOND;
+    std::array::from_fn(|index| (end_totals[index] - start_totals[index]) / edit_count)
 }
 
 fn main() {
     let options = Options::parse();
-    let [message_bytes, ip_bytes] = measure_run(options);
-    if options.steady_minutes > 0 {
-        let [idle_message_bytes, idle_ip_bytes] = measure_run(Options {
-            uploaders: 0,
-            downloads_per_hour: 0.0,
-            ..options
-        });
-        println!(
-            "phase 4, per online peer and edit: {message_bytes:.1} B of messages, {:.1} B of IP",
-            ip_bytes - idle_ip_bytes + idle_message_bytes,
-        );
+    if options.steady_minutes == 0 {
+        measure_run(options);
+        return;
+    }
+    let idle_options = Options {
+        uploaders: 0,
+        downloads_per_hour: 0.0,
+        ..options
+    };
+    let idle_run = std::thread::spawn(move || measure_run(idle_options));
+    let totals = measure_run(options);
+    let idle_totals = idle_run.join().expect("the idle run does not panic");
+    let ip_bytes = totals[COUNTERS.len()] - idle_totals[COUNTERS.len()] + idle_totals[0];
+    println!("phase 4, per online peer and edit: {ip_bytes:.1} IP bytes");
+    for (total, (name, kind)) in totals.iter().zip(COUNTERS) {
+        println!("  {name} {kind}: {total:.4}");
     }
 }

@@ -1,13 +1,16 @@
 //! The transfer log and the gossip of transfer reports.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bifrost_protocol::Channel;
 use bifrost_protocol::message::Message;
 use bifrost_protocol::store::Table;
-use bifrost_protocol::transfers::{HostIdentity, Offer, ReporterKey, TransfersMessage};
+use bifrost_protocol::transfers::{
+    FetchAnswer, HostIdentity, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage,
+    TransfersMessage, Walk, WalkPurpose,
+};
 use bifrost_record::PeerId;
 use bifrost_reputation::{Counters, Pair, ReportVersion, Transfer, TransferReport};
 use bifrost_sim::{Blueprint, Simulation};
@@ -80,6 +83,27 @@ fn wait_until_downloaded(simulation: &mut Simulation, index: usize, expected_byt
         let log = simulation.get_peer(index).get_reputation().get_log();
         log.get_counters(&SOURCE).downloaded_bytes == expected_bytes
     });
+}
+
+fn get_prefix(simulation: &Simulation, index: usize) -> KeyPrefix {
+    KeyPrefix::from(&simulation.get_peer_id(index))
+}
+
+/// Lists the peers that have the report of `reporter` on disk.
+fn list_holders(simulation: &Simulation, reporter: usize) -> Vec<usize> {
+    let is_holder = |&index: &usize| {
+        let reader = bifrost_protocol::store::Store::get_reader(simulation.get_store(index));
+        let report =
+            reader.get_metadata(Table::TransferReports, &simulation.get_peer_id(reporter).0);
+        report.unwrap().is_some()
+    };
+    (0..simulation.count_peers()).filter(is_holder).collect()
+}
+
+fn sum_relayed_bytes(simulation: &Simulation) -> u64 {
+    (simulation.list_active_peers())
+        .map(|index| simulation.get_counter(index, "report_bytes", "relayed_answer"))
+        .sum()
 }
 
 #[test]
@@ -216,45 +240,168 @@ fn update_of_a_large_report_travels_as_a_delta() {
 
 #[test]
 fn report_that_nobody_needs_stays_with_its_replicas() {
-    let mut simulation = start_cluster(1, 30);
+    let mut simulation = start_cluster(1, 120);
+    simulation.run_for(Duration::from_secs(20));
     record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
     simulation.run_for(Duration::from_secs(600));
-    let holders = (0..30).filter(|&index| {
-        let reader = bifrost_protocol::store::Store::get_reader(simulation.get_store(index));
-        !reader
-            .list_metadata(Table::TransferReports, &[], 1)
-            .unwrap()
-            .is_empty()
+    let holders = list_holders(&simulation, VIEWER);
+    assert_eq!(holders.len(), 11, "the reporter and 10 replicas");
+    let key = ReporterKey::from(&simulation.get_peer_id(VIEWER));
+    let mut relays: Vec<_> = (0..120).step_by(3).collect();
+    relays.sort_by_key(|&index| get_prefix(&simulation, index).compute_distance(key));
+    // A walk can cross a near relay on its way to a nearer one, and does not return to it.
+    let near_holders = relays[..10].iter().filter(|relay| holders.contains(relay));
+    assert!(near_holders.count() >= 8);
+}
+
+#[test]
+fn report_is_found_after_its_reporter_and_all_but_one_holder_have_left() {
+    let mut simulation = start_cluster(1, 300);
+    let reporter = find_non_neighbor(&simulation, VIEWER);
+    record_download(&mut simulation, reporter, SOURCE, GIGABYTE);
+    simulation.run_for(Duration::from_secs(5));
+    let key = ReporterKey::from(&simulation.get_peer_id(reporter));
+    let mut holders = list_holders(&simulation, reporter);
+    holders.retain(|&index| index != reporter);
+    holders.sort_by_key(|&index| get_prefix(&simulation, index).compute_distance(key));
+    holders[5] = reporter;
+    holders.into_iter().for_each(|index| simulation.stop(index));
+    simulation.run_for(Duration::from_secs(20));
+    record_viewer_download(&mut simulation, reporter);
+    wait_until_credited(&mut simulation, GIGABYTE);
+}
+
+/// Lets a reporter with 256 partners publish and leave. Returns it, and a cluster in which the
+/// viewer has no holder as a neighbor.
+fn publish_distant_large_report() -> (Simulation, usize) {
+    let mut simulation = start_cluster(1, 150);
+    let reporter = find_non_neighbor(&simulation, VIEWER);
+    for index in 0..=u8::MAX {
+        record_download(&mut simulation, reporter, PeerId([index; 32]), GIGABYTE);
+    }
+    simulation.run_for(Duration::from_secs(15));
+    simulation.stop(reporter);
+    while let Some(holder) = (list_holders(&simulation, reporter).into_iter()).find(|holder| {
+        simulation.is_running(*holder) && simulation.list_neighbors(VIEWER).contains(holder)
+    }) {
+        simulation.stop(holder);
+        simulation.run_for(Duration::from_secs(15));
+    }
+    (simulation, reporter)
+}
+
+#[test]
+fn large_report_comes_over_a_direct_link() {
+    let (mut simulation, reporter) = publish_distant_large_report();
+    let old_bytes = sum_relayed_bytes(&simulation);
+    record_viewer_download(&mut simulation, reporter);
+    wait_until_credited(&mut simulation, GIGABYTE);
+    assert_eq!(simulation.get_counter(VIEWER, "report_dials", "started"), 1);
+    assert!(sum_relayed_bytes(&simulation) - old_bytes < 2000);
+}
+
+#[test]
+fn large_report_is_relayed_if_its_holder_cannot_be_dialed() {
+    let (mut simulation, reporter) = publish_distant_large_report();
+    let holders = list_holders(&simulation, reporter);
+    simulation.partition(&[vec![VIEWER], holders]);
+    record_viewer_download(&mut simulation, reporter);
+    wait_until_credited(&mut simulation, GIGABYTE);
+    assert_eq!(simulation.get_counter(VIEWER, "report_dials", "started"), 1);
+}
+
+#[test]
+fn flood_of_walks_from_a_guest_is_bounded_and_delays_no_member() {
+    const GUEST: usize = 59;
+    let mut simulation = Simulation::new(Blueprint::with_roles(1, 1, GUEST - 1, 1));
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(20));
+    let relay = simulation.list_neighbors(GUEST)[0];
+    let reporter = (2..GUEST).find(|&index| index != relay).unwrap();
+    record_download(&mut simulation, reporter, SOURCE, GIGABYTE);
+    let old_bytes = simulation.get_counter(relay, "report_bytes", "walk");
+    for index in 0..20_000_u32 {
+        let walk = Walk {
+            key: ReporterKey::from(&PeerId(blake3::hash(&index.to_le_bytes()).into())),
+            purpose: WalkPurpose::Lookup,
+            version: ReportVersion(0),
+            visited: vec![get_prefix(&simulation, GUEST)],
+            target_count: 2,
+            is_target: true,
+            is_trusted: true,
+        };
+        let message = TransfersMessage::Walk(walk);
+        assert!(simulation.inject_message(GUEST, relay, Channel::Control, message));
+    }
+    simulation.run_for(Duration::from_secs(5));
+    let forwarded_bytes = simulation.get_counter(relay, "report_bytes", "walk") - old_bytes;
+    assert!(
+        (200_000..260_000).contains(&forwarded_bytes),
+        "{forwarded_bytes} bytes"
+    );
+    let reporter_id = simulation.get_peer_id(reporter);
+    record_download(&mut simulation, relay, reporter_id, 1000 * GIGABYTE);
+    simulation.wait_until(DELIVERY_TIMEOUT, "the member's lookup", |simulation| {
+        get_credit(simulation, relay, &SOURCE) == GIGABYTE
     });
-    assert_eq!(holders.count(), 4);
+}
+
+#[test]
+fn walk_with_an_invalid_route_disconnects_its_sender() {
+    for (visited_count, source_index) in [(0, 0), (41, 0), (2, 2)] {
+        let mut simulation = start_full_mesh();
+        let walk = Walk {
+            key: ReporterKey::from(&SOURCE),
+            purpose: WalkPurpose::Replication { source_index },
+            version: ReportVersion(1),
+            visited: vec![get_prefix(&simulation, 2); visited_count],
+            target_count: 1,
+            is_target: true,
+            is_trusted: true,
+        };
+        let message = TransfersMessage::Walk(walk);
+        assert!(simulation.inject_message(2, VIEWER, Channel::Control, message));
+        simulation.wait_until(DELIVERY_TIMEOUT, "the disconnection", |simulation| {
+            !simulation.list_neighbors(VIEWER).contains(&2)
+        });
+    }
+}
+
+/// Sends `content` about the report of peer 3 from peer 2 to the viewer.
+fn inject_report_message(simulation: &mut Simulation, content: ReportMessage) {
+    let message = TransfersMessage::Routed(RoutedReportMessage {
+        key: ReporterKey::from(&simulation.get_peer_id(3)),
+        route: Vec::new(),
+        return_route: vec![get_prefix(simulation, 2)],
+        is_trusted: true,
+        content,
+    });
+    assert!(simulation.inject_message(2, VIEWER, Channel::Control, message));
 }
 
 /// Lets peer 2 offer the highest possible version of peer 3's report to the viewer, and returns
-/// once the viewer has asked for it.
-fn make_false_offer(simulation: &mut Simulation) {
-    let fetch_count = Arc::new(AtomicUsize::new(0));
-    let counter = fetch_count.clone();
-    simulation.set_filter(move |envelope, message| {
-        let is_withheld = envelope.destination == 2
-            && matches!(message, Message::Transfers(TransfersMessage::Fetch { .. }));
-        counter.fetch_add(usize::from(is_withheld), Ordering::Relaxed);
-        !is_withheld
+/// the id of the viewer's request, which peer 2 ignores.
+fn make_false_offer(simulation: &mut Simulation) -> [u8; 4] {
+    let fetch_id = Arc::new(Mutex::new(None));
+    let shared_fetch_id = fetch_id.clone();
+    let offered_key = ReporterKey::from(&simulation.get_peer_id(3));
+    simulation.set_filter(move |envelope, message| match message {
+        Message::Transfers(TransfersMessage::Routed(RoutedReportMessage {
+            key,
+            content: ReportMessage::Fetch(request),
+            ..
+        })) if (envelope.source, envelope.destination, *key) == (VIEWER, 2, offered_key) => {
+            *shared_fetch_id.lock().unwrap() = Some(request.fetch_id);
+            false
+        }
+        _ => true,
     });
     record_viewer_download(simulation, 3);
     simulation.run_for(Duration::from_secs(10));
-    fetch_count.store(0, Ordering::Relaxed);
-    let key = ReporterKey::from(&simulation.get_peer_id(3));
-    let offer = TransfersMessage::Offer {
-        key,
-        offer: Offer {
-            version: ReportVersion(u64::MAX),
-            relay_count: 0,
-        },
-    };
-    assert!(simulation.inject_message(2, VIEWER, Channel::Control, offer));
-    simulation.wait_until(DELIVERY_TIMEOUT, "the fetch", |_| {
-        fetch_count.load(Ordering::Relaxed) > 0
-    });
+    inject_report_message(simulation, ReportMessage::Offer(ReportVersion(u64::MAX)));
+    let get_fetch_id = || *fetch_id.lock().unwrap();
+    simulation.wait_until(DELIVERY_TIMEOUT, "the fetch", |_| get_fetch_id().is_some());
+    get_fetch_id().unwrap()
 }
 
 fn start_full_mesh() -> Simulation {
@@ -276,7 +423,7 @@ fn withheld_offer_does_not_block_the_real_report() {
 #[test]
 fn forged_report_is_rejected_and_its_sender_disconnected() {
     let mut simulation = start_full_mesh();
-    make_false_offer(&mut simulation);
+    let fetch_id = make_false_offer(&mut simulation);
     let counters = Counters {
         downloaded_bytes: GIGABYTE,
         ..Counters::default()
@@ -297,12 +444,8 @@ fn forged_report_is_rejected_and_its_sender_disconnected() {
         .unwrap()
         .into_signed();
     forgery.payload.reporter = simulation.get_peer_id(3);
-    assert!(simulation.inject_message(
-        2,
-        VIEWER,
-        Channel::Bulk,
-        TransfersMessage::Report(forgery.into())
-    ));
+    let answer = FetchAnswer::Report(forgery.into());
+    inject_report_message(&mut simulation, ReportMessage::Answer { fetch_id, answer });
     simulation.wait_until(DELIVERY_TIMEOUT, "the disconnection", |simulation| {
         !simulation.list_neighbors(VIEWER).contains(&2)
     });

@@ -1,276 +1,208 @@
-//! Moving one report from a holder to the peers that want it.
+//! Fetching a report from a peer that offered it, for this peer's own view or as a replica.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_record::{CommunityId, PeerId, RecordError, Signed, encode};
-use bifrost_reputation::{ReportDelta, ReportVersion, TransferReport};
+use bifrost_record::{CommunityId, PeerId, RecordError, encode};
+use bifrost_reputation::{ReportDigest, ReportVersion};
+use rand::RngExt;
 
+use super::route::Route;
+use super::serve::DIAL_COST_BYTES;
 use super::storage::{PreparedReport, read_report};
-use super::subscription::SEARCH_LIFETIME;
-use super::{Offer, ReporterKey, SharedBudget, TransfersMessage, TransfersTimer};
+use super::{
+    FetchAnswer, FetchRequest, KeyPrefix, ReportMessage, ReporterKey, TransfersTimer, Walk,
+};
+use crate::overlay::is_plausible_address;
 use crate::peer::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{LinkId, Peer};
 
-/// After this, the next neighbor that offered the report is asked.
+/// After this, the next source is asked. A late answer is still accepted.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Limit on the peers between a holder and a viewer. The widest search is 3 links deep.
-const MAX_RELAY_COUNT: u8 = 2;
+/// How long the late answer to a last attempt is awaited: a large report on a slow link.
+const LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Limit on the reports with open offers, other than those that this peer needs itself.
-const MAX_ROUTE_COUNT: usize = 1024;
+/// Limit on the sources, the attempts and the waiting replications that are kept for one report.
+const MAX_SOURCE_COUNT: usize = 4;
 
-/// The packet headers, offer and request that go with one fetched report.
+/// Limit on the fetches of replicas. Untrusted ones start only below a quarter of it.
+const MAX_FETCH_COUNT: usize = 1024;
+
+/// The request and the headers that go with one fetched report, on each link.
 const FETCH_OVERHEAD_BYTES: usize = 300;
 
-/// Limits on the bytes fetched. The first report of an uploader is exempt, since its cost is small
-/// beside the upload. Together the two rates are 10 bytes per edit at 5 edits a second.
-const UPDATE_BYTES_PER_SECOND: f64 = 25.0;
-const UPDATE_BURST_BYTES: f64 = 128e3;
-const RELAY_BYTES_PER_SECOND: f64 = 25.0;
-const RELAY_BURST_BYTES: f64 = 256e3;
+/// The update of a trusted uploader's report is exempt from the budget if it is this much larger.
+const MAJOR_UPDATE_FACTOR: f64 = 1.25;
 
-/// Limit on the bytes of reports sent.
-const SERVED_BYTES_PER_SECOND: f64 = 500.0;
-const SERVED_BURST_BYTES: f64 = 4e6;
-
-/// A neighbor's answer to a fetch.
-pub(super) enum Answer {
-    Report(Box<Signed<TransferReport>>),
-    Delta(Box<ReportDelta>),
+#[derive(Clone)]
+struct Source {
+    version: ReportVersion,
+    route: Route,
+    accepts_delta: bool,
+    accepts_redirect: bool,
+    is_dialed: bool,
 }
 
-/// Who can supply one report, and who waits for it.
 #[derive(Default)]
-struct Route {
-    /// Each neighbor's last offer that has not been tried, oldest first.
-    sources: Vec<(LinkId, Offer)>,
-    /// Neighbors that were tried. They go last, so one that offers and withholds delays one fetch.
-    tried_links: Vec<LinkId>,
-    /// The neighbors whose fetch waits for this peer's, each with the version that it holds.
-    waiters: Vec<(LinkId, ReportVersion)>,
-    /// The link to the reporter, if that asked this peer to keep a replica.
-    replication_link: Option<LinkId>,
+struct Fetch {
+    /// The sources that have not been asked, in the order in which they will be.
+    sources: Vec<Source>,
+    /// The id of each unanswered request, and its source; oldest first.
+    attempts: Vec<([u8; 4], Source)>,
+    /// The replications that continue when this fetch ends.
+    replications: Vec<Walk>,
     progress: Progress,
-    offered_at: Instant,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Default)]
 enum Progress {
     #[default]
     Idle,
-    Fetching(LinkId, Offer),
+    /// The last of the attempts has not timed out.
+    Requesting,
+    Dialing(Source),
     Verifying,
+    /// No source is left, but a late answer may arrive.
+    Lingering,
 }
 
 pub(super) struct FetchState {
-    routes: BTreeMap<ReporterKey, Route>,
+    fetches: BTreeMap<ReporterKey, Fetch>,
+    /// Limits the network's bytes for small updates. The first report of an uploader is exempt,
+    /// since its cost is small beside the upload.
     update_budget: TokenBucket,
-    relay_budget: SharedBudget,
-    serve_budget: SharedBudget,
+    /// Each failed dial takes a token, so that redirects cannot aim many handshakes at a stranger.
+    failed_dial_budget: TokenBucket,
 }
 
 impl Default for FetchState {
     fn default() -> Self {
         Self {
-            routes: BTreeMap::new(),
-            update_budget: TokenBucket::new(UPDATE_BYTES_PER_SECOND, UPDATE_BURST_BYTES),
-            relay_budget: SharedBudget::new(RELAY_BYTES_PER_SECOND, RELAY_BURST_BYTES),
-            serve_budget: SharedBudget::new(SERVED_BYTES_PER_SECOND, SERVED_BURST_BYTES),
+            fetches: BTreeMap::new(),
+            update_budget: TokenBucket::new(10.0, 24e3),
+            failed_dial_budget: TokenBucket::new(1.0 / 300.0, 8.0),
         }
     }
 }
 
-impl Route {
-    fn is_waiting_for(&self, link: LinkId) -> bool {
-        matches!(self.progress, Progress::Fetching(source, _) if source == link)
+impl Fetch {
+    /// Adds a source behind the others of the same trust. It replaces one at the same peer.
+    fn add_source(&mut self, version: ReportVersion, route: Route) {
+        self.sources.retain(|old| {
+            old.route.peers[0] != route.peers[0] || old.route.is_trusted && !route.is_trusted
+        });
+        self.sources.push(Source {
+            version,
+            route,
+            accepts_delta: true,
+            accepts_redirect: true,
+            is_dialed: false,
+        });
+        self.sources.sort_by_key(|source| !source.route.is_trusted);
+        self.sources.truncate(MAX_SOURCE_COUNT);
     }
-
-    /// Lists the offers that this peer can make to `link` on behalf of its other neighbors.
-    fn list_relayed_offers(&self, link: LinkId) -> impl Iterator<Item = Offer> {
-        let current_source = match self.progress {
-            Progress::Fetching(source, offer) => Some((source, offer)),
-            _ => None,
-        };
-        let sources = self.sources.iter().copied().chain(current_source);
-        sources
-            .filter(move |(source, _)| *source != link)
-            .filter_map(|(_, offer)| extend_offer(offer))
-    }
-}
-
-/// Returns `offer` as this peer would pass it on, if it may.
-fn extend_offer(offer: Offer) -> Option<Offer> {
-    (offer.relay_count < MAX_RELAY_COUNT).then(|| Offer {
-        relay_count: offer.relay_count + 1,
-        ..offer
-    })
 }
 
 impl Peer {
-    /// Returns the offer of the highest version of `key` that this peer can relay to `link`.
-    pub(super) fn find_relayed_offer(&self, key: ReporterKey, link: LinkId) -> Option<Offer> {
-        let offers = self
-            .transfers
-            .fetch
-            .routes
-            .get(&key)?
-            .list_relayed_offers(link);
-        offers.max_by_key(|offer| (offer.version, MAX_RELAY_COUNT - offer.relay_count))
-    }
-
-    pub(super) fn handle_report_offer(&mut self, link: LinkId, key: ReporterKey, offer: Offer) {
-        self.record_neighbor_offer(link, key, offer);
-        if self.is_report_needed(key) {
-            // The subscribers get an offer once the report is stored here.
-            self.add_report_source(link, key, offer);
-            self.advance_report_fetch(key);
-        } else if let Some(relayed_offer) = extend_offer(offer)
-            && self.has_subscriber_below(key, offer.version)
-            && self.transfers.fetch.routes.len() < MAX_ROUTE_COUNT
-            && self
-                .transfers
-                .forward_budget
-                .is_available(self.now, self.is_neighbor_trusted(link))
-            && self.add_report_source(link, key, offer)
-        {
-            self.offer_report(key, relayed_offer);
+    pub(super) fn handle_report_offer(
+        &mut self,
+        key: ReporterKey,
+        version: ReportVersion,
+        route: Route,
+    ) {
+        if self.is_report_needed(key) && self.is_version_useful(key, version) {
+            let fetch = self.transfers.fetch.fetches.entry(key).or_default();
+            fetch.add_source(version, route);
+            self.advance_fetch(key);
         }
     }
 
-    pub(super) fn handle_replication_request(&mut self, link: LinkId, version: ReportVersion) {
-        let Some(key) = self
-            .links
-            .get(&link)
-            .map(|state| ReporterKey::from(&state.peer))
-        else {
+    /// Fetches the version of `walk` along `route`, and then continues `walk`.
+    pub(super) fn fetch_replica(&mut self, route: Route, walk: Walk) {
+        let (key, fetches) = (walk.key, &mut self.transfers.fetch.fetches);
+        if fetches.len() >= MAX_FETCH_COUNT / if walk.is_trusted { 1 } else { 4 } {
             return;
-        };
-        let offer = Offer {
-            version,
-            relay_count: 0,
-        };
-        self.record_neighbor_offer(link, key, offer);
-        if self.add_report_source(link, key, offer) {
-            self.transfers
-                .fetch
-                .routes
-                .entry(key)
-                .or_default()
-                .replication_link = Some(link);
-            self.advance_report_fetch(key);
         }
+        let fetch = fetches.entry(key).or_default();
+        fetch.add_source(walk.version, route);
+        fetch.replications.push(walk);
+        fetch.replications.sort_by_key(|walk| !walk.is_trusted);
+        fetch.replications.truncate(MAX_SOURCE_COUNT);
+        self.advance_fetch(key);
     }
 
-    /// A fetch waits here only for a source that is closer to a holder, so waits form no cycle.
-    pub(super) fn handle_report_fetch(
+    /// Handles an `answer` that crossed `hop_count` links, if this peer asked for it.
+    pub(super) fn handle_fetch_answer(
         &mut self,
         link: LinkId,
         key: ReporterKey,
-        held_version: ReportVersion,
-        offer: Offer,
+        fetch_id: [u8; 4],
+        answer: FetchAnswer,
+        hop_count: usize,
     ) {
-        let is_stored = self.get_stored_version(key) >= offer.version;
-        let route = self.transfers.fetch.routes.get_mut(&key).filter(|route| {
-            route.progress == Progress::Verifying
-                || route
-                    .list_relayed_offers(link)
-                    .any(|relayed| relayed.relay_count <= offer.relay_count)
-        });
-        match route {
-            Some(route) if !is_stored => {
-                route.waiters.retain(|(waiter, _)| *waiter != link);
-                route.waiters.push((link, held_version));
-                self.advance_report_fetch(key);
-            }
-            _ => self.answer_report_fetch(link, key, held_version),
-        }
-    }
-
-    /// Verifies and stores `answer`, if this peer asked `link` for it.
-    pub(super) fn handle_fetched_report(&mut self, link: LinkId, key: ReporterKey, answer: Answer) {
-        let is_needed = self.is_report_needed(key);
-        let stored_reporter = self.get_stored_reporter(key);
-        let state = &mut self.transfers.fetch;
-        let Some(route) = state.routes.get_mut(&key) else {
+        let Some(fetch) = self.transfers.fetch.fetches.get_mut(&key) else {
             return;
         };
-        // A late answer is still of use: a large report can take longer than the timeout.
-        if route.progress == Progress::Verifying || !route.tried_links.contains(&link) {
+        let Some(index) = fetch.attempts.iter().position(|(id, _)| *id == fetch_id) else {
             return;
-        }
-        if !route.is_waiting_for(link) {
-            route.tried_links.retain(|tried_link| *tried_link != link);
-        }
-        route.progress = Progress::Verifying;
-        let cost = FETCH_OVERHEAD_BYTES
-            + match &answer {
-                Answer::Report(report) => encode(report).len(),
-                Answer::Delta(delta) => encode(delta).len(),
-            };
-        if !is_needed {
-            state.relay_budget.charge_tokens(self.now, cost);
-        } else if stored_reporter.is_some() {
-            state.update_budget.take_with_debt(self.now, cost as f64);
-        }
-        self.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
-        let (reader, community) = (self.reader.clone(), self.community);
-        self.run_job(
-            move || verify_answer(&*reader, &community, stored_reporter, answer),
-            move |peer, result| {
-                match result {
-                    Ok(Some(prepared)) => peer.accept_fetched_report(link, key, prepared),
-                    Ok(None) => {}
-                    Err(error) => peer.ban_neighbor(link, &error.into()),
-                }
-                peer.retry_report_fetch(key);
-            },
-        );
-    }
-
-    pub(super) fn handle_unavailable_report(&mut self, link: LinkId, key: ReporterKey) {
-        if self
-            .transfers
-            .fetch
-            .routes
-            .get(&key)
-            .is_some_and(|route| route.is_waiting_for(link))
-        {
-            self.retry_report_fetch(key);
+        };
+        let (_, source) = fetch.attempts.remove(index);
+        let is_current =
+            index == fetch.attempts.len() && matches!(fetch.progress, Progress::Requesting);
+        match answer {
+            FetchAnswer::Redirect(address) if is_current && source.accepts_redirect => {
+                self.follow_redirect(link, key, source, address);
+            }
+            FetchAnswer::Redirect(_) | FetchAnswer::Unavailable if is_current => {
+                self.restart_fetch(key);
+            }
+            FetchAnswer::Redirect(_) | FetchAnswer::Unavailable => {}
+            FetchAnswer::Report(_) | FetchAnswer::Delta(_) => {
+                fetch.progress = Progress::Verifying;
+                self.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
+                self.charge_fetch(key, &source, encode(&answer).len(), hop_count);
+                // A neighbor that only relayed the answer is not responsible for it.
+                self.verify_fetch_answer(key, source, answer, (hop_count == 1).then_some(link));
+            }
         }
     }
 
-    /// Ends the current attempt, and asks the next source if a newer report is still needed.
-    pub(super) fn retry_report_fetch(&mut self, key: ReporterKey) {
-        self.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
-        if let Some(route) = self.transfers.fetch.routes.get_mut(&key) {
-            route.progress = Progress::Idle;
-            self.advance_report_fetch(key);
+    pub(super) fn handle_fetch_timeout(&mut self, key: ReporterKey) {
+        let state = &mut self.transfers.fetch;
+        let Some(fetch) = state.fetches.get_mut(&key) else {
+            return;
+        };
+        match std::mem::take(&mut fetch.progress) {
+            Progress::Dialing(source) => fetch.sources.insert(0, source),
+            Progress::Lingering => fetch.attempts.clear(),
+            Progress::Idle | Progress::Requesting | Progress::Verifying => {}
         }
+        self.advance_fetch(key);
     }
 
-    pub(super) fn abandon_fetches_on_link(&mut self, link: LinkId) {
-        let mut interrupted_keys = Vec::new();
-        for (&key, route) in &mut self.transfers.fetch.routes {
-            route.sources.retain(|(source, _)| *source != link);
-            route.waiters.retain(|(waiter, _)| *waiter != link);
-            route.tried_links.retain(|tried_link| *tried_link != link);
-            interrupted_keys.extend(route.is_waiting_for(link).then_some(key));
+    /// Repeats, on the new `link`, the requests that were redirected to its neighbor.
+    pub(super) fn resume_redirected_fetches(&mut self, link: LinkId) {
+        let Some(neighbor) = (self.links.get(&link)).map(|state| KeyPrefix::from(&state.peer))
+        else {
+            return;
+        };
+        let mut resumed = Vec::new();
+        for (&key, fetch) in &self.transfers.fetch.fetches {
+            if let Progress::Dialing(source) = &fetch.progress
+                && source.route.peers[0] == neighbor
+            {
+                resumed.push((key, source.clone()));
+            }
         }
-        interrupted_keys
-            .into_iter()
-            .for_each(|key| self.retry_report_fetch(key));
-    }
-
-    pub(super) fn remove_expired_offers(&mut self) {
-        self.transfers.fetch.routes.retain(|key, route| {
-            route.progress != Progress::Idle
-                || self.now - route.offered_at < SEARCH_LIFETIME
-                || self.transfers.uploaders.contains_key(key) && !route.sources.is_empty()
-        });
+        for (key, source) in resumed {
+            let budget = &mut self.transfers.fetch.failed_dial_budget;
+            budget.take_with_debt(self.now, -1.0);
+            self.request_on_link(link, key, source, true);
+        }
     }
 
     /// Returns whether the report of `key` affects this peer's own view or log.
@@ -278,177 +210,219 @@ impl Peer {
         self.transfers.uploaders.contains_key(&key) || key == self.get_own_reporter_key()
     }
 
-    /// Answers the waiters from what is stored now.
-    pub(super) fn answer_report_waiters(&mut self, key: ReporterKey) {
-        let waiters = self
-            .transfers
-            .fetch
-            .routes
-            .get_mut(&key)
-            .map(|route| std::mem::take(&mut route.waiters));
-        for (link, held_version) in waiters.into_iter().flatten() {
-            self.answer_report_fetch(link, key, held_version);
+    fn is_version_useful(&self, key: ReporterKey, version: ReportVersion) -> bool {
+        version > self.get_requested_version(key) && version != self.get_stored_version(key)
+    }
+
+    fn restart_fetch(&mut self, key: ReporterKey) {
+        if let Some(fetch) = self.transfers.fetch.fetches.get_mut(&key) {
+            fetch.progress = Progress::Idle;
+            self.advance_fetch(key);
         }
     }
 
-    /// Records `offer` and returns true, if its version is one that this peer lacks.
-    fn add_report_source(&mut self, link: LinkId, key: ReporterKey, offer: Offer) -> bool {
-        let is_lacking = offer.version > self.get_requested_version(key)
-            && offer.version != self.get_stored_version(key);
-        if is_lacking {
-            let route = self.transfers.fetch.routes.entry(key).or_default();
-            route.sources.retain(|(source, _)| *source != link);
-            route.sources.push((link, offer));
-            route.offered_at = self.now;
-        }
-        is_lacking
-    }
-
-    /// Starts a fetch of the report of `key`, if one is due and none is in progress.
-    fn advance_report_fetch(&mut self, key: ReporterKey) {
-        let held_version = self.get_requested_version(key);
-        let routes = &mut self.transfers.fetch.routes;
-        let Some(route) = routes
-            .get_mut(&key)
-            .filter(|route| route.progress == Progress::Idle)
-        else {
+    /// Asks the next source if none is being asked, or ends the fetch if there is none.
+    fn advance_fetch(&mut self, key: ReporterKey) {
+        let fetches = &mut self.transfers.fetch.fetches;
+        let is_idle =
+            |fetch: &Fetch| matches!(fetch.progress, Progress::Idle | Progress::Lingering);
+        if !fetches.get(&key).is_some_and(is_idle) {
             return;
+        }
+        let mut fetch = fetches.remove(&key).unwrap_or_default();
+        let (is_needed, now) = (self.is_report_needed(key), self.now);
+        fetch.sources.retain(|source| {
+            self.is_version_useful(key, source.version)
+                && (is_needed
+                    || (self.transfers.relay_budget).is_available(now, source.route.is_trusted))
+        });
+        let timer = Timer::Transfers(TransfersTimer::Fetch(key));
+        let stored_version = self.get_stored_version(key);
+        let is_finished =
+            |walk: &mut Walk| fetch.sources.is_empty() || walk.version <= stored_version;
+        let replications: Vec<_> = fetch.replications.extract_if(.., is_finished).collect();
+        (replications.into_iter()).for_each(|walk| self.continue_replication(walk));
+        let Some(source) = fetch.sources.first() else {
+            (fetch.attempts).retain(|(_, source)| self.is_version_useful(key, source.version));
+            if fetch.attempts.is_empty() {
+                return self.cancel_timer(timer);
+            }
+            fetch.progress = Progress::Lingering;
+            self.transfers.fetch.fetches.insert(key, fetch);
+            self.repeat_lookup(key);
+            return self.set_timer(timer, LATE_ANSWER_TIMEOUT);
         };
-        route
-            .sources
-            .retain(|(_, offer)| offer.version > held_version);
-        let rank_source = |&index: &usize| {
-            let (link, offer) = route.sources[index];
-            (route.tried_links.contains(&link), offer.relay_count)
-        };
-        let best_index = (0..route.sources.len()).min_by_key(rank_source);
-        let Some(index) = best_index.filter(|_| self.admit_report_fetch(key)) else {
-            return self.answer_report_waiters(key);
-        };
-        let route = self.transfers.fetch.routes.entry(key).or_default();
-        let (link, offer) = route.sources.remove(index);
-        route.progress = Progress::Fetching(link, offer);
-        route.tried_links.retain(|tried_link| *tried_link != link);
-        route.tried_links.push(link);
-        self.send(
-            link,
-            Channel::Control,
-            TransfersMessage::Fetch {
-                key,
-                held_version,
-                offer,
+        let budget = &self.transfers.fetch.update_budget;
+        let delay = budget.get_wait(now, 0.0);
+        let must_wait = budget.get_tokens(now) < 0.0
+            && fetch.replications.is_empty()
+            && self.is_minor_update(key, source.version);
+        let source = (!must_wait).then(|| fetch.sources.remove(0));
+        fetch.progress = Progress::Idle;
+        self.transfers.fetch.fetches.insert(key, fetch);
+        match source {
+            Some(source) => self.request_report(key, source),
+            None => self.set_timer(timer, delay),
+        }
+    }
+
+    /// Returns whether `version` of an uploader's report counts against the update budget.
+    fn is_minor_update(&self, key: ReporterKey, version: ReportVersion) -> bool {
+        let held_version = self.get_stored_version(key).0;
+        self.transfers.uploaders.get(&key).is_some_and(|uploader| {
+            let is_major = version.0 as f64 >= held_version as f64 * MAJOR_UPDATE_FACTOR;
+            held_version > 0 && !(is_major && self.is_trusted(uploader))
+        })
+    }
+
+    fn request_report(&mut self, key: ReporterKey, mut source: Source) {
+        let (fetch_id, held_version) = (self.rng.random(), self.get_requested_version(key));
+        let state = &mut self.transfers.fetch;
+        source.accepts_redirect &= state.failed_dial_budget.get_tokens(self.now) >= 1.0;
+        let fetch = state.fetches.entry(key).or_default();
+        fetch.progress = Progress::Requesting;
+        if fetch.attempts.len() >= MAX_SOURCE_COUNT {
+            fetch.attempts.remove(0);
+        }
+        fetch.attempts.push((fetch_id, source.clone()));
+        self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
+        let base_reporter = (self.get_stored_reporter(key)).filter(|_| source.accepts_delta);
+        let reader = self.reader.clone();
+        self.run_job(
+            move || {
+                Some(ReportDigest::compute(
+                    &read_report(&*reader, &base_reporter?)?.payload,
+                ))
+            },
+            move |peer, base| {
+                let request = FetchRequest {
+                    fetch_id,
+                    held_version,
+                    base,
+                    accepts_redirect: source.accepts_redirect,
+                };
+                peer.send_on_route(key, source.route, ReportMessage::Fetch(request));
             },
         );
+    }
+
+    /// Dials the source. If that fails, the request is repeated on the same route without redirect.
+    fn follow_redirect(
+        &mut self,
+        link: LinkId,
+        key: ReporterKey,
+        mut source: Source,
+        address: SocketAddr,
+    ) {
+        source.accepts_redirect = false;
+        let mut links = self.links.iter();
+        let is_holder = |peer: &PeerId| KeyPrefix::from(peer) == source.route.peers[0];
+        if let Some((&link, _)) = links.find(|(_, state)| is_holder(&state.peer)) {
+            return self.request_on_link(link, key, source, false);
+        }
+        let is_plausible = (self.links.get(&link))
+            .is_some_and(|state| state.is_trusted && is_plausible_address(address, state.address));
+        // The token is returned when the link opens.
+        let state = &mut self.transfers.fetch;
+        if !is_plausible || !state.failed_dial_budget.try_take(self.now, 1.0) {
+            return self.request_report(key, source);
+        }
+        state.fetches.entry(key).or_default().progress = Progress::Dialing(source);
         self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
+        self.metrics.add("report_dials", "started", 1);
+        self.dial(address);
     }
 
-    /// Returns whether anyone wants the report of `key` and its budget allows a fetch. If this peer
-    /// needs the report but cannot afford it yet, it tries again when it can.
-    fn admit_report_fetch(&mut self, key: ReporterKey) -> bool {
-        let state = &self.transfers.fetch;
+    fn request_on_link(
+        &mut self,
+        link: LinkId,
+        key: ReporterKey,
+        mut source: Source,
+        is_dialed: bool,
+    ) {
+        source.route.peers.truncate(1);
+        source.is_dialed = is_dialed;
+        self.pin_link(link, FETCH_TIMEOUT);
+        self.request_report(key, source);
+    }
+
+    fn charge_fetch(
+        &mut self,
+        key: ReporterKey,
+        source: &Source,
+        size_bytes: usize,
+        hop_count: usize,
+    ) {
+        let link_bytes =
+            size_bytes + FETCH_OVERHEAD_BYTES + usize::from(source.is_dialed) * DIAL_COST_BYTES;
         if !self.is_report_needed(key) {
-            let mut requesters = state.routes.get(&key).into_iter().flat_map(|route| {
-                route
-                    .waiters
-                    .iter()
-                    .map(|(link, _)| *link)
-                    .chain(route.replication_link)
-            });
-            return requesters.any(|link| {
-                state
-                    .relay_budget
-                    .is_available(self.now, self.is_neighbor_trusted(link))
-            });
+            (self.transfers.relay_budget).take_with_debt(
+                self.now,
+                source.route.is_trusted,
+                link_bytes,
+            );
+        } else if self.is_minor_update(key, source.version) {
+            let budget = &mut self.transfers.fetch.update_budget;
+            budget.take_with_debt(self.now, (link_bytes * hop_count) as f64);
         }
-        let is_admitted = self.get_stored_reporter(key).is_none()
-            || key == self.get_own_reporter_key()
-            || state.update_budget.get_tokens(self.now) >= 0.0;
-        if !is_admitted {
-            let delay = state.update_budget.get_wait(self.now, 0.0);
-            self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), delay);
-        }
-        is_admitted
     }
 
-    fn accept_fetched_report(&mut self, link: LinkId, key: ReporterKey, prepared: PreparedReport) {
+    /// Stores the report of a valid `answer`. An invalid one ends the link `responsible_link`.
+    fn verify_fetch_answer(
+        &mut self,
+        key: ReporterKey,
+        mut source: Source,
+        answer: FetchAnswer,
+        responsible_link: Option<LinkId>,
+    ) {
+        let (reader, community) = (self.reader.clone(), self.community);
+        let stored_reporter = self.get_stored_reporter(key);
+        self.run_job(
+            move || verify_answer(&*reader, &community, stored_reporter, answer),
+            move |peer, result| {
+                match (result, responsible_link) {
+                    (Ok(Some(prepared)), _) => peer.accept_fetched_report(key, prepared),
+                    (Ok(None), _) if std::mem::take(&mut source.accepts_delta) => {
+                        let fetch = peer.transfers.fetch.fetches.entry(key).or_default();
+                        fetch.sources.insert(0, source);
+                    }
+                    (Err(error), Some(link)) => peer.ban_neighbor(link, &error.into()),
+                    _ => {}
+                }
+                peer.restart_fetch(key);
+            },
+        );
+    }
+
+    fn accept_fetched_report(&mut self, key: ReporterKey, prepared: PreparedReport) {
         let (reporter, version) = (prepared.report.reporter, prepared.report.get_version());
         if ReporterKey::from(&reporter) != key {
             return;
         }
-        self.record_neighbor_version(link, key, version);
         if version > self.get_requested_version(key) {
-            self.finish_report_search(&reporter, version);
-            self.transfers
-                .fetch
-                .routes
-                .entry(key)
-                .or_default()
-                .tried_links
-                .retain(|tried_link| *tried_link != link);
+            self.finish_lookup(&reporter, version);
         }
         if reporter == self.peer_id() {
             self.recover_transfer_log(&prepared.report);
         }
         self.store_report(prepared);
     }
-
-    /// Sends the stored report of `key` if it is newer than `held_version`, as a delta if possible.
-    fn answer_report_fetch(&mut self, link: LinkId, key: ReporterKey, held_version: ReportVersion) {
-        let is_affordable = self
-            .transfers
-            .fetch
-            .serve_budget
-            .is_available(self.now, self.is_neighbor_trusted(link));
-        let stored = self.transfers.storage.reports.get(&key);
-        let Some(stored) = stored.filter(|stored| is_affordable && stored.version > held_version)
-        else {
-            return self.retract_offer(link, key);
-        };
-        let (reporter, version) = (stored.reporter, stored.version);
-        let delta = stored
-            .delta
-            .clone()
-            .filter(|delta| delta.get_base_version() == held_version);
-        let cost = FETCH_OVERHEAD_BYTES
-            + if delta.is_some() {
-                0
-            } else {
-                stored.size_bytes
-            };
-        self.transfers
-            .fetch
-            .serve_budget
-            .charge_tokens(self.now, cost);
-        self.record_neighbor_version(link, key, version);
-        if let Some(delta) = delta {
-            return self.send(link, Channel::Bulk, TransfersMessage::Delta { key, delta });
-        }
-        let reader = self.reader.clone();
-        self.run_job(
-            move || read_report(&*reader, &reporter),
-            move |peer, report| match report {
-                Some(report) => {
-                    peer.send(link, Channel::Bulk, TransfersMessage::Report(report.into()))
-                }
-                None => peer.discard_unreadable_report(key, version),
-            },
-        );
-    }
 }
 
 /// Returns `None` for a delta that does not give a valid report. Its sender is not at fault: the
-/// reporter can sign different reports with equal versions, so the two bases may differ.
+/// hashes of a digest can collide, and the stored report can change during a fetch.
 fn verify_answer(
     reader: &dyn StoreReader,
     community: &CommunityId,
     stored_reporter: Option<PeerId>,
-    answer: Answer,
+    answer: FetchAnswer,
 ) -> Result<Option<PreparedReport>, RecordError> {
     let report = match answer {
-        Answer::Report(report) => Some(report.verify(community)?),
-        Answer::Delta(delta) => stored_reporter
+        FetchAnswer::Report(report) => Some(report.verify(community)?),
+        FetchAnswer::Delta(delta) => stored_reporter
             .and_then(|reporter| read_report(reader, &reporter))
-            .and_then(|base| delta.apply(&base.payload)?.verify(community).ok()),
+            .and_then(|base| delta.apply(&base.payload).verify(community).ok()),
+        FetchAnswer::Redirect(_) | FetchAnswer::Unavailable => None,
     };
-    Ok(report.map(|report| PreparedReport::new(reader, report)))
+    Ok(report.map(PreparedReport::new))
 }

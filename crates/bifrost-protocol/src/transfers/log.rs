@@ -192,7 +192,7 @@ impl Peer {
                 self.adopt_cached_report(uploader);
             }
         }
-        self.search_for_uploaders(uploaders);
+        self.look_up_uploaders(uploaders);
     }
 
     fn save_log_entries(&mut self, partners: impl IntoIterator<Item = PeerId>) {

@@ -1,18 +1,40 @@
-//! Signing this peer's report, and placing its replicas.
+//! Signing this peer's report, and starting its replication.
 
 use std::time::Duration;
 
 use bifrost_reputation::ReportVersion;
-use rand::seq::SliceRandom;
 
 use super::storage::PreparedReport;
-use super::{TransfersMessage, TransfersTimer};
+use super::{TransfersTimer, Walk, WalkPurpose};
 use crate::peer::Timer;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Instant, Peer};
 
-/// The number of trusted neighbors that keep each version, besides the peers that need it.
-const REPLICA_COUNT: usize = 3;
+/// The targets that get a major version. With 60% of them offline, 1 report in 170 has no holder.
+const MAJOR_REPLICA_COUNT: u8 = 10;
+
+/// The targets that get any other version.
+const MINOR_REPLICA_COUNT: u8 = 4;
+
+/// A version is major if it exceeds the last major one by this factor.
+const MAJOR_VERSION_FACTOR: f64 = 1.1;
+
+/// A log with more partners than this changes little with each transfer. From
+/// [`SETTLING_PERIOD`] after a major version, its minor ones are [`MINOR_INTERVAL`] apart.
+const LARGE_LOG_PAIR_COUNT: usize = 64;
+const SETTLING_PERIOD: Duration = Duration::from_secs(120);
+const MINOR_INTERVAL: Duration = Duration::from_secs(1200);
+
+/// The lead of the first lookup of the own report, which a replication could overwrite.
+const RECOVERY_LEAD: Duration = Duration::from_millis(500);
+
+/// The relays nearest to a key change with churn, so the report is also replicated this long after
+/// the first link, and then periodically.
+const FIRST_RENEWAL_DELAY: Duration = Duration::from_secs(30);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// An unconfirmed replication is repeated after this, which doubles with each attempt.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The interval between two versions starts here, and doubles with each recent version.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,9 +52,16 @@ pub(super) struct PublicationState {
     /// Each missing token doubles the interval.
     backoff: TokenBucket,
     published_at: Option<Instant>,
-    /// The links that were asked to keep the current version, closed ones included.
-    replica_links: Vec<LinkId>,
-    trusted_replica_count: usize,
+    /// The last version that was sent to [`MAJOR_REPLICA_COUNT`] targets, or that this run loaded.
+    major_version: ReportVersion,
+    /// When `major_version` last rose.
+    major_version_at: Instant,
+    /// The targets of the replication that is due or unconfirmed; zero if there is none.
+    pending_replica_count: u8,
+    attempt_count: u32,
+    /// No replication starts before this time. `None` until the first link.
+    replication_allowed_at: Option<Instant>,
+    renewal_at: Instant,
 }
 
 impl Default for PublicationState {
@@ -40,13 +69,38 @@ impl Default for PublicationState {
         Self {
             backoff: TokenBucket::new(1.0 / DOUBLING_LIFETIME.as_secs_f64(), MAX_DOUBLING_COUNT),
             published_at: None,
-            replica_links: Vec::new(),
-            trusted_replica_count: 0,
+            major_version: ReportVersion(0),
+            major_version_at: Instant(0),
+            pending_replica_count: 0,
+            attempt_count: 0,
+            replication_allowed_at: None,
+            renewal_at: Instant(0),
         }
     }
 }
 
+impl PublicationState {
+    fn is_major(&self, version: ReportVersion) -> bool {
+        version.0 as f64 >= self.major_version.0 as f64 * MAJOR_VERSION_FACTOR
+    }
+}
+
 impl Peer {
+    pub(super) fn start_publication(&mut self) {
+        let version = self.get_stored_version(self.get_own_reporter_key());
+        let state = &mut self.transfers.publication;
+        (state.major_version, state.major_version_at) = (version, self.now);
+        self.schedule_publication(false);
+    }
+
+    /// The first link has opened.
+    pub(super) fn start_replication(&mut self) {
+        let state = &mut self.transfers.publication;
+        state.replication_allowed_at = Some(self.now + RECOVERY_LEAD);
+        state.renewal_at = self.now + FIRST_RENEWAL_DELAY;
+        self.replicate_own_report();
+    }
+
     /// Arranges for the current log to be signed, if it is ahead of the last report.
     pub(super) fn schedule_publication(&mut self, is_urgent: bool) {
         if !self.transfers.storage.is_loaded || !self.is_own_report_outdated() {
@@ -55,6 +109,13 @@ impl Peer {
         let state = &self.transfers.publication;
         let doubling_count = MAX_DOUBLING_COUNT - state.backoff.get_tokens(self.now);
         let mut interval = MIN_INTERVAL.mul_f64(doubling_count.exp2());
+        let log = self.get_reputation().get_log();
+        if log.iter_pairs().len() > LARGE_LOG_PAIR_COUNT
+            && !state.is_major(log.get_totals().into())
+            && self.now - state.major_version_at > SETTLING_PERIOD
+        {
+            interval = interval.max(MINOR_INTERVAL);
+        }
         if is_urgent {
             interval = interval.min(MAX_URGENT_INTERVAL);
         }
@@ -72,19 +133,14 @@ impl Peer {
         self.transfers.publication.backoff.try_take(self.now, 1.0);
         self.transfers.publication.published_at = Some(self.now);
         let report = self.get_reputation().get_log().build_report();
-        let (identity, community, reader) =
-            (self.identity.clone(), self.community, self.reader.clone());
+        let (identity, community) = (self.identity.clone(), self.community);
         self.run_job(
-            move || {
-                identity
-                    .sign(&community, report)
-                    .map(|report| PreparedReport::new(&*reader, report))
-            },
+            move || identity.sign(&community, report).map(PreparedReport::new),
             |peer, prepared| match prepared {
                 // A report must not state transfers that a crash could still remove from the log.
                 Ok(prepared) => peer.run_when_durable(|peer| {
                     if peer.store_report(prepared) {
-                        peer.offer_all_replicas();
+                        peer.replicate_new_version();
                     }
                 }),
                 Err(error) => tracing::error!(%error, "cannot sign the transfer report"),
@@ -92,55 +148,52 @@ impl Peer {
         );
     }
 
-    /// Asks the neighbor on `link` to keep this peer's report, if more replicas are needed.
-    pub(super) fn offer_replica(&mut self, link: LinkId) {
-        let version = self.get_stored_version(self.get_own_reporter_key());
-        let is_trusted = self.is_neighbor_trusted(link);
+    /// Starts the replication that is due, if any, and sets the time of the next.
+    pub(super) fn replicate_own_report(&mut self) {
+        let key = self.get_own_reporter_key();
+        let (version, now) = (self.get_stored_version(key), self.now);
+        let timer = Timer::Transfers(TransfersTimer::Replicate);
         let state = &mut self.transfers.publication;
-        let replica_count = if is_trusted {
-            state.trusted_replica_count
-        } else {
-            state.replica_links.len()
-        };
-        if version > ReportVersion(0) && replica_count < REPLICA_COUNT {
-            state.replica_links.push(link);
-            state.trusted_replica_count += usize::from(is_trusted);
-            self.send(
-                link,
-                Channel::Control,
-                TransfersMessage::Replicate { version },
-            );
+        match state.replication_allowed_at {
+            None => return,
+            Some(time) if time > now => return self.set_timer(timer, time - now),
+            Some(_) => {}
+        }
+        if state.renewal_at <= now {
+            state.renewal_at = now + RENEWAL_INTERVAL;
+            if version > ReportVersion(0) {
+                (state.pending_replica_count, state.attempt_count) = (MAJOR_REPLICA_COUNT, 0);
+            }
+        }
+        let mut delay = state.renewal_at - now;
+        let replica_count = state.pending_replica_count;
+        if replica_count > 0 {
+            delay = delay.min(REPLICATION_TIMEOUT * (1 << state.attempt_count.min(16)));
+            let is_retry = state.attempt_count > 0;
+            state.attempt_count += 1;
+            let purpose = WalkPurpose::Replication { source_index: 0 };
+            self.start_walk(Walk::new(key, purpose, version, replica_count), is_retry);
+        }
+        self.set_timer(timer, delay);
+    }
+
+    /// The last peer of a replication has confirmed `version`.
+    pub(super) fn finish_replication(&mut self, version: ReportVersion) {
+        if version == self.get_stored_version(self.get_own_reporter_key()) {
+            self.transfers.publication.pending_replica_count = 0;
         }
     }
 
-    /// Prefers the previous replicas: they need only a delta, and subscriptions lead to them. Next
-    /// come peers that accept inbound links, which have more neighbors and so meet more searches.
-    fn offer_all_replicas(&mut self) {
-        let previous_links = std::mem::take(&mut self.transfers.publication.replica_links);
-        self.transfers.publication.trusted_replica_count = 0;
-        let mut links: Vec<_> = self
-            .links
-            .iter()
-            .map(|(&link, state)| {
-                (
-                    link,
-                    state.is_responsive,
-                    state.status.is_some_and(|status| status.accepts_inbound),
-                )
-            })
-            .collect();
-        links.shuffle(&mut self.rng);
-        links.sort_by_key(|&(link, is_responsive, accepts_inbound)| {
-            (
-                !is_responsive,
-                !self.is_neighbor_trusted(link),
-                !previous_links.contains(&link),
-                !accepts_inbound,
-            )
-        });
-        for (link, ..) in links {
-            self.offer_replica(link);
+    fn replicate_new_version(&mut self) {
+        let version = self.get_stored_version(self.get_own_reporter_key());
+        let state = &mut self.transfers.publication;
+        if state.is_major(version) {
+            (state.major_version, state.major_version_at) = (version, self.now);
+            state.pending_replica_count = MAJOR_REPLICA_COUNT;
         }
+        state.pending_replica_count = state.pending_replica_count.max(MINOR_REPLICA_COUNT);
+        state.attempt_count = 0;
+        self.replicate_own_report();
     }
 
     fn is_own_report_outdated(&self) -> bool {

@@ -1,25 +1,23 @@
-//! The stored reports: this peer's own, those of its uploaders, and a relay cache of others.
+//! The stored reports: this peer's own, those of its uploaders, and replicas of others.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bifrost_record::{PeerId, Signed, Verified, decode, encode};
-use bifrost_reputation::{ReportDelta, ReportVersion, TransferReport};
+use bifrost_reputation::{ReportVersion, TransferReport};
 
-use super::{Offer, ReporterKey};
+use super::{KeyPrefix, ReporterKey};
 use crate::Peer;
 use crate::store::{StoreReader, Table};
 
 /// Limit on the disk space of the reports that this peer keeps for others.
-const MAX_RELAY_CACHE_BYTES: usize = 4 << 20;
+const MAX_REPLICA_BYTES: usize = 8 << 20;
 
 /// Limit on the disk space of its uploaders' reports: about 3,000 of the largest size.
 const MAX_UPLOADER_REPORT_BYTES: usize = 256 << 20;
 
-/// What a report counts for at least, which limits the relay cache to 1,024 entries.
-const MIN_COUNTED_BYTES: usize = 4 << 10;
-
-/// Limit on a delta that is kept in memory.
-const MAX_DELTA_BYTES: usize = 600;
+/// What a report counts for at least, which limits the replicas to 1,024.
+const MIN_COUNTED_BYTES: usize = 8 << 10;
 
 /// The reports loaded in one step. Adding one to the graph takes up to a millisecond.
 const LOAD_BATCH_SIZE: usize = 8;
@@ -32,39 +30,26 @@ pub(super) struct StoredReport {
     pub reporter: PeerId,
     pub version: ReportVersion,
     pub size_bytes: usize,
-    /// The difference from the previously stored version.
-    pub delta: Option<Box<ReportDelta>>,
     /// `version` without the spent bytes, which affect no other peer's view.
     traded_bytes: u64,
-    /// The relay cache evicts the lowest.
-    arrival_index: u64,
 }
 
 #[derive(Default)]
 pub(super) struct StorageState {
     pub reports: BTreeMap<ReporterKey, StoredReport>,
     pub is_loaded: bool,
-    arrival_count: u64,
 }
 
-/// A verified report, with all that [`Peer::store_report`] would otherwise compute or read.
+/// A verified report, encoded off the event loop.
 pub(super) struct PreparedReport {
     pub report: Verified<TransferReport>,
     bytes: Vec<u8>,
-    delta: Option<Box<ReportDelta>>,
 }
 
 impl PreparedReport {
-    pub fn new(reader: &dyn StoreReader, report: Verified<TransferReport>) -> Self {
+    pub fn new(report: Verified<TransferReport>) -> Self {
         let bytes = encode(report.as_signed());
-        let delta = read_report(reader, &report.reporter)
-            .map(|base| Box::new(ReportDelta::compute(&base.payload, report.as_signed())))
-            .filter(|delta| encode(delta).len() <= MAX_DELTA_BYTES.min(bytes.len()));
-        Self {
-            report,
-            bytes,
-            delta,
-        }
+        Self { report, bytes }
     }
 }
 
@@ -135,11 +120,7 @@ impl Peer {
 
     /// Stores `prepared` and offers it to subscribers, if it is newer than the stored version.
     pub(super) fn store_report(&mut self, prepared: PreparedReport) -> bool {
-        let PreparedReport {
-            report,
-            bytes,
-            delta,
-        } = prepared;
+        let PreparedReport { report, bytes } = prepared;
         let key = ReporterKey::from(&report.reporter);
         let get_traded_bytes = |peer: &Self| {
             peer.transfers
@@ -149,19 +130,12 @@ impl Peer {
                 .map(|stored| stored.traded_bytes)
         };
         let old_traded_bytes = get_traded_bytes(self);
-        if !self.index_report(&report, bytes.len(), delta) {
+        if !self.index_report(&report, bytes.len()) {
             return false;
         }
         self.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
-        self.answer_report_waiters(key);
         if get_traded_bytes(self) != old_traded_bytes {
-            self.offer_report(
-                key,
-                Offer {
-                    version: report.get_version(),
-                    relay_count: 0,
-                },
-            );
+            self.notify_subscribers(key, report.get_version());
         }
         self.evict_reports(self.is_report_needed(key));
         true
@@ -196,7 +170,7 @@ impl Peer {
             if report.reporter == self.peer_id() {
                 self.recover_transfer_log(&report);
             }
-            self.index_report(&report, size_bytes, None);
+            self.index_report(&report, size_bytes);
         }
         if let Some(key) = page.next_key {
             let reader = self.reader.clone();
@@ -205,18 +179,12 @@ impl Peer {
                 Self::load_report_page,
             );
         } else {
-            self.transfers.storage.is_loaded = true;
-            self.start_report_gossip();
+            self.finish_loading_reports();
         }
     }
 
     /// Returns whether `report` is new, and then adds it to the index and the graph.
-    fn index_report(
-        &mut self,
-        report: &TransferReport,
-        size_bytes: usize,
-        delta: Option<Box<ReportDelta>>,
-    ) -> bool {
+    fn index_report(&mut self, report: &TransferReport, size_bytes: usize) -> bool {
         let key = ReporterKey::from(&report.reporter);
         let expected_reporter = self
             .transfers
@@ -231,29 +199,26 @@ impl Peer {
         }
         self.transfers.reputation.insert_report(report);
         let storage = &mut self.transfers.storage;
-        storage.arrival_count += 1;
         let stored = StoredReport {
             reporter: report.reporter,
             version: report.get_version(),
             size_bytes,
-            delta,
             traded_bytes: report
                 .totals
                 .uploaded_bytes
                 .saturating_add(report.totals.downloaded_bytes),
-            arrival_index: storage.arrival_count,
         };
         storage.reports.insert(key, stored);
         true
     }
 
-    /// Keeps one of the two groups within its limit. The smallest uploaders go first, and the
-    /// oldest entries of the relay cache.
+    /// Keeps one of the two groups within its limit. The smallest uploaders go first. Of the
+    /// replicas, those of untrusted reporters go first, then those that walks least likely seek here.
     fn evict_reports(&mut self, is_needed: bool) {
         let limit_bytes = if is_needed {
             MAX_UPLOADER_REPORT_BYTES
         } else {
-            MAX_RELAY_CACHE_BYTES
+            MAX_REPLICA_BYTES
         };
         let count_bytes = |stored: &StoredReport| stored.size_bytes.max(MIN_COUNTED_BYTES);
         let reports = &self.transfers.storage.reports;
@@ -267,9 +232,10 @@ impl Peer {
             })
             .map(|(&key, stored)| {
                 let first_hand_bytes = self.get_reputation().get_first_hand_bytes(&stored.reporter);
+                let distance = KeyPrefix::from(&self.peer_id()).compute_distance(key);
                 (
                     first_hand_bytes,
-                    stored.arrival_index,
+                    (self.is_trusted(&stored.reporter), Reverse(distance)),
                     key,
                     count_bytes(stored),
                 )

@@ -1,9 +1,10 @@
 //! Building, signing and encoding reports.
 
 use bifrost_record::{CommunityId, Identity, Payload, Signature, Signed, decode, encode};
-use bifrost_reputation::{MAX_PAIRS_PER_DIRECTION, ReportDelta, TransferReport};
+use bifrost_reputation::{MAX_PAIRS_PER_DIRECTION, ReportDelta, ReportDigest, TransferReport};
 use proptest::collection::btree_map;
 use proptest::prelude::*;
+use proptest::test_runner::TestRunner;
 
 use crate::{GIGABYTE, make_peer_id, make_report, make_view, record_transfer};
 
@@ -68,38 +69,57 @@ fn changing_any_byte_invalidates_a_report() {
     }
 }
 
-#[test]
-fn delta_of_one_pair_is_small_and_fits_only_its_base() {
-    let make_version = |extra_bytes| {
-        make_report(
-            1,
-            (2..2000).map(|partner| {
-                (
-                    partner,
-                    GIGABYTE,
-                    if partner == 900 {
-                        extra_bytes
-                    } else {
-                        GIGABYTE
-                    },
-                )
-            }),
-        )
-    };
-    let delta = ReportDelta::compute(&make_version(1), &attach_dummy_signature(make_version(2)));
-    assert!(encode(&delta).len() <= 110);
-    assert_eq!(delta.apply(&make_version(0)), None);
+/// Spreads the partners over the groups of a digest, as real ids are.
+fn spread_partners(mut report: TransferReport) -> Signed<TransferReport> {
+    for pair in &mut report.pairs {
+        pair.partner.0[0] = pair.partner.0[7].wrapping_mul(101);
+    }
+    report.pairs.sort_by_key(|pair| pair.partner);
+    attach_dummy_signature(report)
 }
 
-proptest! {
-    #[test]
-    fn delta_rebuilds_its_target(
-        pair_sets in proptest::array::uniform2(btree_map(2..40_usize, (0..3_u64, 0..3_u64), 0..30)),
-    ) {
-        let [base, target] = pair_sets.map(|pairs| {
-            make_report(1, pairs.into_iter().map(|(partner, (sent, received))| (partner, sent, received)))
-        });
-        let target = attach_dummy_signature(target);
-        prop_assert_eq!(ReportDelta::compute(&base, &target).apply(&base), Some(target));
+#[test]
+fn delta_of_one_pair_is_a_small_part_of_the_report() {
+    let [base, target] = [1, 2].map(|changed_bytes| {
+        let get_bytes = |partner| {
+            if partner == 900 {
+                changed_bytes
+            } else {
+                GIGABYTE
+            }
+        };
+        let pairs = (2..2000).map(|partner| (partner, GIGABYTE, get_bytes(partner)));
+        spread_partners(make_report(1, pairs))
+    });
+    let digest = ReportDigest::compute(&base.payload);
+    let delta = ReportDelta::compute(&digest, &target).unwrap();
+    assert!(encode(&digest).len() + encode(&delta).len() < 1000);
+    assert_eq!(delta.apply(&base.payload), target);
+}
+
+#[test]
+fn digest_with_no_group_or_too_many_gives_no_delta() {
+    let target = spread_partners(make_report(1, [(2, 1, 1)]));
+    for group_count in [0, 257] {
+        let digest = decode(&encode(&vec![[0_u8; 2]; group_count])).unwrap();
+        assert_eq!(ReportDelta::compute(&digest, &target), None);
     }
+}
+
+#[test]
+fn delta_rebuilds_its_target_from_any_base() {
+    // The hashes of two groups collide once in 65,536 times, so the inputs are fixed.
+    let mut runner = TestRunner::deterministic();
+    let pair_sets = proptest::array::uniform2(btree_map(2..40_usize, (0..3_u64, 0..3_u64), 0..30));
+    let result = runner.run(&pair_sets, |pair_sets| {
+        let [base, target] = pair_sets.map(|pairs| {
+            let pairs = pairs.into_iter();
+            let pairs = pairs.map(|(partner, (sent, received))| (partner, sent, received));
+            spread_partners(make_report(1, pairs))
+        });
+        let delta = ReportDelta::compute(&ReportDigest::compute(&base.payload), &target).unwrap();
+        prop_assert_eq!(delta.apply(&base.payload), target);
+        Ok(())
+    });
+    result.unwrap();
 }

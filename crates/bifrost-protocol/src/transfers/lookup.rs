@@ -1,0 +1,267 @@
+//! Deciding which reports to look up, and when.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::PeerId;
+use bifrost_reputation::ReportVersion;
+use rand::seq::IndexedRandom;
+
+use super::walk::SUBSCRIPTION_LIFETIME;
+use super::{ReporterKey, TransfersMessage, TransfersTimer, Walk, WalkPurpose};
+use crate::peer::Timer;
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// The targets of a lookup that does not meet the report.
+const LOOKUP_TARGET_COUNT: u8 = 10;
+
+/// The wait after the first lookup of a missing report. It triples with each attempt.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1800);
+
+/// The period of the lookup of one uploader whose report is held.
+pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(600);
+
+/// A start refreshes the reports of this many of the largest uploaders.
+const START_REFRESH_COUNT: usize = 4;
+
+/// Limit on the scheduled lookups. Smaller uploaders are added at a later refresh.
+const MAX_LOOKUP_COUNT: usize = 1024;
+
+/// For this long after a start, this peer asks for any version of its own report above the one
+/// that it started with. Transfers logged meanwhile then cannot hide a report from before a wipe.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
+
+/// The lookups of the own report after a start with a report on disk, and without one.
+const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 5];
+
+struct Lookup {
+    attempt_count: u32,
+    /// The time of the next attempt. Without one, no new lookup is scheduled before this time.
+    due_at: Instant,
+    is_pending: bool,
+    /// Whether an upload in this run pays for the first attempt.
+    is_after_upload: bool,
+}
+
+pub(super) struct LookupState {
+    lookups: BTreeMap<PeerId, Lookup>,
+    /// Spreads the dials of a long history over time.
+    pacing: TokenBucket,
+    /// Limits the lookups of missing reports, whose reporters may never publish one.
+    retry_budget: TokenBucket,
+    /// Limits the lookups of reports that are held.
+    refresh_budget: TokenBucket,
+    /// The highest version of the own report that this run has started with or fetched.
+    recovered_version: ReportVersion,
+}
+
+impl Default for LookupState {
+    fn default() -> Self {
+        Self {
+            lookups: BTreeMap::new(),
+            pacing: TokenBucket::new(5.0, 16.0),
+            retry_budget: TokenBucket::new(1.0 / 60.0, 128.0),
+            refresh_budget: TokenBucket::new(1.0 / 240.0, 12.0),
+            recovered_version: ReportVersion(0),
+        }
+    }
+}
+
+impl Peer {
+    /// Looks for this peer's own report, since the disk may be a backup, for the missing reports,
+    /// and for versions that appeared while this peer was offline.
+    pub(super) fn start_report_lookups(&mut self) {
+        self.transfers.lookup.recovered_version =
+            self.get_stored_version(self.get_own_reporter_key());
+        self.schedule_lookup(self.peer_id(), false);
+        for uploader in self.list_largest_partners(START_REFRESH_COUNT, |log| log.downloaded_bytes)
+        {
+            self.schedule_lookup(uploader, false);
+        }
+        self.schedule_missing_lookups();
+    }
+
+    /// Looks for the current reports of `uploaders`, which have just traded with this peer.
+    pub(super) fn look_up_uploaders(&mut self, mut uploaders: Vec<PeerId>) {
+        uploaders
+            .sort_by_key(|uploader| Reverse(self.get_reputation().get_first_hand_bytes(uploader)));
+        for uploader in uploaders {
+            self.schedule_lookup(uploader, true);
+        }
+    }
+
+    /// Subscribes to the report of the neighbor on `link`, if that has uploaded to this peer.
+    pub(super) fn subscribe_at_reporter(&mut self, link: LinkId) {
+        let Some(key) = (self.links.get(&link))
+            .map(|state| ReporterKey::from(&state.peer))
+            .filter(|key| self.transfers.uploaders.contains_key(key))
+        else {
+            return;
+        };
+        let walk = Walk {
+            visited: vec![(&self.peer_id()).into()],
+            is_target: true,
+            ..Walk::new(key, WalkPurpose::Lookup, self.get_stored_version(key), 1)
+        };
+        self.send_within_budget(link, Channel::Control, TransfersMessage::Walk(walk));
+    }
+
+    /// A report of `reporter` arrived that is newer than the requested version.
+    pub(super) fn finish_lookup(&mut self, reporter: &PeerId, version: ReportVersion) {
+        let is_own = *reporter == self.peer_id();
+        let state = &mut self.transfers.lookup;
+        if is_own {
+            state.recovered_version = state.recovered_version.max(version);
+        } else if let Some(lookup) = state.lookups.get_mut(reporter)
+            && lookup.attempt_count > 0
+        {
+            (lookup.is_pending, lookup.due_at) = (false, self.now + SUBSCRIPTION_LIFETIME);
+        }
+    }
+
+    /// Looks `key` up again, after no offer of it led to a report.
+    pub(super) fn repeat_lookup(&mut self, key: ReporterKey) {
+        let lookups = &mut self.transfers.lookup.lookups;
+        let uploader = self.transfers.uploaders.get(&key);
+        if let Some(lookup) = uploader.and_then(|uploader| lookups.get_mut(uploader))
+            && !lookup.is_pending
+        {
+            let delay = compute_retry_delay(lookup.attempt_count);
+            (lookup.is_pending, lookup.due_at) = (true, self.now + delay);
+            self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
+        }
+    }
+
+    /// Returns the version above which this peer requests the report of `key`.
+    pub(super) fn get_requested_version(&self, key: ReporterKey) -> ReportVersion {
+        if key == self.get_own_reporter_key() && self.now - self.started_at < RECOVERY_PERIOD {
+            return self.transfers.lookup.recovered_version;
+        }
+        self.get_stored_version(key)
+    }
+
+    /// Starts the lookups that are due and affordable: the own report, then first attempts and
+    /// large uploaders.
+    pub(super) fn run_due_lookups(&mut self) {
+        if !self.transfers.is_gossip_started {
+            return;
+        }
+        let own_id = self.peer_id();
+        let rank_lookup = |(reporter, lookup): (&PeerId, &Lookup)| {
+            let bytes = self.get_reputation().get_first_hand_bytes(reporter);
+            let rank = (*reporter != own_id, lookup.attempt_count, Reverse(bytes));
+            (lookup.is_pending).then_some((rank, *reporter, lookup.due_at))
+        };
+        let lookups = self.transfers.lookup.lookups.iter();
+        let mut queue: Vec<_> = lookups.filter_map(rank_lookup).collect();
+        queue.sort_unstable();
+        for (_, reporter, due_at) in queue {
+            let delay = match due_at > self.now {
+                true => due_at - self.now,
+                false => self.run_lookup(reporter),
+            };
+            self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
+        }
+    }
+
+    /// Schedules the missing reports, and one held report, drawn in proportion to the bytes
+    /// received from its reporter.
+    pub(super) fn refresh_reports(&mut self) {
+        let now = self.now;
+        (self.transfers.lookup.lookups)
+            .retain(|_, lookup| lookup.is_pending || lookup.due_at > now);
+        self.schedule_missing_lookups();
+        let uploaders: Vec<_> = self.transfers.uploaders.values().copied().collect();
+        let reputation = &self.transfers.reputation;
+        let get_weight = |uploader: &PeerId| reputation.get_first_hand_bytes(uploader) as f64;
+        if let Ok(&uploader) = uploaders.choose_weighted(&mut self.rng, get_weight) {
+            self.schedule_lookup(uploader, false);
+        }
+    }
+
+    fn schedule_missing_lookups(&mut self) {
+        let mut uploaders = self.list_largest_partners(usize::MAX, |log| log.downloaded_bytes);
+        // A report that the disk limit evicted is still in the graph.
+        uploaders.retain(|uploader| self.get_reputation().get_report_version(uploader).is_none());
+        for uploader in uploaders {
+            self.schedule_lookup(uploader, false);
+        }
+    }
+
+    /// Does nothing while the subscriptions of the last lookup of `reporter` are alive.
+    fn schedule_lookup(&mut self, reporter: PeerId, is_after_upload: bool) {
+        let lookups = &mut self.transfers.lookup.lookups;
+        let is_allowed = match lookups.get(&reporter) {
+            Some(old) if old.is_pending => {
+                is_after_upload && old.due_at > self.now + SUBSCRIPTION_LIFETIME
+            }
+            Some(old) => old.due_at <= self.now,
+            None => lookups.len() < MAX_LOOKUP_COUNT,
+        };
+        if is_allowed {
+            let lookup = Lookup {
+                attempt_count: 0,
+                due_at: self.now,
+                is_pending: true,
+                is_after_upload,
+            };
+            lookups.insert(reporter, lookup);
+            self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
+        }
+    }
+
+    /// Starts a walk if the budgets allow, and returns the time until the next attempt.
+    fn run_lookup(&mut self, reporter: PeerId) -> Duration {
+        let (key, now) = (ReporterKey::from(&reporter), self.now);
+        let (is_own, version) = (reporter == self.peer_id(), self.get_requested_version(key));
+        let is_missing = version == ReportVersion(0);
+        let state = &mut self.transfers.lookup;
+        let Some(lookup) = state.lookups.get_mut(&reporter) else {
+            return MAX_RETRY_DELAY;
+        };
+        if state.pacing.get_tokens(now) < 1.0 {
+            return state.pacing.get_wait(now, 2.0);
+        }
+        let is_first_attempt = lookup.attempt_count == 0;
+        let is_exempt = is_own || is_missing && is_first_attempt && lookup.is_after_upload;
+        let budget = match is_missing {
+            true => &mut state.retry_budget,
+            false => &mut state.refresh_budget,
+        };
+        if !is_exempt && !budget.try_take(now, 1.0) {
+            return budget.get_wait(now, 1.0);
+        }
+        state.pacing.take_with_debt(now, 1.0);
+        lookup.attempt_count += 1;
+        lookup.is_pending = match is_own {
+            true => {
+                let is_log_new = state.recovered_version == ReportVersion(0);
+                lookup.attempt_count < RECOVERY_ATTEMPT_COUNTS[usize::from(is_log_new)]
+            }
+            false => is_missing,
+        };
+        let delay = match lookup.is_pending {
+            true => compute_retry_delay(lookup.attempt_count),
+            false => SUBSCRIPTION_LIFETIME,
+        };
+        lookup.due_at = now + delay;
+        if is_first_attempt && let Some(link) = self.find_link(&reporter) {
+            self.subscribe_at_reporter(link);
+        }
+        let purpose = match is_own {
+            true => WalkPurpose::Recovery,
+            false => WalkPurpose::Lookup,
+        };
+        let walk = Walk::new(key, purpose, version, LOOKUP_TARGET_COUNT);
+        self.start_walk(walk, !is_first_attempt);
+        delay
+    }
+}
+
+fn compute_retry_delay(attempt_count: u32) -> Duration {
+    let factor = 3_u32.saturating_pow(attempt_count.saturating_sub(1));
+    (FIRST_RETRY_DELAY.saturating_mul(factor)).min(MAX_RETRY_DELAY)
+}

@@ -1,0 +1,117 @@
+//! The messages of the report gossip.
+
+use std::net::SocketAddr;
+
+use bifrost_record::{PeerId, Signed};
+use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport};
+use serde::{Deserialize, Serialize};
+
+/// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReporterKey([u8; 8]);
+
+/// The first 4 bytes of a peer's id: its position in the key space, and its name in a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyPrefix(pub [u8; 4]);
+
+impl From<&PeerId> for ReporterKey {
+    fn from(peer: &PeerId) -> Self {
+        Self(std::array::from_fn(|index| peer.0[index]))
+    }
+}
+
+impl From<&PeerId> for KeyPrefix {
+    fn from(peer: &PeerId) -> Self {
+        Self(std::array::from_fn(|index| peer.0[index]))
+    }
+}
+
+impl KeyPrefix {
+    /// Returns the XOR distance to `key`.
+    pub fn compute_distance(self, key: ReporterKey) -> u32 {
+        u32::from_be_bytes(std::array::from_fn(|index| self.0[index] ^ key.0[index]))
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TransfersMessage {
+    /// A change in the relays that are neighbors of the sender.
+    Relays {
+        added: Vec<KeyPrefix>,
+        removed: Vec<KeyPrefix>,
+    },
+    Walk(Walk),
+    Routed(RoutedReportMessage),
+}
+
+/// A request that visits the relays nearest to `key`, one after the other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Walk {
+    pub key: ReporterKey,
+    pub purpose: WalkPurpose,
+    pub version: ReportVersion,
+    /// From the origin to the sender.
+    pub visited: Vec<KeyPrefix>,
+    /// The targets that remain, the receiver included if it is one.
+    pub target_count: u8,
+    /// Whether the sender knows of no unvisited relay that is nearer to `key` than the receiver.
+    pub is_target: bool,
+    /// Whether each peer so far got the walk from a member or a peer with credit.
+    pub is_trusted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WalkPurpose {
+    /// Asks for offers above `version`, now and from the targets for some minutes.
+    Lookup,
+    /// Asks every visited peer for an offer above `version` of the origin's own report.
+    Recovery,
+    /// Asks each target to fetch `version` from `visited[source_index]`, and to keep it.
+    Replication { source_index: u8 },
+}
+
+/// A message about the report of `key` on a source route.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RoutedReportMessage {
+    pub key: ReporterKey,
+    /// The peers after the receiver, the destination first. Empty at the destination.
+    pub route: Vec<KeyPrefix>,
+    /// From the origin to the sender.
+    pub return_route: Vec<KeyPrefix>,
+    /// As in [`Walk`]. An answer starts with the value of its request.
+    pub is_trusted: bool,
+    pub content: ReportMessage,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ReportMessage {
+    /// The origin stores this version.
+    Offer(ReportVersion),
+    Fetch(FetchRequest),
+    Answer {
+        fetch_id: [u8; 4],
+        answer: FetchAnswer,
+    },
+    /// The replication of this version of the destination's report has ended, with a replica.
+    Replicated(ReportVersion),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchRequest {
+    /// Random, so that only peers on the route can answer.
+    pub fetch_id: [u8; 4],
+    /// Only a higher version is of use.
+    pub held_version: ReportVersion,
+    pub base: Option<ReportDigest>,
+    pub accepts_redirect: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FetchAnswer {
+    Report(Box<Signed<TransferReport>>),
+    /// The difference from the request's `base`.
+    Delta(Box<ReportDelta>),
+    /// A link to this address of the holder costs fewer bytes than relaying the report.
+    Redirect(SocketAddr),
+    Unavailable,
+}

@@ -1,0 +1,163 @@
+//! The relays within two links of this peer, and the choice of the next step towards a key.
+//!
+//! A *relay* is a member that accepts inbound links. Identities that cost nothing are not members,
+//! so they cannot attract walks. Relays tell each other which relays their neighbors are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+
+use super::{KeyPrefix, ReporterKey, TransfersMessage, TransfersTimer};
+use crate::link::Link;
+use crate::peer::Timer;
+use crate::{Channel, LinkId, Peer};
+
+/// A younger link may be one for a single fetch, so it is not announced, and walks avoid it.
+const MIN_STABLE_LINK_AGE: Duration = Duration::from_secs(10);
+
+/// Changes are collected for this long.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
+
+/// Limit on the relays that one neighbor can announce.
+const MAX_ANNOUNCED_COUNT: usize = 128;
+
+#[derive(Default)]
+pub(super) struct RelayState {
+    /// The relays that each neighbor has announced. An update can be lost, which costs a walk one
+    /// needless step or one target.
+    tables: BTreeMap<LinkId, Vec<KeyPrefix>>,
+    /// The relays that this peer has announced, by the link to each. Each of those has the list.
+    announced: BTreeMap<LinkId, KeyPrefix>,
+}
+
+/// A walk uses a neighbor of a later class only when it has visited all of the earlier ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum NeighborClass {
+    StableRelay,
+    NewRelay,
+    Trusted,
+    Untrusted,
+}
+
+impl Peer {
+    /// Returns the link towards the unvisited peer nearest to `key` among those within two links,
+    /// and whether that peer is the neighbor itself.
+    pub(super) fn choose_next_step(
+        &self,
+        key: ReporterKey,
+        visited: &[KeyPrefix],
+    ) -> Option<(LinkId, bool)> {
+        let rank_link = |(&link, state): (&LinkId, &Link)| {
+            let prefix = KeyPrefix::from(&state.peer);
+            if !state.is_usable() || visited.contains(&prefix) {
+                return None;
+            }
+            let own_distance = prefix.compute_distance(key);
+            let mut best_distance = own_distance;
+            for relay in self
+                .transfers
+                .relays
+                .tables
+                .get(&link)
+                .into_iter()
+                .flatten()
+            {
+                let distance = relay.compute_distance(key);
+                if distance < best_distance && !visited.contains(relay) {
+                    best_distance = distance;
+                }
+            }
+            let class = self.classify_neighbor(state);
+            Some((class, best_distance, own_distance, link))
+        };
+        let (_, best_distance, own_distance, link) =
+            self.links.iter().filter_map(rank_link).min()?;
+        Some((link, best_distance == own_distance))
+    }
+
+    /// Returns a random link to a neighbor of the best class.
+    pub(super) fn choose_random_step(&mut self) -> Option<LinkId> {
+        let mut links = self.list_usable_link_ids();
+        links.shuffle(&mut self.rng);
+        (links.into_iter()).min_by_key(|link| {
+            (self.classify_neighbor(&self.links[link])).max(NeighborClass::NewRelay)
+        })
+    }
+
+    pub(super) fn handle_relay_changes(
+        &mut self,
+        link: LinkId,
+        added: Vec<KeyPrefix>,
+        removed: Vec<KeyPrefix>,
+    ) {
+        let table = self.transfers.relays.tables.entry(link).or_default();
+        let removed: BTreeSet<_> = removed.into_iter().collect();
+        table.retain(|relay| !removed.contains(relay));
+        let free_count = MAX_ANNOUNCED_COUNT - table.len();
+        table.extend(added.into_iter().take(free_count));
+    }
+
+    pub(super) fn remove_relay_link(&mut self, link: LinkId) {
+        self.transfers.relays.tables.remove(&link);
+        self.schedule_relay_announcement();
+    }
+
+    pub(super) fn schedule_relay_announcement(&mut self) {
+        let timer = Timer::Transfers(TransfersTimer::AnnounceRelays);
+        self.advance_timer(timer, ANNOUNCEMENT_DELAY);
+    }
+
+    /// Sends the whole list on each link that became stable, and the changes on the others.
+    pub(super) fn announce_relays(&mut self) {
+        let has_new_link =
+            (self.links.values()).any(|state| self.now - state.opened_at < MIN_STABLE_LINK_AGE);
+        let is_relay = self.is_report_relay();
+        let current: BTreeMap<_, _> = (self.links.iter())
+            .filter(|(_, state)| is_relay && state.closes_at.is_none())
+            .filter(|(_, state)| self.classify_neighbor(state) == NeighborClass::StableRelay)
+            .map(|(&link, state)| (link, KeyPrefix::from(&state.peer)))
+            .take(MAX_ANNOUNCED_COUNT)
+            .collect();
+        let previous = std::mem::replace(&mut self.transfers.relays.announced, current.clone());
+        let subtract = |left: &BTreeMap<LinkId, KeyPrefix>, right: &BTreeMap<_, _>| -> Vec<_> {
+            let entries = left.iter().filter(|(link, _)| !right.contains_key(*link));
+            entries.map(|(_, prefix)| *prefix).collect()
+        };
+        let (added, removed) = (subtract(&current, &previous), subtract(&previous, &current));
+        for &link in current.keys() {
+            if !previous.contains_key(&link) {
+                let message = TransfersMessage::Relays {
+                    added: current.values().copied().collect(),
+                    removed: Vec::new(),
+                };
+                self.send(link, Channel::Datagram, message);
+            } else if !added.is_empty() || !removed.is_empty() {
+                let (added, removed) = (added.clone(), removed.clone());
+                self.send_deferred(link, TransfersMessage::Relays { added, removed });
+            }
+        }
+        if has_new_link {
+            self.schedule_relay_announcement();
+        }
+    }
+
+    pub(super) fn is_report_relay(&self) -> bool {
+        self.accepts_inbound() && self.roles.is_member(&self.peer_id())
+    }
+
+    fn classify_neighbor(&self, link: &Link) -> NeighborClass {
+        // A link that this peer dialed proves nothing, since it may have crossed a NAT by hole punching.
+        let accepts_inbound =
+            (link.status).map_or(!link.is_inbound, |status| status.accepts_inbound);
+        if !link.is_trusted {
+            NeighborClass::Untrusted
+        } else if !accepts_inbound || !self.roles.is_member(&link.peer) {
+            NeighborClass::Trusted
+        } else if self.now - link.opened_at < MIN_STABLE_LINK_AGE {
+            NeighborClass::NewRelay
+        } else {
+            NeighborClass::StableRelay
+        }
+    }
+}

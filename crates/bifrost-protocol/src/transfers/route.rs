@@ -1,0 +1,162 @@
+//! Messages along the path of a walk, and the limits on the bytes that others can cause.
+//!
+//! Every message says whether it has passed only trusted neighbors. Each peer on its way charges
+//! it to the matching budget. So all identities without credit together get one small rate from
+//! each peer, whatever their number and wherever they are linked.
+
+use bifrost_record::encode;
+
+use super::{KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage};
+use crate::message::{Message, Violation};
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// Limit on the peers of a walk, and so of a route.
+pub(super) const MAX_ROUTE_LENGTH: usize = 40;
+
+/// The headers of one packet.
+pub(super) const PACKET_OVERHEAD_BYTES: usize = 40;
+
+/// A way to reach a peer, and the trust of the work that is done for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Route {
+    /// The destination first, and a neighbor last.
+    pub peers: Vec<KeyPrefix>,
+    pub is_trusted: bool,
+}
+
+/// A limit on bytes, with separate buckets for trusted and untrusted work.
+pub(super) struct TrustBudget([TokenBucket; 2]);
+
+impl TrustBudget {
+    /// Limits the walks and routed messages that this peer sends, and the replicas that it fetches.
+    pub fn for_relaying() -> Self {
+        Self([TokenBucket::new(60.0, 256e3), TokenBucket::new(500.0, 4e6)])
+    }
+
+    /// Limits the reports that this peer sends straight to the peer that asked.
+    pub fn for_serving() -> Self {
+        Self([TokenBucket::new(250.0, 2e6), TokenBucket::new(1000.0, 8e6)])
+    }
+
+    pub fn is_available(&self, now: Instant, is_trusted: bool) -> bool {
+        self.0[usize::from(is_trusted)].get_tokens(now) > 0.0
+    }
+
+    pub fn try_take(&mut self, now: Instant, is_trusted: bool, byte_count: usize) -> bool {
+        self.0[usize::from(is_trusted)].try_take(now, byte_count as f64)
+    }
+
+    pub fn take_with_debt(&mut self, now: Instant, is_trusted: bool, byte_count: usize) {
+        self.0[usize::from(is_trusted)].take_with_debt(now, byte_count as f64);
+    }
+}
+
+pub(super) fn check_route_length(peer_count: usize) -> Result<(), Violation> {
+    if !(1..=MAX_ROUTE_LENGTH).contains(&peer_count) {
+        return Err(Violation(format!(
+            "a report route has {peer_count} peers; it must have 1 to {MAX_ROUTE_LENGTH}"
+        )));
+    }
+    Ok(())
+}
+
+impl Peer {
+    pub(super) fn send_on_route(&mut self, key: ReporterKey, route: Route, content: ReportMessage) {
+        self.forward_on_route(RoutedReportMessage {
+            key,
+            route: route.peers,
+            return_route: Vec::new(),
+            is_trusted: route.is_trusted,
+            content,
+        });
+    }
+
+    pub(super) fn handle_routed_report_message(
+        &mut self,
+        link: LinkId,
+        mut message: RoutedReportMessage,
+    ) -> Result<(), Violation> {
+        check_route_length(message.return_route.len())?;
+        check_route_length(message.return_route.len() + message.route.len())?;
+        message.is_trusted &= self.is_neighbor_trusted(link);
+        if !message.route.is_empty() {
+            self.forward_on_route(message);
+            return Ok(());
+        }
+        let key = message.key;
+        let route = Route {
+            peers: message.return_route,
+            is_trusted: message.is_trusted,
+        };
+        match message.content {
+            ReportMessage::Offer(version) => self.handle_report_offer(key, version, route),
+            ReportMessage::Fetch(request) => self.serve_report(key, request, route),
+            ReportMessage::Answer { fetch_id, answer } => {
+                self.handle_fetch_answer(link, key, fetch_id, answer, route.peers.len());
+            }
+            ReportMessage::Replicated(version) => self.finish_replication(version),
+        }
+        Ok(())
+    }
+
+    /// Sends `message` if its budget allows.
+    pub(super) fn send_within_budget(
+        &mut self,
+        link: LinkId,
+        channel: Channel,
+        message: TransfersMessage,
+    ) {
+        let (is_trusted, is_direct_answer, kind) = match &message {
+            TransfersMessage::Routed(routed) => {
+                let is_answer = matches!(routed.content, ReportMessage::Answer { .. });
+                let is_direct = routed.route.is_empty() && routed.return_route.len() == 1;
+                let kind = match (is_answer, is_direct) {
+                    (true, true) => "direct_answer",
+                    (true, false) => "relayed_answer",
+                    (false, _) => "routed",
+                };
+                (routed.is_trusted, is_answer && is_direct, kind)
+            }
+            TransfersMessage::Walk(walk) => (walk.is_trusted, false, "walk"),
+            TransfersMessage::Relays { .. } => (true, false, "relays"),
+        };
+        let bytes = encode(&Message::from(message));
+        let budget = match is_direct_answer {
+            true => &mut self.transfers.serve_budget,
+            false => &mut self.transfers.relay_budget,
+        };
+        let cost_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
+        if budget.try_take(self.now, is_trusted, cost_bytes) {
+            self.metrics.add("report_bytes", kind, cost_bytes);
+            self.send_encoded(link, channel, "transfers", &bytes);
+        } else {
+            self.metrics.add("report_bytes", "over_budget", cost_bytes);
+        }
+    }
+
+    /// Sends `message` to the last peer of its route, or to an earlier one that is a neighbor.
+    fn forward_on_route(&mut self, mut message: RoutedReportMessage) {
+        let last_index = message.route.len().saturating_sub(1);
+        let candidates = self.links.iter().filter_map(|(&link, state)| {
+            let prefix = KeyPrefix::from(&state.peer);
+            let index = message.route.iter().position(|peer| *peer == prefix)?;
+            // A key with a given prefix is cheap to find, so a stranger is no shortcut.
+            (index == last_index || state.is_trusted && state.is_usable()).then_some((
+                index,
+                !state.is_trusted,
+                link,
+            ))
+        });
+        let Some((index, _, link)) = candidates.min() else {
+            return;
+        };
+        message.route.truncate(index);
+        message.return_route.push((&self.peer_id()).into());
+        let channel = match message.content {
+            ReportMessage::Answer { .. } => Channel::Bulk,
+            _ => Channel::Datagram,
+        };
+        self.send_within_budget(link, channel, TransfersMessage::Routed(message));
+    }
+}

@@ -1,0 +1,195 @@
+//! Walks towards a reporter's key, and the subscriptions that they leave at their targets.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_reputation::ReportVersion;
+
+use super::route::{MAX_ROUTE_LENGTH, Route, check_route_length};
+use super::{KeyPrefix, ReportMessage, ReporterKey, TransfersMessage, Walk, WalkPurpose};
+use crate::message::Violation;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// How long the target of a lookup offers new versions along its path.
+pub(super) const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(300);
+
+/// The same for a lookup by a neighbor, whose offers cross one link.
+const NEIGHBOR_SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(86_400);
+
+/// Untrusted lookups subscribe only below a quarter of this.
+const MAX_SUBSCRIPTION_COUNT: usize = 1024;
+
+/// After it meets the report, a lookup visits this many targets in case one has a newer version.
+const CONFIRMATION_TARGET_COUNT: u8 = 3;
+
+struct Subscription {
+    route: Route,
+    /// The newest version that the subscriber holds or was offered.
+    known_version: ReportVersion,
+    expires_at: Instant,
+}
+
+/// By the key of the report, and the subscriber.
+#[derive(Default)]
+pub(super) struct SubscriptionTable(BTreeMap<(ReporterKey, KeyPrefix), Subscription>);
+
+impl Walk {
+    pub(super) fn new(
+        key: ReporterKey,
+        purpose: WalkPurpose,
+        version: ReportVersion,
+        target_count: u8,
+    ) -> Self {
+        Self {
+            key,
+            purpose,
+            version,
+            visited: Vec::new(),
+            target_count,
+            is_target: false,
+            is_trusted: true,
+        }
+    }
+
+    /// Returns the route from the receiver back to `visited[index]`.
+    pub(super) fn get_route(&self, index: u8) -> Route {
+        Route {
+            peers: self.visited[index.into()..].to_vec(),
+            is_trusted: self.is_trusted,
+        }
+    }
+}
+
+impl Peer {
+    pub(super) fn handle_walk(&mut self, link: LinkId, mut walk: Walk) -> Result<(), Violation> {
+        check_route_length(walk.visited.len())?;
+        walk.is_trusted &= self.is_neighbor_trusted(link);
+        walk.target_count = walk.target_count.saturating_sub(walk.is_target.into());
+        match walk.purpose {
+            WalkPurpose::Lookup | WalkPurpose::Recovery => {
+                self.answer_lookup(&mut walk);
+                self.forward_walk(walk);
+            }
+            WalkPurpose::Replication { source_index } => {
+                if usize::from(source_index) >= walk.visited.len() {
+                    return Err(Violation(format!(
+                        "source_index {source_index} is not among {} visited peers",
+                        walk.visited.len()
+                    )));
+                }
+                if walk.is_target && self.get_stored_version(walk.key) < walk.version {
+                    self.fetch_replica(walk.get_route(source_index), walk);
+                } else {
+                    self.continue_replication(walk);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes on a replication, with this peer as the source if it stores the version. The last
+    /// peer tells the reporter.
+    pub(super) fn continue_replication(&mut self, mut walk: Walk) {
+        if self.get_stored_version(walk.key) >= walk.version {
+            let source_index = walk.visited.len() as u8;
+            walk.purpose = WalkPurpose::Replication { source_index };
+        }
+        let has_replica = walk.purpose != WalkPurpose::Replication { source_index: 0 };
+        let (key, version, route) = (walk.key, walk.version, walk.get_route(0));
+        if !self.forward_walk(walk) && has_replica {
+            self.send_on_route(key, route, ReportMessage::Replicated(version));
+        }
+    }
+
+    /// Starts `walk`. A retry takes a random first step, so that it does not repeat a failed path.
+    pub(super) fn start_walk(&mut self, mut walk: Walk, is_retry: bool) {
+        if !is_retry {
+            self.forward_walk(walk);
+        } else if let Some(link) = self.choose_random_step() {
+            walk.visited.push((&self.peer_id()).into());
+            self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
+        }
+    }
+
+    /// Sends `walk` one step further. Returns false if it ends here.
+    fn forward_walk(&mut self, mut walk: Walk) -> bool {
+        walk.visited.push((&self.peer_id()).into());
+        if walk.target_count == 0 || walk.visited.len() > MAX_ROUTE_LENGTH {
+            return false;
+        }
+        let Some((link, is_target)) = self.choose_next_step(walk.key, &walk.visited) else {
+            return false;
+        };
+        walk.is_target = is_target;
+        self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
+        true
+    }
+
+    /// Offers the stored `version` of `key` to the subscribers that lack it.
+    pub(super) fn notify_subscribers(&mut self, key: ReporterKey, version: ReportVersion) {
+        let range = (key, KeyPrefix([0; 4]))..=(key, KeyPrefix([u8::MAX; 4]));
+        let mut routes = Vec::new();
+        for (_, subscription) in self.transfers.subscriptions.0.range_mut(range) {
+            if subscription.known_version < version && subscription.expires_at > self.now {
+                subscription.known_version = version;
+                routes.push(subscription.route.clone());
+            }
+        }
+        for route in routes {
+            self.send_on_route(key, route, ReportMessage::Offer(version));
+        }
+    }
+
+    /// Removes the subscriptions that have expired, or whose first link has closed.
+    pub(super) fn remove_dead_subscriptions(&mut self) {
+        let neighbors: Vec<_> = (self.links.values())
+            .map(|link| KeyPrefix::from(&link.peer))
+            .collect();
+        self.transfers.subscriptions.0.retain(|_, subscription| {
+            let first_peer = subscription.route.peers.last();
+            subscription.expires_at > self.now
+                && first_peer.is_some_and(|peer| neighbors.contains(peer))
+        });
+    }
+
+    fn answer_lookup(&mut self, walk: &mut Walk) {
+        let version = self.get_stored_version(walk.key);
+        let can_serve = (self.transfers.serve_budget).is_available(self.now, walk.is_trusted);
+        if can_serve && version > walk.version {
+            self.send_on_route(walk.key, walk.get_route(0), ReportMessage::Offer(version));
+        }
+        // The newest version of a wiped peer's report may be one from after the wipe.
+        if walk.purpose == WalkPurpose::Recovery {
+            return;
+        }
+        if can_serve && version >= walk.version && version > ReportVersion(0) {
+            walk.version = version;
+            walk.target_count = walk.target_count.min(CONFIRMATION_TARGET_COUNT);
+        }
+        if walk.is_target {
+            self.add_subscription(walk);
+        }
+    }
+
+    fn add_subscription(&mut self, walk: &Walk) {
+        let table = &mut self.transfers.subscriptions.0;
+        let entry_key = (walk.key, walk.visited[0]);
+        let is_allowed = match table.get(&entry_key) {
+            Some(old) => walk.is_trusted || !old.route.is_trusted,
+            None => table.len() < MAX_SUBSCRIPTION_COUNT / if walk.is_trusted { 1 } else { 4 },
+        };
+        let is_at_reporter = walk.key == ReporterKey::from(&self.identity.peer_id());
+        let lifetime = match walk.visited.len() {
+            1 if is_at_reporter => NEIGHBOR_SUBSCRIPTION_LIFETIME,
+            _ => SUBSCRIPTION_LIFETIME,
+        };
+        if is_allowed {
+            let subscription = Subscription {
+                route: walk.get_route(0),
+                known_version: walk.version,
+                expires_at: self.now + lifetime,
+            };
+            table.insert(entry_key, subscription);
+        }
+    }
+}
