@@ -157,7 +157,11 @@ fn sum_bytes(paths: &[FlowPath], get_bytes: fn(&FlowPath) -> u64) -> u64 {
 }
 
 fn keep_largest_paths(mut paths: Vec<FlowPath>) -> Vec<FlowPath> {
-    paths.sort_unstable_by_key(|path| (Reverse(path.flow_bytes), path.via));
-    paths.truncate(MAX_PATH_COUNT);
+    let get_rank = |path: &FlowPath| (Reverse(path.flow_bytes), path.via);
+    if paths.len() > MAX_PATH_COUNT {
+        paths.select_nth_unstable_by_key(MAX_PATH_COUNT, get_rank);
+        paths.truncate(MAX_PATH_COUNT);
+    }
+    paths.sort_unstable_by_key(get_rank);
     paths
 }

@@ -7,6 +7,7 @@ use bifrost_record::PeerId;
 use crate::peer_table::{BYTES_PER_PEER, PeerTable, push_with_small_reserve};
 use crate::report::MAX_PAIR_COUNT;
 use crate::row::{INDEX_LIMIT, Row, SEARCH_LANE_COUNT};
+use crate::row_filter::RowFilter;
 use crate::{Counters, FlowPath, ReportVersion, TransferReport};
 
 /// An upper estimate of one reporter's tree entries, which allows for half-full nodes.
@@ -62,6 +63,8 @@ pub(crate) struct Graph {
     reporters: Vec<Reporter>,
     reporter_indexes: BTreeMap<PeerId, u32>,
     peers: PeerTable,
+    /// Indexed by [`Direction`]; a row's index is that of its reporter.
+    filters: [RowFilter; 2],
     /// One entry for each row that has pairs.
     pruning_order: BTreeSet<RowRank>,
     pair_count: usize,
@@ -82,6 +85,11 @@ impl Graph {
                 .peers
                 .get_memory_bytes()
                 .min(budget_bytes / PEER_TABLE_SHARE_DIVISOR)
+            + self
+                .filters
+                .iter()
+                .map(RowFilter::get_memory_bytes)
+                .sum::<usize>()
             + self.reporters.capacity() * size_of::<Reporter>()
             + self.reporters.len() * TREE_BYTES_PER_REPORTER
     }
@@ -106,11 +114,14 @@ impl Graph {
             return Vec::new();
         };
         let mut paths = Vec::new();
-        for reporters in self.reporters.chunks(SEARCH_LANE_COUNT) {
+        let filter = &self.filters[direction as usize];
+        let candidates = filter.list_candidates(peer_index, self.reporters.len());
+        for indexes in candidates.chunks(SEARCH_LANE_COUNT) {
+            let reporters = indexes.iter().map(|&index| &self.reporters[index]);
             let rows = reporters
-                .iter()
+                .clone()
                 .map(|reporter| &reporter.rows[direction as usize]);
-            for (reporter, amount) in reporters.iter().zip(Row::find_amounts(rows, peer_index)) {
+            for (reporter, amount) in reporters.zip(Row::find_amounts(rows, peer_index)) {
                 let row = &reporter.rows[direction as usize];
                 paths.extend(amount.map(|amount| FlowPath {
                     via: Some(reporter.id),
@@ -151,7 +162,7 @@ impl Graph {
             .entry(report.reporter)
             .or_insert_with(|| push_with_small_reserve(&mut self.reporters, Reporter::default()));
         self.update_reporter(index, &Direction::ALL, |entry, peers| {
-            for (peer_index, _) in entry.rows.iter().flat_map(Row::iter_pairs) {
+            for peer_index in entry.rows.iter().flat_map(Row::iter_peer_indexes) {
                 peers.release(peer_index);
             }
             *entry = Reporter {
@@ -212,6 +223,11 @@ impl Graph {
 
     fn attach_row(&mut self, reporter_index: u32, direction: Direction, entry: &Reporter) {
         let row = &entry.rows[direction as usize];
+        self.filters[direction as usize].set_row(
+            reporter_index as usize,
+            row.iter_peer_indexes(),
+            true,
+        );
         self.pair_count += row.get_pair_count();
         self.row_memory_bytes += row.get_memory_bytes();
         self.pruning_order
@@ -223,6 +239,11 @@ impl Graph {
 
     fn detach_row(&mut self, reporter_index: u32, direction: Direction, entry: &Reporter) {
         let row = &entry.rows[direction as usize];
+        self.filters[direction as usize].set_row(
+            reporter_index as usize,
+            row.iter_peer_indexes(),
+            false,
+        );
         self.pair_count -= row.get_pair_count();
         self.row_memory_bytes -= row.get_memory_bytes();
         if let Some(rank) = entry.rank_row(reporter_index, direction) {

@@ -24,6 +24,7 @@ mod peer_table;
 mod report;
 mod reputation;
 mod row;
+mod row_filter;
 
 pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT, Verdict, VerdictRule};
 pub use counters::Counters;

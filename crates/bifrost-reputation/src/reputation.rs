@@ -46,7 +46,8 @@ impl Reputation {
         self.log.get_counters(peer).downloaded_bytes
     }
 
-    /// Returns the credit, debit and verdict of `peer`, with one binary search per reporter.
+    /// Returns the credit, debit and verdict of `peer`, with one binary search for each row that
+    /// passes a Bloom filter.
     pub fn assess_peer(&self, peer: &PeerId) -> Assessment {
         let counters = self.log.get_counters(peer);
         let mut credit_paths = self.graph.find_paths(peer, Direction::Received);

@@ -93,6 +93,10 @@ impl Row {
         })
     }
 
+    pub fn iter_peer_indexes(&self) -> impl Iterator<Item = u32> {
+        self.packed_pairs.iter().map(|pair| pair >> AMOUNT_BITS)
+    }
+
     /// Returns `(peer index, bytes)` pairs.
     pub fn iter_pairs(&self) -> impl Iterator<Item = (u32, u64)> {
         let pairs = self.packed_pairs.iter().enumerate();

@@ -1,5 +1,7 @@
 //! Coverage and accuracy of each formula, and the calibration of the verdict.
 
+use std::collections::BTreeMap;
+
 use bifrost_reputation::{Verdict, VerdictRule};
 
 use crate::flow::{Evidence, Method};
@@ -52,6 +54,23 @@ pub fn compute_quantile(values: impl IntoIterator<Item = f64>, quantile: f64) ->
     values[((values.len() - 1) as f64 * quantile).round() as usize]
 }
 
+/// Returns, for each peer, the share of fair peers among those with the same path counts.
+fn compute_oracle_scores(evidence: &[Evidence], ratios: &[f64]) -> Vec<f64> {
+    let get_counts = |entry: &Evidence| (entry.credit as u64, entry.debit as u64);
+    let mut classes: BTreeMap<_, [f64; 2]> = BTreeMap::new();
+    for (entry, &ratio) in evidence.iter().zip(ratios) {
+        let sizes = classes.entry(get_counts(entry)).or_default();
+        if let Some(is_fair) = classify_ratio(ratio) {
+            sizes[usize::from(is_fair)] += 1.0;
+        }
+    }
+    let get_fair_share = |entry| {
+        let [free_rider_count, fair_count] = classes[&get_counts(entry)];
+        fair_count / (free_rider_count + fair_count).max(1.0)
+    };
+    evidence.iter().map(get_fair_share).collect()
+}
+
 pub fn print_comparison(model: Model, methods: &[Method], seed: u64) {
     let graph = Graph::generate(model, seed);
     let ratios = compute_upload_ratios(&graph);
@@ -76,7 +95,11 @@ pub fn print_comparison(model: Model, methods: &[Method], seed: u64) {
     for &method in methods {
         let measure_viewer = |viewer| {
             let evidence = method.compute_evidence(&graph, viewer);
-            let get_score = |peer: usize| method.compute_score(&evidence[peer]);
+            let scores = match method {
+                Method::PathCountOracle => compute_oracle_scores(&evidence, &ratios),
+                _ => (evidence.iter().map(|entry| method.compute_score(entry))).collect(),
+            };
+            let get_score = |peer: usize| scores[peer];
             let label_peer = |peer: usize| Some((get_score(peer), classify_ratio(ratios[peer])?));
             let known_peers = || (0..PEER_COUNT).filter(|&peer| evidence[peer].is_present());
             [

@@ -1,5 +1,7 @@
 //! The flow formulas. `Shared` calls the production code; the others are the options that lost.
 
+use std::collections::BTreeSet;
+
 use bifrost_reputation::{DEFAULT_MEMORY_BUDGET_BYTES, MAX_PAIRS_PER_DIRECTION, VerdictRule};
 
 use crate::graph::{Edges, Graph, make_peer_id, sum_bytes};
@@ -19,6 +21,22 @@ pub enum Method {
     /// Counts the two-hop paths and ignores their bytes. It shows how much the same reports can tell
     /// when the ring promise is dropped.
     PathCount,
+    /// Ranks each combination of path counts by its true share of fair peers in that same view. No
+    /// formula over the path counts of two hops can do better.
+    PathCountOracle,
+    /// `Shared`, with a negative score moved towards 0 by each path of the given kind. A ring can
+    /// reach no more than the score of a new key.
+    Offset(OffsetPaths),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum OffsetPaths {
+    /// The peer's own paths of credit, which need no further report.
+    TwoHop,
+    /// Also those through partners that only downloaded from the viewer.
+    AllPartners,
+    /// Also each uploader of the viewer in whose own view the peer has credit.
+    ThreeHop,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,6 +45,10 @@ pub struct Evidence {
     pub debit: f64,
     /// The largest part of `debit` that rests on one report. Only `Shared` sets it.
     pub largest_accusation: f64,
+    /// Only `Offset` sets it.
+    pub offset_path_count: f64,
+    /// Only `Offset` sets it.
+    pub debit_path_count: f64,
 }
 
 impl Evidence {
@@ -39,7 +61,15 @@ impl Method {
     pub fn compute_score(self, evidence: &Evidence) -> f64 {
         match self {
             Self::Classic => evidence.credit - evidence.debit,
-            Self::PathCount => (evidence.credit + 0.5) / (evidence.debit + 5.0),
+            Self::Offset(_) => {
+                let score = Self::Shared.compute_score(evidence);
+                let weight = evidence.debit_path_count
+                    / (evidence.debit_path_count + 1.0 + 4.0 * evidence.offset_path_count);
+                if score < 0.0 { score * weight } else { score }
+            }
+            Self::PathCount | Self::PathCountOracle => {
+                (evidence.credit + 0.5) / (evidence.debit + 5.0)
+            }
             _ => {
                 VerdictRule::default().compute_score(evidence.credit as u64, evidence.debit as u64)
             }
@@ -51,7 +81,8 @@ impl Method {
         let mut evidence = match self {
             Self::Classic => compute_classic(graph, viewer),
             Self::Shared => compute_production(graph, viewer),
-            Self::PathCount => count_paths(graph, viewer),
+            Self::PathCount | Self::PathCountOracle => count_paths(graph, viewer),
+            Self::Offset(paths) => compute_offset(graph, viewer, paths),
             _ => compute_variant(graph, viewer, self),
         };
         evidence[viewer] = Evidence::default();
@@ -103,6 +134,31 @@ fn count_paths(graph: &Graph, viewer: usize) -> Vec<Evidence> {
     evidence
 }
 
+fn compute_offset(graph: &Graph, viewer: usize, paths: OffsetPaths) -> Vec<Evidence> {
+    let mut evidence = compute_production(graph, viewer);
+    for (entry, counts) in evidence.iter_mut().zip(count_paths(graph, viewer)) {
+        (entry.offset_path_count, entry.debit_path_count) = (counts.credit, counts.debit);
+    }
+    let list_uploaders = |peer: usize| {
+        list_reported_edges(&graph.received[peer], MAX_PAIRS_PER_DIRECTION).map(|(peer, _)| peer)
+    };
+    let mut add_path = |peer: usize| evidence[peer].offset_path_count += 1.0;
+    match paths {
+        OffsetPaths::TwoHop => {}
+        OffsetPaths::AllPartners => (graph.sent[viewer].iter())
+            .flat_map(|&(downloader, _)| list_uploaders(downloader))
+            .for_each(add_path),
+        OffsetPaths::ThreeHop => {
+            for uploader in list_uploaders(viewer) {
+                let credited: BTreeSet<_> =
+                    list_uploaders(uploader).flat_map(list_uploaders).collect();
+                credited.into_iter().for_each(&mut add_path);
+            }
+        }
+    }
+    evidence
+}
+
 fn compute_production(graph: &Graph, viewer: usize) -> Vec<Evidence> {
     let mut view = graph.build_first_hand_view(viewer, DEFAULT_MEMORY_BUDGET_BYTES);
     for &(uploader, _) in &graph.received[viewer] {
@@ -118,6 +174,7 @@ fn compute_production(graph: &Graph, viewer: usize) -> Vec<Evidence> {
             credit: assessment.credit_bytes as f64,
             debit: assessment.debit_bytes as f64,
             largest_accusation: accusation.map_or(0.0, |path| path.flow_bytes as f64),
+            ..Evidence::default()
         }
     };
     (0..graph.received.len()).map(assess_peer).collect()

@@ -1,6 +1,6 @@
 //! Compares flow formulas and pruning rules on synthetic graphs of 40,000 peers.
 //!
-//! Usage: `cargo run --release -- accuracy|ring|calibration|pruning [SEED]`. It prints Markdown tables.
+//! Usage: `cargo run --release -- accuracy|limit|ring|calibration|pruning|latency [SEED]`. It prints Markdown tables.
 
 mod accuracy;
 mod flow;
@@ -10,7 +10,7 @@ mod ring;
 
 use std::alloc::System;
 
-use flow::Method;
+use flow::{Method, OffsetPaths};
 use graph::Model;
 
 #[global_allocator]
@@ -65,6 +65,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 seed,
             );
         }
+        Some("limit") => {
+            let offsets = [
+                OffsetPaths::TwoHop,
+                OffsetPaths::AllPartners,
+                OffsetPaths::ThreeHop,
+            ];
+            let methods = [Method::Shared, Method::PathCountOracle].into_iter();
+            let methods: Vec<_> = methods.chain(offsets.map(Method::Offset)).collect();
+            for model in [EVEN, SKEWED, CLUSTERED] {
+                accuracy::print_comparison(model, &methods, seed);
+            }
+        }
         Some("ring") => ring::print_ring_gain(SKEWED, &METHODS, seed),
         Some("calibration") => [SPARSE, SKEWED, DENSE]
             .into_iter()
@@ -72,7 +84,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Some("pruning") => [SKEWED, DENSE]
             .into_iter()
             .for_each(|model| pruning::print_pruning(model, seed)),
-        _ => return Err("usage: reputation-study accuracy|ring|calibration|pruning [SEED]".into()),
+        Some("latency") => [SKEWED, DENSE]
+            .into_iter()
+            .for_each(|model| pruning::print_latency(model, seed)),
+        _ => {
+            return Err(
+                "usage: reputation-study accuracy|limit|ring|calibration|pruning|latency [SEED]"
+                    .into(),
+            );
+        }
     }
     Ok(())
 }

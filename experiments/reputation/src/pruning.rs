@@ -3,7 +3,9 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use bifrost_reputation::{Counters, Pair, Reputation, Transfer, TransferLog, TransferReport};
+use bifrost_reputation::{
+    Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, Transfer, TransferLog, TransferReport,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::LogNormal;
@@ -238,4 +240,26 @@ pub fn print_pruning(model: Model, seed: u64) {
     println!("\n{}: a viewer with {honest_count} uploaders\n", model.name);
     print_production_rows(sources, &attacked_sources);
     print_rule_rows(sources, &attacked_sources, &mut rng);
+}
+
+/// Times verdicts in the view pruned to the default budget: in a loop, and as single requests that
+/// find none of the view in the processor's caches.
+pub fn print_latency(model: Model, seed: u64) {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let sources = draw_sources(&Graph::generate(model, seed), &mut rng);
+    let (view, _) = build_view(&sources, DEFAULT_MEMORY_BUDGET_BYTES);
+    let mut eviction_buffer = vec![0_u8; 512 << 20];
+    for (label, stride, evicted_bytes) in [("warm", 7, 0), ("cold", 97, eviction_buffer.len())] {
+        let time_verdict = |peer| {
+            let cache_lines = eviction_buffer[..evicted_bytes].iter_mut().step_by(64);
+            cache_lines.for_each(|byte| *byte = black_box(*byte).wrapping_add(1));
+            time_microseconds(|| view.assess_peer(&make_peer_id(peer)))
+        };
+        let durations: Vec<_> = (0..PEER_COUNT).step_by(stride).map(time_verdict).collect();
+        let [p50, p99] = [0.5, 0.99].map(|rank| compute_quantile(durations.iter().copied(), rank));
+        println!(
+            "{} uploaders, {label}: verdict p50 {p50:.0} µs, p99 {p99:.0} µs",
+            sources.len()
+        );
+    }
 }
