@@ -87,7 +87,7 @@ paths:
       responses: *edit_responses
   /v1/search:
     get:
-      summary: Matching winners, best first; while the index is built, 503 with the code indexing, indexed_count, total_count and partial_results
+      summary: Matching winners, best first; while the index is built, 503 with the code indexing, title_count, indexed_count, total_count and partial_results
       parameters:
         - { name: q, in: query, required: true, description: "Words, an infohash or a magnet link", schema: *string }
         - { name: offset, in: query, description: offset plus limit is at most 1000, schema: *count }

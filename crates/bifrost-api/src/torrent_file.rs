@@ -11,21 +11,14 @@ pub const MAX_TORRENT_BYTES: usize = 100 << 20;
 /// Why a file is not a torrent.
 #[derive(Debug, thiserror::Error)]
 pub enum InvalidTorrent {
-    #[error("it is not bencoded: {0}")]
-    Encoding(bendy::decoding::Error),
+    #[error("it is not valid bencode")]
+    Encoding(#[from] bendy::decoding::Error),
     #[error("it is not a bencoded dictionary")]
     NotDictionary,
     #[error("it has no info dictionary")]
     NoInfo,
     #[error("its info dictionary has neither `pieces` nor `file tree`")]
     NoContent,
-}
-
-/// The message includes the cause, which is thus not also the `source`.
-impl From<bendy::decoding::Error> for InvalidTorrent {
-    fn from(error: bendy::decoding::Error) -> Self {
-        Self::Encoding(error)
-    }
 }
 
 /// Hashes the original bytes of the `info` dictionary. A hybrid torrent gives its version 1 hash.

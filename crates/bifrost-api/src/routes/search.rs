@@ -109,6 +109,7 @@ impl From<SearchError> for Problem {
             } => Self::new(StatusCode::SERVICE_UNAVAILABLE, "indexing", &error)
                 .with_retry_after(Duration::from_secs(1))
                 .with_extensions(json!({
+                    "title_count": progress.title_count,
                     "indexed_count": progress.indexed_count,
                     "total_count": progress.total_count,
                     "partial_results": describe_winners(partial_winners),

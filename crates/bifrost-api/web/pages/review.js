@@ -106,7 +106,7 @@ export async function renderReviewPage(page) {
     renderFilters(
       page,
       renderField("Kind", renderSelect("kind", KINDS, page.query.get("kind"))),
-      renderField("Authors", renderSelect("author_class", AUTHOR_CLASSES, page.query.get("author_class"))),
+      renderField("Author class", renderSelect("author_class", AUTHOR_CLASSES, page.query.get("author_class"))),
       renderField(
         "Author",
         h("input", {
@@ -120,7 +120,7 @@ export async function renderReviewPage(page) {
         h("input", {
           name: "video",
           value: page.query.get("video"),
-          placeholder: "Infohash or magnet link",
+          placeholder: "Magnet link",
         }),
       ),
       renderTorrentPicker("video_torrent", (video) => (location.hash = formatRoute(page, { video, offset: null }))),

@@ -15,6 +15,8 @@ import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
 
 const RESULT_COUNT = 20;
+/** About how much longer all text takes to index than the titles. */
+const FULL_TEXT_COST = 5;
 
 /** @param {Version} version */
 function renderResult(version) {
@@ -28,15 +30,15 @@ function renderResult(version) {
 }
 
 /** @param {import("../api.js").ApiError["problem"]} problem */
-function renderPartialResults({ code, indexed_count, total_count, partial_results }) {
+function renderPartialResults({ code, title_count, indexed_count, total_count, partial_results }) {
   if (code !== "indexing") return null;
-  const percent = Math.floor((100 * indexed_count) / total_count);
+  const formatShare = (/** @type {number} */ count) => `${Math.floor((100 * count) / total_count)}%`;
   return [
     renderNotice(
       "accent",
       h("h2", {}, "Building the search index"),
-      renderProgress("Indexing", indexed_count, total_count),
-      `These results are incomplete: they cover ${percent}% of the catalog. They update by themselves.`,
+      renderProgress("Indexing", title_count + FULL_TEXT_COST * indexed_count, (1 + FULL_TEXT_COST) * total_count),
+      `These results are incomplete: they cover ${formatShare(title_count)} of the titles, and ${formatShare(indexed_count)} of the tags and synopses. They update by themselves.`,
     ),
     partial_results.length > 0 && h("ol", { class: "card list" }, partial_results.map(renderResult)),
   ];

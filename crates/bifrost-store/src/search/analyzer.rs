@@ -28,18 +28,24 @@ enum Purpose {
 
 impl Analysis {
     pub fn from_body(body: &Body) -> Self {
+        Self::from_first_tiers(body, TIER_COUNT)
+    }
+
+    /// Analyzes the first `tier_count` tiers, and leaves the others empty.
+    pub fn from_first_tiers(body: &Body, tier_count: usize) -> Self {
         let mut terms = String::new();
         let tiers = [
             std::slice::from_ref(&body.title),
             &body.tags,
             std::slice::from_ref(&body.synopsis),
         ];
-        let tier_ends = tiers.map(|texts| {
+        let mut tier_ends = [0; TIER_COUNT];
+        for (texts, tier_end) in tiers.iter().zip(&mut tier_ends).take(tier_count) {
             for text in texts.iter().filter(|_| !body.deleted) {
                 append_terms(text, Purpose::Document, &mut terms);
             }
-            terms.len()
-        });
+            *tier_end = terms.len();
+        }
         Self { terms, tier_ends }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tantivy::collector::TopDocs;
 use tantivy::directory::MmapDirectory;
 use tantivy::indexer::IndexWriterOptions;
-use tantivy::query::{BooleanQuery, Occur, Query, TermQuery, TermSetQuery};
+use tantivy::query::{BooleanQuery, BoostQuery, Occur, Query, TermQuery, TermSetQuery};
 use tantivy::schema::{
     FAST, Field, INDEXED, IndexRecordOption, Schema, TextFieldIndexing, TextOptions,
 };
@@ -25,13 +25,17 @@ const FORMAT_VERSION: u32 = 1;
 /// The field by which documents are deleted. The two halves of the key follow it.
 const KEY_FIELD: Field = Field::from_field_id(TIER_COUNT as u32);
 const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
+/// Pruning by score visits every term at every block of 128 postings of any term, and such a visit
+/// costs about half as much as testing one document of the rarest term.
+const PRUNING_COST_DIVISOR: u64 = 256;
 const TOKENIZER_NAME: &str = "whitespace";
 /// The memory of one indexing thread. With the library's minimum of 15 MB, segments are so small
-/// that a build writes four times as much.
-const WRITER_THREAD_BYTES: usize = 27_000_000;
+/// that a build writes three times as much.
+const WRITER_THREAD_BYTES: usize = 20_000_000;
 
 pub(super) struct DiskIndex {
     index: Index,
+    tier_count: usize,
     pub progress: Progress,
 }
 
@@ -53,8 +57,9 @@ pub(super) struct DiskWriter {
 }
 
 impl DiskIndex {
-    /// Opens or creates the index, and checks its checksums, which searches do not.
-    pub fn open(path: &Path, last_position: u64) -> tantivy::Result<Self> {
+    /// Opens or creates an index of the first `tier_count` tiers, and checks its checksums, which
+    /// searches do not.
+    pub fn open(path: &Path, tier_count: usize, last_position: u64) -> tantivy::Result<Self> {
         std::fs::create_dir_all(path)?;
         let index = Index::open_or_create(MmapDirectory::open(path)?, build_schema())?;
         (index.tokenizers()).register(TOKENIZER_NAME, TermTokenizer::default());
@@ -74,7 +79,16 @@ impl DiskIndex {
                 "the index is outdated or corrupt".into(),
             ));
         }
-        Ok(Self { index, progress })
+        Ok(Self {
+            index,
+            tier_count,
+            progress,
+        })
+    }
+
+    /// Returns whether the index has yet to cover the winners that existed when it was created.
+    pub fn is_in_first_build(&self) -> bool {
+        self.progress.position < self.progress.initial_position
     }
 
     pub fn create_searcher(&self) -> tantivy::Result<Searcher> {
@@ -99,6 +113,7 @@ impl DiskIndex {
             writer,
             source: Arc::new(DocumentSource {
                 shared: shared.clone(),
+                tier_count: self.tier_count,
                 error: Default::default(),
             }),
             progress: self.progress,
@@ -157,11 +172,27 @@ pub(super) fn search_tier(
     terms: &[String],
     limit: usize,
 ) -> tantivy::Result<Vec<(Score, VideoKey)>> {
-    let make_clause = |text: &String| -> (Occur, Box<dyn Query>) {
-        let query = TermQuery::new(make_term(tier, text), IndexRecordOption::WithFreqs);
-        (Occur::Must, Box::new(query))
+    let terms = Vec::from_iter(terms.iter().map(|text| make_term(tier, text)));
+    let frequencies = terms.iter().map(|term| searcher.doc_freq(term));
+    let frequencies = frequencies.collect::<tantivy::Result<Vec<_>>>()?;
+    let rarest_frequency = frequencies.iter().copied().min().unwrap_or(0);
+    if rarest_frequency == 0 {
+        return Ok(Vec::new());
+    }
+    let pruning_cost = frequencies.iter().sum::<u64>() * terms.len() as u64 / PRUNING_COST_DIVISOR;
+    let make_clause = |term| -> (Occur, Box<dyn Query>) {
+        (
+            Occur::Must,
+            Box::new(TermQuery::new(term, IndexRecordOption::WithFreqs)),
+        )
     };
-    let query = BooleanQuery::new(terms.iter().map(make_clause).collect());
+    let mut query: Box<dyn Query> = Box::new(BooleanQuery::new(
+        terms.into_iter().map(make_clause).collect(),
+    ));
+    if rarest_frequency < pruning_cost {
+        // The wrapper keeps all scores, and makes the library follow the rarest term unpruned.
+        query = Box::new(BoostQuery::new(query, 1.0));
+    }
     let mut hits = searcher.search(&query, &TopDocs::with_limit(limit).order_by_score())?;
     // Opening a column costs more than reading a value, so it is done once per segment.
     let mut order = Vec::from_iter(0..hits.len());

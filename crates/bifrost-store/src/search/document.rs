@@ -23,6 +23,8 @@ const FIELD_COUNT: usize = 6;
 /// Where documents read their text.
 pub(super) struct DocumentSource {
     pub shared: Arc<Shared>,
+    /// How many tiers are indexed.
+    pub tier_count: usize,
     /// The first failed read. Its document lacks text, so the writer must not commit.
     pub error: OnceLock<StoreError>,
 }
@@ -61,7 +63,7 @@ impl WinnerDocument {
             None
         });
         match winner {
-            Some(winner) => Analysis::from_body(&winner.edit.body),
+            Some(winner) => Analysis::from_first_tiers(&winner.edit.body, self.source.tier_count),
             None => Analysis::from_body(&Body::default()),
         }
     }

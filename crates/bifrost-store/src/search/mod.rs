@@ -49,9 +49,10 @@ pub enum SearchError {
     TooManyResults { result_count: usize },
     /// The index did not become current within the timeout. The work continues.
     #[error(
-        "the search index is being updated: it covers {} of {} descriptions",
-        .progress.indexed_count,
-        .progress.total_count
+        "the search index is being updated: of {} descriptions it covers {} by title and {} in full",
+        .progress.total_count,
+        .progress.title_count,
+        .progress.indexed_count
     )]
     Indexing {
         progress: IndexProgress,
@@ -74,6 +75,9 @@ pub enum SearchError {
 /// How much of the catalog an incomplete index covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IndexProgress {
+    /// The descriptions of which at least the title is covered.
+    pub title_count: u64,
+    /// The descriptions of which all text is covered.
     pub indexed_count: u64,
     pub total_count: u64,
 }
@@ -98,6 +102,8 @@ pub(crate) struct Search {
 struct SearchState {
     /// `None` until the updater has opened the index.
     view: Option<View>,
+    /// During the first build, the view of a temporary index of titles.
+    title_view: Option<View>,
     has_updater: bool,
     is_update_due: bool,
     usage_recorded_at: Option<Instant>,
@@ -214,13 +220,24 @@ fn find_keys(
     if let Some(error) = &state.error {
         return Err(error.clone());
     }
-    let empty_view = View::default();
-    let view = state.view.as_ref().unwrap_or(&empty_view);
+    let count_indexed = |view: &Option<View>| {
+        (view.as_ref()).map_or(0, |view| {
+            view.estimate_indexed_count(last_position, total_count)
+        })
+    };
+    let indexed_count = count_indexed(&state.view);
     let progress = IndexProgress {
-        indexed_count: view.estimate_indexed_count(last_position, total_count),
+        title_count: count_indexed(&state.title_view).max(indexed_count),
+        indexed_count,
         total_count,
     };
-    Ok((view.find_keys(terms, limit)?, Some(progress)))
+    let mut keys = Vec::new();
+    for view in state.title_view.iter().chain(&state.view) {
+        let mut view_keys = view.find_keys(terms, limit)?;
+        view_keys.retain(|key| !keys.contains(key));
+        keys.extend(view_keys);
+    }
+    Ok((keys, Some(progress)))
 }
 
 fn record_usage(shared: &Shared, state: &mut SearchState) {

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tantivy::TantivyError;
+
 use super::SearchError;
+use super::analyzer::TIER_COUNT;
 use super::disk::DiskIndex;
 use super::view::{MAX_RECENT_COUNT, View};
 use crate::disk_limit::check_search_space;
@@ -25,10 +28,12 @@ const MIN_COMMIT_LENGTH: u64 = 8 * PAGE_LENGTH as u64;
 const MAX_COMMIT_LENGTH: u64 = 256 * PAGE_LENGTH as u64;
 /// Limit on the indexing threads of a long update, by their memory. One more thread merges.
 const MAX_BULK_THREAD_COUNT: usize = 3;
-/// The nice value of a long update: gossip and catch-up get three quarters of a contested core.
+/// Added to the nice value in a long update, which leaves gossip three quarters of a shared core.
 #[cfg(target_os = "linux")]
-const BULK_NICE_VALUE: i32 = 5;
+const BULK_NICE_INCREMENT: i32 = 5;
 const INDEX_DIRECTORY_NAME: &str = "search";
+/// Inside that directory during the first build.
+const TITLE_INDEX_DIRECTORY_NAME: &str = "titles";
 
 struct Updater<'a> {
     shared: &'a Arc<Shared>,
@@ -59,7 +64,7 @@ pub(super) fn run_updater(shared: &Arc<Shared>, mut delay: Duration) {
         );
         state.is_update_due = false;
         drop(state);
-        if updater.is_closing() {
+        if is_closing(shared) {
             return;
         }
         let error = updater.update_view().err();
@@ -77,12 +82,8 @@ pub(super) fn run_updater(shared: &Arc<Shared>, mut delay: Duration) {
 }
 
 impl Updater<'_> {
-    fn is_closing(&self) -> bool {
-        self.shared.state.lock().is_closing
-    }
-
     fn get_last_position(&self) -> u64 {
-        self.shared.state.lock().durable_winner_position
+        get_last_position(self.shared)
     }
 
     fn update_view(&mut self) -> Result<(), SearchError> {
@@ -91,7 +92,7 @@ impl Updater<'_> {
             if self.path.exists() {
                 self.open_disk_index()?;
             }
-            self.publish_view()?;
+            publish_view(self.shared, self.disk.as_ref())?;
         }
         let last_position = self.get_last_position();
         if let Some(view) = &mut search.state.lock().view
@@ -105,90 +106,138 @@ impl Updater<'_> {
     }
 
     fn open_disk_index(&mut self) -> Result<&mut DiskIndex, SearchError> {
-        let last_position = self.get_last_position();
-        let disk = match self
-            .disk
-            .take()
-            .map_or_else(|| DiskIndex::open(&self.path, last_position), Ok)
-        {
-            Ok(disk) => disk,
-            Err(error) => {
-                tracing::warn!(%error, "building the search index again");
-                fs::remove_dir_all(&self.path).map_err(tantivy::TantivyError::from)?;
-                DiskIndex::open(&self.path, last_position)?
-            }
+        let disk = match self.disk.take() {
+            Some(disk) => disk,
+            None => open_or_replace(self.shared, &self.path, TIER_COUNT)?,
         };
         Ok(self.disk.insert(disk))
     }
 
     fn update_disk_index(&mut self) -> Result<(), SearchError> {
-        let shared = self.shared;
+        let (shared, title_path) = (self.shared, self.path.join(TITLE_INDEX_DIRECTORY_NAME));
         if !self.path.exists() {
             check_search_space(shared)?;
         }
-        let position = self.open_disk_index()?.progress.position;
-        let changes = (shared.database).list_changes(position, MAX_RECENT_COUNT + 1)?;
-        if changes.len() <= MAX_RECENT_COUNT {
-            return self.index_changes(1);
-        }
-        let core_count = thread::available_parallelism().map_or(1, usize::from);
-        // A thread cannot raise its priority again, so a long update has its own.
-        thread::scope(|scope| {
-            let thread = thread::Builder::new().spawn_scoped(scope, || {
-                lower_thread_priority();
-                self.index_changes(core_count.min(MAX_BULK_THREAD_COUNT))
-            });
-            let result = thread.map_err(tantivy::TantivyError::from)?.join();
-            result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
-    }
-
-    fn index_changes(&mut self, thread_count: usize) -> Result<(), SearchError> {
-        let (shared, last_position) = (self.shared, self.get_last_position());
         let disk = self.open_disk_index()?;
-        let mut position = disk.progress.position;
-        let mut writer = disk.create_writer(shared, thread_count)?;
-        let (mut committed_count, mut queued_count) = (0u64, 0);
-        while position < last_position {
-            if self.is_closing() {
-                return Ok(());
-            }
-            let mut changes = shared.database.list_changes(position, PAGE_LENGTH)?;
-            changes.retain(|change| change.position <= last_position);
-            writer.delete_replaced(&changes)?;
-            let keys = Vec::from_iter(changes.iter().map(|change| change.winner.key));
-            shared.database.prefetch_winners(&keys);
-            keys.iter().try_for_each(|key| writer.add_winner(*key))?;
-            position = changes
-                .last()
-                .map_or(last_position, |change| change.position);
-            queued_count += keys.len() as u64;
-            let commit_length = committed_count.clamp(MIN_COMMIT_LENGTH, MAX_COMMIT_LENGTH);
-            if queued_count - committed_count >= commit_length || position == last_position {
-                self.open_disk_index()?.progress = writer.commit_winners(position)?;
-                committed_count = queued_count;
-                self.publish_view()?;
-            }
+        let changes =
+            (shared.database).list_changes(disk.progress.position, MAX_RECENT_COUNT + 1)?;
+        let publish = |disk: &DiskIndex| publish_view(shared, Some(disk));
+        if changes.len() <= MAX_RECENT_COUNT {
+            index_changes(shared, disk, 1, publish)?;
+        } else {
+            let core_count = thread::available_parallelism().map_or(1, usize::from);
+            let thread_count = core_count.min(MAX_BULK_THREAD_COUNT);
+            run_at_low_priority(|| {
+                if disk.is_in_first_build() {
+                    index_titles(shared, &title_path, thread_count)?;
+                }
+                index_changes(shared, disk, thread_count, publish)
+            })?;
         }
-        writer.finish_merges()?;
-        // The new view releases the files that were merged.
-        self.publish_view()
-    }
-
-    fn publish_view(&self) -> Result<(), SearchError> {
-        let mut view = match self.disk.as_ref().filter(|disk| disk.progress.position > 0) {
-            Some(disk) => View::from_searcher(disk.create_searcher()?, disk.progress.position),
-            None => View::default(),
-        };
-        view.catch_up(&self.shared.database, self.get_last_position())?;
-        self.shared.search.state.lock().view = Some(view);
-        self.shared.search.view_updated.notify_all();
+        if !disk.is_in_first_build() && title_path.exists() {
+            shared.search.state.lock().title_view = None;
+            fs::remove_dir_all(title_path).map_err(TantivyError::from)?;
+        }
         Ok(())
     }
+}
+
+fn is_closing(shared: &Shared) -> bool {
+    shared.state.lock().is_closing
+}
+
+fn get_last_position(shared: &Shared) -> u64 {
+    shared.state.lock().durable_winner_position
+}
+
+fn open_or_replace(shared: &Shared, path: &Path, tier_count: usize) -> tantivy::Result<DiskIndex> {
+    let open = || DiskIndex::open(path, tier_count, get_last_position(shared));
+    open().or_else(|error| {
+        tracing::warn!(%error, "building the search index again");
+        fs::remove_dir_all(path)?;
+        open()
+    })
+}
+
+/// Builds a temporary index of the titles alone, which takes a fraction of the time of all text.
+fn index_titles(shared: &Arc<Shared>, path: &Path, thread_count: usize) -> Result<(), SearchError> {
+    index_changes(
+        shared,
+        &mut open_or_replace(shared, path, 1)?,
+        thread_count,
+        |disk| {
+            let view = View::from_searcher(disk.create_searcher()?, disk.progress.position);
+            shared.search.state.lock().title_view = Some(view);
+            Ok(())
+        },
+    )
+}
+
+/// Adds the winners that `disk` lacks, and calls `publish` after each change of its files.
+fn index_changes(
+    shared: &Arc<Shared>,
+    disk: &mut DiskIndex,
+    thread_count: usize,
+    publish: impl Fn(&DiskIndex) -> Result<(), SearchError>,
+) -> Result<(), SearchError> {
+    let (mut position, last_position) = (disk.progress.position, get_last_position(shared));
+    let mut writer = disk.create_writer(shared, thread_count)?;
+    let (mut committed_count, mut queued_count) = (0u64, 0);
+    while position < last_position {
+        if is_closing(shared) {
+            return Ok(());
+        }
+        let mut changes = shared.database.list_changes(position, PAGE_LENGTH)?;
+        changes.retain(|change| change.position <= last_position);
+        writer.delete_replaced(&changes)?;
+        let keys = Vec::from_iter(changes.iter().map(|change| change.winner.key));
+        shared.database.prefetch_winners(&keys);
+        keys.iter().try_for_each(|key| writer.add_winner(*key))?;
+        position = changes
+            .last()
+            .map_or(last_position, |change| change.position);
+        queued_count += keys.len() as u64;
+        let commit_length = committed_count.clamp(MIN_COMMIT_LENGTH, MAX_COMMIT_LENGTH);
+        if queued_count - committed_count >= commit_length || position == last_position {
+            disk.progress = writer.commit_winners(position)?;
+            committed_count = queued_count;
+            publish(disk)?;
+        }
+    }
+    writer.finish_merges()?;
+    // The new view releases the files that were merged.
+    publish(disk)
+}
+
+fn publish_view(shared: &Shared, disk: Option<&DiskIndex>) -> Result<(), SearchError> {
+    let mut view = match disk.filter(|disk| disk.progress.position > 0) {
+        Some(disk) => View::from_searcher(disk.create_searcher()?, disk.progress.position),
+        None => View::default(),
+    };
+    view.catch_up(&shared.database, get_last_position(shared))?;
+    shared.search.state.lock().view = Some(view);
+    shared.search.view_updated.notify_all();
+    Ok(())
+}
+
+/// A thread cannot raise its priority again, so `work` gets its own.
+fn run_at_low_priority(
+    work: impl FnOnce() -> Result<(), SearchError> + Send,
+) -> Result<(), SearchError> {
+    thread::scope(|scope| {
+        let thread = thread::Builder::new().spawn_scoped(scope, || {
+            lower_thread_priority();
+            work()
+        });
+        let result = thread.map_err(TantivyError::from)?.join();
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
 }
 
 /// On Linux the nice value belongs to the calling thread, and the threads that it starts inherit it.
 fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::setpriority_process(None, BULK_NICE_VALUE);
+    if let Ok(nice_value) = rustix::process::getpriority_process(None) {
+        let _ = rustix::process::setpriority_process(None, nice_value + BULK_NICE_INCREMENT);
+    }
 }

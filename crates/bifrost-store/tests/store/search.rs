@@ -193,28 +193,34 @@ fn large_catalog_is_indexed_on_the_first_search_and_stays_current() {
 }
 
 #[test]
-fn incomplete_index_gives_labelled_partial_results() {
+fn first_build_reports_progress_and_only_true_matches() {
     let directory = tempfile::tempdir().unwrap();
-    let mut opened = create_large_store(directory.path());
-    assert_eq!(search_titles(&opened, "shelf7").len(), 90);
-    // The index cannot be updated while this test holds its lock.
-    let writer_lock =
-        std::fs::File::open(directory.path().join("search/.tantivy-writer.lock")).unwrap();
-    writer_lock.lock().unwrap();
-    let new_numbers = LARGE_VIDEO_COUNT..2 * LARGE_VIDEO_COUNT;
-    let new_videos = new_numbers.map(|number| (number, make_body("Sequel", "", "")));
-    write_bodies(&mut opened, new_videos);
-    let result = opened.reader.search("shelf7", 0, 100, Duration::ZERO);
-    let Err(SearchError::Indexing {
-        progress,
-        partial_winners,
-    }) = result
-    else {
-        panic!("{result:?}");
-    };
-    assert_eq!(partial_winners.len(), 90);
-    assert_eq!(progress.total_count, u64::from(2 * LARGE_VIDEO_COUNT));
-    assert!((1..progress.total_count).contains(&progress.indexed_count));
+    let opened = create_large_store(directory.path());
+    let mut reports = Vec::new();
+    wait_until("the index is complete", || {
+        let (progress, winners) = match opened.reader.search("film 77", 0, 5, Duration::ZERO) {
+            Err(SearchError::Indexing {
+                progress,
+                partial_winners,
+            }) => (Some(progress), partial_winners),
+            result => (None, result.unwrap().winners),
+        };
+        // Video 77 is in the first commit of either index.
+        let is_covered = progress.is_none_or(|progress| progress.title_count > 0);
+        let titles = Vec::from_iter(winners.iter().map(|winner| winner.edit.body.title.as_str()));
+        assert_eq!(
+            titles,
+            Vec::from_iter(is_covered.then_some("Film 77")),
+            "{progress:?}"
+        );
+        reports.extend(progress);
+        progress.is_none()
+    });
+    assert_eq!(reports[0].total_count, u64::from(LARGE_VIDEO_COUNT));
+    assert!(reports.is_sorted_by_key(|progress| progress.title_count));
+    wait_until("the title index is deleted", || {
+        !directory.path().join("search/titles").exists()
+    });
 }
 
 #[test]
@@ -256,7 +262,9 @@ fn index_resumes_after_a_restart_and_is_rebuilt_if_corrupt() {
     // The updater holds a file lock until it has finished.
     let writer_lock =
         std::fs::File::open(directory.path().join("search/.tantivy-writer.lock")).unwrap();
-    wait_until("the updater has stopped", || writer_lock.try_lock().is_ok());
+    wait_until("the updater has stopped", || {
+        writer_lock.try_lock().is_ok() && !directory.path().join("search/titles").exists()
+    });
 
     for corrupt_extension in ["none", "idx", "term", "json"] {
         let copy = copy_store(directory.path());

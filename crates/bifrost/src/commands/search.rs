@@ -17,7 +17,7 @@ use crate::video_argument::parse_video_argument;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Limit on the partial results under the progress bar, so that they fit a small terminal.
 const MAX_PARTIAL_RESULT_COUNT: usize = 10;
-const PROGRESS_TEMPLATE: &str = "Indexing {wide_bar} {human_pos}/{human_len}, {eta} left\n{msg}";
+const PROGRESS_TEMPLATE: &str = "Indexing {prefix} {wide_bar} {human_pos}/{human_len}\n{msg}";
 
 /// Find descriptions that contain all the given words, best first
 ///
@@ -81,7 +81,12 @@ fn get_when_indexed(client: &Client, path: &str, is_json: bool) -> anyhow::Resul
                     );
                 }
                 progress_bar.set_length(document["total_count"].as_u64().unwrap_or(0));
-                progress_bar.set_position(document["indexed_count"].as_u64().unwrap_or(0));
+                let (phase, count) = match document["indexed_count"].as_u64() {
+                    Some(0) => ("titles", document["title_count"].as_u64()),
+                    count => ("all text", count),
+                };
+                progress_bar.set_prefix(phase);
+                progress_bar.set_position(count.unwrap_or(0));
                 let results = list_items(&document["partial_results"]).iter();
                 let lines =
                     String::from_iter(results.take(MAX_PARTIAL_RESULT_COUNT).map(format_result));
