@@ -30,7 +30,9 @@ pub enum NodeError {
         path: PathBuf,
         cause: io::Error,
     },
-    #[error("cannot listen on UDP address {address}: {cause}")]
+    #[error(
+        "cannot listen on UDP address {address}: {cause}; choose another with --listen IP:PORT"
+    )]
     Listen {
         address: SocketAddr,
         cause: io::Error,

@@ -66,7 +66,9 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum LogFormat {
+    #[serde(alias = "Text", alias = "TEXT")]
     Text,
+    #[serde(alias = "Json", alias = "JSON")]
     Json,
 }
 

@@ -101,6 +101,11 @@ impl RowSigner {
             {
                 return Err(ImportOutcome::Unchanged);
             }
+            // A column that a spreadsheet lost must not erase every title.
+            if body.title.is_empty() && !current.title.is_empty() {
+                let message = format!("title is empty, which would erase that of {}", row.video);
+                return Err(ImportOutcome::Failed(message));
+            }
             if winner.is_protected() {
                 return Err(ImportOutcome::Failed(format!(
                     "the description of {} is protected by a moderator's fix",

@@ -213,8 +213,8 @@ pub fn report_edit_status(context: &Context, status: &Value) -> anyhow::Result<(
     context.print(status, format_edit_status)?;
     if status["state"] != "saved" {
         return Err(Failure::Queued.with_message(
-            "the edit is not saved yet; the peer keeps asking for acknowledgements, so do not \
-                 submit it again",
+            "the edit is on this peer's disk, but not saved until 3 other peers are online and \
+             acknowledge it; the peer keeps asking, so do not submit it again",
         ));
     }
     Ok(())

@@ -1,5 +1,8 @@
 //! Founding a community, joining one, and inviting others.
 
+use std::io::Write;
+use std::net::{IpAddr, SocketAddr};
+
 use bifrost_node::Membership;
 use bifrost_record::Ticket;
 use serde_json::json;
@@ -60,7 +63,23 @@ impl Invite {
         let invite = context
             .connect()?
             .send_json("POST", "/v1/invites", &request)?;
+        let addresses: Vec<SocketAddr> = serde_json::from_value(invite["addresses"].clone())?;
+        if !context.is_json && addresses.iter().all(|address| is_local(address.ip())) {
+            let _ = writeln!(
+                std::io::stderr(),
+                "note: the ticket works only on this machine or its local network, because it lists \
+                 no public address: {addresses:?}. For others, forward the UDP port and run with \
+                 --advertise IP:PORT."
+            );
+        }
         context.print(&invite, |invite| format_value(&invite["ticket"]))
+    }
+}
+
+fn is_local(ip: IpAddr) -> bool {
+    match ip {
+        IpAddr::V4(ip) => ip.is_loopback() || ip.is_private() || ip.is_link_local(),
+        IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local(),
     }
 }
 
@@ -78,7 +97,14 @@ fn print_membership(context: &Context, membership: &Membership) -> anyhow::Resul
             ("Peer id", "peer_id"),
             ("Data directory", "data_directory"),
         ];
+        let reminder = match context.data_directory {
+            Some(_) => {
+                "\nEvery command for this peer needs the same --data-dir or $BIFROST_DATA_DIR."
+            }
+            None => "",
+        };
         format_fields(document, &fields)
             + "\nStart the peer with `bifrost run`. Save its key with `bifrost key backup FILE`."
+            + reminder
     })
 }

@@ -19,6 +19,17 @@ fn list_counts(report: &Value) -> Value {
 }
 
 #[test]
+fn ticket_without_a_public_address_comes_with_a_note() {
+    let output = TestPeer::start_founder().run_command(&["invite"]);
+    let ticket = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        ticket.trim().parse::<bifrost_record::Ticket>().is_ok(),
+        "{ticket}"
+    );
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--advertise"));
+}
+
+#[test]
 fn edit_fix_delete_and_history_work_together() {
     let peer = TestPeer::start_founder();
     let magnet = format!("magnet:?xt=urn:btih:{VIDEO_ID}&dn=name");
@@ -167,6 +178,16 @@ fn import_reports_bad_lines_and_takes_the_others() {
         }
     }
     assert_eq!(peer.run_json(&["status"])["video_count"], 1997);
+    fs::write(
+        peer.get_path("blank.csv"),
+        format!("video_id,title\n{:040x},", 1),
+    )
+    .unwrap();
+    peer.assert_command_fails(&["import", "blank.csv"], 2, "1 of the rows");
+    assert_eq!(
+        peer.run_json(&["show", &format!("{:040x}", 1)])["title"],
+        "video 1"
+    );
 }
 
 #[test]
