@@ -1,7 +1,7 @@
 //! Measures catch-up on real processes: after an absence, and from an empty disk.
 //!
-//! Several peers hold the catalog and receive the edits of the absence. One more then starts behind
-//! the testbed's link emulator while new edits arrive, and is timed until it is ready. Each run
+//! Several peers hold the catalog and receive the edits of the absence. Others then start behind
+//! the testbed's link emulator while new edits arrive, and are timed until they are ready. Each run
 //! prints one JSON line. `docs/catch-up.md` has the command and its results.
 
 mod catalog;
@@ -13,10 +13,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bifrost_record::VerifiedEdit;
+use bifrost_testbed::client::ApiClient;
 use bifrost_testbed::cluster::{Cluster, ClusterOptions, describe_peers, read_process_usage};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
 use bifrost_trace::{Description, Role, StopMode};
 use clap::Parser;
+use futures_util::future::try_join_all;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
 
@@ -46,12 +48,21 @@ struct Arguments {
     /// Peers that hold the current catalog; at least 2, which confirm each other after a start
     #[arg(long, default_value_t = 3)]
     sources: usize,
-    /// Cores of the returning peer
+    /// Peers that return at once. The report is of the slowest, with the median time
+    #[arg(long, default_value_t = 1)]
+    returning: usize,
+    /// Cap on the link of each source, in Mbit/s (0: none)
+    #[arg(long, default_value_t = 0)]
+    source_mbit_s: u64,
+    /// Cores that the returning peers share. The sources get the others, if there are any
     #[arg(long, default_value_t = 4)]
     cores: usize,
-    /// Evict the returning peer's files from the page cache before each run
+    /// Evict the files of the returning peers from the page cache before each run
     #[arg(long)]
     cold: bool,
+    /// The same for the sources
+    #[arg(long)]
+    cold_sources: bool,
     /// JSON Lines file of {"title", "tags", "synopsis"} that replaces the synthetic text
     #[arg(long)]
     corpus: Option<PathBuf>,
@@ -75,8 +86,11 @@ struct Scenario {
 struct Benchmark {
     arguments: Arguments,
     cluster: Cluster,
-    /// The peer that is measured. All lower numbers are sources.
-    subject: usize,
+    /// The peers that are measured. All lower numbers are sources.
+    subjects: Vec<usize>,
+    subject_cores: CpuSet,
+    source_cores: CpuSet,
+    all_cores: CpuSet,
     live_edit_count: u64,
 }
 
@@ -108,10 +122,25 @@ async fn main() -> Result<()> {
         setup_timeout: TIMEOUT,
         ..ClusterOptions::new(&arguments.binary)
     };
-    let specs = describe_peers(&[(Role::Moderator, 1), (Role::Member, arguments.sources)]);
+    let peer_count = arguments.sources + arguments.returning;
+    let specs = describe_peers(&[(Role::Moderator, 1), (Role::Member, peer_count - 1)]);
+    let all_cores = sched_getaffinity(None)?;
+    let (mut subject_cores, mut source_cores) = (CpuSet::new(), all_cores);
+    let available_cores = (0..CpuSet::MAX_CPU).filter(|core| all_cores.is_set(*core));
+    for core in available_cores.take(arguments.cores) {
+        subject_cores.set(core);
+        source_cores.unset(core);
+    }
     let mut benchmark = Benchmark {
         cluster: Cluster::launch(options, &specs, &[]).await?,
-        subject: arguments.sources,
+        subjects: (arguments.sources..peer_count).collect(),
+        subject_cores,
+        source_cores: if source_cores.count() > 0 {
+            source_cores
+        } else {
+            all_cores
+        },
+        all_cores,
         live_edit_count: 0,
         arguments,
     };
@@ -120,8 +149,8 @@ async fn main() -> Result<()> {
 
 impl Benchmark {
     async fn measure_absences(&mut self, workload: &Workload) -> Result<()> {
-        let all_peers: Vec<_> = (0..=self.subject).collect();
-        let sources = &all_peers[..self.subject];
+        let all_peers: Vec<_> = (0..self.arguments.sources + self.subjects.len()).collect();
+        let (sources, subjects) = all_peers.split_at(self.arguments.sources);
         self.cluster.stop_peers(&all_peers, StopMode::Term).await?;
         let membership = bifrost_node::load(&self.cluster.get_data_directory(0))?;
         let community = membership.ticket.charter.community_id();
@@ -141,17 +170,24 @@ impl Benchmark {
             let last_edits = authors.write_edits(missed_events, &mut stores)?;
             stores.close()?;
             if hours > 0 {
-                self.cluster.snapshot_disk(self.subject)?;
+                (subjects.iter()).try_for_each(|peer| self.cluster.snapshot_disk(*peer))?;
             }
-            for &peer in sources {
-                self.cluster.start_peer(peer).await?;
-            }
+            self.start_peers(sources, &self.source_cores, self.arguments.source_mbit_s)
+                .await?;
             self.cluster.wait_for_convergence(TIMEOUT).await?;
             for _ in 0..self.arguments.runs {
                 for &Scenario { mbit_s, .. } in group {
                     match hours {
-                        0 => self.cluster.stop_peer(self.subject, StopMode::Wipe).await?,
-                        _ => self.cluster.restore_disk(self.subject)?,
+                        0 => self.cluster.stop_peers(subjects, StopMode::Wipe).await?,
+                        _ => (subjects.iter())
+                            .try_for_each(|peer| self.cluster.restore_disk(*peer))?,
+                    }
+                    for &peer in &all_peers {
+                        let is_cold = match sources.contains(&peer) {
+                            true => self.arguments.cold_sources,
+                            false => self.arguments.cold,
+                        };
+                        flush_files(&self.cluster.get_data_directory(peer), is_cold)?;
                     }
                     let mut report = self.measure_catch_up(mbit_s, &last_edits).await?;
                     report["absence_hours"] = hours.into();
@@ -164,36 +200,31 @@ impl Benchmark {
         Ok(())
     }
 
-    /// Starts the subject, times it until it is ready, checks its catalog and stops it.
+    /// Starts the subjects, times them until they are ready, checks their catalogs and stops them.
     async fn measure_catch_up(
         &mut self,
         mbit_s: u64,
         last_edits: &[VerifiedEdit],
     ) -> Result<serde_json::Value> {
-        let (cluster, subject) = (&self.cluster, self.subject);
-        flush_files(&cluster.get_data_directory(subject), self.arguments.cold)?;
+        let cluster = &self.cluster;
         let emulator = cluster.get_emulator();
-        emulator.set_bandwidth(Some(subject), mbit_s * 1_000_000);
-        emulator.take_byte_counts(subject);
         let source_cpu_us = self.sum_source_cpu_us();
-
-        // A child inherits the affinity of the thread that starts it.
-        let all_cores = sched_getaffinity(None)?;
-        let mut cores = CpuSet::new();
-        let available = (0..CpuSet::MAX_CPU).filter(|core| all_cores.is_set(*core));
-        available
-            .take(self.arguments.cores)
-            .for_each(|core| cores.set(core));
-        sched_setaffinity(None, &cores)?;
         let started_at = Instant::now();
-        let client = cluster.start_peer(subject).await;
-        sched_setaffinity(None, &all_cores)?;
-        let (client, listening_after) = (client?, started_at.elapsed());
+        let clients = self
+            .start_peers(&self.subjects, &self.subject_cores, mbit_s)
+            .await?;
+        let listening_after = started_at.elapsed();
 
         let editor = cluster.get_client(0)?;
         let (mut next_edit_at, mut peak_private_bytes) = (started_at, 0);
-        let read_usage = || cluster.get_process_id(subject).and_then(read_process_usage);
-        while !client.get_status().await?.is_ready() {
+        let read_usage = |peer| {
+            let usage = cluster.get_process_id(peer).and_then(read_process_usage);
+            usage.unwrap_or_default()
+        };
+        let mut syncing_peers: BTreeMap<_, _> =
+            self.subjects.iter().copied().zip(&clients).collect();
+        let mut ready_peers = Vec::new();
+        while let Some((&subject, _)) = syncing_peers.first_key_value() {
             ensure!(
                 started_at.elapsed() < TIMEOUT,
                 "peer {subject} is not ready after {TIMEOUT:?}"
@@ -210,16 +241,20 @@ impl Benchmark {
                 editor
                     .put_video(&video, &description, Some(false), Duration::ZERO)
                     .await?;
-                let private_bytes = read_usage().unwrap_or_default().private_bytes;
+                let private_bytes = read_usage(subject).private_bytes;
                 peak_private_bytes = peak_private_bytes.max(private_bytes);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            for (peer, client) in syncing_peers.clone() {
+                if client.get_status().await?.is_ready() {
+                    ready_peers.push((peer, started_at.elapsed().as_secs_f64()));
+                    syncing_peers.remove(&peer);
+                }
+            }
         }
-        let seconds = started_at.elapsed().as_secs_f64();
-        let (bytes, usage) = (
-            emulator.take_byte_counts(subject),
-            read_usage().unwrap_or_default(),
-        );
+        let &(subject, seconds) = ready_peers.last().context("--returning is 0")?;
+        let client = cluster.get_client(subject)?;
+        let (bytes, usage) = (emulator.take_byte_counts(subject), read_usage(subject));
         let source_cpu_us = self.sum_source_cpu_us() - source_cpu_us;
         let counters: BTreeMap<_, _> = (client.get_counters().await?.into_iter())
             .filter(|(name, _)| name.contains("pull") || name.contains("sync_"))
@@ -227,18 +262,20 @@ impl Benchmark {
 
         let winners: BTreeMap<_, _> = last_edits.iter().map(|edit| (edit.key(), edit)).collect();
         for edit in winners.into_values().take(CHECKED_EDIT_COUNT) {
-            let shown = client.get_video(&edit.video().to_string()).await?;
-            let shown_id = shown.map(|winner| winner.id.edit_id);
-            ensure!(
-                shown_id == Some(edit.id().to_string()),
-                "{} is stale",
-                edit.video()
-            );
+            for client in &clients {
+                let shown = client.get_video(&edit.video().to_string()).await?;
+                let shown_id = shown.map(|winner| winner.id.edit_id);
+                ensure!(
+                    shown_id == Some(edit.id().to_string()),
+                    "{} is stale",
+                    edit.video()
+                );
+            }
         }
         cluster
             .wait_for_convergence(Duration::from_secs(60))
             .await?;
-        cluster.stop_peer(subject, StopMode::Term).await?;
+        cluster.stop_peers(&self.subjects, StopMode::Term).await?;
 
         let won_counts = counters.iter().filter(|(name, _)| name.contains("\"won\""));
         let won_count: f64 = won_counts.map(|(_, count)| count).sum();
@@ -246,6 +283,7 @@ impl Benchmark {
         Ok(json!({
             "mbit_s": mbit_s,
             "seconds": seconds,
+            "median_seconds": ready_peers[ready_peers.len() / 2].1,
             "seconds_until_listening": listening_after.as_secs_f64(),
             "transfer_seconds": transfer_seconds,
             "fetched_count": won_count,
@@ -261,6 +299,25 @@ impl Benchmark {
         }))
     }
 
+    /// Starts `peers` at once on `cores`, each with a link of `mbit_s`.
+    async fn start_peers(
+        &self,
+        peers: &[usize],
+        cores: &CpuSet,
+        mbit_s: u64,
+    ) -> Result<Vec<ApiClient>> {
+        let emulator = self.cluster.get_emulator();
+        for &peer in peers {
+            emulator.set_bandwidth(Some(peer), mbit_s * 1_000_000);
+            emulator.take_byte_counts(peer);
+        }
+        // A child inherits the affinity of the thread that starts it.
+        sched_setaffinity(None, cores)?;
+        let clients = try_join_all(peers.iter().map(|peer| self.cluster.start_peer(*peer))).await;
+        sched_setaffinity(None, &self.all_cores)?;
+        clients
+    }
+
     fn list_directories(&self, peers: &[usize]) -> Vec<PathBuf> {
         peers
             .iter()
@@ -269,7 +326,8 @@ impl Benchmark {
     }
 
     fn sum_source_cpu_us(&self) -> u64 {
-        let process_ids = (0..self.subject).filter_map(|peer| self.cluster.get_process_id(peer));
+        let process_ids =
+            (0..self.arguments.sources).filter_map(|peer| self.cluster.get_process_id(peer));
         process_ids
             .filter_map(read_process_usage)
             .map(|usage| usage.cpu_us)
@@ -293,7 +351,10 @@ fn group_by_absence(scenarios: &[Scenario]) -> impl Iterator<Item = &[Scenario]>
 /// Writes the files under `directory` to disk, so that their copy does not delay the run's fsync.
 fn flush_files(directory: &Path, should_evict: bool) -> Result<()> {
     for entry in walkdir::WalkDir::new(directory) {
-        let file = File::open(entry?.path())?;
+        // A running peer may delete a file during the walk.
+        let Ok(Ok(file)) = entry.map(|entry| File::open(entry.path())) else {
+            continue;
+        };
         file.sync_all()?;
         if should_evict {
             rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
