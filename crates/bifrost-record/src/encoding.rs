@@ -7,7 +7,9 @@ use crate::RecordError;
 
 /// Returns the canonical encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("record types have no fallible serialization")
+    postcard::experimental::serialized_size(value)
+        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)))
+        .expect("record types have no fallible serialization")
 }
 
 /// Decodes `bytes`, and rejects trailing bytes and padded integers.

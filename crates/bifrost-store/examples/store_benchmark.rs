@@ -22,6 +22,8 @@ use serde_json::{Value, json};
 const COMMUNITY: CommunityId = CommunityId([1; 32]);
 const TIMEOUT: Duration = Duration::from_secs(600);
 const EDITS_PER_DAY: u64 = 432_000;
+/// Twice the number of the lowest keys that the store trains its dictionary on.
+const TRAINING_VIDEO_COUNT: u128 = 4000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -41,6 +43,9 @@ enum Command {
         /// JSON Lines of real descriptions. Without it, the text is synthetic.
         #[arg(long)]
         corpus: Option<PathBuf>,
+        /// Other text for the 4,000 lowest keys, on which the store trains its dictionary.
+        #[arg(long)]
+        training_corpus: Option<PathBuf>,
     },
     /// Commits edits one at a time, and reports latency and bytes written for each half day.
     Edit {
@@ -85,7 +90,10 @@ fn main() -> Result<()> {
     );
     let video_count = arguments.videos;
     match arguments.command {
-        Command::Ingest { corpus } => run_ingest(&mut opened, video_count, corpus)?,
+        Command::Ingest {
+            corpus,
+            training_corpus,
+        } => run_ingest(&mut opened, video_count, corpus, training_corpus)?,
         Command::Edit {
             count,
             uniform,
@@ -101,6 +109,13 @@ fn main() -> Result<()> {
                 }
             };
             for number in 0..warm_up_count {
+                if number % (EDITS_PER_DAY / 2) == 0 {
+                    let written_bytes = read_process_value("io", "write_bytes")?;
+                    println!(
+                        "{}",
+                        json!({"warm_up_count": number, "written_bytes": written_bytes})
+                    );
+                }
                 let edit = sign_successor(&opened, select_index(), number)?;
                 wait_for_capacity(&opened);
                 opened.store.write(Write::Winner {
@@ -126,13 +141,26 @@ fn main() -> Result<()> {
     Ok(opened.handle.close(TIMEOUT)?)
 }
 
-fn run_ingest(opened: &mut OpenedStore, video_count: usize, corpus: Option<PathBuf>) -> Result<()> {
-    let options = WorkloadOptions {
-        corpus,
-        ..WorkloadOptions::default()
+fn run_ingest(
+    opened: &mut OpenedStore,
+    video_count: usize,
+    corpus: Option<PathBuf>,
+    training_corpus: Option<PathBuf>,
+) -> Result<()> {
+    let generate_workload = |corpus| {
+        Workload::generate(&WorkloadOptions {
+            corpus,
+            ..WorkloadOptions::default()
+        })
     };
-    let workload = &Workload::generate(&options)?;
+    let training_workload = generate_workload(training_corpus.or(corpus.clone()))?;
+    let measured_workload = generate_workload(corpus)?;
+    let last_training_key = (u128::MAX / video_count as u128).saturating_mul(TRAINING_VIDEO_COUNT);
     let sign_video = |index: usize| {
+        let workload = match get_video(index).compute_key().0 <= last_training_key {
+            true => &training_workload,
+            false => &measured_workload,
+        };
         let description = workload.generate_seed(index).description;
         let body = Body {
             title: description.title,

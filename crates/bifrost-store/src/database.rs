@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 
 use crate::StoredEdit;
+use crate::codec::BodyCodec;
 use crate::frame::{Frame, WinnerEntry, shorten_id};
 use crate::index::{ChangeEntry, HistoryEntry, Index, Key, get_key_suffix};
 use crate::log::{Location, Log};
@@ -29,6 +30,7 @@ const METADATA_PREFIX_BYTES: usize = 2;
 pub(crate) struct Database {
     pub community: CommunityId,
     pub log: Log,
+    pub codec: BodyCodec,
     index: RwLock<Arc<Index>>,
     pub corrupt_winners: Mutex<BTreeSet<VideoKey>>,
 }
@@ -38,6 +40,7 @@ impl Database {
         Self {
             community,
             log,
+            codec: BodyCodec::default(),
             index: RwLock::new(Arc::new(index)),
             corrupt_winners: Mutex::default(),
         }
@@ -270,7 +273,7 @@ impl Database {
             Some(_) => return Err(report_wrong_frame()),
         };
         Ok(Some(StoredEdit {
-            edit: edit.unpack(&self.community)?,
+            edit: edit.unpack(&self.community, &self.codec)?,
             position,
             stored_at_ms,
         }))

@@ -1,4 +1,4 @@
-//! The store's directory: its lock, its `format` file, and atomic replacement of small files.
+//! The store's directory: its lock, its `format` and `dictionary` files, and atomic file replacement.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -11,9 +11,13 @@ use bifrost_record::{CommunityId, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenError, STORE_FORMAT_VERSION, log};
+use crate::log::{self, Log};
+use crate::{OpenError, STORE_FORMAT_VERSION};
 
 const FORMAT_FILE_NAME: &str = "format";
+const DICTIONARY_FILE_NAME: &str = "dictionary";
+/// The format without a `dictionary` file. Such a store is upgraded when it trains one.
+const VERSION_WITHOUT_DICTIONARY: u32 = 2;
 /// The only file of format version 1, which had no `format` file.
 const VERSION_1_FILE_NAME: &str = "store.sqlite";
 
@@ -60,20 +64,14 @@ pub(crate) fn load_format(directory: &Path, community: CommunityId) -> Result<Fo
         }
         Err(_) => Vec::new(),
     };
-    let (first_copy, second_copy) = bytes.split_at(bytes.len() / 2);
-    let version = decode_checksummed(first_copy).or_else(|| decode_checksummed(second_copy));
-    if let Some(found) = version.filter(|version| *version != STORE_FORMAT_VERSION) {
+    let supported_versions = VERSION_WITHOUT_DICTIONARY..=STORE_FORMAT_VERSION;
+    if let Some(found) =
+        decode_copies(&bytes).filter(|version| !supported_versions.contains(version))
+    {
         return Err(refuse_version(found));
     }
-    let format: Format = decode_checksummed(first_copy)
-        .or_else(|| decode_checksummed(second_copy))
-        .ok_or_else(|| {
-            StoreError::Corrupt(format!(
-                "{} is missing or invalid; move {} away to download the catalog again",
-                directory.join(FORMAT_FILE_NAME).display(),
-                directory.display()
-            ))
-        })?;
+    let format: Format =
+        decode_copies(&bytes).ok_or_else(|| report_lost_file(directory, FORMAT_FILE_NAME))?;
     if format.community != community {
         return Err(OpenError::OtherCommunity {
             found: format.community,
@@ -91,10 +89,60 @@ fn create_format(directory: &Path, community: CommunityId) -> io::Result<Format>
     };
     // A new directory survives a power loss only once its parent is synchronized.
     sync_directory(&directory.join(".."))?;
-    // The log is unreadable without this file, so it holds two copies.
-    let bytes = encode_checksummed(&format).repeat(2);
-    replace_file(directory, FORMAT_FILE_NAME, &bytes)?;
+    write_copies(directory, DICTIONARY_FILE_NAME, &Vec::<u8>::new())?;
+    write_copies(directory, FORMAT_FILE_NAME, &format)?;
     Ok(format)
+}
+
+/// Returns the compression dictionary, which is empty until the store has trained one.
+pub(crate) fn load_dictionary(directory: &Path, format: Format) -> Result<Vec<u8>, OpenError> {
+    if format.version == VERSION_WITHOUT_DICTIONARY {
+        return Ok(Vec::new());
+    }
+    let bytes = match fs::read(directory.join(DICTIONARY_FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        result => result.map_err(|source| OpenError::from_io(directory, source))?,
+    };
+    Ok(decode_copies(&bytes).ok_or_else(|| report_lost_file(directory, DICTIONARY_FILE_NAME))?)
+}
+
+/// Makes `dictionary` durable, and then raises the store's format version if it is older.
+pub(crate) fn write_dictionary(
+    log: &Log,
+    community: CommunityId,
+    dictionary: &[u8],
+) -> io::Result<()> {
+    write_copies(&log.directory, DICTIONARY_FILE_NAME, &dictionary)?;
+    // Replacing the format file changes the disk marker, so a current one is left as it is.
+    let version = decode_copies(&fs::read(log.directory.join(FORMAT_FILE_NAME))?);
+    if version == Some(STORE_FORMAT_VERSION) {
+        return Ok(());
+    }
+    let format = Format {
+        version: STORE_FORMAT_VERSION,
+        community,
+        checksum_seed: log.checksum_seed,
+    };
+    write_copies(&log.directory, FORMAT_FILE_NAME, &format)
+}
+
+/// Replaces the file `name` with two copies of `value`, without which the log is unreadable.
+fn write_copies(directory: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+    replace_file(directory, name, &encode_checksummed(value).repeat(2))
+}
+
+/// Decodes a prefix of the first intact copy that [`write_copies`] wrote.
+fn decode_copies<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (first_copy, second_copy) = bytes.split_at(bytes.len() / 2);
+    decode_checksummed(first_copy).or_else(|| decode_checksummed(second_copy))
+}
+
+fn report_lost_file(directory: &Path, name: &str) -> StoreError {
+    StoreError::Corrupt(format!(
+        "{} is missing or invalid; move {} away to download the catalog again",
+        directory.join(name).display(),
+        directory.display()
+    ))
 }
 
 /// Returns the encoding of `value`, followed by its checksum.

@@ -12,7 +12,7 @@ use bifrost_record::CommunityId;
 pub enum OpenError {
     #[error("the store in {0} is in use by another process")]
     Locked(PathBuf),
-    #[error("the store has format version {found}; this release reads version {supported}")]
+    #[error("the store has format version {found}; this release reads versions 2 to {supported}")]
     UnsupportedVersion { found: u32, supported: u32 },
     #[error("the store belongs to community {found}, not to {expected}")]
     OtherCommunity {

@@ -2,27 +2,17 @@
 //!
 //! A frame names the index entry that it replaces, so replaying it reads nothing.
 
-use std::cell::RefCell;
-
 use bifrost_protocol::store::{StoreError, Write};
 use bifrost_record::{
-    AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, MAX_ENCODED_BODY_BYTES,
-    RecordId, Signed, VerifiedEdit, Version, VideoKey, encode,
+    AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, RecordId, Signed, VerifiedEdit,
+    Version, VideoKey, encode,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::{CCtx, DCtx, compress_bound};
 
+use crate::codec::BodyCodec;
 use crate::error::convert_decode_error;
 use crate::log::Location;
-
-/// The zstd level of stored bodies; see journal/storage-engine.md.
-const COMPRESSION_LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
-    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
-}
 
 /// The first half of an edit id.
 pub(crate) type ShortId = [u8; 16];
@@ -98,22 +88,22 @@ pub(crate) struct ShortVersion {
 
 impl Frame {
     /// Returns the frame that records `write`, with `previous` still unresolved.
-    pub fn from_write(write: &Write, position: u64) -> Option<Self> {
+    pub fn from_write(write: &Write, position: u64, codec: &BodyCodec) -> Option<Self> {
         Some(match write {
             Write::Winner { edit, unix_ms } => Self::Winner {
-                edit: PackedEdit::pack(edit),
+                edit: PackedEdit::pack(edit, codec),
                 position,
                 stored_at_ms: *unix_ms,
                 previous: None,
             },
             Write::History { edit, unix_ms } => Self::History {
-                edit: PackedEdit::pack(edit),
+                edit: PackedEdit::pack(edit, codec),
                 position,
                 stored_at_ms: *unix_ms,
                 epoch: None,
             },
             Write::Retain { edit } => Self::Retained {
-                edit: PackedEdit::pack(edit),
+                edit: PackedEdit::pack(edit, codec),
                 previous: None,
             },
             Write::Metadata { table, key, value } => {
@@ -139,27 +129,23 @@ impl Frame {
 }
 
 impl PackedEdit {
-    fn pack(edit: &Edit) -> Self {
-        let encoded = encode(&edit.body);
-        let mut body = Vec::with_capacity(compress_bound(encoded.len()));
-        COMPRESSOR
-            .with_borrow_mut(|context| context.compress(&mut body, &encoded, COMPRESSION_LEVEL))
-            .expect("compression into a buffer of compress_bound bytes succeeds");
+    fn pack(edit: &Edit, codec: &BodyCodec) -> Self {
         Self {
             header: edit.header.clone(),
             anchor: edit.anchor.clone().map(Box::new),
             endorsement: edit.endorsement.clone().map(Box::new),
             is_deleted: edit.body.deleted,
-            body: body.into(),
+            body: codec.compress_body(&encode(&edit.body)).into(),
         }
     }
 
     /// Decompresses the body, and checks it against the hash in the header.
-    pub fn unpack(self, community: &CommunityId) -> Result<VerifiedEdit, StoreError> {
-        let mut encoded = Vec::with_capacity(MAX_ENCODED_BODY_BYTES);
-        DECOMPRESSOR
-            .with_borrow_mut(|context| context.decompress(&mut encoded, &self.body))
-            .map_err(|code| convert_decode_error(zstd::zstd_safe::get_error_name(code)))?;
+    pub fn unpack(
+        self,
+        community: &CommunityId,
+        codec: &BodyCodec,
+    ) -> Result<VerifiedEdit, StoreError> {
+        let encoded = codec.decompress_body(&self.body)?;
         let edit = Edit {
             header: self.header,
             body: postcard::from_bytes(&encoded).map_err(convert_decode_error)?,

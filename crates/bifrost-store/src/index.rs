@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bifrost_protocol::store::StoreError;
 use bifrost_record::VideoKey;
-use lsm_tree::compaction::Leveled;
+use lsm_tree::compaction::PullDown;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter,
@@ -31,10 +31,12 @@ const DIRECTORY_PREFIX: &str = "index-";
 const CACHE_BYTES: u64 = 2 << 20;
 /// Limit on open table files. The full catalog has about 40.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
-/// The size of a table file. The first level holds this times [`LEVEL_0_TABLE_COUNT`].
+/// The size of a table file in the last level.
 const TABLE_BYTES: u64 = 8 << 20;
 /// The number of flushed memtables that starts a compaction.
-const LEVEL_0_TABLE_COUNT: u8 = 6;
+const LEVEL_0_RUN_COUNT: usize = 7;
+/// All levels are merged once the last one is at most this many times the size of the others.
+const LAST_LEVEL_RATIO: u64 = 2;
 /// Reads see the newest value of each key, so compaction may drop all others.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -211,13 +213,31 @@ impl Index {
     }
 
     /// Runs one compaction, and returns whether there was any to run.
+    ///
+    /// Compaction is tiered: level 0 moves to an empty level, which is not rewritten until all
+    /// levels are merged into the last. That halves the writes of leveled compaction; see
+    /// journal/storage-engine.md.
     pub fn compact_tables(&self) -> Result<bool, StoreError> {
-        let strategy = Leveled::default()
-            .with_table_target_size(TABLE_BYTES)
-            .with_l0_threshold(LEVEL_0_TABLE_COUNT);
-        let version_id = self.tree.current_version().id();
-        self.write_tables(|| self.tree.compact(Arc::new(strategy), NEWEST))?;
-        Ok(self.tree.current_version().id() != version_id)
+        if self.tree.l0_run_count() < LEVEL_0_RUN_COUNT {
+            return Ok(false);
+        }
+        let version = self.tree.current_version();
+        let mut level_sizes: Vec<_> = version.iter_levels().map(|level| level.size()).collect();
+        // A version keeps its files on disk.
+        drop(version);
+        let last_level_bytes = level_sizes.pop().unwrap_or(0);
+        if level_sizes.iter().sum::<u64>() * LAST_LEVEL_RATIO >= last_level_bytes {
+            self.write_tables(|| self.tree.major_compact(TABLE_BYTES, NEWEST))?;
+        } else {
+            // Newer entries must stay above older ones.
+            let empty_level_count = level_sizes[1..]
+                .iter()
+                .take_while(|size| **size == 0)
+                .count();
+            let strategy = PullDown(0, empty_level_count.max(1) as u8);
+            self.write_tables(|| self.tree.compact(Arc::new(strategy), NEWEST))?;
+        }
+        Ok(true)
     }
 
     /// The library deletes incomplete tables only on opening, so retries would fill the disk.
@@ -274,4 +294,54 @@ fn verify_manifest(path: &Path) -> Result<(), StoreError> {
         }
     }
     Err(StoreError::Corrupt("invalid index manifest".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use bifrost_record::encode;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn newest_mutation_wins_through_every_level_and_after_reopening() {
+        const KEY_COUNT: u64 = 10_000;
+        let directory = tempfile::tempdir().unwrap();
+        let mut index = Index::create(directory.path(), 0).unwrap();
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let (mut expected, mut level_counts) = (BTreeMap::new(), BTreeSet::new());
+        for round in 0..150u64 {
+            for _ in 0..if round < 7 { KEY_COUNT / 4 } else { 50 } {
+                let position = rng.random_range(0..KEY_COUNT);
+                let value = rng.random_ratio(3, 4).then_some(round);
+                let encoded = value.map(|value| encode(&value).into());
+                index.apply_mutations(vec![(Key::Change(position).encode(), encoded)]);
+                expected.insert(position, value);
+            }
+            index.seal_memtable();
+            index.flush_memtables().unwrap();
+            if !index.compact_tables().unwrap() {
+                continue;
+            }
+            drop(index);
+            index = Index::open(directory.path(), 0).unwrap();
+            let version = index.tree.current_version();
+            level_counts.insert(
+                version
+                    .iter_levels()
+                    .filter(|level| !level.is_empty())
+                    .count(),
+            );
+            for (position, value) in &expected {
+                assert_eq!(index.get_entry(Key::Change(*position)), Ok(*value));
+            }
+            let entries = index.scan_entries::<u64>(Key::Change(0)..=Key::Change(KEY_COUNT));
+            let values = entries.map(|entry| entry.unwrap().1);
+            assert!(values.eq(expected.values().flatten().copied()));
+        }
+        assert_eq!(level_counts, BTreeSet::from_iter(1..=6));
+    }
 }

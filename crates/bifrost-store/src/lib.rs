@@ -10,6 +10,7 @@
 mod appender;
 mod catalog_reader;
 mod cleaner;
+mod codec;
 mod database;
 mod directory;
 mod disk_limit;
@@ -43,8 +44,8 @@ pub use search::{
 };
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
-/// The version of the disk format. A store of another version is refused, and left unchanged.
-pub const STORE_FORMAT_VERSION: u32 = 2;
+/// The version of the disk format. A store of a later version is refused, and left unchanged.
+pub const STORE_FORMAT_VERSION: u32 = 3;
 
 /// The budgets of a store.
 #[derive(Clone, Debug)]
@@ -57,6 +58,8 @@ pub struct StoreOptions {
     pub disk_limit_bytes: Option<u64>,
     /// The memory for writes that are not yet durable, above which new edits are refused.
     pub staged_budget_bytes: usize,
+    /// The number of videos at which the store trains its compression dictionary.
+    pub dictionary_video_count: u64,
 }
 
 impl Default for StoreOptions {
@@ -67,6 +70,8 @@ impl Default for StoreOptions {
             disk_limit_bytes: None,
             // About 0.2 s of a first download at 50,000 records a second.
             staged_budget_bytes: 24 << 20,
+            // Training takes 0.3 s and 12 MiB, which a smaller catalog does not repay.
+            dictionary_video_count: 50_000,
         }
     }
 }
@@ -93,7 +98,9 @@ pub fn open(
 ) -> Result<OpenedStore, OpenError> {
     let lock_file = directory::lock_directory(directory)?;
     let format = directory::load_format(directory, community)?;
+    let dictionary = directory::load_dictionary(directory, format)?;
     let shared = Arc::new(recovery::recover_store(directory, format, options)?);
+    shared.database.codec.set_dictionary(&dictionary);
     let handle = writer::start_threads(&shared, lock_file, Box::new(on_durable))
         .map_err(|source| OpenError::from_io(directory, source))?;
     search::resume_indexing(&shared);

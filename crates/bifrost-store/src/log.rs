@@ -80,7 +80,8 @@ pub(crate) fn encode_frame(
     let start = buffer.len();
     let address = buffer_address.advance(start as u64);
     buffer.extend([0; HEADER_BYTES]);
-    postcard::to_io(frame, &mut *buffer).expect("frames have no fallible serialization");
+    *buffer = postcard::to_extend(frame, std::mem::take(buffer))
+        .expect("frames have no fallible serialization");
     let bytes = &mut buffer[start..];
     let payload_length = u32::try_from(bytes.len() - HEADER_BYTES).expect("a frame is below 4 GiB");
     bytes[4..8].copy_from_slice(&payload_length.to_le_bytes());

@@ -7,6 +7,7 @@ use bifrost_protocol::store::StoreError;
 
 use crate::cleaner::{Cleaner, select_victim};
 use crate::disk_limit::DiskLimit;
+use crate::codec::train_dictionary;
 use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
 use crate::recovery::Recovery;
@@ -23,6 +24,8 @@ struct Maintenance<'scope, 'env> {
     compaction: Option<ScopedJoinHandle<'scope, ()>>,
     needs_compaction: bool,
     needs_checkpoint: bool,
+    /// False once training has been tried; the next start repeats a failed attempt.
+    needs_dictionary: bool,
     /// A checkpoint whose write failed.
     unwritten_checkpoint: Option<Checkpoint>,
 }
@@ -37,6 +40,7 @@ pub(crate) fn run_maintenance(shared: &Shared) {
             compaction: None,
             needs_compaction: false,
             needs_checkpoint: false,
+            needs_dictionary: !shared.database.codec.has_dictionary(),
             unwritten_checkpoint: None,
         };
         let mut has_failed = false;
@@ -81,9 +85,17 @@ impl Maintenance<'_, '_> {
         let engine = shared.engine.lock();
         self.needs_checkpoint |= engine.count_checkpoint_intervals(&index) > 0;
         let victim = select_victim(&engine, &shared.options);
+        let video_count = engine.totals.video_count;
         drop(engine);
         if self.needs_checkpoint || self.unwritten_checkpoint.is_some() {
             self.write_checkpoint()?;
+            return Ok(true);
+        }
+        if self.needs_dictionary && video_count >= shared.options.dictionary_video_count {
+            self.needs_dictionary = false;
+            if let Err(error) = train_dictionary(&shared.database) {
+                tracing::warn!(%error, "the store continues without a compression dictionary");
+            }
             return Ok(true);
         }
         let mut cleaner = match (self.cleaner.take(), victim) {

@@ -12,6 +12,7 @@ use bifrost_protocol::store::{
 use parking_lot::MutexGuard;
 
 use crate::FlushError;
+use crate::codec::BodyCodec;
 use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, shorten_id};
 use crate::index::Key;
@@ -179,7 +180,7 @@ fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
         let _ = shared.engine.lock().appender.prepare_append();
         let next = prepared
             .take()
-            .or_else(|| wait_for_writes(shared).map(prepare_commit));
+            .or_else(|| wait_for_writes(shared).map(|writes| prepare_commit(shared, writes)));
         let Some((writes, mut frames)) = next else {
             return;
         };
@@ -187,7 +188,7 @@ fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
         let next_writes = select_writes(shared, &shared.state.lock(), writes.len());
         let is_durable = thread::scope(|scope| {
             let preparation = (next_writes.len() >= MIN_WRITES_PER_THREAD).then(|| {
-                thread::Builder::new().spawn_scoped(scope, || prepare_commit(next_writes))
+                thread::Builder::new().spawn_scoped(scope, || prepare_commit(shared, next_writes))
             });
             let sequence = commit_until_durable(shared, &writes, &mut frames);
             if let Some(sequence) = sequence {
@@ -253,17 +254,20 @@ fn select_writes(shared: &Shared, state: &State, first_index: usize) -> Vec<Stag
         .collect()
 }
 
-fn prepare_commit(writes: Vec<StagedWrite>) -> (Vec<StagedWrite>, Vec<Option<Frame>>) {
-    let frames = build_frames(&writes);
+fn prepare_commit(
+    shared: &Shared,
+    writes: Vec<StagedWrite>,
+) -> (Vec<StagedWrite>, Vec<Option<Frame>>) {
+    let frames = build_frames(&shared.database.codec, &writes);
     (writes, frames)
 }
 
 /// Compresses `writes`, on several threads if there are many.
-fn build_frames(writes: &[StagedWrite]) -> Vec<Option<Frame>> {
+fn build_frames(codec: &BodyCodec, writes: &[StagedWrite]) -> Vec<Option<Frame>> {
     let build_chunk = |chunk: &[StagedWrite]| -> Vec<_> {
         (chunk
             .iter()
-            .map(|staged| Frame::from_write(&staged.write, staged.position)))
+            .map(|staged| Frame::from_write(&staged.write, staged.position, codec)))
         .collect()
     };
     let chunk_length =

@@ -2,6 +2,7 @@
 
 mod corruption;
 mod crash;
+mod dictionary;
 mod full_disk;
 mod history;
 mod model;

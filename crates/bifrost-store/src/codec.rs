@@ -1,0 +1,96 @@
+//! Compression of stored bodies, with a dictionary that each store trains once on its own catalog.
+
+use std::cell::RefCell;
+use std::sync::OnceLock;
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{MAX_ENCODED_BODY_BYTES, VideoKey, encode};
+use zstd::zstd_safe::{self, CCtx, CDict, DCtx, DDict};
+
+use crate::database::Database;
+use crate::directory::write_dictionary;
+use crate::error::{convert_decode_error, convert_io_error};
+
+/// Without a dictionary, higher levels gain nothing on bodies of 2 KB.
+const PLAIN_LEVEL: i32 = 1;
+/// The level and the size with the smallest output for their time; see journal/dictionary.md.
+const DICTIONARY_LEVEL: i32 = 3;
+const DICTIONARY_BYTES: usize = 64 << 10;
+/// The winners that training reads, and the limit on the bytes of each: about 3.5 MB in all.
+const SAMPLE_COUNT: usize = 2000;
+const MAX_SAMPLE_BYTES: usize = 4096;
+
+thread_local! {
+    static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
+    static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
+/// Compresses and decompresses encoded bodies. A zstd frame says whether it needs the dictionary.
+#[derive(Default)]
+pub(crate) struct BodyCodec {
+    dictionary: OnceLock<(CDict<'static>, DDict<'static>)>,
+}
+
+impl BodyCodec {
+    /// Uses `dictionary`, which must be durable, from now on. An empty one has no effect.
+    pub fn set_dictionary(&self, dictionary: &[u8]) {
+        if !dictionary.is_empty() {
+            self.dictionary.get_or_init(|| {
+                (
+                    CDict::create(dictionary, DICTIONARY_LEVEL),
+                    DDict::create(dictionary),
+                )
+            });
+        }
+    }
+
+    pub fn has_dictionary(&self) -> bool {
+        self.dictionary.get().is_some()
+    }
+
+    pub fn compress_body(&self, encoded: &[u8]) -> Vec<u8> {
+        let mut frame = Vec::with_capacity(zstd_safe::compress_bound(encoded.len()));
+        COMPRESSOR
+            .with_borrow_mut(|context| match self.dictionary.get() {
+                Some((dictionary, _)) => {
+                    context.compress_using_cdict(&mut frame, encoded, dictionary)
+                }
+                None => context.compress(&mut frame, encoded, PLAIN_LEVEL),
+            })
+            .expect("compression into a buffer of compress_bound bytes succeeds");
+        frame
+    }
+
+    pub fn decompress_body(&self, frame: &[u8]) -> Result<Vec<u8>, StoreError> {
+        let mut encoded = Vec::with_capacity(MAX_ENCODED_BODY_BYTES);
+        let dictionary = zstd_safe::get_dict_id_from_frame(frame).and(self.dictionary.get());
+        DECOMPRESSOR
+            .with_borrow_mut(|context| match dictionary {
+                Some((_, dictionary)) => {
+                    context.decompress_using_ddict(&mut encoded, frame, dictionary)
+                }
+                None => context.decompress(&mut encoded, frame),
+            })
+            .map_err(|code| convert_decode_error(zstd_safe::get_error_name(code)))?;
+        Ok(encoded)
+    }
+}
+
+/// Trains the dictionary of `database`, which has none, makes it durable and starts to use it.
+pub(crate) fn train_dictionary(database: &Database) -> Result<(), StoreError> {
+    let (mut samples, mut sample_sizes) = (Vec::new(), Vec::new());
+    // Keys are hashes, so the first ones are a random sample.
+    for winner in database.list_winners(VideoKey(0)..=VideoKey(u128::MAX), SAMPLE_COUNT)? {
+        if let Ok(Some(stored)) = database.get_winner(winner.key) {
+            let encoded = encode(&stored.edit.body);
+            let sample = &encoded[..encoded.len().min(MAX_SAMPLE_BYTES)];
+            samples.extend(sample);
+            sample_sizes.push(sample.len());
+        }
+    }
+    let dictionary = zstd::dict::from_continuous(&samples, &sample_sizes, DICTIONARY_BYTES)
+        .map_err(convert_io_error)?;
+    write_dictionary(&database.log, database.community, &dictionary).map_err(convert_io_error)?;
+    database.codec.set_dictionary(&dictionary);
+    Ok(())
+}

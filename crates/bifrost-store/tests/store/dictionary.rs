@@ -1,0 +1,130 @@
+//! The compression dictionary: its training, its file, and the upgrade from format version 2.
+
+use std::fs;
+use std::path::Path;
+
+use bifrost_protocol::store::{Store, Write};
+use bifrost_record::{Body, EditKind, Identity, VideoId};
+use bifrost_store::{OpenedStore, StoreOptions};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::model::Model;
+use crate::{
+    COMMUNITY, SMALL_BUDGET_BYTES, TIMEOUT, copy_store, flip_bit, make_options, wait_until,
+};
+
+const TRAINING_VIDEO_COUNT: u64 = 100;
+
+fn open_training_store(directory: &Path) -> OpenedStore {
+    let options = StoreOptions {
+        dictionary_video_count: TRAINING_VIDEO_COUNT,
+        ..make_options(SMALL_BUDGET_BYTES)
+    };
+    bifrost_store::open(directory, COMMUNITY, options, |_| {}).unwrap()
+}
+
+fn wait_for_dictionary(directory: &Path) {
+    wait_until("the dictionary is written", || {
+        fs::metadata(directory.join("dictionary")).is_ok_and(|file| file.len() > 1000)
+    });
+}
+
+/// Writes edits before and after the training, and closes the store.
+fn write_across_training(directory: &Path, model: &mut Model) {
+    let mut opened = open_training_store(directory);
+    model.commit_writes(&mut opened, 500);
+    wait_for_dictionary(directory);
+    model.commit_writes(&mut opened, 500);
+    model.assert_durable_reads(&opened);
+    opened.handle.close(TIMEOUT).unwrap();
+}
+
+fn read_format_version(directory: &Path) -> u8 {
+    fs::read(directory.join("format")).unwrap()[0]
+}
+
+#[test]
+fn dictionary_shrinks_descriptions_that_share_text() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let shared_text: String = (0..2000).map(|_| rng.random_range('a'..='z')).collect();
+    let author = Identity::from_seed([1; 32]);
+    let measure_log_growth = |numbers: std::ops::Range<u8>, opened: &mut OpenedStore| {
+        let initial_bytes = sum_log_bytes(directory.path());
+        for number in numbers {
+            let body = Body {
+                title: format!("Video {number}"),
+                synopsis: shared_text.clone(),
+                ..Body::default()
+            };
+            let video = VideoId::V1([number; 20]);
+            let edit = author.sign_edit(&COMMUNITY, video, None, EditKind::Ordinary, body, 1);
+            let edit = edit.unwrap();
+            opened.store.write(Write::Winner { edit, unix_ms: 1 });
+        }
+        opened.handle.flush(TIMEOUT).unwrap();
+        sum_log_bytes(directory.path()) - initial_bytes
+    };
+    let mut opened = open_training_store(directory.path());
+    let plain_bytes = measure_log_growth(0..100, &mut opened);
+    wait_for_dictionary(directory.path());
+    opened.handle.close(TIMEOUT).unwrap();
+    let trained_bytes = measure_log_growth(100..200, &mut open_training_store(directory.path()));
+    assert!(
+        trained_bytes < plain_bytes / 4,
+        "trained_bytes is {trained_bytes}, plain_bytes is {plain_bytes}"
+    );
+}
+
+fn sum_log_bytes(directory: &Path) -> u64 {
+    let segments = crate::list_segments(directory).into_iter();
+    segments.map(|path| path.metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn training_keeps_the_disk_marker_and_all_edits_survive_an_index_rebuild() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(1, 300));
+    drop(open_training_store(directory.path()));
+    let marker = bifrost_store::read_disk_marker(directory.path());
+    write_across_training(directory.path(), &mut model);
+    assert_eq!(bifrost_store::read_disk_marker(directory.path()), marker);
+    fs::remove_dir_all(directory.path().join("index-0")).unwrap();
+    model.assert_durable_reads(&open_training_store(directory.path()));
+}
+
+#[test]
+fn one_intact_copy_of_the_dictionary_suffices_and_none_is_an_error() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(2, 300));
+    write_across_training(directory.path(), &mut model);
+    let file_bytes = fs::read(directory.path().join("dictionary")).unwrap().len();
+    for offset in [100, file_bytes - 100] {
+        let copy = copy_store(directory.path());
+        flip_bit(&copy.path().join("dictionary"), offset, 0);
+        model.assert_durable_reads(&open_training_store(copy.path()));
+    }
+    fs::remove_file(directory.path().join("dictionary")).unwrap();
+    let result = bifrost_store::open(directory.path(), COMMUNITY, StoreOptions::default(), |_| {});
+    let message = result.err().unwrap().to_string();
+    assert!(message.contains("dictionary is missing"), "{message}");
+}
+
+#[test]
+fn version_2_store_is_upgraded_when_it_trains_a_dictionary() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(3, 300));
+    drop(open_training_store(directory.path()));
+    // Version 2 differs in its number, and in having no dictionary file.
+    let format = fs::read(directory.path().join("format")).unwrap();
+    let content = [&[2], &format[1..format.len() / 2 - 4]].concat();
+    let copy = [&content[..], &crc32fast::hash(&content).to_le_bytes()].concat();
+    fs::write(directory.path().join("format"), copy.repeat(2)).unwrap();
+    fs::remove_file(directory.path().join("dictionary")).unwrap();
+
+    let mut opened = open_training_store(directory.path());
+    model.commit_writes(&mut opened, 50);
+    opened.handle.close(TIMEOUT).unwrap();
+    assert_eq!(read_format_version(directory.path()), 2);
+    write_across_training(directory.path(), &mut model);
+    assert_eq!(read_format_version(directory.path()), 3);
+    model.assert_durable_reads(&open_training_store(directory.path()));
+}
