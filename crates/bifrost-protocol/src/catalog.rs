@@ -2,14 +2,14 @@
 
 use bifrost_record::{Validity, VerifiedEdit};
 
-use crate::store::{StoreError, Write};
+use crate::store::{StoreError, Write, truncate_version};
 use crate::{Event, Peer};
 
 /// The result of offering a verified edit to the catalog.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Acceptance {
     /// The edit is staged as the new winner.
-    Won { previous: Option<VerifiedEdit> },
+    Won,
     /// The edit already was the winner.
     AlreadyWinner,
     /// The edit is valid, but `winner` has a higher version. It is kept as history.
@@ -32,6 +32,13 @@ impl Peer {
         if !self.store.is_accepting_writes() {
             return Acceptance::StoreBusy;
         }
+        // The index decides the usual case, which saves reading and decompressing the winner.
+        if let Ok(version) = self.reader.get_winner_version(edit.key())
+            && version < Some(truncate_version(edit.version()))
+        {
+            self.stage_winner(edit);
+            return Acceptance::Won;
+        }
         match self.reader.get_winner(edit.key()) {
             Err(error @ StoreError::Corrupt(_)) => self.replace_corrupt_winner(edit, error),
             Err(error) => Acceptance::StoreFailed(error),
@@ -45,9 +52,9 @@ impl Peer {
                 }
                 Acceptance::Superseded { winner }
             }
-            Ok(previous) => {
+            Ok(_) => {
                 self.stage_winner(edit);
-                Acceptance::Won { previous }
+                Acceptance::Won
             }
         }
     }

@@ -41,7 +41,7 @@ impl Peer {
             Ok(Some(version)) if truncate_version(edit.version()) >= version => {
                 self.metrics.add("winners", "repaired", 1);
                 self.stage_winner(edit);
-                Acceptance::Won { previous: None }
+                Acceptance::Won
             }
             _ => Acceptance::StoreFailed(error),
         }

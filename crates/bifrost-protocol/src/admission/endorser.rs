@@ -280,7 +280,7 @@ impl Peer {
 
     fn publish_for_author(&mut self, edit: &VerifiedEdit) -> Answer {
         match self.publish_edit(edit) {
-            Acceptance::Won { .. } => Answer::Published,
+            Acceptance::Won => Answer::Published,
             _ => Answer::Declined,
         }
     }

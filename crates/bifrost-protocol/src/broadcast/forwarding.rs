@@ -166,7 +166,7 @@ impl Peer {
                 self.refetch_corrupt_winner(edit.key())
             }
             Acceptance::StoreBusy | Acceptance::StoreFailed(_) => self.request_pull(link),
-            Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => {}
+            Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => {}
         }
         false
     }
@@ -175,7 +175,7 @@ impl Peer {
     /// anti-entropy brought a moment earlier, and the loser of a race, which may yet be a base.
     fn is_worth_forwarding(&self, edit: &VerifiedEdit, acceptance: &Acceptance) -> bool {
         match acceptance {
-            Acceptance::Won { .. } => true,
+            Acceptance::Won => true,
             Acceptance::AlreadyWinner => self.broadcast.recent.is_new_winner(edit.id()),
             Acceptance::Superseded { winner } => {
                 winner.parent() == edit.parent() && self.broadcast.recent.is_new_winner(winner.id())

@@ -68,7 +68,7 @@ impl Peer {
     fn accept_custody_edit(&mut self, edit: &VerifiedEdit) -> bool {
         let acceptance = self.accept_edit(edit);
         let signatures = &mut self.custody.unpushed_signatures;
-        if matches!(acceptance, Acceptance::Won { .. }) && signatures.len() < MAX_UNPUSHED_COUNT {
+        if matches!(acceptance, Acceptance::Won) && signatures.len() < MAX_UNPUSHED_COUNT {
             signatures.push(edit.header.signature);
             self.advance_timer(Timer::Custody(CustodyTimer::PushCheck), PUSH_TIMEOUT);
         }

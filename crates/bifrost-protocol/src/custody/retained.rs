@@ -40,7 +40,7 @@ pub(super) struct ReviewState {
 pub(super) fn is_in_catalog(acceptance: &Acceptance) -> bool {
     matches!(
         acceptance,
-        Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
+        Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
     )
 }
 

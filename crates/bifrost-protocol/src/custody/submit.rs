@@ -204,9 +204,7 @@ impl Peer {
             return Err(SubmitError::Syncing);
         }
         match self.publish_edit(&edit) {
-            Acceptance::Won { .. } | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => {
-                Ok(edit)
-            }
+            Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => Ok(edit),
             Acceptance::Refused(validity) => Err(SubmitError::Invalid(validity)),
             Acceptance::StoreBusy => Err(SubmitError::StoreBusy),
             Acceptance::StoreFailed(error) => Err(error.into()),

@@ -152,8 +152,10 @@ impl Peer {
             catalog: (pull.salt).hash_fingerprint(Prefix::ROOT.get_fingerprint(&*self.reader)),
         };
         self.send_pull_request(id, request, move |peer, payload| {
-            let page: ChangePage = decode(&payload)?;
+            let mut page: ChangePage = decode(&payload)?;
             check_response(page.references.len() <= MAX_CHANGES_PER_PAGE, "changes")?;
+            // In key order, successive lookups share index blocks, here and at the source.
+            page.references.sort_by_key(|reference| reference.key);
             if let Some(pull) = peer.sync.pulls.get_mut(&id)
                 && let Some(stream) = &mut pull.stream
             {

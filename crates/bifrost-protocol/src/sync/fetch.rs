@@ -2,17 +2,16 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{
-    CommunityId, RoleTable, Validity, VerifiedEdit, VideoKey, decode, verify_edits,
-};
+use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey, decode, verify_edits};
 
 use super::message::{FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served};
 use super::prefix::{Reference, Salt};
-use super::pull::{PullError, PullId, check_response};
+use super::pull::{PullId, check_response};
 use super::sources::Work;
+use super::verification::Delivery;
+use crate::Peer;
 use crate::message::Violation;
 use crate::store::{StoreError, StoreReader, WinnerSummary};
-use crate::{LinkId, Peer};
 
 /// The expected number of winners in one range request. They usually fit one response.
 const WINNERS_PER_RANGE_REQUEST: u128 = 112;
@@ -27,19 +26,6 @@ const MIN_BULK_COUNT: usize = 64;
 struct MissingVersion {
     reference: Reference,
     base: Option<VerifiedEdit>,
-}
-
-/// The verified content of one response.
-#[derive(Default)]
-struct Delivery {
-    edits: Vec<VerifiedEdit>,
-    /// About how many edits the response should have had.
-    expected_count: usize,
-    /// Versions that did not fit the response.
-    references: Vec<Reference>,
-    /// Keys that did not fit the response, or must be sent in a form that needs no reference.
-    ranges: Vec<RangeInclusive<VideoKey>>,
-    delta_count: usize,
 }
 
 impl Peer {
@@ -62,7 +48,7 @@ impl Peer {
         let community = self.community;
         let (request, work) = (Request::Range(first..=last), Work::Range(first..=last));
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.verify_delivery(id, source, move |_| {
+            peer.enqueue_verification(id, source, move |_| {
                 let delivery = verify_range(&community, &payload, first..=last)?;
                 Ok(Delivery {
                     expected_count: if delivery.ranges.is_empty() {
@@ -109,50 +95,9 @@ impl Peer {
         let (request, work) = (Request::Edits { salt, items }, Work::References(references));
         let community = self.community;
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.verify_delivery(id, source, move |roles| {
+            peer.enqueue_verification(id, source, move |roles| {
                 verify_answers(&community, roles, &payload, &missing)
             });
-        });
-    }
-
-    /// Runs `verify` in a job, and adds its result to the pull.
-    fn verify_delivery(
-        &mut self,
-        id: PullId,
-        source: LinkId,
-        verify: impl FnOnce(&RoleTable) -> Result<Delivery, Violation> + Send + 'static,
-    ) {
-        let roles = self.roles.clone();
-        let compute = move |_: &dyn StoreReader| {
-            let mut delivery = verify(&roles)?;
-            // Refusals count against the partner, which the next round asks for these videos.
-            if source != id.link {
-                (delivery.edits).retain(|edit| roles.check_edit(edit) == Validity::Valid);
-            }
-            Ok(delivery)
-        };
-        self.run_pull_job(id, compute, move |peer, result| {
-            let delivery = match result {
-                Ok(delivery) => delivery,
-                Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
-                Err(violation) => {
-                    peer.ban_neighbor(source, &violation);
-                    Delivery::default()
-                }
-            };
-            peer.metrics
-                .add("pulled_deltas", "verified", delivery.delta_count);
-            if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
-                    pull.sources.exclude_source(source);
-                }
-                pull.fetched.extend(delivery.edits);
-                pull.references.extend(delivery.references);
-                for keys in delivery.ranges {
-                    pull.ranges.push_front(keys);
-                }
-            }
-            Ok(())
         });
     }
 }

@@ -52,7 +52,7 @@ impl Peer {
             let is_current = result.is_some_and(|winner| {
                 winner.is_none_or(|winner| {
                     let acceptance = peer.accept_edit(&winner);
-                    if matches!(acceptance, Acceptance::Won { .. }) {
+                    if matches!(acceptance, Acceptance::Won) {
                         peer.sync.fetched_count += 1;
                     }
                     !matches!(

@@ -22,6 +22,7 @@ mod schedule;
 mod serve;
 mod sources;
 mod turn;
+mod verification;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -18,6 +18,7 @@ use super::message::{ChangeStart, MAX_EDITS_PER_REQUEST, Request};
 use super::prefix::{Reference, Salt};
 use super::requests::RequestError;
 use super::sources::Sources;
+use super::verification::VerificationQueue;
 use super::{SyncTimer, Timer};
 use crate::message::Violation;
 use crate::store::{StoreError, StoreReader};
@@ -80,6 +81,7 @@ pub(super) struct Pull {
     pub references: VecDeque<Reference>,
     /// Keys to be downloaded.
     pub ranges: VecDeque<RangeInclusive<VideoKey>>,
+    pub verification: VerificationQueue,
     /// Verified edits that wait for the store.
     pub fetched: VecDeque<VerifiedEdit>,
     /// Requests and jobs in progress.
@@ -114,6 +116,15 @@ impl Pull {
     /// Returns whether the queued work fills at least one request.
     pub fn has_backlog(&self) -> bool {
         self.references.len() >= MAX_EDITS_PER_REQUEST || !self.ranges.is_empty()
+    }
+
+    /// Returns whether no further step may start. Pages that await verification are compressed,
+    /// so some of them leave their share of the window to further requests.
+    fn is_window_full(&self) -> bool {
+        let is_downloading = !self.ranges.is_empty();
+        let window = self.sources.get_window(is_downloading);
+        let received_count = usize::from(is_downloading) * self.verification.count_responses();
+        self.step_count >= window + received_count.min(window / 2)
     }
 
     /// Drops the queued ranges, which another pull may now download; the next round finds the rest.
@@ -157,6 +168,7 @@ impl Peer {
             sources: Sources::default(),
             references: VecDeque::new(),
             ranges: VecDeque::new(),
+            verification: VerificationQueue::default(),
             fetched: VecDeque::new(),
             step_count: 0,
             progress_at: self.now,
@@ -176,6 +188,11 @@ impl Peer {
         if let Err(error) = self.store_fetched_edits(id) {
             return self.end_pull(id, Err(error));
         }
+        self.start_verifications(id);
+        if (self.sync.pulls.get(&id)).is_some_and(|pull| !pull.fetched.is_empty()) {
+            self.renew_turn(id);
+            self.advance_timer(Timer::Sync(SyncTimer::Resume), STORE_RETRY_DELAY);
+        }
         while self.start_next_step(id) {}
     }
 
@@ -193,13 +210,12 @@ impl Peer {
         if pull.get_wasted_bytes() > MAX_WASTED_BYTES {
             self.end_pull(id, Err(PullError::TooWasteful));
             false
-        } else if !pull.fetched.is_empty() {
-            self.renew_turn(id);
-            self.advance_timer(Timer::Sync(SyncTimer::Resume), STORE_RETRY_DELAY);
+        } else if !pull.fetched.is_empty() && pull.ranges.is_empty() {
+            // Only a download can continue: other steps read winners that are about to change.
             false
         } else if is_page_due {
             self.take_turn(id) && self.request_changes(id)
-        } else if pull.step_count >= pull.sources.get_window(!pull.ranges.is_empty()) {
+        } else if pull.is_window_full() {
             false
         } else if has_transfers {
             if self.take_turn(id) {
@@ -295,7 +311,7 @@ impl Peer {
                 break;
             };
             let outcome = match acceptance {
-                Acceptance::Won { .. } => {
+                Acceptance::Won => {
                     pull.won_count += 1;
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER + edit.body.synopsis.len();
                     if !pull.is_catch_up {
