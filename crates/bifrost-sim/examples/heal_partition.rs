@@ -3,13 +3,14 @@
 //! Each half's edits are written straight to its stores, which leaves out the cost of simulating
 //! their push, so that thousands of peers are practical.
 
+mod common;
+
 use std::time::Duration;
 
-use bifrost_protocol::store::{Store, Write};
-use bifrost_record::EditKind;
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{Blueprint, Simulation};
 use clap::Parser;
-use rayon::prelude::*;
+
+use common::write_edits;
 
 #[derive(Parser)]
 struct Arguments {
@@ -51,7 +52,9 @@ fn main() {
     simulation.run_for(half_duration);
     for (side_index, side) in sides.iter().enumerate() {
         let numbers = (side_index as u64..arguments.edits).step_by(2);
-        write_edits(&simulation, side, numbers);
+        write_edits(&simulation, side, numbers, |number| {
+            format!("Video {number}, corrected")
+        });
     }
     simulation.run_for(half_duration);
 
@@ -74,31 +77,4 @@ fn main() {
         crossing + spreading,
         (sum_bytes(&simulation) - initial_bytes) / arguments.peers as u64
     );
-}
-
-/// Gives every peer of `side` a new version of the videos with these `numbers`.
-fn write_edits(simulation: &Simulation, side: &[usize], numbers: impl Iterator<Item = u64>) {
-    let unix_ms = START_UNIX_MS + simulation.get_time().as_millis() as u64;
-    let sign_edit = |number| {
-        let video = make_video(number);
-        let parent = simulation
-            .get_store(side[0])
-            .get_durable_winner(video.compute_key());
-        let (community, kind) = (simulation.get_community(), EditKind::Ordinary);
-        let body = make_body(&format!("Video {number}, corrected"));
-        let author = simulation.get_identity(side[0]);
-        let edit = author.sign_edit(&community, video, parent.as_ref(), kind, body, unix_ms);
-        edit.expect("the body is within the limits")
-    };
-    let edits: Vec<_> = numbers.map(sign_edit).collect();
-    let stores: Vec<_> = side
-        .iter()
-        .map(|index| simulation.get_store(*index).clone())
-        .collect();
-    stores.into_par_iter().for_each(|mut store| {
-        for edit in edits.iter().cloned() {
-            let sequence = store.write(Write::Winner { edit, unix_ms });
-            store.commit(sequence);
-        }
-    });
 }

@@ -1,0 +1,38 @@
+//! Writes edits straight to the stores of simulated peers.
+
+use bifrost_protocol::store::{Store, Write};
+use bifrost_record::EditKind;
+use bifrost_sim::{START_UNIX_MS, Simulation, make_body, make_video};
+use rayon::prelude::*;
+
+/// Gives every peer of `side` a new version of the videos with these `numbers`.
+pub fn write_edits(
+    simulation: &Simulation,
+    side: &[usize],
+    numbers: impl Iterator<Item = u64>,
+    make_text: impl Fn(u64) -> String,
+) {
+    let unix_ms = START_UNIX_MS + simulation.get_time().as_millis() as u64;
+    let sign_edit = |number| {
+        let video = make_video(number);
+        let parent = simulation
+            .get_store(side[0])
+            .get_durable_winner(video.compute_key());
+        let (community, kind) = (simulation.get_community(), EditKind::Ordinary);
+        let body = make_body(&make_text(number));
+        let author = simulation.get_identity(side[0]);
+        let edit = author.sign_edit(&community, video, parent.as_ref(), kind, body, unix_ms);
+        edit.expect("the body is within the limits")
+    };
+    let edits: Vec<_> = numbers.map(sign_edit).collect();
+    let stores: Vec<_> = side
+        .iter()
+        .map(|index| simulation.get_store(*index).clone())
+        .collect();
+    stores.into_par_iter().for_each(|mut store| {
+        for edit in edits.iter().cloned() {
+            let sequence = store.write(Write::Winner { edit, unix_ms });
+            store.commit(sequence);
+        }
+    });
+}
