@@ -10,7 +10,7 @@ use crate::staging::Shared;
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// One part in this many of the limit stays free for cleaning, compactions and merges.
-const RESERVE_DIVISOR: u64 = 16;
+const RESERVE_DIVISOR: u64 = 10;
 /// History keeps one part in this many of the other data, even beyond the limit. With less, the
 /// cleaner would copy ever more bytes for each that it frees.
 const MIN_HISTORY_DIVISOR: u64 = 16;

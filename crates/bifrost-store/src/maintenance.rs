@@ -6,8 +6,8 @@ use std::time::Duration;
 use bifrost_protocol::store::StoreError;
 
 use crate::cleaner::{Cleaner, select_victim};
-use crate::disk_limit::DiskLimit;
 use crate::codec::train_dictionary;
+use crate::disk_limit::DiskLimit;
 use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
 use crate::recovery::Recovery;

@@ -13,16 +13,17 @@ use parking_lot::MutexGuard;
 
 use crate::FlushError;
 use crate::codec::BodyCodec;
+use crate::database::Database;
 use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, shorten_id};
 use crate::index::Key;
-use crate::log::{Location, Log};
+use crate::log::Location;
 use crate::maintenance::run_maintenance;
 use crate::staging::{Shared, StagedWrite, State};
 use crate::totals::Replacement;
 
-/// Limit on the staged size of one commit: about 2,000 edits, which amortize its two syncs.
-const MAX_COMMIT_BYTES: u64 = 6 << 20;
+/// Limit on the staged size of one commit: about 1,200 edits, which amortize its two syncs.
+const MAX_COMMIT_BYTES: u64 = 4 << 20;
 /// The writes whose compression, about 1 ms, repays starting a thread.
 const MIN_WRITES_PER_THREAD: usize = 64;
 /// Limit on compression threads. With this many, the writer thread is the bottleneck.
@@ -265,10 +266,12 @@ fn prepare_commit(
 /// Compresses `writes`, on several threads if there are many.
 fn build_frames(codec: &BodyCodec, writes: &[StagedWrite]) -> Vec<Option<Frame>> {
     let build_chunk = |chunk: &[StagedWrite]| -> Vec<_> {
-        (chunk
-            .iter()
-            .map(|staged| Frame::from_write(&staged.write, staged.position, codec)))
-        .collect()
+        let build_frame = |staged: &StagedWrite| match staged.write {
+            // Usually a pin suffices, so `append_write` builds this frame if it is needed.
+            Write::Retain { .. } => None,
+            _ => Frame::from_write(&staged.write, staged.position, codec),
+        };
+        chunk.iter().map(build_frame).collect()
     };
     let chunk_length =
         (writes.len().div_ceil(MAX_COMPRESSION_THREAD_COUNT)).max(MIN_WRITES_PER_THREAD);
@@ -300,9 +303,7 @@ fn commit_frames(
     let mut engine = lock_engine(shared)?;
     let replacements = engine.commit_batch(&shared.database, &shared.options, |batch| {
         for (staged, frame) in writes.iter().zip(frames) {
-            if let Some(frame) = frame {
-                append_write(&shared.database.log, batch, &staged.write, frame)?;
-            }
+            append_write(&shared.database, batch, staged, frame)?;
         }
         Ok(())
     })?;
@@ -357,14 +358,14 @@ fn lock_engine(shared: &Shared) -> Result<MutexGuard<'_, Engine>, StoreError> {
     }
 }
 
-/// Appends the `frame` of `write`, unless a smaller one or none has the same effect.
+/// Appends the `frame` of `staged`, unless a smaller one or none has the same effect.
 fn append_write(
-    log: &Log,
+    Database { log, codec, .. }: &Database,
     batch: &mut Batch,
-    write: &Write,
-    frame: &mut Frame,
+    staged: &StagedWrite,
+    frame: &mut Option<Frame>,
 ) -> Result<(), StoreError> {
-    match write {
+    match &staged.write {
         Write::History { edit, .. } if batch.has_intact_version(log, shorten_id(&edit.id()))? => {
             Ok(())
         }
@@ -383,6 +384,11 @@ fn append_write(
         {
             Ok(())
         }
-        _ => batch.append_frame(frame),
+        write => {
+            if frame.is_none() {
+                *frame = Frame::from_write(write, staged.position, codec);
+            }
+            (frame.as_mut()).map_or(Ok(()), |frame| batch.append_frame(frame))
+        }
     }
 }
