@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::batch::{KeyCache, are_all_valid};
 use crate::error::check_size;
-use crate::identity::are_all_valid;
 use crate::{
     CommunityId, Identity, InviteId, Payload, PeerId, RecordError, RecordId, RecordKind, Signed,
     Verified,
@@ -272,7 +272,7 @@ pub fn verify_authority_records(
         });
     }
     let records = records.into_iter();
-    if claims.len() < 2 || !are_all_valid(&claims) {
+    if claims.len() < 2 || !are_all_valid(&claims, &KeyCache::default()) {
         return records.map(|record| record.verify(community)).collect();
     }
     Ok(records

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::{SignatureClaim, are_all_valid};
+use crate::batch::{KeyCache, are_all_valid};
+use crate::identity::SignatureClaim;
 use crate::{
     AnchorRank, Body, BodyHash, CommunityId, EditId, Identity, Payload, PeerId, RecordError,
     RecordKind, Signed, Verified, Version, VideoId, VideoKey,
@@ -319,6 +320,15 @@ pub fn verify_edits(
     community: &CommunityId,
     edits: Vec<Edit>,
 ) -> Vec<Result<VerifiedEdit, RecordError>> {
+    verify_edits_with_cache(community, edits, &KeyCache::default())
+}
+
+/// Like [`verify_edits`], for one of many batches that share `keys`.
+pub fn verify_edits_with_cache(
+    community: &CommunityId,
+    edits: Vec<Edit>,
+    keys: &KeyCache,
+) -> Vec<Result<VerifiedEdit, RecordError>> {
     let ranked: Vec<_> = edits
         .into_iter()
         .map(|edit| edit.check_and_rank(community))
@@ -329,7 +339,7 @@ pub fn verify_edits(
         .flat_map(|edit| edit.list_claims(community))
         .map(|(_, claim)| claim)
         .collect();
-    let is_batch_valid = are_all_valid(&claims);
+    let is_batch_valid = are_all_valid(&claims, keys);
     let finish = |edit: Result<RankedEdit, RecordError>| {
         let edit = edit?;
         if !is_batch_valid {

@@ -4,9 +4,7 @@ use std::fmt;
 use std::sync::LazyLock;
 
 use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
+use ed25519_zebra::{SigningKey, VerificationKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerId, RecordId, signature_cache};
@@ -75,33 +73,9 @@ impl SignatureClaim {
     }
 }
 
-/// Returns whether [`SignatureClaim::is_valid`] holds for all `claims`, at a fraction of its cost.
-pub(crate) fn are_all_valid(claims: &[SignatureClaim]) -> bool {
-    if signature_cache::is_enabled() {
-        return claims.iter().all(SignatureClaim::is_valid);
-    }
-    // The batch coefficients derive from the whole batch, so a signer cannot predict them, and
-    // verification needs no source of randomness.
-    let mut transcript = blake3::Hasher::new();
-    let mut verifier = batch::Verifier::new();
-    for claim in claims {
-        if !is_acceptable_key(&claim.signer) {
-            return false;
-        }
-        transcript.update(&claim.signer.0);
-        transcript.update(&claim.id.0);
-        transcript.update(claim.signature.0.as_flattened());
-        let key = VerificationKeyBytes::from(claim.signer.0);
-        verifier.queue((key, claim.convert_signature(), &claim.id.0));
-    }
-    verifier
-        .verify(ChaCha20Rng::from_seed(transcript.finalize().into()))
-        .is_ok()
-}
-
 /// Rejects points of small order, for which anyone can sign, and unreduced y coordinates, which
 /// are the only other encodings of those points.
-fn is_acceptable_key(key: &PeerId) -> bool {
+pub(crate) fn is_acceptable_key(key: &PeerId) -> bool {
     static SMALL_ORDER_COORDINATES: LazyLock<[[u8; 32]; 8]> =
         LazyLock::new(|| EIGHT_TORSION.map(|point| clear_sign_bit(point.compress().0)));
     let coordinate = clear_sign_bit(key.0);
@@ -118,6 +92,7 @@ fn clear_sign_bit(mut point: [u8; 32]) -> [u8; 32] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::batch::{KeyCache, are_all_valid};
 
     #[test]
     fn small_order_keys_are_rejected_singly_and_in_batches() {
@@ -138,7 +113,7 @@ mod tests {
                     .is_ok()
             );
             assert!(!claim.is_valid());
-            assert!(!are_all_valid(&[claim]));
+            assert!(!are_all_valid(&[claim], &KeyCache::default()));
         }
     }
 }

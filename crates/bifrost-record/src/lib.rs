@@ -4,6 +4,7 @@
 //! or a clock, so all peers that hold the same records reach the same conclusions.
 
 mod authority;
+mod batch;
 mod body;
 mod edit;
 mod encoding;
@@ -22,12 +23,14 @@ pub use authority::{
     MAX_SURVIVORS_PER_LIST, Policy, Rate, Revocation, Roster, SurvivorList, VerifiedAuthority,
     verify_authority_records,
 };
+pub use batch::KeyCache;
 pub use body::{
     Body, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES, MAX_TAG_BYTES,
     MAX_TAG_COUNT, MAX_TITLE_BYTES,
 };
 pub use edit::{
     Basis, Edit, EditHeader, EditKind, Endorsement, EndorsementKind, VerifiedEdit, verify_edits,
+    verify_edits_with_cache,
 };
 pub use encoding::{decode, encode};
 pub use error::RecordError;

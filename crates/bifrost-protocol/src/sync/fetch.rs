@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey, decode, verify_edits};
+use bifrost_record::{
+    CommunityId, KeyCache, RoleTable, VerifiedEdit, VideoKey, decode, verify_edits_with_cache,
+};
 
 use super::message::{FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served};
 use super::prefix::{Reference, Salt};
@@ -48,8 +50,8 @@ impl Peer {
         let community = self.community;
         let (request, work) = (Request::Range(first..=last), Work::Range(first..=last));
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.enqueue_verification(id, source, move |_| {
-                let delivery = verify_range(&community, &payload, first..=last)?;
+            peer.enqueue_verification(id, source, move |_, key_cache| {
+                let delivery = verify_range(&community, key_cache, &payload, first..=last)?;
                 Ok(Delivery {
                     expected_count: if delivery.ranges.is_empty() {
                         expected_count
@@ -95,8 +97,8 @@ impl Peer {
         let (request, work) = (Request::Edits { salt, items }, Work::References(references));
         let community = self.community;
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.enqueue_verification(id, source, move |roles| {
-                verify_answers(&community, roles, &payload, &missing)
+            peer.enqueue_verification(id, source, move |roles, key_cache| {
+                verify_answers(&community, key_cache, roles, &payload, &missing)
             });
         });
     }
@@ -132,6 +134,7 @@ fn list_missing_versions(
 /// as a range, in which an invalid edit is a violation.
 fn verify_answers(
     community: &CommunityId,
+    key_cache: &KeyCache,
     roles: &RoleTable,
     payload: &[u8],
     missing: &[MissingVersion],
@@ -163,7 +166,10 @@ fn verify_answers(
             None => delivery.ranges.push(version.reference.key.get_keys()),
         }
     }
-    for (key, result) in keys.into_iter().zip(verify_edits(community, edits)) {
+    for (key, result) in keys
+        .into_iter()
+        .zip(verify_edits_with_cache(community, edits, key_cache))
+    {
         match result {
             Ok(edit) => delivery.edits.push(edit),
             Err(_) => delivery.ranges.push(key.get_keys()),
@@ -175,6 +181,7 @@ fn verify_answers(
 /// Verifies the response to a request for the range `keys`.
 fn verify_range(
     community: &CommunityId,
+    key_cache: &KeyCache,
     payload: &[u8],
     keys: RangeInclusive<VideoKey>,
 ) -> Result<Delivery, Violation> {
@@ -185,7 +192,7 @@ fn verify_range(
         is_advancing && page.edits.len() <= MAX_EDITS_PER_REQUEST,
         "range",
     )?;
-    let results = verify_edits(community, page.edits);
+    let results = verify_edits_with_cache(community, page.edits, key_cache);
     Ok(Delivery {
         edits: results.into_iter().collect::<Result<_, _>>()?,
         ranges: page.next_key.map(|key| key..=last).into_iter().collect(),

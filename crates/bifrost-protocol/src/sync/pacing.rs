@@ -39,8 +39,7 @@ impl Peer {
         };
         pull.is_paced = false;
         let has_data = pull.received_bytes > UNPACED_BYTES || pull.has_backlog();
-        // Fetched edits wait for the store, which has its own timer.
-        if !has_data || !pull.fetched.is_empty() {
+        if !has_data {
             return false;
         }
         let resumes_at = self.sync.download_ends_at;

@@ -4,8 +4,9 @@
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use bifrost_record::{RoleTable, Validity, VerifiedEdit, VideoKey};
+use bifrost_record::{KeyCache, RoleTable, Validity, VerifiedEdit, VideoKey};
 
 use super::prefix::Reference;
 use super::pull::{PullError, PullId};
@@ -18,13 +19,14 @@ const MAX_JOB_COUNT: usize = 8;
 /// No job starts while this many verified edits wait for the store.
 const MAX_FETCHED_COUNT: usize = 512;
 
-type Verifier = Box<dyn FnOnce(&RoleTable) -> Result<Delivery, Violation> + Send>;
+type Verifier = Box<dyn FnOnce(&RoleTable, &KeyCache) -> Result<Delivery, Violation> + Send>;
 
 /// The responses that are received and not yet verified. Each is a step of its pull.
 #[derive(Default)]
 pub(super) struct VerificationQueue {
     waiting: VecDeque<(LinkId, Verifier)>,
     job_count: usize,
+    keys: Arc<KeyCache>,
 }
 
 /// The verified content of one response.
@@ -52,7 +54,7 @@ impl Peer {
         &mut self,
         id: PullId,
         source: LinkId,
-        verify: impl FnOnce(&RoleTable) -> Result<Delivery, Violation> + Send + 'static,
+        verify: impl FnOnce(&RoleTable, &KeyCache) -> Result<Delivery, Violation> + Send + 'static,
     ) {
         if let Some(pull) = self.sync.pulls.get_mut(&id) {
             pull.step_count += 1;
@@ -70,15 +72,22 @@ impl Peer {
             // The job takes over the step.
             pull.step_count -= 1;
             pull.verification.job_count += 1;
-            self.start_verification(id, source, verify);
+            let keys = pull.verification.keys.clone();
+            self.start_verification(id, source, verify, keys);
         }
     }
 
     /// Runs `verify` in a job, and adds its result to the pull.
-    fn start_verification(&mut self, id: PullId, source: LinkId, verify: Verifier) {
+    fn start_verification(
+        &mut self,
+        id: PullId,
+        source: LinkId,
+        verify: Verifier,
+        keys: Arc<KeyCache>,
+    ) {
         let roles = self.roles.clone();
         let compute = move |_: &dyn StoreReader| {
-            let mut delivery = verify(&roles)?;
+            let mut delivery = verify(&roles, &keys)?;
             // Refusals count against the partner, which the next round asks for these videos.
             if source != id.link {
                 (delivery.edits).retain(|edit| roles.check_edit(edit) == Validity::Valid);
