@@ -1,5 +1,5 @@
 //! The order of pushes under overload: fixes, then weighted fair queueing by signer, then copies
-//! for untrusted neighbors, then signers that exceed their rate. Neighbors recover whatever is
+//! for untrusted neighbors, then signers and invites that exceed their rate. Neighbors recover whatever is
 //! dropped by anti-entropy.
 
 use std::collections::BTreeMap;
@@ -8,13 +8,19 @@ use bifrost_record::{InviteId, PeerId, VerifiedEdit};
 
 use super::BroadcastTimer;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Instant, LinkId, Peer};
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// The bytes that may leave at once, as seconds of the configured rate.
 const BURST_SECONDS: f64 = 0.5;
 /// Large enough for any one push.
 const MIN_BURST_BYTES: f64 = 32_768.0;
+/// The edits of one invite's keys without credit that are served ahead of untrusted neighbors.
+/// This is four times the edits of a whole community at the expected workload.
+const INVITE_EDITS_PER_SECOND: f64 = 20.0;
+const INVITE_EDIT_BURST: f64 = 100.0;
+/// Above this many tracked flows, those with a full bucket are dropped.
+const MAX_IDLE_FLOW_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
@@ -30,6 +36,8 @@ enum Class {
 enum Flow {
     Key(PeerId),
     Invite(InviteId),
+    /// Guests do not choose their endorser, so their edits do not wait behind its invite's own.
+    Endorsements(InviteId),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +52,7 @@ pub(super) struct PushQueue {
     /// Keyed by class, virtual finish time and arrival number.
     pushes: BTreeMap<(Class, u64, u64), (Vec<u8>, LinkId)>,
     finish_times: BTreeMap<Flow, u64>,
+    invite_rates: BTreeMap<Flow, TokenBucket>,
     virtual_time: u64,
     arrival_count: u64,
     bytes: usize,
@@ -56,6 +65,7 @@ impl PushQueue {
             budget: TokenBucket::new(rate, (rate * BURST_SECONDS).max(MIN_BURST_BYTES)),
             pushes: BTreeMap::new(),
             finish_times: BTreeMap::new(),
+            invite_rates: BTreeMap::new(),
             virtual_time: 0,
             arrival_count: 0,
             bytes: 0,
@@ -64,6 +74,21 @@ impl PushQueue {
 
     pub fn is_empty(&self) -> bool {
         self.pushes.is_empty()
+    }
+
+    /// Counts an edit of `flow`, and returns whether the flow is within its rate. The excess is a
+    /// debt, so a steady flood stays in one class, and its edits do not overtake their bases.
+    fn charge_invite_rate(&mut self, flow: Flow, now: Instant) -> bool {
+        if self.invite_rates.len() > MAX_IDLE_FLOW_COUNT {
+            (self.invite_rates).retain(|_, bucket| bucket.get_tokens(now) < INVITE_EDIT_BURST);
+        }
+        let bucket = (self.invite_rates.entry(flow))
+            .or_insert_with(|| TokenBucket::new(INVITE_EDITS_PER_SECOND, INVITE_EDIT_BURST));
+        let tokens = bucket.get_tokens(now);
+        if tokens > -INVITE_EDIT_BURST {
+            bucket.take_with_debt(now, 1.0);
+        }
+        tokens >= 1.0
     }
 
     /// Adds a push, and returns how many of the least urgent ones that displaced.
@@ -112,20 +137,27 @@ impl PushQueue {
 impl Peer {
     /// Classifies `edit`, and counts it against its signer's rate.
     pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit) -> Priority {
-        let is_within_rate = self.charge_grant_rate(edit);
-        let class = match (edit.is_fix(), is_within_rate) {
-            (true, _) => Class::Fix,
-            (false, true) => Class::Ordinary,
-            (false, false) => Class::OverRate,
-        };
         let signer = edit.sponsor();
         let credit_megabytes = self.get_credit(&signer) / 1_000_000;
         let invite = self.roles.get_grant(&signer).and_then(|grant| grant.invite);
         let shared_invite =
             invite.filter(|_| credit_megabytes == 0 && !self.roles.is_moderator(&signer));
+        let flow = match shared_invite {
+            None => Flow::Key(signer),
+            Some(invite) if signer == edit.author() => Flow::Invite(invite),
+            Some(invite) => Flow::Endorsements(invite),
+        };
+        let is_within_invite_rate =
+            shared_invite.is_none() || self.broadcast.queue.charge_invite_rate(flow, self.now);
+        let is_within_rate = self.charge_grant_rate(edit) && is_within_invite_rate;
+        let class = match (edit.is_fix(), is_within_rate) {
+            (true, _) => Class::Fix,
+            (false, true) => Class::Ordinary,
+            (false, false) => Class::OverRate,
+        };
         Priority {
             class,
-            flow: shared_invite.map_or(Flow::Key(signer), Flow::Invite),
+            flow,
             weight: 1 + (1 + credit_megabytes).ilog2(),
         }
     }
@@ -170,6 +202,19 @@ impl Peer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn flooding_invite_stays_over_its_rate_and_recovers() {
+        let mut queue = PushQueue::new(1000);
+        let invite = InviteId([1; 16]);
+        let results: Vec<_> = (0..5000)
+            .map(|number| queue.charge_invite_rate(Flow::Invite(invite), Instant(number * 12_000)))
+            .collect();
+        assert!(results[..100].iter().all(|is_within_rate| *is_within_rate));
+        assert!(results[150..].iter().all(|is_within_rate| !is_within_rate));
+        assert!(queue.charge_invite_rate(Flow::Endorsements(invite), Instant(60_000_000)));
+        assert!(queue.charge_invite_rate(Flow::Invite(invite), Instant(66_000_000)));
+    }
 
     #[test]
     fn flood_from_one_invite_delays_neither_fixes_nor_other_signers() {
