@@ -405,7 +405,9 @@ paths:
   /v1/reputation/{peer_id}:
     get:
       summary: This peer's opinion of another; zeros and unknown for a stranger
-      parameters: [*peer_id]
+      parameters:
+        - *peer_id
+        - { name: ask_neighbors, in: query, description: "Ask the neighbors whether they credit the peer, and wait up to 0.5 s. That can move a negative score towards 0", schema: { type: boolean, default: false } }
       responses:
         "200": { description: The assessment, content: { application/json: { schema: { $ref: "#/components/schemas/Reputation" } } } }
         default: *problem
@@ -638,6 +640,7 @@ components:
         score: { type: number }
         verdict: { enum: [fair, unfair, unknown] }
         first_hand: *counters
+        neighbor_poll: { type: object, properties: { asked_count: *count, answer_count: *count, witness_count: *count } }
         credit_path_count: *count
         debit_path_count: *count
         credit_paths: &paths { type: array, items: { type: object, properties: { via: *optional_string, reported_bytes: *count, first_hand_bytes: *count, flow_bytes: *count } } }

@@ -134,6 +134,7 @@ interface FlowPath {
 }
 
 interface Reputation {
+  neighbor_poll?: { asked_count: number; answer_count: number; witness_count: number };
   credit_bytes: number;
   debit_bytes: number;
   maxflow_bytes: number;

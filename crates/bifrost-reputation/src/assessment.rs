@@ -53,6 +53,15 @@ pub struct Assessment {
     pub debit_paths: Vec<FlowPath>,
 }
 
+/// The answers of the viewer's neighbors on one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NeighborPoll {
+    pub asked_count: usize,
+    pub answer_count: usize,
+    /// The neighbors in whose own view the peer has credit.
+    pub witness_count: usize,
+}
+
 /// The thresholds that turn credit and debit into a verdict. `journal/reputation-flow.md` has
 /// their calibration.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -131,6 +140,19 @@ impl FlowPath {
 }
 
 impl Assessment {
+    /// Moves a negative score towards 0 for each witness of the peer's uploads, and for each of its
+    /// own credit paths. In a large community most negative scores rest on one small debit path.
+    ///
+    /// Witnesses lie outside the ring bound, so they change no credit, no verdict, and no score
+    /// that is positive or backs an `unfair`. False ones give at most the score of a new key.
+    pub fn apply_poll(&mut self, poll: NeighborPoll) {
+        if self.score < 0.0 && self.verdict != Verdict::Unfair {
+            let debit_weight = self.debit_path_count as f64;
+            let upload_weight = poll.witness_count as f64 + self.credit_path_count as f64;
+            self.score *= debit_weight / (debit_weight + upload_weight);
+        }
+    }
+
     pub(crate) fn from_paths(credit_paths: Vec<FlowPath>, debit_paths: Vec<FlowPath>) -> Self {
         let rule = VerdictRule::default();
         let credit_bytes = sum_bytes(&credit_paths, |path| path.flow_bytes);

@@ -26,7 +26,7 @@ mod reputation;
 mod row;
 mod row_filter;
 
-pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT, Verdict, VerdictRule};
+pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT, NeighborPoll, Verdict, VerdictRule};
 pub use counters::Counters;
 pub use delta::{ReportDelta, ReportDigest};
 pub use log::{MAX_TOTAL_BYTES, Transfer, TransferError, TransferLog};

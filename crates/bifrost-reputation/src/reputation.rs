@@ -7,6 +7,7 @@ use bifrost_record::PeerId;
 use crate::graph::{Direction, Graph};
 use crate::{
     Assessment, FlowPath, ReportVersion, Transfer, TransferError, TransferLog, TransferReport,
+    VerdictRule,
 };
 
 /// The default limit on the heap size of a [`Reputation`]. It holds close to 3 million pairs among
@@ -39,6 +40,11 @@ impl Reputation {
     /// Returns the credit of `peer`, with one tree lookup and one hash lookup.
     pub fn get_credit_bytes(&self, peer: &PeerId) -> u64 {
         (self.get_first_hand_bytes(peer) / 2).saturating_add(self.graph.get_credit_bytes(peer))
+    }
+
+    /// Returns whether `peer` has enough credit for this view to count in a [`crate::NeighborPoll`].
+    pub fn is_witness_for(&self, peer: &PeerId) -> bool {
+        self.get_credit_bytes(peer) >= VerdictRule::default().prior_bytes
     }
 
     /// Returns the bytes that the viewer itself received from `peer`.

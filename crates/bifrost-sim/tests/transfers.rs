@@ -12,7 +12,7 @@ use bifrost_protocol::transfers::{
     TransfersMessage, Walk, WalkPurpose,
 };
 use bifrost_record::PeerId;
-use bifrost_reputation::{Counters, Pair, ReportVersion, Transfer, TransferReport};
+use bifrost_reputation::{Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport};
 use bifrost_sim::{Blueprint, Simulation};
 
 const GIGABYTE: u64 = 1_000_000_000;
@@ -450,6 +450,38 @@ fn forged_report_is_rejected_and_its_sender_disconnected() {
         !simulation.list_neighbors(VIEWER).contains(&2)
     });
     assert_eq!(get_credit(&simulation, VIEWER, &SOURCE), 0);
+}
+
+#[test]
+fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
+    const SUBJECT: usize = 2;
+    const GUEST: usize = 5;
+    let mut simulation = Simulation::new(Blueprint::with_roles(1, 1, 4, 1));
+    simulation.wait_until(Duration::from_secs(60), "all links", |simulation| {
+        simulation.list_neighbors(VIEWER).len() == 5
+    });
+    let subject_id = simulation.get_peer_id(SUBJECT);
+    for (witness, bytes) in [(3, GIGABYTE), (4, 1), (GUEST, GIGABYTE)] {
+        record_download(&mut simulation, witness, subject_id, bytes);
+    }
+    simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id));
+    for sender in [SUBJECT, GUEST, 3, 3] {
+        let answer = TransfersMessage::CreditAnswer {
+            key: ReporterKey::from(&subject_id),
+            is_witness: true,
+        };
+        assert!(simulation.inject_message(sender, VIEWER, Channel::Control, answer));
+    }
+    simulation.run_for(Duration::from_secs(1));
+    let expected_poll = NeighborPoll {
+        asked_count: 3,
+        answer_count: 3,
+        witness_count: 1,
+    };
+    assert_eq!(
+        simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id)),
+        expected_poll
+    );
 }
 
 #[test]

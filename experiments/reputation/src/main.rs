@@ -1,6 +1,6 @@
 //! Compares flow formulas and pruning rules on synthetic graphs of 40,000 peers.
 //!
-//! Usage: `cargo run --release -- accuracy|limit|ring|calibration|pruning|latency [SEED]`. It prints Markdown tables.
+//! Usage: `cargo run --release -- accuracy|limit|poll|ring|calibration|pruning|latency [SEED]`. It prints Markdown tables.
 
 mod accuracy;
 mod flow;
@@ -77,6 +77,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 accuracy::print_comparison(model, &methods, seed);
             }
         }
+        Some("poll") => {
+            for model in [SPARSE, EVEN, SKEWED, CLUSTERED, DENSE] {
+                let methods = [Method::Shared, Method::Polled(9), Method::Polled(24)];
+                accuracy::print_comparison(model, &methods, seed);
+            }
+        }
         Some("ring") => ring::print_ring_gain(SKEWED, &METHODS, seed),
         Some("calibration") => [SPARSE, SKEWED, DENSE]
             .into_iter()
@@ -89,7 +95,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .for_each(|model| pruning::print_latency(model, seed)),
         _ => {
             return Err(
-                "usage: reputation-study accuracy|limit|ring|calibration|pruning|latency [SEED]"
+                "usage: reputation-study accuracy|limit|poll|ring|calibration|pruning|latency [SEED]"
                     .into(),
             );
         }

@@ -1,6 +1,7 @@
 //! The transfer log, and this peer's opinion of others.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
@@ -10,7 +11,7 @@ use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::transfers::{MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
 use bifrost_qbittorrent::AdapterHandle;
 use bifrost_record::{PeerId, Role};
-use bifrost_reputation::{Pair, Transfer};
+use bifrost_reputation::{NeighborPoll, Pair, Transfer};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -20,6 +21,10 @@ use crate::state::ApiState;
 
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1000;
+
+/// A poll of the neighbors is read at this interval, and for at most half a second.
+const POLL_READ_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_POLL_READ_COUNT: usize = 25;
 
 /// Allows a full batch with indentation.
 const MAX_BODY_BYTES: usize = 256 * MAX_TRANSFERS_PER_BATCH;
@@ -108,12 +113,36 @@ async fn list_partners(
     })))
 }
 
+#[derive(Deserialize)]
+struct ReputationQuery {
+    #[serde(default)]
+    ask_neighbors: bool,
+}
+
+async fn wait_for_poll(state: &ApiState, peer_id: PeerId) -> ApiResult<NeighborPoll> {
+    let read_poll = || state.call(move |peer| peer.poll_neighbors(&peer_id));
+    let mut poll = read_poll().await?;
+    for _ in 0..MAX_POLL_READ_COUNT {
+        if poll.answer_count == poll.asked_count {
+            break;
+        }
+        tokio::time::sleep(POLL_READ_INTERVAL).await;
+        poll = read_poll().await?;
+    }
+    Ok(poll)
+}
+
 async fn get_reputation(
     State(state): State<ApiState>,
     Path(peer_id): Path<String>,
+    Query(query): Query<ReputationQuery>,
 ) -> ApiResult<Json<Value>> {
     let peer_id: PeerId = peer_id.parse()?;
-    let (assessment, counters, role) = state
+    let poll = match query.ask_neighbors {
+        true => Some(wait_for_poll(&state, peer_id).await?),
+        false => None,
+    };
+    let (mut assessment, counters, role) = state
         .call(move |peer| {
             let reputation = peer.get_reputation();
             let counters = reputation.get_log().get_counters(&peer_id);
@@ -124,7 +153,13 @@ async fn get_reputation(
             )
         })
         .await?;
+    if let Some(poll) = poll {
+        assessment.apply_poll(poll);
+    }
     let mut document = json!(assessment);
+    if let Some(poll) = poll {
+        document["neighbor_poll"] = json!(poll);
+    }
     document["peer_id"] = json!(peer_id);
     document["role"] = json!(role.min(Role::Moderator));
     document["first_hand"] = json!(counters);

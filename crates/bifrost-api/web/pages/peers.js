@@ -49,7 +49,7 @@ export function renderPeerPage(page) {
   const load = async () => {
     /** @type {[Reputation, KeyRole, WatchedAuthor[]]} */
     const [reputation, keyRole, watchedAuthors] = await Promise.all([
-      fetchJson(`/v1/reputation/${page.id}`),
+      fetchJson(`/v1/reputation/${page.id}?ask_neighbors=true`),
       fetchJson(`/v1/roles/${page.id}`),
       fetchWatchedAuthors(),
     ]);
@@ -62,6 +62,7 @@ export function renderPeerPage(page) {
       ];
     }
     const [tone, explanation] = VERDICTS[reputation.verdict];
+    const poll = reputation.neighbor_poll;
     const isWatched = watchedAuthors.some((author) => author.peer_id === peerId);
     const toggleWatch = () =>
       sendJson(isWatched ? "DELETE" : "PUT", `/v1/watched-authors/${peerId}`).then(requestResync);
@@ -76,6 +77,7 @@ export function renderPeerPage(page) {
         ["Credit", formatBytes(reputation.credit_bytes)],
         ["Debit", formatBytes(reputation.debit_bytes)],
         ["Score, from −1 to 1", reputation.score.toFixed(2)],
+        ["Neighbors that credit it", `${poll?.witness_count ?? 0} of ${poll?.answer_count ?? 0}`],
         ["Two-hop maxflow", formatBytes(reputation.maxflow_bytes)],
       ]),
       h(

@@ -42,6 +42,12 @@ pub enum TransfersMessage {
     },
     Walk(Walk),
     Routed(RoutedReportMessage),
+    /// Asks whether this peer has credit in the receiver's view.
+    CreditRequest(PeerId),
+    CreditAnswer {
+        key: ReporterKey,
+        is_witness: bool,
+    },
 }
 
 /// A request that visits the relays nearest to `key`, one after the other.

@@ -14,6 +14,7 @@
 //! | `walk` | handling walks, and the subscriptions that they leave |
 //! | `route` | messages along the path of a walk, and the limits on bytes |
 //! | `fetch`, `serve` | moving one report from a holder to a peer that asks for it |
+//! | `poll` | asking the neighbors whether they credit a peer |
 //! | `storage` | the stored reports, within their size limits |
 //! | `hosts` | which peer runs at the IP address of a torrent client |
 
@@ -22,6 +23,7 @@ mod hosts;
 mod log;
 mod lookup;
 mod message;
+mod poll;
 mod publication;
 mod relays;
 mod route;
@@ -71,6 +73,7 @@ pub(crate) struct TransfersState {
     relays: relays::RelayState,
     subscriptions: walk::SubscriptionTable,
     fetch: fetch::FetchState,
+    polls: poll::PollTable,
     relay_budget: TrustBudget,
     serve_budget: TrustBudget,
 }
@@ -90,6 +93,7 @@ impl Default for TransfersState {
             relays: relays::RelayState::default(),
             subscriptions: walk::SubscriptionTable::default(),
             fetch: fetch::FetchState::default(),
+            polls: poll::PollTable::default(),
             relay_budget: TrustBudget::for_relaying(),
             serve_budget: TrustBudget::for_serving(),
         }
@@ -123,11 +127,17 @@ impl Peer {
         match message {
             TransfersMessage::Relays { added, removed } => {
                 self.handle_relay_changes(link, added, removed);
-                Ok(())
             }
-            TransfersMessage::Walk(walk) => self.handle_walk(link, walk),
-            TransfersMessage::Routed(message) => self.handle_routed_report_message(link, message),
+            TransfersMessage::Walk(walk) => self.handle_walk(link, walk)?,
+            TransfersMessage::Routed(message) => {
+                self.handle_routed_report_message(link, message)?
+            }
+            TransfersMessage::CreditRequest(subject) => self.answer_credit_request(link, &subject),
+            TransfersMessage::CreditAnswer { key, is_witness } => {
+                self.handle_credit_answer(link, key, is_witness);
+            }
         }
+        Ok(())
     }
 
     pub(crate) fn handle_transfers_timer(&mut self, timer: TransfersTimer) {

@@ -119,7 +119,7 @@ impl Peer {
                 (routed.is_trusted, is_answer && is_direct, kind)
             }
             TransfersMessage::Walk(walk) => (walk.is_trusted, false, "walk"),
-            TransfersMessage::Relays { .. } => (true, false, "relays"),
+            _ => (true, false, "other"),
         };
         let bytes = encode(&Message::from(message));
         let budget = match is_direct_answer {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_reputation::{Counters, Reputation, TransferReport, Verdict};
+use bifrost_reputation::{Counters, NeighborPoll, Reputation, TransferReport, Verdict};
 use petgraph::algo::ford_fulkerson;
 use petgraph::graph::{DiGraph, NodeIndex};
 use proptest::collection::vec;
@@ -240,6 +240,26 @@ proptest! {
             for view in [&network.full_view, &network.pruned_view] {
                 prop_assert!(sum_credits(view, FIRST_RING_INDEX..PEER_COUNT) <= network.compute_ring_bound());
             }
+        }
+    }
+
+    #[test]
+    fn any_poll_only_moves_a_negative_score_towards_zero(
+        steps in generate_steps(),
+        witness_count in prop_oneof![0..30_usize, any::<usize>()],
+    ) {
+        let network = replay_steps(steps, 0);
+        let poll = NeighborPoll { witness_count, ..NeighborPoll::default() };
+        for peer in 1..PEER_COUNT {
+            let original = network.full_view.assess_peer(&make_peer_id(peer));
+            let mut polled = original.clone();
+            polled.apply_poll(poll);
+            prop_assert!((original.score..=original.score.max(0.0)).contains(&polled.score));
+            prop_assert!(original.verdict != Verdict::Unfair || polled.score == original.score);
+            let is_unbacked = peer >= FIRST_RING_INDEX && network.compute_ring_bound() == 0;
+            prop_assert!(!is_unbacked || polled.score <= 0.0 && polled.verdict != Verdict::Fair);
+            polled.score = original.score;
+            prop_assert_eq!(polled, original);
         }
     }
 

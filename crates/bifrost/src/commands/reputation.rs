@@ -51,12 +51,13 @@ pub struct Qbittorrent {}
 
 impl Reputation {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        let document = context
-            .connect()?
-            .get(&format!("/v1/reputation/{}", self.peer_id))?;
+        let document = context.connect()?.get(&format!(
+            "/v1/reputation/{}?ask_neighbors=true",
+            self.peer_id
+        ))?;
         context.print(&document, |document| {
             format!(
-                "Verdict  {} (score {:+.2})\nCredit   {} (classic maxflow {})\n{}Debit    {}\n{}",
+                "Verdict  {} (score {:+.2})\nCredit   {} (classic maxflow {})\n{}Debit    {}\n{}{}",
                 format_value(&document["verdict"]),
                 document["score"].as_f64().unwrap_or(0.0),
                 format_bytes(&document["credit_bytes"]),
@@ -64,6 +65,7 @@ impl Reputation {
                 format_paths(document, "credit", ("received", "from")),
                 format_bytes(&document["debit_bytes"]),
                 format_paths(document, "debit", ("sent", "to")),
+                format_poll(&document["neighbor_poll"]),
             )
         })
     }
@@ -162,6 +164,16 @@ fn format_bytes(value: &Value) -> String {
         .display()
         .si()
         .to_string()
+}
+
+fn format_poll(poll: &Value) -> String {
+    match poll["answer_count"].as_u64() {
+        Some(answer_count @ 1..) => format!(
+            "It has credit at {} of the {answer_count} neighbors that answered\n",
+            poll["witness_count"]
+        ),
+        _ => String::new(),
+    }
 }
 
 /// Explains each path of `kind`, which is `credit` or `debit`, in one line.

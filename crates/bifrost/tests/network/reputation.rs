@@ -1,5 +1,6 @@
 //! Transfer reports between real processes.
 
+use bifrost_testbed::client::Method;
 use bifrost_trace::StopMode;
 
 use super::*;
@@ -65,4 +66,38 @@ async fn second_hand_credit_follows_updates_and_survives_a_kill_and_a_wipe() -> 
     wait_until_credited(&cluster, REPORTER, SOURCE, GIGABYTE).await?;
     record_download(&cluster, REPORTER, SOURCE, GIGABYTE).await?;
     wait_until_credited(&cluster, VIEWER, SOURCE, 3 * GIGABYTE).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn witnesses_move_a_negative_score_towards_zero_and_give_no_credit() -> Result<()> {
+    const WITNESS: usize = 0;
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 2)]).await?;
+    let subject = "aa".repeat(32);
+    let (viewer, witness) = (cluster.get_client(VIEWER)?, cluster.get_client(WITNESS)?);
+    viewer.post_transfers(&[(&subject, 200_000, 0)]).await?;
+    witness.post_transfers(&[(&subject, 0, GIGABYTE)]).await?;
+    let path = format!("/v1/reputation/{subject}");
+    let plain = viewer.call_json(Method::GET, &path, None).await?;
+    assert!(plain["score"].as_f64() < Some(-0.98), "{plain}");
+    let polled = poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        let path = format!("{path}?ask_neighbors=true");
+        let document = viewer.call_json(Method::GET, &path, None).await?;
+        ensure!(
+            document["neighbor_poll"]["witness_count"] == 1,
+            "{document}"
+        );
+        Ok(document)
+    })
+    .await?;
+    assert!(
+        polled["score"]
+            .as_f64()
+            .is_some_and(|score| (-0.5..-0.49).contains(&score)),
+        "{polled}"
+    );
+    assert_eq!(
+        (&polled["credit_bytes"], &polled["verdict"]),
+        (&0.into(), &"unknown".into())
+    );
+    Ok(())
 }
