@@ -13,7 +13,7 @@ use tantivy::schema::document::{ReferenceValue, ReferenceValueLeaf};
 use tantivy::schema::{Field, Value};
 use tantivy::tokenizer::{Token, TokenStream, Tokenizer};
 
-use super::analyzer::Analysis;
+use super::analyzer::{Analysis, TIER_COUNT};
 use super::read_intact_winner;
 use crate::staging::Shared;
 
@@ -78,6 +78,9 @@ impl tantivy::Document for WinnerDocument {
         let analysis = (self.analysis).get_or_init(|| self.analyze_winner(VideoKey(key)));
         let get_value = |field_id| match field_id {
             tier @ 0..3 => ReferenceValueLeaf::Str(analysis.get_tier(tier)),
+            // A term per video is costly, and only deletions need it. Results from the temporary
+            // index are checked against the winner, so outdated documents can stay in it.
+            3 if self.source.tier_count < TIER_COUNT => ReferenceValueLeaf::Bytes(&[]),
             3 => ReferenceValueLeaf::Bytes(&self.key_bytes),
             4 => ReferenceValueLeaf::U64((key >> 64) as u64),
             _ => ReferenceValueLeaf::U64(key as u64),

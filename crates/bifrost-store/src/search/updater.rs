@@ -19,7 +19,7 @@ use crate::staging::Shared;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay after a failure, such as a full disk.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// The winners that are listed and prefetched at a time.
+/// The winners that are listed at a time.
 const PAGE_LENGTH: usize = 1024;
 /// The winners in the first commit of a long update. Each commit is as long as all before it, so
 /// searches get their first partial results early.
@@ -190,13 +190,12 @@ fn index_changes(
         let mut changes = shared.database.list_changes(position, PAGE_LENGTH)?;
         changes.retain(|change| change.position <= last_position);
         writer.delete_replaced(&changes)?;
-        let keys = Vec::from_iter(changes.iter().map(|change| change.winner.key));
-        shared.database.prefetch_winners(&keys);
-        keys.iter().try_for_each(|key| writer.add_winner(*key))?;
+        // Positions mostly follow the order of the log, so a prefetch would only repeat lookups.
+        (changes.iter()).try_for_each(|change| writer.add_winner(change.winner.key))?;
         position = changes
             .last()
             .map_or(last_position, |change| change.position);
-        queued_count += keys.len() as u64;
+        queued_count += changes.len() as u64;
         let commit_length = committed_count.clamp(MIN_COMMIT_LENGTH, MAX_COMMIT_LENGTH);
         if queued_count - committed_count >= commit_length || position == last_position {
             disk.progress = writer.commit_winners(position)?;

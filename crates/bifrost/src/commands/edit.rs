@@ -48,7 +48,7 @@ pub struct Delete {
 }
 
 #[derive(clap::Args)]
-struct EditTarget {
+pub struct EditTarget {
     /// An infohash, a magnet link or a .torrent file
     #[arg(value_parser = parse_video_argument)]
     video: VideoId,
@@ -156,7 +156,18 @@ impl EditTarget {
         )
     }
 
-    fn submit(self, context: &Context, method: &str, mut body: Value) -> anyhow::Result<()> {
+    pub fn submit(self, context: &Context, method: &str, body: Value) -> anyhow::Result<()> {
+        self.submit_to(context, method, "", body)
+    }
+
+    /// Sends `body` to the video's path followed by `path_suffix`, and prints the edit's status.
+    pub fn submit_to(
+        self,
+        context: &Context,
+        method: &str,
+        path_suffix: &str,
+        mut body: Value,
+    ) -> anyhow::Result<()> {
         body["summary"] = json!(self.summary);
         body["parent"] = json!(self.parent);
         let timeout = Duration::from_secs(self.timeout_seconds.into());
@@ -164,7 +175,7 @@ impl EditTarget {
             .connect()?
             .with_reply_timeout(Some(timeout + REPLY_MARGIN));
         let path = format!(
-            "/v1/videos/{}?local={}&timeout_ms={}",
+            "/v1/videos/{}{path_suffix}?local={}&timeout_ms={}",
             self.video,
             self.is_local,
             timeout.as_millis()
@@ -209,7 +220,7 @@ fn wait_for_endorsement(client: &Client, mut status: Value, timeout: Duration) -
 }
 
 /// Prints the status of a submitted edit, and fails if it is not saved.
-pub fn report_edit_status(context: &Context, status: &Value) -> anyhow::Result<()> {
+fn report_edit_status(context: &Context, status: &Value) -> anyhow::Result<()> {
     context.print(status, format_edit_status)?;
     if status["state"] != "saved" {
         return Err(Failure::Queued.with_message(

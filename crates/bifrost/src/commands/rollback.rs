@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use bifrost_api::Target;
-use bifrost_record::{EditId, VideoId};
+use bifrost_record::EditId;
 use serde_json::{Value, json};
 
-use super::edit::report_edit_status;
+use super::edit::EditTarget;
 use super::review::format_changes;
 use super::roles::format_list;
 use crate::Context;
 use crate::exit_code::Failure;
 use crate::output::{format_time, format_value, list_items};
-use crate::video_argument::parse_video_argument;
 
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -20,21 +19,21 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 pub struct Protect {
     #[command(flatten)]
-    target: VideoTarget,
+    target: EditTarget,
 }
 
 /// As a moderator, open a protected description to ordinary edits
 #[derive(clap::Args)]
 pub struct Unprotect {
     #[command(flatten)]
-    target: VideoTarget,
+    target: EditTarget,
 }
 
 /// Restore an earlier version of a description, as a new version
 #[derive(clap::Args)]
 pub struct Revert {
     #[command(flatten)]
-    target: VideoTarget,
+    target: EditTarget,
     /// The version to restore; by default the one before the current
     edit_id: Option<EditId>,
 }
@@ -74,16 +73,6 @@ pub struct Rollback {
     cancelled_id: Option<u64>,
 }
 
-#[derive(clap::Args)]
-struct VideoTarget {
-    /// An infohash, a magnet link or a .torrent file
-    #[arg(value_parser = parse_video_argument)]
-    video: VideoId,
-    /// The reason for the change
-    #[arg(long, short = 'm', allow_hyphen_values = true)]
-    summary: Option<String>,
-}
-
 /// Returns Unix milliseconds.
 fn parse_start_time(text: &str) -> Result<u64, String> {
     if text.eq_ignore_ascii_case("all") {
@@ -106,39 +95,28 @@ fn parse_start_time(text: &str) -> Result<u64, String> {
 
 impl Protect {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        self.target.set_protection(context, true)
+        set_protection(self.target, context, true)
     }
 }
 
 impl Unprotect {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        self.target.set_protection(context, false)
+        set_protection(self.target, context, false)
     }
 }
 
-impl VideoTarget {
-    fn set_protection(self, context: &Context, is_protected: bool) -> anyhow::Result<()> {
-        let client = context.connect()?;
-        if client.get("/v1/status")?["role"] != "moderator" {
-            return Err(Failure::Forbidden
-                .with_message("only a moderator can change a description's protection"));
-        }
-        let body = json!({ "protect": is_protected, "summary": self.summary });
-        report_edit_status(
-            context,
-            &client.send_json("PATCH", &format!("/v1/videos/{}", self.video), &body)?,
-        )
+fn set_protection(target: EditTarget, context: &Context, is_protected: bool) -> anyhow::Result<()> {
+    if context.connect()?.get("/v1/status")?["role"] != "moderator" {
+        return Err(Failure::Forbidden
+            .with_message("only a moderator can change a description's protection"));
     }
+    target.submit(context, "PATCH", json!({ "protect": is_protected }))
 }
 
 impl Revert {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        let body = json!({ "edit_id": self.edit_id, "summary": self.target.summary });
-        let path = format!("/v1/videos/{}/revert", self.target.video);
-        report_edit_status(
-            context,
-            &context.connect()?.send_json("POST", &path, &body)?,
-        )
+        let body = json!({ "edit_id": self.edit_id });
+        self.target.submit_to(context, "POST", "/revert", body)
     }
 }
 
