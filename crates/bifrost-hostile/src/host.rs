@@ -199,7 +199,6 @@ impl Host {
                     },
                 }
             }
-            transport::Event::BulkDrained { .. } => return None,
         })
     }
 

@@ -201,7 +201,6 @@ impl EventLoop {
                         }
                     }
                 },
-                transport::Event::BulkDrained { .. } => continue,
             };
             self.peer.handle_input(input);
         }

@@ -98,13 +98,8 @@ impl Host {
         let start = Instant::now();
         for _ in 0..byte_count / BULK_FRAME.len() {
             self.send(link, Channel::Bulk, &BULK_FRAME);
-            if self.transport.get_queued_bytes(link, Channel::Bulk) > 8 << 20 {
-                self.transport
-                    .watch_bulk_queue(Instant::now(), link, 6 << 20);
-                assert_eq!(
-                    self.wait_for_event(WAIT_TIMEOUT),
-                    Some(Event::BulkDrained { link })
-                );
+            while self.transport.get_queued_bytes(link, Channel::Bulk) > 8 << 20 {
+                self.run_for(Duration::from_millis(1));
             }
         }
         self.send(link, Channel::Bulk, &[ECHO]);

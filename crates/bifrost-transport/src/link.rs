@@ -74,8 +74,6 @@ pub(crate) struct Link {
     pub writers: [FrameWriter; 2],
     readers: [FrameReader; 2],
     pub is_reading_paused: bool,
-    /// Raise [`Event::BulkDrained`] once at most this many `Bulk` bytes are queued.
-    pub bulk_threshold: Option<usize>,
     /// Whether the last handshake flight is still unsent. No datagram may overtake it.
     pub has_unsent_handshake: bool,
     /// Identifies the first packet of an outbound handshake, and its retransmissions.
@@ -107,7 +105,6 @@ impl Link {
             writers: std::array::from_fn(|_| FrameWriter::new(total_bytes)),
             readers: std::array::from_fn(|_| FrameReader::new(total_bytes)),
             is_reading_paused: false,
-            bulk_threshold: None,
             has_unsent_handshake: false,
             dial_fingerprint: None,
             unsent_bulk_bytes: 0,
@@ -245,16 +242,6 @@ impl Link {
                 if now >= deadline || self.writers[CONTROL_INDEX].get_queued_bytes() == 0 =>
             {
                 self.close_connection(now, code.into());
-            }
-            Phase::Up => {
-                let queued_bytes = self.writers[BULK_INDEX].get_queued_bytes();
-                if self
-                    .bulk_threshold
-                    .take_if(|threshold| queued_bytes <= *threshold)
-                    .is_some()
-                {
-                    events.push_back(Event::BulkDrained { link: self.id });
-                }
             }
             _ => {}
         }

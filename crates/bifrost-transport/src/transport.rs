@@ -219,14 +219,6 @@ impl Transport {
         Ok(())
     }
 
-    /// Asks for one [`Event::BulkDrained`] when at most `threshold_bytes` of `Bulk` data are queued.
-    pub fn watch_bulk_queue(&mut self, now: Instant, id: LinkId, threshold_bytes: usize) {
-        if let Some(link) = self.links.get_mut(&id) {
-            link.bulk_threshold = Some(threshold_bytes);
-            self.process_link(now, id);
-        }
-    }
-
     /// Stops or resumes the delivery of a link's frames. While it is stopped, flow control holds the
     /// sender back.
     pub fn set_reading_paused(&mut self, now: Instant, id: LinkId, is_paused: bool) {
@@ -247,8 +239,7 @@ impl Transport {
         self.events.retain(|event| match event {
             Event::LinkUp { link, .. }
             | Event::LinkDown { link, .. }
-            | Event::Message { link, .. }
-            | Event::BulkDrained { link } => *link != id,
+            | Event::Message { link, .. } => *link != id,
             Event::Probe { .. } => true,
         });
         if let Some(link) = self.links.get_mut(&id) {

@@ -50,8 +50,6 @@ pub enum Event {
         channel: Channel,
         payload: Bytes,
     },
-    /// The link's queued `Bulk` bytes fell to the threshold of [`crate::Transport::watch_bulk_queue`].
-    BulkDrained { link: LinkId },
     /// A probe arrived. Neither its source address nor its payload is authenticated.
     Probe {
         remote_address: SocketAddr,

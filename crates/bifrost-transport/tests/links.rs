@@ -196,11 +196,10 @@ fn frames_arrive_in_order_and_control_overtakes_bulk() {
     frames
         .iter()
         .for_each(|(_, frame)| sender.send(link, Channel::Bulk, frame));
-    sender.transport.watch_bulk_queue(Instant::now(), link, 0);
     sender.send(link, Channel::Control, b"fix");
     assert!(sender.transport.get_queued_bytes(link, Channel::Bulk) > 8 * MAX_FRAME_BYTES);
     wait_until(&mut sender, &mut receiver, |sender, _| {
-        sender.events.contains(&Event::BulkDrained { link })
+        sender.transport.get_queued_bytes(link, Channel::Bulk) == 0
     });
     assert!(matches!(
         receiver.events[1],
