@@ -18,6 +18,9 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 /// One line: the ticket that the peer joined with, or a founder's with its first neighbor's address.
 pub const TICKET_FILE_NAME: &str = "community.ticket";
 
+/// Empty. It exists from the creation of a key until its first start.
+const NEW_IDENTITY_FILE_NAME: &str = "identity.new";
+
 /// A peer's key and its community.
 #[derive(Clone, Debug)]
 pub struct Membership {
@@ -147,9 +150,15 @@ fn save_membership(
         ];
         let line = HEXLOWER_PERMISSIVE.encode(key_pair.as_flattened()) + "\n";
         write_private_file(&directory.join(IDENTITY_FILE_NAME), line.as_bytes())?;
+        write_private_file(&directory.join(NEW_IDENTITY_FILE_NAME), &[])?;
     }
     save_ticket(directory, &membership.ticket)?;
     Ok(membership)
+}
+
+/// Returns true once for each key that [`init`] or [`join`] created in `directory`.
+pub(crate) fn take_new_identity_marker(directory: &Path) -> bool {
+    fs::remove_file(directory.join(NEW_IDENTITY_FILE_NAME)).is_ok()
 }
 
 pub(crate) fn save_ticket(directory: &Path, ticket: &Ticket) -> Result<(), NodeError> {

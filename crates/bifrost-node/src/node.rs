@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::allocator::configure_allocator;
 use crate::clock::SystemClock;
 use crate::data_directory::generate_seed;
+use crate::data_directory::take_new_identity_marker;
 use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
 use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
 use crate::local_address::resolve_wildcard;
@@ -125,6 +126,7 @@ impl Node {
             && config.protocol.advertised_address.is_none()
             && port_mapping::is_applicable(local_address, interface_address);
 
+        config.protocol.sync.is_new_identity = take_new_identity_marker(&config.data_directory);
         let peer = Peer::new(PeerSetup {
             config: config.protocol,
             identity,

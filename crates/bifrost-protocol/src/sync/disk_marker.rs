@@ -8,12 +8,15 @@ use std::time::Duration;
 use bifrost_record::{decode, encode};
 
 use super::prefix::Prefix;
-use crate::Peer;
 use crate::store::Table;
+use crate::{Instant, Peer};
 
 const MARKER_KEY: &[u8] = b"disk_marker";
 /// Limit on the time that pulls from further neighbors add to `syncing`.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a peer that lost its disk follows ready neighbors before it shows anything. Just after
+/// a partition all of them can lack a version, and most have it by then. See `journal/disk-loss.md`.
+const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
 
 impl Peer {
     pub(super) fn check_disk_marker(&mut self) {
@@ -48,12 +51,35 @@ impl Peer {
             return false;
         }
         let started_at = *self.sync.survey_started_at.get_or_insert(self.now);
+        // Without any ready neighbor, the period begins now.
+        self.sync.observing_since.get_or_insert(self.now);
         let partners = self.list_sync_partners();
-        let is_any_awaited = (self.links.values())
-            .filter(|link| link.is_ready() || link.status.is_none())
-            .any(|link| !partners.contains(&link.peer));
-        self.now - started_at < SURVEY_TIMEOUT
-            && (is_any_awaited || !self.has_tried_all_addresses())
+        let is_any_awaited = (self.links.iter())
+            .filter(|(_, link)| link.is_ready() || link.status.is_none())
+            .any(|(id, link)| !partners.contains(&link.peer) || self.is_pull_pending(*id));
+        let observed_at = self.get_observation_end().unwrap_or(started_at);
+        self.now < observed_at
+            || (self.now < started_at.max(observed_at) + SURVEY_TIMEOUT
+                && (is_any_awaited || !self.has_tried_all_addresses()))
+    }
+
+    /// Starts the observation period at the first ready neighbor.
+    pub(super) fn update_observation_period(&mut self) {
+        if self.links.values().any(|link| link.is_ready()) {
+            self.sync.observing_since.get_or_insert(self.now);
+        }
+    }
+
+    /// Returns whether a lost disk requires this peer to wait before it shows anything.
+    pub(super) fn is_observing_neighbors(&self) -> bool {
+        self.get_observation_end()
+            .is_some_and(|time| self.now < time)
+    }
+
+    /// Returns `None` if the peer needs no observation period. A new key has shown nothing.
+    fn get_observation_end(&self) -> Option<Instant> {
+        (self.sync.is_disk_replaced && !self.config.sync.is_new_identity)
+            .then(|| self.sync.observing_since.unwrap_or(self.now) + OBSERVATION_PERIOD)
     }
 
     fn write_disk_marker(&mut self, marker: u64) {

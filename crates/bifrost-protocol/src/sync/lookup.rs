@@ -13,7 +13,7 @@ use crate::{Acceptance, LinkId, Peer};
 
 /// Limit on the lookups in progress. Further ones fail at once.
 const MAX_LOOKUP_COUNT: usize = 16;
-/// Limit on the neighbors asked for one old version.
+/// Limit on the neighbors asked for one old version, or for one video after a disk loss.
 const MAX_VERSION_SOURCE_COUNT: usize = 12;
 
 /// The lookups in progress.
@@ -40,10 +40,18 @@ impl Peer {
     ) {
         let mut sources = self.list_lookup_sources();
         sources.retain(|link| self.rank_partner(*link) == (true, true));
-        sources.truncate(REQUIRED_PARTNER_COUNT);
+        sources.truncate(
+            match self.sync.is_disk_replaced && !self.config.sync.is_new_identity {
+                true => MAX_VERSION_SOURCE_COUNT,
+                false => REQUIRED_PARTNER_COUNT,
+            },
+        );
         let has_enough = (sources.len() == REQUIRED_PARTNER_COUNT && !self.sync.is_disk_replaced)
             || (!sources.is_empty() && self.is_grace_period_over());
-        if !has_enough || self.sync.lookups.count >= MAX_LOOKUP_COUNT {
+        if !has_enough
+            || self.is_observing_neighbors()
+            || self.sync.lookups.count >= MAX_LOOKUP_COUNT
+        {
             return finish(self, false);
         }
         self.sync.lookups.count += 1;

@@ -54,6 +54,8 @@ pub struct SyncConfig {
     pub download_bytes_per_second: Option<u64>,
     /// A value that differs between a store and its copies; the runtime sets it.
     pub disk_marker: Option<u64>,
+    /// Whether the identity has never run before, so that an empty store is no lost one.
+    pub is_new_identity: bool,
 }
 
 impl Default for SyncConfig {
@@ -64,6 +66,7 @@ impl Default for SyncConfig {
             max_source_count: 8,
             download_bytes_per_second: None,
             disk_marker: None,
+            is_new_identity: false,
         }
     }
 }
@@ -101,6 +104,8 @@ pub(crate) struct SyncState {
     is_disk_replaced: bool,
     /// When a peer with such a store first had enough partners.
     survey_started_at: Option<Instant>,
+    /// When the peer first had a ready neighbor, or else enough partners.
+    observing_since: Option<Instant>,
     serving: serve::ServeQueue,
     lookups: lookup::Lookups,
     archives: archive::ArchiveLookups,

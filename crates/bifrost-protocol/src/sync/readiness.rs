@@ -160,6 +160,7 @@ impl Peer {
             return;
         }
         self.update_grace_period();
+        self.update_observation_period();
         if self.has_known_peers()
             && (!self.has_reconciled_enough() || self.is_surveying_neighbors())
         {

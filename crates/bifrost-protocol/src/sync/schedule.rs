@@ -203,6 +203,12 @@ impl Peer {
         self.sync.pulls.keys().any(|id| id.link == link)
     }
 
+    /// Returns whether a pull on `link` is running or due.
+    pub(super) fn is_pull_pending(&self, link: LinkId) -> bool {
+        let state = self.sync.links.get(&link);
+        self.is_pulling_from(link) || state.is_some_and(|state| state.schedule.is_pull_due)
+    }
+
     /// Lists the links on which a pull is due, each with its scope and earliest time.
     fn list_pull_candidates(&self) -> Vec<(LinkId, Scope, Instant)> {
         let is_eligible = |link: LinkId| match self.rank_partner(link) {

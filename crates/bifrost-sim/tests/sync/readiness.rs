@@ -1,5 +1,6 @@
 //! When a peer leaves the `syncing` state.
 
+use bifrost_protocol::Channel;
 use bifrost_protocol::custody::{Change, EditRequest, SaveState};
 
 use super::*;
@@ -171,4 +172,64 @@ fn whole_community_recovers_from_a_cold_start() {
         let status = simulation.get_peer(10).get_edit_status(&edit.id()).unwrap();
         status.is_some_and(|status| status.custody.state == SaveState::Saved)
     });
+}
+
+/// Wipes and starts peer 8 of 9, and drops the sync messages between all other peers.
+fn restart_with_an_empty_disk(seed: u64, video_count: u64, is_new_identity: bool) -> Simulation {
+    let mut simulation =
+        start_community(Blueprint::with_members(seed, 9).with_catalog(video_count));
+    simulation.wipe(8);
+    simulation.configure(8, |config, _| {
+        config.sync.disk_marker = Some(1);
+        config.sync.is_new_identity = is_new_identity;
+    });
+    simulation.set_filter(|envelope, message| {
+        !matches!(message, Message::Sync(_)) || [envelope.source, envelope.destination].contains(&8)
+    });
+    simulation.start(8);
+    simulation
+}
+
+#[test]
+fn wiped_peer_waits_for_a_version_that_its_neighbors_receive_just_after_its_pulls() {
+    let mut simulation = restart_with_an_empty_disk(1, 100, false);
+    simulation.run_for(seconds(3));
+    assert!(!simulation.is_ready(8));
+    let edits = sign_successors(&simulation, 0, 0, 0..2);
+    write_winners(&simulation, 3, &edits);
+    let advertisement = SyncMessage::Advertise {
+        after_position: None,
+    };
+    assert!(simulation.inject_message(3, 8, Channel::Control, advertisement));
+    assert_current_when_ready(&mut simulation, 8, seconds(3), &edits);
+}
+
+#[test]
+fn peer_with_a_new_key_is_ready_without_the_observation_period() {
+    let mut simulation = restart_with_an_empty_disk(1, 100, true);
+    assert_current_when_ready(&mut simulation, 8, seconds(3), &[]);
+}
+
+#[test]
+fn video_requested_from_a_wiped_peer_comes_from_its_only_current_neighbor() {
+    for holder in [1, 3, 4, 5] {
+        let mut simulation = restart_with_an_empty_disk(2, 30_000, false);
+        simulation.set_bandwidth(8, 1_000_000);
+        simulation.run_for(seconds(6));
+        let edit = sign_successors(&simulation, 0, 0, 0..1).remove(0);
+        write_winners(&simulation, holder, std::slice::from_ref(&edit));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        simulation.call(8, |peer| {
+            peer.fetch_video(edit.key(), move |_, is_current| {
+                sender.send(is_current).unwrap()
+            });
+        });
+        simulation.run_for(seconds(6));
+        assert_eq!(
+            (receiver.try_recv(), simulation.is_ready(8)),
+            (Ok(true), false)
+        );
+        let winner = simulation.get_store(8).get_durable_winner(edit.key());
+        assert_eq!(winner.map(|winner| winner.id()), Some(edit.id()));
+    }
 }
