@@ -48,7 +48,7 @@ struct Arguments {
     /// Peers that hold the current catalog; at least 2, which confirm each other after a start
     #[arg(long, default_value_t = 3)]
     sources: usize,
-    /// Peers that return at once. The report is of the slowest, with the median time
+    /// Peers that return at once. The report is of the slowest, with the others' times
     #[arg(long, default_value_t = 1)]
     returning: usize,
     /// Cap on the link of each source, in Mbit/s (0: none)
@@ -79,7 +79,7 @@ struct Arguments {
 
 #[derive(Clone, Copy)]
 struct Scenario {
-    hours: u64,
+    hours: f64,
     mbit_s: u64,
 }
 
@@ -105,7 +105,7 @@ async fn main() -> Result<()> {
         "--sources is {}, expected at least 2",
         arguments.sources
     );
-    let total_hours: u64 = group_by_absence(&arguments.scenarios)
+    let total_hours: f64 = group_by_absence(&arguments.scenarios)
         .map(|group| group[0].hours)
         .sum();
     let workload = Workload::generate(&WorkloadOptions {
@@ -113,7 +113,7 @@ async fn main() -> Result<()> {
         online_share: 1.0,
         uploaders_per_peer: 0,
         catalog_size: arguments.videos,
-        duration_s: (3600 * total_hours).max(1),
+        duration_s: (3600.0 * total_hours) as u64 + 1,
         corpus: arguments.corpus.clone(),
         ..WorkloadOptions::default()
     })?;
@@ -162,14 +162,14 @@ impl Benchmark {
         let (mut events, mut end_ms) = (&workload.events[..], 0);
         for group in group_by_absence(&self.arguments.scenarios.clone()) {
             let hours = group[0].hours;
-            end_ms += hours * 3_600_000;
+            end_ms += (hours * 3_600_000.0) as u64;
             let missed_events;
             (missed_events, events) =
                 events.split_at(events.partition_point(|event| event.t_ms < end_ms));
             let mut stores = Stores::open(self.list_directories(sources), community)?;
             let last_edits = authors.write_edits(missed_events, &mut stores)?;
             stores.close()?;
-            if hours > 0 {
+            if hours > 0.0 {
                 (subjects.iter()).try_for_each(|peer| self.cluster.snapshot_disk(*peer))?;
             }
             self.start_peers(sources, &self.source_cores, self.arguments.source_mbit_s)
@@ -178,7 +178,7 @@ impl Benchmark {
             for _ in 0..self.arguments.runs {
                 for &Scenario { mbit_s, .. } in group {
                     match hours {
-                        0 => self.cluster.stop_peers(subjects, StopMode::Wipe).await?,
+                        0.0 => self.cluster.stop_peers(subjects, StopMode::Wipe).await?,
                         _ => (subjects.iter())
                             .try_for_each(|peer| self.cluster.restore_disk(*peer))?,
                     }
@@ -257,7 +257,11 @@ impl Benchmark {
         let (bytes, usage) = (emulator.take_byte_counts(subject), read_usage(subject));
         let source_cpu_us = self.sum_source_cpu_us() - source_cpu_us;
         let counters: BTreeMap<_, _> = (client.get_counters().await?.into_iter())
-            .filter(|(name, _)| name.contains("pull") || name.contains("sync_"))
+            .filter(|(name, _)| {
+                ["pull", "sync_", "received", "links"]
+                    .iter()
+                    .any(|part| name.contains(part))
+            })
             .collect();
 
         let winners: BTreeMap<_, _> = last_edits.iter().map(|edit| (edit.key(), edit)).collect();
@@ -283,6 +287,7 @@ impl Benchmark {
         Ok(json!({
             "mbit_s": mbit_s,
             "seconds": seconds,
+            "fastest_seconds": ready_peers[0].1,
             "median_seconds": ready_peers[ready_peers.len() / 2].1,
             "seconds_until_listening": listening_after.as_secs_f64(),
             "transfer_seconds": transfer_seconds,
