@@ -231,12 +231,17 @@ impl Database {
         let next_table_key = keys.end().encode();
         let mut entries = Vec::new();
         for entry in index.scan_entries::<Location>(keys) {
-            let (encoded_key, _) = entry?;
+            let (encoded_key, location) = entry?;
             if entries.len() >= limit || encoded_key == next_table_key {
                 break;
             }
             let key = &encoded_key[METADATA_PREFIX_BYTES..];
-            match self.get_metadata(table, key) {
+            let value = match self.log.read_frame(location) {
+                Ok(Frame::Metadata { value, .. }) => Ok(Some(value.into())),
+                // The cleaner may have moved the frame since the scan.
+                _ => self.get_metadata(table, key),
+            };
+            match value {
                 Ok(value) => entries.extend(value.map(|value| (key.to_vec(), value))),
                 Err(error @ StoreError::Corrupt(_)) => {
                     tracing::warn!(%error, ?table, "skipping a corrupt metadata value");
