@@ -8,7 +8,8 @@
 //! - Each member keeps a random reserve. When tokens are scarce, members therefore become willing
 //!   one after another, as with randomized suppression timers.
 //! - A run of endorsements at the attack rate pauses the allowance, until samples of the refused
-//!   demand have shown whether it is an attack.
+//!   demand have shown whether it is an attack. A shorter run of large edits, whose copies can
+//!   congest the network and so delay those samples, pauses it for large edits.
 
 use std::time::Duration;
 
@@ -35,6 +36,13 @@ const MAX_EXCESS_SECONDS: f64 = 90.0;
 const SAMPLE_SECONDS: [f64; 2] = [0.4, 4.0];
 /// Samples of 83 requests a second reach `ATTACK_EXCESS_SECONDS` in about 2.5 seconds.
 const PAUSE_DURATION: Duration = Duration::from_secs(5);
+/// Large endorsements above this share of the attack threshold are excess. The share is above a
+/// tenfold burst of the expected workload, even if all its edits are large.
+const LARGE_DEMAND_SHARE: f64 = 0.6;
+/// The excess, in edits, that pauses the allowance for large edits.
+const LARGE_PAUSE_EXCESS_COUNT: f64 = 8.0;
+/// Limit on that pause, which each refusal extends.
+const MAX_LARGE_PAUSE_DURATION: Duration = Duration::from_secs(30);
 /// Limit on a debt, as the time that repays it.
 const MAX_DEBT_SECONDS: f64 = 300.0;
 /// The share of the burst within which the reserves lie.
@@ -70,6 +78,9 @@ pub(super) struct AllowanceMeter {
     /// Like `excess_demand_seconds`, for endorsements alone.
     excess_endorsement_seconds: f64,
     paused_until: Instant,
+    excess_large_count: f64,
+    /// The end of the pause for large edits, and the time to which refusals can extend it.
+    large_pause: (Instant, Instant),
     updated_at: Instant,
     tokens_per_second: f64,
     capacity: f64,
@@ -93,6 +104,8 @@ impl AllowanceMeter {
         usage.excess_demand_seconds =
             (usage.excess_demand_seconds.min(MAX_EXCESS_SECONDS) - seconds).max(0.0);
         self.excess_endorsement_seconds = (self.excess_endorsement_seconds - seconds).max(0.0);
+        let large_refill = seconds * self.get_attack_demand() * LARGE_DEMAND_SHARE;
+        self.excess_large_count = (self.excess_large_count - large_refill).max(0.0);
     }
 
     pub fn get_usage(&self) -> AllowanceUsage {
@@ -138,6 +151,26 @@ impl AllowanceMeter {
             self.excess_endorsement_seconds = 0.0;
             self.paused_until = self.updated_at + PAUSE_DURATION;
         }
+    }
+
+    /// Accounts for the size of an endorsed edit that is too large for an attack's allowance.
+    pub fn record_large_edit(&mut self) {
+        self.excess_large_count += 1.0;
+        if self.excess_large_count > LARGE_PAUSE_EXCESS_COUNT {
+            self.excess_large_count = 0.0;
+            let now = self.updated_at;
+            self.large_pause = (now + PAUSE_DURATION, now + MAX_LARGE_PAUSE_DURATION);
+        }
+    }
+
+    /// Returns the wait for a large edit while those are paused, and extends the pause. This needs
+    /// no message from another member, so it also works in a congested network.
+    pub fn extend_large_pause(&mut self) -> Option<Duration> {
+        let (now, (end, max_end)) = (self.updated_at, &mut self.large_pause);
+        (now < *end).then(|| {
+            *end = (now + PAUSE_DURATION).min(*max_end);
+            PAUSE_DURATION
+        })
     }
 
     /// Returns the probability with which a refused request becomes a sample.

@@ -13,7 +13,7 @@ use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
 use super::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
-    GUEST_REQUESTS_PER_SECOND, Wait, exceeds_attack_limit,
+    GUEST_REQUESTS_PER_SECOND, MAX_ATTACK_EDIT_BYTES, Wait, exceeds_attack_limit,
 };
 use crate::authority::ShortId;
 use crate::message::Violation;
@@ -26,6 +26,8 @@ use crate::{Acceptance, Channel, Instant, LinkId, Peer};
 /// How far an edit's `edit_number` may exceed the winner's. It is above 1 because the guest can
 /// have seen versions that are still on their way to the member.
 const MAX_COUNTER_STEP: u64 = 4;
+/// What an endorsement adds to a packed edit: a signature, a key prefix and tags.
+const ENDORSEMENT_BYTES: usize = 70;
 /// The refused requests after which a neighbor that ignores its waits is disconnected.
 const REFUSALS_PER_SECOND: f64 = 4.0;
 const REFUSAL_BURST: f64 = 40.0;
@@ -98,17 +100,20 @@ impl Peer {
     /// Accounts for `edit`, which was just published here or pushed to here. Pulled edits can be
     /// hours old, so they do not count.
     pub(crate) fn record_allowance_use(&mut self, edit: &VerifiedEdit) {
-        if edit
-            .endorsement
-            .as_ref()
-            .is_some_and(|signed| signed.payload.kind == EndorsementKind::Allowance)
-        {
+        if is_paid_by_allowance(edit) {
             self.get_allowance_meter().record_endorsement();
             push_bounded(
                 &mut self.admission.endorser.recent_authors,
                 edit.author(),
                 HISTORY_LENGTH,
             );
+        }
+    }
+
+    /// Accounts for the `packed_bytes` of `edit`, which this peer is about to forward.
+    pub(crate) fn record_allowance_size(&mut self, edit: &VerifiedEdit, packed_bytes: usize) {
+        if is_paid_by_allowance(edit) && packed_bytes > MAX_ATTACK_EDIT_BYTES + ENDORSEMENT_BYTES {
+            self.get_allowance_meter().record_large_edit();
         }
     }
 
@@ -159,12 +164,17 @@ impl Peer {
         let mut refusal = None;
         if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
             let is_under_attack = self.is_attack_assumed(route.link);
-            refusal = match (is_under_attack || is_from_attack) && exceeds_attack_limit(edit) {
-                true => Some(Answer::Wait(Wait {
-                    wait_ms: MIN_ATTACK_WAIT.as_millis() as u32,
+            let large_wait = match exceeds_attack_limit(edit) {
+                true if is_under_attack || is_from_attack => Some(MIN_ATTACK_WAIT),
+                true => self.get_allowance_meter().extend_large_pause(),
+                false => None,
+            };
+            refusal = match large_wait {
+                Some(wait) => Some(Answer::Wait(Wait {
+                    wait_ms: wait.as_millis() as u32,
                     is_under_attack,
                 })),
-                false => self.check_allowance(route.link, is_from_attack).err(),
+                None => self.check_allowance(route.link, is_from_attack).err(),
             };
             if let Some(answer) = refusal.take_if(|_| self.get_credit(&neighbor) == 0) {
                 return Ok(answer);
@@ -334,12 +344,12 @@ impl Peer {
                 (self.rng.random_range(range), now + LOTTERY_INTERVAL);
         }
         let is_under_attack = self.is_attack_assumed(link);
-        let applicant = self.describe_applicant(link, is_from_attack || is_under_attack);
+        let applicant = self.describe_applicant(link, is_from_attack);
         let lottery_value = self.admission.endorser.lottery.0;
         let mut wait = self
             .get_allowance_meter()
             .compute_wait(applicant, lottery_value);
-        if self.roles.is_blocked(BlockTarget::GuestAllowance) {
+        if self.roles.is_blocked(BlockTarget::GuestAllowance) || self.is_suspect_link(link) {
             wait = MAX_WAIT;
         }
         let requests = &self.get_guest_link(link).requests;
@@ -528,6 +538,11 @@ impl Peer {
                 next_poll_at: Instant(0),
             })
     }
+}
+
+fn is_paid_by_allowance(edit: &VerifiedEdit) -> bool {
+    (edit.endorsement.as_ref())
+        .is_some_and(|signed| signed.payload.kind == EndorsementKind::Allowance)
 }
 
 /// Returns whether `version` outranks `winner` without a jump in `edit_number`.

@@ -200,6 +200,7 @@ impl Peer {
             forwarded_stripes: 0,
             is_routed: false,
         };
+        self.record_allowance_size(edit, recent_edit.packed_bytes);
         self.broadcast.recent.insert(tag, recent_edit, self.now);
         self.queue_announcements(tag, source);
     }

@@ -3,7 +3,8 @@
 //! A ring that loses a link dials the next peer, so a verdict that each peer reaches alone costs a
 //! handshake and several requests per identity and peer. Members therefore gossip their verdicts.
 //! Nothing proves a report, so it closes no link and never applies to a trusted key.
-//! Suspects share a low rate of new links (`suspect_links`), and get no tolerance for ignored pauses.
+//! Suspects share a low rate of new links (`suspect_links`). They get nothing from the guest
+//! allowance, and no tolerance for ignored pauses.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -435,3 +435,19 @@ fn retries_end_five_minutes_after_the_first_refusal_even_across_a_restart() {
     simulation.run_for(seconds(600));
     assert_eq!(count_shown(&simulation, "Spam"), shown_count);
 }
+
+#[test]
+fn run_of_large_edits_pauses_the_allowance_for_large_edits_only() {
+    let mut simulation = start_community(Blueprint::with_roles(16, 1, 19, 41));
+    // 18 a second are below the rate that pauses the whole allowance.
+    for author in 21..61 {
+        submit_large_edit(&mut simulation, author, "Large");
+        simulation.run_for(seconds(1) / 18);
+    }
+    let edit = submit_edit(&mut simulation, 20, 0, "Small");
+    simulation.wait_until_shown(seconds(1), &edit);
+    let shown_count = count_shown(&simulation, "Large");
+    assert!(shown_count < 35, "{shown_count} large edits shown");
+    simulation.run_for(seconds(60));
+    assert_eq!(count_shown(&simulation, "Large"), 40);
+}
