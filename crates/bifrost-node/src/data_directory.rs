@@ -19,7 +19,7 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 pub const TICKET_FILE_NAME: &str = "community.ticket";
 
 /// Empty. It exists from the creation of a key until its first start.
-const NEW_IDENTITY_FILE_NAME: &str = "identity.new";
+pub const NEW_IDENTITY_FILE_NAME: &str = "identity.new";
 
 /// A peer's key and its community.
 #[derive(Clone, Debug)]

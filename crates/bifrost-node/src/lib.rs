@@ -18,8 +18,8 @@ mod worker_pool;
 pub use bifrost_transport::{MIN_UPLOAD_BYTES_PER_SECOND, Metrics as TransportMetrics, Traffic};
 pub use clock::CLOCK_OFFSET_VARIABLE;
 pub use data_directory::{
-    IDENTITY_FILE_NAME, Membership, TICKET_FILE_NAME, init, join, load, read_identity,
-    write_private_file,
+    IDENTITY_FILE_NAME, Membership, NEW_IDENTITY_FILE_NAME, TICKET_FILE_NAME, init, join, load,
+    read_identity, write_private_file,
 };
 pub use error::{NodeError, NodeStopped};
 pub use handle::NodeHandle;

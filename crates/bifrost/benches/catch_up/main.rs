@@ -182,6 +182,10 @@ impl Benchmark {
                         _ => (subjects.iter())
                             .try_for_each(|peer| self.cluster.restore_disk(*peer))?,
                     }
+                    // A copy stands for an intact disk, which has no observation period.
+                    for directory in self.list_directories(subjects).iter().filter(|_| hours > 0) {
+                        std::fs::write(directory.join(bifrost_node::NEW_IDENTITY_FILE_NAME), [])?;
+                    }
                     for &peer in &all_peers {
                         let is_cold = match sources.contains(&peer) {
                             true => self.arguments.cold_sources,
