@@ -29,9 +29,10 @@ const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
 /// costs about half as much as testing one document of the rarest term.
 const PRUNING_COST_DIVISOR: u64 = 256;
 const TOKENIZER_NAME: &str = "whitespace";
-/// The memory of one indexing thread. With the library's minimum of 15 MB, segments are so small
-/// that a build writes three times as much.
-const WRITER_THREAD_BYTES: usize = 20_000_000;
+/// Limit on the memory of one indexing thread. Less gives smaller segments, and so more merging.
+const MAX_THREAD_BYTES: usize = 28_000_000;
+/// Limit on the memory of all indexing threads.
+const MAX_WRITER_BYTES: usize = 2 * MAX_THREAD_BYTES;
 
 pub(super) struct DiskIndex {
     index: Index,
@@ -105,7 +106,7 @@ impl DiskIndex {
         thread_count: usize,
     ) -> tantivy::Result<DiskWriter> {
         let options = IndexWriterOptions::builder()
-            .memory_budget_per_thread(WRITER_THREAD_BYTES)
+            .memory_budget_per_thread(MAX_THREAD_BYTES.min(MAX_WRITER_BYTES / thread_count))
             .num_worker_threads(thread_count)
             .num_merge_threads(1);
         let writer = self.index.writer_with_options(options.build())?;

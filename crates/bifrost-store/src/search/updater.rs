@@ -26,8 +26,11 @@ const PAGE_LENGTH: usize = 1024;
 const MIN_COMMIT_LENGTH: u64 = 8 * PAGE_LENGTH as u64;
 /// Limit on the winners per commit, which is the most that a restart repeats.
 const MAX_COMMIT_LENGTH: u64 = 256 * PAGE_LENGTH as u64;
-/// Limit on the indexing threads of a long update, by their memory. One more thread merges.
-const MAX_BULK_THREAD_COUNT: usize = 3;
+/// The indexing threads of a long update; one more merges. A third would exceed a peer's memory
+/// target, or leave each too little; see `journal/search.md`.
+const BULK_THREAD_COUNT: usize = 2;
+/// Titles need little memory, and the time goes to reading the winners.
+const TITLE_THREAD_COUNT: usize = 3;
 /// Added to the nice value in a long update, which leaves gossip three quarters of a shared core.
 #[cfg(target_os = "linux")]
 const BULK_NICE_INCREMENT: i32 = 5;
@@ -125,13 +128,11 @@ impl Updater<'_> {
         if changes.len() <= MAX_RECENT_COUNT {
             index_changes(shared, disk, 1, publish)?;
         } else {
-            let core_count = thread::available_parallelism().map_or(1, usize::from);
-            let thread_count = core_count.min(MAX_BULK_THREAD_COUNT);
             run_at_low_priority(|| {
                 if disk.is_in_first_build() {
-                    index_titles(shared, &title_path, thread_count)?;
+                    index_titles(shared, &title_path)?;
                 }
-                index_changes(shared, disk, thread_count, publish)
+                index_changes(shared, disk, BULK_THREAD_COUNT, publish)
             })?;
         }
         if !disk.is_in_first_build() && title_path.exists() {
@@ -160,11 +161,11 @@ fn open_or_replace(shared: &Shared, path: &Path, tier_count: usize) -> tantivy::
 }
 
 /// Builds a temporary index of the titles alone, which takes a fraction of the time of all text.
-fn index_titles(shared: &Arc<Shared>, path: &Path, thread_count: usize) -> Result<(), SearchError> {
+fn index_titles(shared: &Arc<Shared>, path: &Path) -> Result<(), SearchError> {
     index_changes(
         shared,
         &mut open_or_replace(shared, path, 1)?,
-        thread_count,
+        TITLE_THREAD_COUNT,
         |disk| {
             let view = View::from_searcher(disk.create_searcher()?, disk.progress.position);
             shared.search.state.lock().title_view = Some(view);
