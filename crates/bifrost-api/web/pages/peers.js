@@ -49,7 +49,7 @@ export function renderPeerPage(page) {
   const load = async () => {
     /** @type {[Reputation, KeyRole, WatchedAuthor[]]} */
     const [reputation, keyRole, watchedAuthors] = await Promise.all([
-      fetchJson(`/v1/reputation/${page.id}?ask_neighbors=true`),
+      fetchJson(`/v1/reputation/${page.id}`, { ask_neighbors: "true" }),
       fetchJson(`/v1/roles/${page.id}`),
       fetchWatchedAuthors(),
     ]);
