@@ -183,7 +183,11 @@ impl Benchmark {
                             .try_for_each(|peer| self.cluster.restore_disk(*peer))?,
                     }
                     // A copy stands for an intact disk, which has no observation period.
-                    for directory in self.list_directories(subjects).iter().filter(|_| hours > 0) {
+                    for directory in self
+                        .list_directories(subjects)
+                        .iter()
+                        .filter(|_| hours > 0.0)
+                    {
                         std::fs::write(directory.join(bifrost_node::NEW_IDENTITY_FILE_NAME), [])?;
                     }
                     for &peer in &all_peers {
