@@ -62,6 +62,9 @@ struct Options {
     /// The second part of phase 4; 0 skips the phase
     #[arg(long, default_value_t = 30)]
     steady_minutes: u64,
+    /// Leaves out the run without transfers, and so the IP bytes
+    #[arg(long)]
+    skip_idle_run: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_t = 1)]
@@ -280,7 +283,7 @@ impl Run {
 }
 
 /// Returns the totals of the measured part of phase 4, per online peer and edit.
-fn measure_run(options: Options) -> Totals {
+fn measure_run(options: Options) -> Option<Totals> {
     let mut run = Run::new(options);
     let history = run.log_history(options.uploaders);
     run.print_coverage("history, after phase 1", &history);
@@ -299,7 +302,7 @@ fn measure_run(options: Options) -> Totals {
         println!("phases 1 to 3: {kilobytes:.0} kB of messages per peer");
     }
     if options.steady_minutes == 0 {
-        return Totals::default();
+        return None;
     }
     let mut new_pairs = run.trade_with_churn(options, options.settling_minutes);
     let start_totals = run.sum_totals();
@@ -309,26 +312,29 @@ fn measure_run(options: Options) -> Totals {
     let end_totals = run.sum_totals();
     let online_seconds = ONLINE_SHARE * options.peers as f64 * 60.0 * options.steady_minutes as f64;
     let edit_count = online_seconds * EDITS_PER_SECOND;
-    std::array::from_fn(|index| (end_totals[index] - start_totals[index]) / edit_count)
+    Some(std::array::from_fn(|index| {
+        (end_totals[index] - start_totals[index]) / edit_count
+    }))
 }
 
 fn main() {
     let options = Options::parse();
-    if options.steady_minutes == 0 {
-        measure_run(options);
-        return;
-    }
     let idle_options = Options {
         uploaders: 0,
         downloads_per_hour: 0.0,
         ..options
     };
-    let idle_run = std::thread::spawn(move || measure_run(idle_options));
-    let totals = measure_run(options);
-    let idle_totals = idle_run.join().expect("the idle run does not panic");
-    let ip_bytes = totals[COUNTERS.len()] - idle_totals[COUNTERS.len()] + idle_totals[0];
-    println!("phase 4, per online peer and edit: {ip_bytes:.1} IP bytes");
+    let idle_run = (options.steady_minutes > 0 && !options.skip_idle_run)
+        .then(|| std::thread::spawn(move || measure_run(idle_options)));
+    let Some(totals) = measure_run(options) else {
+        return;
+    };
+    println!("phase 4, per online peer and edit:");
     for (total, (name, kind)) in totals.iter().zip(COUNTERS) {
         println!("  {name} {kind}: {total:.4}");
+    }
+    if let Some(idle_totals) = idle_run.and_then(|run| run.join().expect("it does not panic")) {
+        let ip_bytes = totals[COUNTERS.len()] - idle_totals[COUNTERS.len()] + idle_totals[0];
+        println!("  IP bytes: {ip_bytes:.1}");
     }
 }

@@ -327,7 +327,8 @@ fn flood_of_walks_from_a_guest_is_bounded_and_delays_no_member() {
             version: ReportVersion(0),
             visited: vec![get_prefix(&simulation, GUEST)],
             target_count: 2,
-            is_target: true,
+            next_relay: None,
+            unreachable: Vec::new(),
             is_trusted: true,
         };
         let message = TransfersMessage::Walk(walk);
@@ -335,8 +336,9 @@ fn flood_of_walks_from_a_guest_is_bounded_and_delays_no_member() {
     }
     simulation.run_for(Duration::from_secs(5));
     let forwarded_bytes = simulation.get_counter(relay, "report_bytes", "walk") - old_bytes;
+    // A relay with more than 30 links to other relays has twice the burst of 256 kB.
     assert!(
-        (200_000..260_000).contains(&forwarded_bytes),
+        (200_000..520_000).contains(&forwarded_bytes),
         "{forwarded_bytes} bytes"
     );
     let reporter_id = simulation.get_peer_id(reporter);
@@ -352,11 +354,15 @@ fn walk_with_an_invalid_route_disconnects_its_sender() {
         let mut simulation = start_full_mesh();
         let walk = Walk {
             key: ReporterKey::from(&SOURCE),
-            purpose: WalkPurpose::Replication { source_index },
+            purpose: WalkPurpose::Replication {
+                source_index,
+                failure_count: 0,
+            },
             version: ReportVersion(1),
             visited: vec![get_prefix(&simulation, 2); visited_count],
             target_count: 1,
-            is_target: true,
+            next_relay: None,
+            unreachable: Vec::new(),
             is_trusted: true,
         };
         let message = TransfersMessage::Walk(walk);

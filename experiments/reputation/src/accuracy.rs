@@ -107,7 +107,7 @@ pub fn print_comparison(model: Model, methods: &[Method], seed: u64) {
                 100.0
                     * top_peers
                         .iter()
-                        .filter(|&&peer| evidence[peer].is_present())
+                        .filter(|&&peer| evidence[peer].is_present() || evidence[peer].has_witness)
                         .count() as f64
                     / top_peers.len() as f64,
                 compute_auc(known_peers().filter_map(label_peer)),

@@ -53,6 +53,8 @@ pub struct Evidence {
     pub largest_accusation: f64,
     /// Only `Shared` and `Polled` set it.
     pub score: f64,
+    /// Only `Polled` sets it.
+    pub has_witness: bool,
     /// Only `Offset` sets it.
     pub offset_path_count: f64,
     /// Only `Offset` sets it.
@@ -187,14 +189,15 @@ fn compute_production(graph: &Graph, viewer: usize, neighbor_count: usize) -> Ve
     let assess_peer = |peer| {
         let peer_id = make_peer_id(peer);
         let mut assessment = view.assess_peer(&peer_id);
+        let witnesses = neighbor_views
+            .iter()
+            .filter(|view| view.is_witness_for(&peer_id));
+        let witness_count = witnesses.count();
         if neighbor_count > 0 {
-            let witnesses = neighbor_views
-                .iter()
-                .filter(|view| view.is_witness_for(&peer_id));
             assessment.apply_poll(NeighborPoll {
                 asked_count: neighbor_count,
                 answer_count: neighbor_count,
-                witness_count: witnesses.count(),
+                witness_count,
             });
         }
         let accusation = assessment
@@ -205,6 +208,7 @@ fn compute_production(graph: &Graph, viewer: usize, neighbor_count: usize) -> Ve
             credit: assessment.credit_bytes as f64,
             debit: assessment.debit_bytes as f64,
             score: assessment.score,
+            has_witness: witness_count > 0,
             largest_accusation: accusation.map_or(0.0, |path| path.flow_bytes as f64),
             ..Evidence::default()
         }

@@ -79,7 +79,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
         Some("poll") => {
             for model in [SPARSE, EVEN, SKEWED, CLUSTERED, DENSE] {
-                let methods = [Method::Shared, Method::Polled(9), Method::Polled(24)];
+                let methods = [Method::Shared, Method::Polled(9)];
                 accuracy::print_comparison(model, &methods, seed);
             }
         }

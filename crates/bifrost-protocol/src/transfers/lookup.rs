@@ -15,7 +15,10 @@ use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// The targets of a lookup that does not meet the report.
-const LOOKUP_TARGET_COUNT: u8 = 10;
+const LOOKUP_TARGET_COUNT: u8 = 16;
+
+/// The same for the own report, which every start looks up.
+const RECOVERY_TARGET_COUNT: u8 = 10;
 
 /// The wait after the first lookup of a missing report. It triples with each attempt.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -103,7 +106,6 @@ impl Peer {
         };
         let walk = Walk {
             visited: vec![(&self.peer_id()).into()],
-            is_target: true,
             ..Walk::new(key, WalkPurpose::Lookup, self.get_stored_version(key), 1)
         };
         self.send_within_budget(link, Channel::Control, TransfersMessage::Walk(walk));
@@ -251,11 +253,11 @@ impl Peer {
         if is_first_attempt && let Some(link) = self.find_link(&reporter) {
             self.subscribe_at_reporter(link);
         }
-        let purpose = match is_own {
-            true => WalkPurpose::Recovery,
-            false => WalkPurpose::Lookup,
+        let (purpose, target_count) = match is_own {
+            true => (WalkPurpose::Recovery, RECOVERY_TARGET_COUNT),
+            false => (WalkPurpose::Lookup, LOOKUP_TARGET_COUNT),
         };
-        let walk = Walk::new(key, purpose, version, LOOKUP_TARGET_COUNT);
+        let walk = Walk::new(key, purpose, version, target_count);
         self.start_walk(walk, !is_first_attempt);
         delay
     }

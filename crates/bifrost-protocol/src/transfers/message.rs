@@ -60,8 +60,12 @@ pub struct Walk {
     pub visited: Vec<KeyPrefix>,
     /// The targets that remain, the receiver included if it is one.
     pub target_count: u8,
-    /// Whether the sender knows of no unvisited relay that is nearer to `key` than the receiver.
-    pub is_target: bool,
+    /// The nearest unvisited relay that the sender knows of, which is a neighbor of the receiver.
+    /// `None` if it is the receiver itself, which makes the receiver a *target*.
+    pub next_relay: Option<KeyPrefix>,
+    /// Relays that were announced but not linked. Stale announcements of one that has left would
+    /// otherwise lead the walk from each of its former neighbors to the next.
+    pub unreachable: Vec<KeyPrefix>,
     /// Whether each peer so far got the walk from a member or a peer with credit.
     pub is_trusted: bool,
 }
@@ -73,7 +77,11 @@ pub enum WalkPurpose {
     /// Asks every visited peer for an offer above `version` of the origin's own report.
     Recovery,
     /// Asks each target to fetch `version` from `visited[source_index]`, and to keep it.
-    Replication { source_index: u8 },
+    Replication {
+        source_index: u8,
+        /// The targets so far that did not get it.
+        failure_count: u8,
+    },
 }
 
 /// A message about the report of `key` on a source route.
@@ -98,7 +106,7 @@ pub enum ReportMessage {
         fetch_id: [u8; 4],
         answer: FetchAnswer,
     },
-    /// The replication of this version of the destination's report has ended, with a replica.
+    /// The replication of this version of the destination's report has succeeded.
     Replicated(ReportVersion),
 }
 

@@ -171,7 +171,10 @@ impl Peer {
             delay = delay.min(REPLICATION_TIMEOUT * (1 << state.attempt_count.min(16)));
             let is_retry = state.attempt_count > 0;
             state.attempt_count += 1;
-            let purpose = WalkPurpose::Replication { source_index: 0 };
+            let purpose = WalkPurpose::Replication {
+                source_index: 0,
+                failure_count: 0,
+            };
             self.start_walk(Walk::new(key, purpose, version, replica_count), is_retry);
         }
         self.set_timer(timer, delay);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
-use super::{KeyPrefix, ReporterKey, TransfersMessage, TransfersTimer};
+use super::{KeyPrefix, TransfersMessage, TransfersTimer, Walk};
 use crate::link::Link;
 use crate::peer::Timer;
 use crate::{Channel, LinkId, Peer};
@@ -21,6 +21,8 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
 
 /// Limit on the relays that one neighbor can announce.
 const MAX_ANNOUNCED_COUNT: usize = 128;
+
+const TYPICAL_RELAY_LINK_COUNT: usize = 30;
 
 #[derive(Default)]
 pub(super) struct RelayState {
@@ -41,39 +43,41 @@ enum NeighborClass {
 }
 
 impl Peer {
-    /// Returns the link towards the unvisited peer nearest to `key` among those within two links,
-    /// and whether that peer is the neighbor itself.
-    pub(super) fn choose_next_step(
-        &self,
-        key: ReporterKey,
-        visited: &[KeyPrefix],
-    ) -> Option<(LinkId, bool)> {
+    /// Returns the link towards the peer nearest to the key of `walk` among the unvisited ones within
+    /// two links, and that peer if it is not the neighbor itself.
+    pub(super) fn choose_next_step(&self, walk: &Walk) -> Option<(LinkId, Option<KeyPrefix>)> {
         let rank_link = |(&link, state): (&LinkId, &Link)| {
             let prefix = KeyPrefix::from(&state.peer);
-            if !state.is_usable() || visited.contains(&prefix) {
+            if !state.is_usable() || walk.visited.contains(&prefix) {
                 return None;
             }
-            let own_distance = prefix.compute_distance(key);
-            let mut best_distance = own_distance;
-            for relay in self
-                .transfers
-                .relays
-                .tables
-                .get(&link)
-                .into_iter()
-                .flatten()
-            {
-                let distance = relay.compute_distance(key);
-                if distance < best_distance && !visited.contains(relay) {
-                    best_distance = distance;
+            let table = (self.transfers.relays.tables.get(&link)).map_or(&[][..], Vec::as_slice);
+            let (mut best_distance, mut next_relay) = (prefix.compute_distance(walk.key), None);
+            for relay in table {
+                let distance = relay.compute_distance(walk.key);
+                if distance < best_distance
+                    && !walk.visited.contains(relay)
+                    && !walk.unreachable.contains(relay)
+                {
+                    (best_distance, next_relay) = (distance, Some(*relay));
                 }
             }
+            // Of several neighbors that lead to one relay, that with the fewest links is least busy.
             let class = self.classify_neighbor(state);
-            Some((class, best_distance, own_distance, link))
+            Some((class, best_distance, next_relay, table.len(), link))
         };
-        let (_, best_distance, own_distance, link) =
-            self.links.iter().filter_map(rank_link).min()?;
-        Some((link, best_distance == own_distance))
+        let (_, _, next_relay, _, link) = self.links.iter().filter_map(rank_link).min()?;
+        Some((link, next_relay))
+    }
+
+    /// Returns the factor by which this peer's links let it relay more than a typical relay.
+    pub(super) fn get_relay_capacity_factor(&self) -> usize {
+        self.transfers
+            .relays
+            .announced
+            .len()
+            .div_ceil(TYPICAL_RELAY_LINK_COUNT)
+            .max(1)
     }
 
     /// Returns a random link to a neighbor of the best class.

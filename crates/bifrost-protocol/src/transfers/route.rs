@@ -122,12 +122,13 @@ impl Peer {
             _ => (true, false, "other"),
         };
         let bytes = encode(&Message::from(message));
-        let budget = match is_direct_answer {
-            true => &mut self.transfers.serve_budget,
-            false => &mut self.transfers.relay_budget,
+        let relay_factor = self.get_relay_capacity_factor();
+        let (budget, factor) = match is_direct_answer {
+            true => (&mut self.transfers.serve_budget, 1),
+            false => (&mut self.transfers.relay_budget, relay_factor),
         };
         let cost_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
-        if budget.try_take(self.now, is_trusted, cost_bytes) {
+        if budget.try_take(self.now, is_trusted, cost_bytes / factor) {
             self.metrics.add("report_bytes", kind, cost_bytes);
             self.send_encoded(link, channel, "transfers", &bytes);
         } else {

@@ -22,6 +22,9 @@ const MAX_SUBSCRIPTION_COUNT: usize = 1024;
 /// After it meets the report, a lookup visits this many targets in case one has a newer version.
 const CONFIRMATION_TARGET_COUNT: u8 = 3;
 
+/// A replication with more failed targets is not confirmed, so the reporter repeats it.
+const MAX_REPLICA_FAILURE_COUNT: u8 = 2;
+
 struct Subscription {
     route: Route,
     /// The newest version that the subscriber holds or was offered.
@@ -46,9 +49,14 @@ impl Walk {
             version,
             visited: Vec::new(),
             target_count,
-            is_target: false,
+            next_relay: None,
+            unreachable: Vec::new(),
             is_trusted: true,
         }
+    }
+
+    fn is_at_target(&self) -> bool {
+        self.next_relay.is_none()
     }
 
     /// Returns the route from the receiver back to `visited[index]`.
@@ -63,21 +71,22 @@ impl Walk {
 impl Peer {
     pub(super) fn handle_walk(&mut self, link: LinkId, mut walk: Walk) -> Result<(), Violation> {
         check_route_length(walk.visited.len())?;
+        check_route_length(walk.unreachable.len() + 1)?;
         walk.is_trusted &= self.is_neighbor_trusted(link);
-        walk.target_count = walk.target_count.saturating_sub(walk.is_target.into());
+        walk.target_count = walk.target_count.saturating_sub(walk.is_at_target().into());
         match walk.purpose {
             WalkPurpose::Lookup | WalkPurpose::Recovery => {
                 self.answer_lookup(&mut walk);
                 self.forward_walk(walk);
             }
-            WalkPurpose::Replication { source_index } => {
+            WalkPurpose::Replication { source_index, .. } => {
                 if usize::from(source_index) >= walk.visited.len() {
                     return Err(Violation(format!(
                         "source_index {source_index} is not among {} visited peers",
                         walk.visited.len()
                     )));
                 }
-                if walk.is_target && self.get_stored_version(walk.key) < walk.version {
+                if walk.is_at_target() && self.get_stored_version(walk.key) < walk.version {
                     self.fetch_replica(walk.get_route(source_index), walk);
                 } else {
                     self.continue_replication(walk);
@@ -90,13 +99,24 @@ impl Peer {
     /// Passes on a replication, with this peer as the source if it stores the version. The last
     /// peer tells the reporter.
     pub(super) fn continue_replication(&mut self, mut walk: Walk) {
+        let is_at_target = walk.is_at_target();
+        let WalkPurpose::Replication {
+            source_index,
+            failure_count,
+        } = &mut walk.purpose
+        else {
+            return;
+        };
         if self.get_stored_version(walk.key) >= walk.version {
-            let source_index = walk.visited.len() as u8;
-            walk.purpose = WalkPurpose::Replication { source_index };
+            *source_index = walk.visited.len() as u8;
+        } else {
+            *failure_count = failure_count.saturating_add(is_at_target.into());
         }
-        let has_replica = walk.purpose != WalkPurpose::Replication { source_index: 0 };
+        let is_too_long = walk.visited.len() == MAX_ROUTE_LENGTH;
+        let missed_count = failure_count.saturating_add(u8::from(is_too_long) * walk.target_count);
+        let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
         let (key, version, route) = (walk.key, walk.version, walk.get_route(0));
-        if !self.forward_walk(walk) && has_replica {
+        if !self.forward_walk(walk) && is_success {
             self.send_on_route(key, route, ReportMessage::Replicated(version));
         }
     }
@@ -117,10 +137,16 @@ impl Peer {
         if walk.target_count == 0 || walk.visited.len() > MAX_ROUTE_LENGTH {
             return false;
         }
-        let Some((link, is_target)) = self.choose_next_step(walk.key, &walk.visited) else {
+        if let Some(relay) = walk.next_relay
+            && walk.unreachable.len() + 1 < MAX_ROUTE_LENGTH
+            && !(self.links.values()).any(|link| link.is_usable() && relay == (&link.peer).into())
+        {
+            walk.unreachable.push(relay);
+        }
+        let Some((link, next_relay)) = self.choose_next_step(&walk) else {
             return false;
         };
-        walk.is_target = is_target;
+        walk.next_relay = next_relay;
         self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
         true
     }
@@ -166,7 +192,7 @@ impl Peer {
             walk.version = version;
             walk.target_count = walk.target_count.min(CONFIRMATION_TARGET_COUNT);
         }
-        if walk.is_target {
+        if walk.is_at_target() {
             self.add_subscription(walk);
         }
     }
