@@ -128,7 +128,7 @@ impl Peer {
             false => (&mut self.transfers.relay_budget, relay_factor),
         };
         let cost_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
-        if budget.try_take(self.now, is_trusted, cost_bytes / factor) {
+        if budget.try_take(self.now, is_trusted, cost_bytes.div_ceil(factor)) {
             self.metrics.add("report_bytes", kind, cost_bytes);
             self.send_encoded(link, channel, "transfers", &bytes);
         } else {
