@@ -30,7 +30,7 @@ const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
 const PRUNING_COST_DIVISOR: u64 = 256;
 const TOKENIZER_NAME: &str = "whitespace";
 /// Limit on the memory of one indexing thread. Less gives smaller segments, and so more merging.
-const MAX_THREAD_BYTES: usize = 28_000_000;
+const MAX_THREAD_BYTES: usize = 24_000_000;
 /// Limit on the memory of all indexing threads.
 const MAX_WRITER_BYTES: usize = 2 * MAX_THREAD_BYTES;
 
