@@ -238,8 +238,14 @@ impl Peer {
         });
         let timer = Timer::Transfers(TransfersTimer::Fetch(key));
         let stored_version = self.get_stored_version(key);
-        let is_finished =
-            |walk: &mut Walk| fetch.sources.is_empty() || walk.version <= stored_version;
+        let budget = &self.transfers.fetch.update_budget;
+        let delay = budget.get_wait(now, 0.0);
+        let must_wait = budget.get_tokens(now) < 0.0
+            && (fetch.sources.first())
+                .is_some_and(|source| self.is_minor_update(key, source.version));
+        let is_finished = |walk: &mut Walk| {
+            must_wait || fetch.sources.is_empty() || walk.version <= stored_version
+        };
         let replications: Vec<_> = fetch.replications.extract_if(.., is_finished).collect();
         (replications.into_iter()).for_each(|walk| self.continue_replication(walk));
         let Some(source) = fetch.sources.first() else {
@@ -252,11 +258,6 @@ impl Peer {
             self.repeat_lookup(key);
             return self.set_timer(timer, LATE_ANSWER_TIMEOUT);
         };
-        let budget = &self.transfers.fetch.update_budget;
-        let delay = budget.get_wait(now, 0.0);
-        let must_wait = budget.get_tokens(now) < 0.0
-            && fetch.replications.is_empty()
-            && self.is_minor_update(key, source.version);
         let source = (!must_wait).then(|| fetch.sources.remove(0));
         fetch.progress = Progress::Idle;
         self.transfers.fetch.fetches.insert(key, fetch);
