@@ -248,7 +248,7 @@ impl Peer {
         };
         let replications: Vec<_> = fetch.replications.extract_if(.., is_finished).collect();
         (replications.into_iter()).for_each(|walk| self.continue_replication(walk));
-        let Some(source) = fetch.sources.first() else {
+        if fetch.sources.is_empty() {
             (fetch.attempts).retain(|(_, source)| self.is_version_useful(key, source.version));
             if fetch.attempts.is_empty() {
                 return self.cancel_timer(timer);
@@ -257,7 +257,7 @@ impl Peer {
             self.transfers.fetch.fetches.insert(key, fetch);
             self.repeat_lookup(key);
             return self.set_timer(timer, LATE_ANSWER_TIMEOUT);
-        };
+        }
         let source = (!must_wait).then(|| fetch.sources.remove(0));
         fetch.progress = Progress::Idle;
         self.transfers.fetch.fetches.insert(key, fetch);
