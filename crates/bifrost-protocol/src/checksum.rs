@@ -4,11 +4,13 @@
 //! hundred edits that cancel out. This is LtHash (Lewi et al., 2019), for which that is a lattice
 //! problem: each id is expanded to 1,024 words of 16 bits, and the words are summed separately.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
 const WORD_COUNT: usize = 1024;
 /// Separates the expansion from all other uses of BLAKE3.
-const EXPANSION_KEY: &[u8; 32] = b"bifrost catalog checksum, v1    ";
+const EXPANSION_KEY: &[u8; 32] = b"bifrost catalog checksum, v2    ";
 
 /// The checksum of a set of [`WinnerSummary::short_id`](crate::store::WinnerSummary) values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +18,9 @@ const EXPANSION_KEY: &[u8; 32] = b"bifrost catalog checksum, v1    ";
 pub struct CatalogChecksum(Box<[u16; WORD_COUNT]>);
 
 impl CatalogChecksum {
+    /// Changes with the expansion. A stored checksum of another version has to be computed again.
+    pub const VERSION: u32 = 2;
+
     /// Accounts for a video's winner changing from `previous_short_id` to `short_id`.
     pub fn replace_winner(&mut self, previous_short_id: Option<u128>, short_id: u128) {
         if let Some(previous_short_id) = previous_short_id {
@@ -31,10 +36,9 @@ impl CatalogChecksum {
 
     fn combine_words(&mut self, short_id: u128, combine: impl Fn(u16, u16) -> u16) {
         let mut expansion = [[0; 2]; WORD_COUNT];
-        blake3::Hasher::new_keyed(EXPANSION_KEY)
-            .update(&short_id.to_be_bytes())
-            .finalize_xof()
-            .fill(expansion.as_flattened_mut());
+        // BLAKE3's own extended output is several times slower on processors without AVX-512.
+        let seed = blake3::keyed_hash(EXPANSION_KEY, &short_id.to_be_bytes());
+        ChaCha12Rng::from_seed(seed.into()).fill_bytes(expansion.as_flattened_mut());
         for (word, bytes) in self.0.iter_mut().zip(expansion) {
             *word = combine(*word, u16::from_le_bytes(bytes));
         }
@@ -88,5 +92,15 @@ mod tests {
         checksum.replace_winner(Some(1), 2);
         checksum.replace_winner(Some(4), 3);
         assert_eq!(checksum.compute_digest(), expected_digest);
+    }
+
+    /// Stores keep checksums, and peers compare them, so an update of a library must not change one.
+    #[test]
+    fn expansion_is_that_of_the_current_version() {
+        let digest = CatalogChecksum::from_iter([1]).compute_digest();
+        assert_eq!(
+            (CatalogChecksum::VERSION, &digest[..4]),
+            (2, &[100, 197, 133, 193][..])
+        );
     }
 }

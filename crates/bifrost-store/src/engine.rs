@@ -1,6 +1,6 @@
 //! Commits and checkpoints. One thread at a time holds the [`Engine`].
 
-use bifrost_protocol::store::StoreError;
+use bifrost_protocol::store::{CatalogChecksum, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreOptions;
@@ -53,7 +53,7 @@ pub(crate) struct Checkpoint {
     pub index_generation: u64,
     pub totals: Totals,
     pub fingerprints: Fingerprints,
-    /// Whether release 0.1.0 wrote the file, so that `totals.checksum` has to be computed.
+    /// Whether an earlier release wrote the file, so that `totals.checksum` has to be computed.
     #[serde(skip)]
     pub lacks_checksum: bool,
 }
@@ -144,8 +144,9 @@ impl Checkpoint {
     pub fn read_file(log: &Log) -> Result<Self, StoreError> {
         let bytes = std::fs::read(log.directory.join(CHECKPOINT_FILE_NAME));
         let bytes = bytes.map_err(convert_io_error)?;
-        let (mut checkpoint, checksum) = decode_checksummed::<(Self, _)>(&bytes)
-            .map(|(checkpoint, checksum)| (checkpoint, Some(checksum)))
+        let (mut checkpoint, checksum) = decode_checksummed::<(Self, u32, _)>(&bytes)
+            .filter(|(_, version, _)| *version == CatalogChecksum::VERSION)
+            .map(|(checkpoint, _, checksum)| (checkpoint, Some(checksum)))
             .or_else(|| Some((decode_checksummed(&bytes)?, None)))
             .ok_or_else(|| StoreError::Corrupt("checksum mismatch in the checkpoint".into()))?;
         checkpoint.lacks_checksum = checksum.is_none();
@@ -165,7 +166,7 @@ impl Checkpoint {
     /// Flushes the sealed memtables, then replaces the file.
     pub fn write_file(&self, log: &Log, index: &Index) -> Result<(), StoreError> {
         index.flush_memtables()?;
-        let bytes = encode_checksummed(&(self, &self.totals.checksum));
+        let bytes = encode_checksummed(&(self, CatalogChecksum::VERSION, &self.totals.checksum));
         replace_file(&log.directory, CHECKPOINT_FILE_NAME, &bytes).map_err(convert_io_error)
     }
 
