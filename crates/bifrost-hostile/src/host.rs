@@ -159,6 +159,9 @@ impl Host {
                 link: LinkId(link.0),
                 payload: self.filter_received(link, payload),
             },
+            transport::Event::DatagramLost { link } => Input::DatagramLost {
+                link: LinkId(link.0),
+            },
             transport::Event::Probe {
                 remote_address,
                 payload,

@@ -165,6 +165,9 @@ impl EventLoop {
                     link: LinkId(link.0),
                     payload,
                 },
+                transport::Event::DatagramLost { link } => Input::DatagramLost {
+                    link: LinkId(link.0),
+                },
                 transport::Event::Probe {
                     remote_address,
                     payload,

@@ -52,6 +52,8 @@ pub enum Input {
     LinkClosed { link: LinkId },
     /// The bytes of one [`Output::Send`] arrived, on any channel.
     Received { link: LinkId, payload: Bytes },
+    /// A datagram on `link` was lost or overtaken.
+    DatagramLost { link: LinkId },
     /// The bytes of one [`Output::SendProbe`] arrived. Nothing authenticates `address`.
     ProbeReceived { address: SocketAddr, payload: Bytes },
     /// All writes up to and including this one are on disk.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
-use crate::overlay::{LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest};
+use crate::overlay::{LinkLoss, LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
 
@@ -22,11 +22,13 @@ pub(crate) struct Link {
     /// The round-trip time without queueing, as far as the samples show it.
     pub round_trip: Duration,
     pub round_trip_test: RoundTripTest,
+    pub loss: LinkLoss,
     /// What the neighbor last said of itself; `None` until its first status arrives.
     pub status: Option<crate::overlay::Status>,
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.
     pub is_responsive: bool,
     pub ping: Option<PendingPing>,
+
     /// Set once either side has announced that it closes the link.
     pub closes_at: Option<Instant>,
     pub received_at: Instant,
@@ -140,6 +142,7 @@ impl Peer {
         };
         self.metrics.add("sent_message_bytes", kind, bytes.len());
         if channel != Channel::Datagram || bytes.len() > MAX_DATAGRAM_BYTES {
+            self.record_bulk_frame(bytes.len());
             let channel = if channel == Channel::Bulk {
                 channel
             } else {
@@ -168,12 +171,14 @@ impl Peer {
             .filter(|state| !state.datagram.is_empty())
         {
             state.sent_at = self.now;
+
             let payload = std::mem::take(&mut state.datagram).into();
             self.outputs.push_back(Output::Send {
                 link,
                 channel: Channel::Datagram,
                 payload,
             });
+            self.count_packet(link);
         }
     }
 }

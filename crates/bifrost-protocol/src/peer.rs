@@ -171,6 +171,7 @@ impl Peer {
                     self.ban_neighbor(link, &violation);
                 }
             }
+            Input::DatagramLost { link } => self.handle_datagram_loss(link),
             Input::ProbeReceived { address, payload } => self.handle_probe(address, &payload),
             Input::Durable(sequence) => self.durable_sequence = self.durable_sequence.max(sequence),
             Input::JobFinished(JobResult(continuation)) => continuation(self),
@@ -346,6 +347,9 @@ impl Peer {
 impl Peer {
     fn handle_payload(&mut self, link: LinkId, mut payload: &[u8]) -> Result<(), Violation> {
         self.record_activity(link);
+        if self.links.get(&link).is_some_and(|state| state.is_trusted) {
+            self.record_bulk_frame(payload.len());
+        }
         while !payload.is_empty() && self.links.contains_key(&link) {
             let length_before = payload.len();
             let message = Message::take_from(&mut payload)?;

@@ -9,6 +9,8 @@ use bifrost_protocol::message::Message;
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Edit, VerifiedEdit};
 use bifrost_sim::{Blueprint, Simulation, make_video};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
 
 const PEER_COUNT: usize = 120;
 
@@ -155,7 +157,14 @@ fn peers_learn_whether_they_accept_inbound_links_and_keep_a_partial_view() {
         let dialed_count = neighbors.iter().filter(|link| !link.is_inbound).count();
         // The link counts in `OverlayConfig` bound the dials. An outbound-only peer gains a few more
         // links by hole punching; any other peer gets an even share of all dials.
+        let reachable_count = simulation
+            .list_neighbors(index)
+            .iter()
+            .filter(|neighbor| *neighbor % 3 == 0)
+            .count();
         let (dialed_counts, max_neighbor_count) = match index % 3 {
+            // All other reachable peers are neighbors already, so there is none left to dial.
+            0 if reachable_count == PEER_COUNT / 3 - 1 => (0..=24, PEER_COUNT * 6 / 10),
             0 => (14..=24, PEER_COUNT * 6 / 10),
             _ => (9..=10, 20),
         };
@@ -180,4 +189,83 @@ fn region_that_comes_online_after_all_stripes_are_taken_gets_a_root() {
     simulation.run_for(Duration::from_secs(60));
     // A detour through a root in another region would take at least 110 ms.
     spread_edits(&mut simulation, late_peers, Duration::from_millis(100));
+}
+
+#[test]
+fn retransmission_repairs_packet_loss_without_replacing_roots() {
+    let mut simulation = start_community(9);
+    (0..PEER_COUNT).for_each(|index| simulation.set_loss(index, 0.05));
+    spread_edits(&mut simulation, 1..PEER_COUNT, Duration::from_secs(5));
+    let count_events = |simulation: &Simulation| {
+        [("pulls", "repaired"), ("routes", "root_claimed")]
+            .map(|(name, kind)| sum_counter(simulation, name, kind))
+    };
+    let [repaired_count, claim_count] = count_events(&simulation);
+    spread_edits(&mut simulation, 1..PEER_COUNT, Duration::from_secs(5));
+    let [later_repaired_count, later_claim_count] = count_events(&simulation);
+    // The pushes lose 5% on their last hop alone.
+    assert!(later_repaired_count - repaired_count < (PEER_COUNT * PEER_COUNT / 200) as u64);
+    assert_eq!(later_claim_count, claim_count);
+}
+
+#[test]
+fn relays_whose_links_become_slow_shed_their_load_and_stay_current() {
+    let mut simulation = start_community(10);
+    let slow_peers = [3, 24, 45, 66];
+    for index in slow_peers {
+        simulation.set_bandwidth(index, 116_000);
+    }
+    for number in 0..450 {
+        edit_title(&mut simulation, 1 + number % (PEER_COUNT - 1), number);
+        simulation.run_for(Duration::from_millis(200));
+    }
+    let claim_count = sum_counter(&simulation, "routes", "root_claimed");
+    let count_pushed_bytes = |simulation: &Simulation| {
+        slow_peers.map(|index| simulation.get_counter(index, "sent_message_bytes", "push"))
+    };
+    let pushed_bytes = count_pushed_bytes(&simulation);
+    let authors = (1..PEER_COUNT).filter(|index| !slow_peers.contains(index));
+    spread_edits(&mut simulation, authors, Duration::from_secs(1));
+    for (later, earlier) in count_pushed_bytes(&simulation)
+        .into_iter()
+        .zip(pushed_bytes)
+    {
+        // Less than one copy of every second edit.
+        assert!(
+            later - earlier < 60 * 150,
+            "a slow peer pushed {} bytes",
+            later - earlier
+        );
+    }
+    assert_eq!(
+        sum_counter(&simulation, "routes", "root_claimed"),
+        claim_count
+    );
+}
+
+#[test]
+fn peer_with_a_slow_link_catches_up_while_edits_continue() {
+    let mut simulation = start_community(11);
+    simulation.stop(3);
+    simulation.set_bandwidth(3, 116_000);
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for number in 0..600 {
+        if number == 300 {
+            simulation.start(3);
+        }
+        let change = Change::Replace {
+            title: "A new video".to_owned(),
+            tags: Vec::new(),
+            synopsis: Alphanumeric.sample_string(&mut rng, 600),
+        };
+        let request = EditRequest::new(make_video(1000 + number), change);
+        simulation
+            .call(4 + number as usize % 100, |peer| peer.submit_edit(request))
+            .unwrap();
+        simulation.run_for(Duration::from_millis(if number < 300 { 20 } else { 400 }));
+    }
+    assert!(simulation.get_peer(3).is_ready());
+    simulation.wait_until(Duration::from_secs(30), "convergence", |simulation| {
+        simulation.is_converged()
+    });
 }

@@ -47,6 +47,8 @@ pub(crate) struct DatagramChannel {
     expected_counter: u64,
     /// Bit `i` is set if counter `expected_counter - 1 - i` was received.
     received_bitmap: u128,
+    /// Whether a counter was skipped since [`Self::take_gap`].
+    has_gap: bool,
     sent_fingerprints: VecDeque<Fingerprint>,
     next_fingerprint_time: Option<Instant>,
 }
@@ -72,6 +74,7 @@ impl DatagramChannel {
             send_counter: 0,
             expected_counter: 0,
             received_bitmap: 0,
+            has_gap: false,
             sent_fingerprints: VecDeque::new(),
             next_fingerprint_time: None,
         }
@@ -123,6 +126,7 @@ impl DatagramChannel {
             let distance = (counter + 1 - self.expected_counter) as u32;
             self.received_bitmap = self.received_bitmap.unbounded_shl(distance) | 1;
             self.expected_counter = counter + 1;
+            self.has_gap |= distance > 1;
         } else {
             let bit = 1u128.unbounded_shl((self.expected_counter - 1 - counter) as u32);
             if bit == 0 || self.received_bitmap & bit != 0 {
@@ -131,6 +135,11 @@ impl DatagramChannel {
             self.received_bitmap |= bit;
         }
         Ok(payload)
+    }
+
+    /// Returns whether a counter was skipped since the last call.
+    pub fn take_gap(&mut self) -> bool {
+        std::mem::take(&mut self.has_gap)
     }
 
     /// Returns whether `fingerprint` is that of a recently sent packet.

@@ -239,7 +239,8 @@ impl Transport {
         self.events.retain(|event| match event {
             Event::LinkUp { link, .. }
             | Event::LinkDown { link, .. }
-            | Event::Message { link, .. } => *link != id,
+            | Event::Message { link, .. }
+            | Event::DatagramLost { link } => *link != id,
             Event::Probe { .. } => true,
         });
         if let Some(link) = self.links.get_mut(&id) {

@@ -50,6 +50,8 @@ pub enum Event {
         channel: Channel,
         payload: Bytes,
     },
+    /// The datagram counter skipped a value: a datagram was lost or overtaken.
+    DatagramLost { link: LinkId },
     /// A probe arrived. Neither its source address nor its payload is authenticated.
     Probe {
         remote_address: SocketAddr,

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use bifrost_record::encode;
 use serde::{Deserialize, Serialize};
 
 use super::{BroadcastMessage, BroadcastTimer, Route, check_stripe, list_stripes};
-use crate::message::Violation;
+use crate::message::{Message, Violation};
 use crate::peer::Timer;
 use crate::{Channel, Instant, LinkId, Peer};
 
@@ -93,9 +94,26 @@ impl Peer {
     /// relays only for neighbors that have no better choice.
     pub(super) fn is_relay(&self) -> bool {
         self.is_ready()
+            && !self.is_too_slow_to_relay()
             && (self.accepts_inbound()
                 || self.config.broadcast.relay_if_outbound_only
                     && self.roles.is_member(&self.peer_id()))
+    }
+
+    /// Starts or stops offering routes. An empty table withdraws all of them in one small message.
+    pub(super) fn update_relay_state(&mut self) {
+        let is_relay = self.is_relay();
+        if std::mem::replace(&mut self.broadcast.is_relay, is_relay) && !is_relay {
+            // A retirement must leave before the empty table replaces it.
+            self.resign_stripe();
+            self.send_route_updates(false);
+            for stripe in &mut self.broadcast.stripes {
+                stripe.advertised = Route::default();
+            }
+            for link in self.list_link_ids() {
+                self.send_all_routes(link);
+            }
+        }
     }
 
     /// Marks the route of a stripe for advertising, if it has changed enough.
@@ -254,7 +272,16 @@ impl Peer {
             self.send(link, Channel::Control, message);
         } else if is_urgent {
             self.metrics.add("routes", "urgent_update", 1);
-            self.send(link, Channel::Datagram, message);
+            let bytes = encode(&Message::from(message));
+            if self
+                .links
+                .get(&link)
+                .is_some_and(|state| self.needs_redundancy(state))
+            {
+                self.send_encoded(link, Channel::Datagram, "broadcast", &bytes);
+                self.flush_datagram(link);
+            }
+            self.send_encoded(link, Channel::Datagram, "broadcast", &bytes);
         } else {
             self.send_deferred(link, message);
         }
@@ -324,6 +351,10 @@ impl Peer {
             return Ok(());
         };
         let state = &mut neighbor.advertising;
+        if update.sequence != 0 && state.received_sequence == Some(update.sequence) {
+            // The second copy, on a lossy link.
+            return Ok(());
+        }
         let is_in_sequence = update.sequence == 0
             || state.received_sequence.map(get_next_sequence) == Some(update.sequence);
         state.received_sequence = is_in_sequence.then_some(update.sequence);

@@ -1,21 +1,22 @@
 //! Receiving an edit, and sending it on along its stripe.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bifrost_record::{VerifiedEdit, encode};
 
 use super::recent::RecentEdit;
-use super::{BroadcastMessage, BroadcastTimer, Tag};
+use super::retransmission::Hop;
+use super::{BroadcastMessage, Tag};
 use crate::message::{Message, Violation};
 use crate::packing::{AddressedEdit, UnpackError};
-use crate::peer::Timer;
+
 use crate::store::StoreError;
 use crate::{Acceptance, Channel, LinkId, Peer};
 
 /// Edits that arrived ahead of the grant or roster that makes them valid.
 const MAX_PARKED_COUNT: usize = 32;
-const MAX_UNACKNOWLEDGED_COUNT: usize = 1024;
+
 /// An edit is sent towards at most this many roots.
 const MAX_STRIPES_PER_EDIT: u32 = 3;
 
@@ -31,8 +32,6 @@ pub(super) enum Path {
 #[derive(Default)]
 pub(super) struct ForwardingState {
     parked: VecDeque<(VerifiedEdit, Path, LinkId)>,
-    /// The parent that must acknowledge each edit that this peer sent towards a root.
-    unacknowledged: BTreeMap<Tag, LinkId>,
 }
 
 impl Peer {
@@ -202,6 +201,7 @@ impl Peer {
         };
         self.record_allowance_size(edit, recent_edit.packed_bytes);
         self.broadcast.recent.insert(tag, recent_edit, self.now);
+        self.confirm_broadcast(tag);
         self.queue_announcements(tag, source);
     }
 
@@ -229,7 +229,7 @@ impl Peer {
         }
     }
 
-    fn send_on_new_stripe(&mut self, tag: Tag, excluded_link: Option<LinkId>) -> bool {
+    pub(super) fn send_on_new_stripe(&mut self, tag: Tag, excluded_link: Option<LinkId>) -> bool {
         let used_stripes = self
             .broadcast
             .recent
@@ -260,11 +260,14 @@ impl Peer {
         self.broadcast.stripes[stripe].edit_count += 1.0;
         let parent = self.broadcast.stripes[stripe].parent;
         if let Some(parent) = parent.filter(|parent| is_to_root && Some(*parent) != source) {
-            self.send_edit(tag, vec![parent], |edit| BroadcastMessage::PushToRoot {
-                stripe: stripe as u8,
-                edit,
-            });
-            self.await_acknowledgement(tag, parent);
+            self.push_edit(
+                tag,
+                Hop {
+                    stripe: stripe as u8,
+                    is_to_root,
+                },
+                vec![parent],
+            );
         }
         let mut children: Vec<_> = self
             .list_children(stripe)
@@ -280,10 +283,14 @@ impl Peer {
             let state = &self.links[link];
             Reverse((state.is_trusted, state.round_trip))
         });
-        self.send_edit(tag, children, |edit| BroadcastMessage::Push {
-            stripe: stripe as u8,
-            edit,
-        });
+        self.push_edit(
+            tag,
+            Hop {
+                stripe: stripe as u8,
+                is_to_root: false,
+            },
+            children,
+        );
     }
 
     /// Encodes a recent edit once, and queues it for each of `links`.
@@ -296,35 +303,6 @@ impl Peer {
         if let Some(edit) = self.broadcast.recent.get(tag).filter(|_| !links.is_empty()) {
             let bytes = encode(&Message::from(wrap(edit.packed.clone())));
             self.enqueue_push(edit.priority, bytes, links);
-        }
-    }
-
-    fn await_acknowledgement(&mut self, tag: Tag, parent: LinkId) {
-        // A queued edit has not left, so its acknowledgement is not due.
-        let is_tracked = self.broadcast.queue.is_empty()
-            && self.broadcast.forwarding.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
-        if let Some(link) = self.links.get(&parent).filter(|_| is_tracked) {
-            let timeout = link.get_reply_timeout();
-            self.broadcast.forwarding.unacknowledged.insert(tag, parent);
-            self.set_timer(
-                Timer::Broadcast(BroadcastTimer::Acknowledgement(tag)),
-                timeout,
-            );
-        }
-    }
-
-    pub(super) fn handle_push_acknowledgement(&mut self, link: LinkId, tag: Tag) {
-        if self.broadcast.forwarding.unacknowledged.get(&tag) == Some(&link) {
-            self.broadcast.forwarding.unacknowledged.remove(&tag);
-            self.cancel_timer(Timer::Broadcast(BroadcastTimer::Acknowledgement(tag)));
-        }
-    }
-
-    pub(super) fn handle_missing_acknowledgement(&mut self, tag: Tag) {
-        if let Some(parent) = self.broadcast.forwarding.unacknowledged.remove(&tag) {
-            self.metrics.add("pushes", "rerouted", 1);
-            self.check_link(parent);
-            self.send_on_new_stripe(tag, Some(parent));
         }
     }
 }

@@ -11,6 +11,8 @@ mod forwarding;
 mod queue;
 mod recent;
 mod repair;
+mod retirement;
+mod retransmission;
 mod roots;
 mod routes;
 
@@ -23,7 +25,7 @@ use crate::message::Violation;
 use crate::packing::AddressedEdit;
 use crate::peer::Timer;
 use crate::token_bucket::TokenBucket;
-use crate::{LinkId, Peer};
+use crate::{Channel, LinkId, Peer};
 pub use advertising::{RouteEntry, RouteUpdate};
 pub use recent::Tag;
 pub use routes::Route;
@@ -85,7 +87,7 @@ pub enum BroadcastMessage {
         stripe: u8,
         edit: AddressedEdit,
     },
-    /// The answer to `PushToRoot`.
+    /// The answer to `PushToRoot` and to `AcknowledgementRequest`.
     Acknowledgement(Tag),
     /// Edits that the sender has received recently.
     Announcement(Vec<Tag>),
@@ -95,6 +97,13 @@ pub enum BroadcastMessage {
     Routes(RouteUpdate),
     /// A `Routes` message was lost; asks for the whole state.
     RoutesRequest,
+    /// Shares a datagram with a `Push` on a lossy link.
+    AcknowledgementRequest(Tag),
+    /// The root of a stripe is gone, or withholds edits from the sender.
+    Complaint {
+        stripe: u8,
+        generation: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,7 +115,7 @@ pub(crate) enum BroadcastTimer {
     DeferredRoutes,
     Claim,
     RootTimeout(LinkId),
-    Acknowledgement(Tag),
+    Acknowledgement(Tag, LinkId),
     Announcement(LinkId),
     Pull(Tag),
     Delivery(Tag),
@@ -136,6 +145,8 @@ pub(crate) struct BroadcastState {
     urgent_budget: TokenBucket,
     recent: recent::RecentEdits,
     forwarding: forwarding::ForwardingState,
+    unacknowledged: retransmission::UnacknowledgedPushes,
+    retransmission_credit: usize,
     repair: repair::RepairState,
     queue: queue::PushQueue,
 }
@@ -151,6 +162,8 @@ impl BroadcastState {
             urgent_budget: TokenBucket::new(4.0, 24.0),
             recent: recent::RecentEdits::default(),
             forwarding: forwarding::ForwardingState::default(),
+            unacknowledged: BTreeMap::new(),
+            retransmission_credit: 0,
             repair: repair::RepairState::default(),
             queue: queue::PushQueue::new(config.push_bytes_per_second),
         }
@@ -181,7 +194,7 @@ impl Peer {
     }
 
     pub(crate) fn remove_broadcast_link(&mut self, link: LinkId) {
-        self.retire_stripe_rooted_at(link);
+        self.complain_of_root(link);
         self.broadcast.neighbors.remove(&link);
         self.cancel_timer(Timer::Broadcast(BroadcastTimer::Announcement(link)));
         self.refresh_link_stripes(link);
@@ -202,7 +215,7 @@ impl Peer {
 
     /// Reconsiders every choice that depends on links, roles or readiness.
     pub(crate) fn refresh_broadcast(&mut self) {
-        self.broadcast.is_relay = self.is_relay();
+        self.update_relay_state();
         self.select_parents(u64::MAX, false);
         self.select_announcers();
     }
@@ -226,6 +239,14 @@ impl Peer {
             }
             BroadcastMessage::Routes(update) => return self.handle_route_update(link, update),
             BroadcastMessage::Acknowledgement(tag) => self.handle_push_acknowledgement(link, tag),
+            BroadcastMessage::AcknowledgementRequest(tag) => self.send(
+                link,
+                Channel::Datagram,
+                BroadcastMessage::Acknowledgement(tag),
+            ),
+            BroadcastMessage::Complaint { stripe, generation } => {
+                self.handle_complaint(link, check_stripe(stripe)?, generation)
+            }
             BroadcastMessage::Announcement(tags) => self.handle_announcement(link, tags),
             BroadcastMessage::Pull(tag) => self.handle_pull(link, tag, false),
             BroadcastMessage::PullWhole(tag) => self.handle_pull(link, tag, true),
@@ -243,10 +264,10 @@ impl Peer {
             BroadcastTimer::Maintenance => {
                 self.broadcast.recent.expire(self.now);
                 self.adjust_relay_cost();
-                self.broadcast.is_relay = self.is_relay();
+                self.maintain_root();
+                self.update_relay_state();
                 self.select_parents(u64::MAX, true);
                 self.select_announcers();
-                self.maintain_root();
                 self.send_route_updates(true);
                 self.advance_broadcast_timer(timer, MAINTENANCE_INTERVAL);
             }
@@ -255,8 +276,10 @@ impl Peer {
             BroadcastTimer::DeferredRoutes => self.send_route_updates(true),
             BroadcastTimer::Unsubscribe(link) => self.end_lingering_subscriptions(link),
             BroadcastTimer::Claim => self.claim_stripe(),
-            BroadcastTimer::RootTimeout(link) => self.retire_stripe_rooted_at(link),
-            BroadcastTimer::Acknowledgement(tag) => self.handle_missing_acknowledgement(tag),
+            BroadcastTimer::RootTimeout(link) => self.complain_of_root(link),
+            BroadcastTimer::Acknowledgement(tag, link) => {
+                self.handle_missing_acknowledgement(tag, link)
+            }
             BroadcastTimer::Announcement(link) => self.send_announcement(link),
             BroadcastTimer::Pull(tag) => self.pull_missing_edit(tag),
             BroadcastTimer::Delivery(tag) => self.penalize_missed_delivery(tag),

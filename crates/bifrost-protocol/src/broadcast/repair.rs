@@ -21,6 +21,8 @@ const MIN_ANNOUNCEMENT_INTERVAL_MS: u16 = 50;
 /// Fills one datagram.
 const MAX_TAGS_PER_ANNOUNCEMENT: usize = 320;
 const MAX_MISSING_COUNT: usize = 1024;
+/// A neighbor with a slower access link is the last choice as an announcer.
+const MAX_ANNOUNCER_COST_MS: u16 = 4;
 const MAX_PULL_ATTEMPTS: u8 = 4;
 /// Announcements this rare are worth an acknowledgement, so one of the two announcers is reliable.
 const MIN_RELIABLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -100,7 +102,8 @@ impl Peer {
                     .broadcast
                     .neighbors
                     .get(link)
-                    .is_none_or(|neighbor| neighbor.routes.count_strikes(self.now) > 1);
+                    .is_none_or(|neighbor| neighbor.routes.count_strikes(self.now) > 1)
+                    || state.get_capacity().get_cost_ms() > MAX_ANNOUNCER_COST_MS;
                 let distance_class = if rank == 0 {
                     (state.round_trip.as_millis() + 10).ilog2()
                 } else {
@@ -123,6 +126,17 @@ impl Peer {
                 .min_by_key(rank_link);
         }
         self.broadcast.repair.announcers = announcers;
+        // What a failed announcer had yet to announce is otherwise left to the next anti-entropy.
+        let has_failed = |link: &LinkId| {
+            self.links
+                .get(link)
+                .is_some_and(|state| !state.is_responsive)
+        };
+        if let Some(link) = announcers[0].filter(|_| {
+            previous.iter().flatten().any(has_failed) && !self.get_capacity().is_congested
+        }) {
+            self.request_pull(link);
+        }
         for link in previous
             .into_iter()
             .flatten()
@@ -201,6 +215,7 @@ impl Peer {
             return;
         }
         for tag in tags.into_iter().take(MAX_TAGS_PER_ANNOUNCEMENT) {
+            self.confirm_broadcast(tag);
             if !self.broadcast.recent.is_known(tag)
                 && self
                     .add_holder(link, tag)
@@ -264,10 +279,11 @@ impl Peer {
         } else {
             BroadcastMessage::Pull(tag)
         };
+        let attempt_count = u32::from(edit.attempt_count);
         let timeout = self
             .links
             .get(&link)
-            .map(|state| state.get_reply_timeout() * u32::from(edit.attempt_count));
+            .map(|state| self.get_reply_timeout(state) * attempt_count);
         self.metrics.add("pulls", "sent", 1);
         self.send(link, Channel::Datagram, message);
         self.set_timer(
@@ -362,6 +378,10 @@ impl Peer {
     }
 
     fn lengthen_pull_delay(&mut self) {
+        // This peer's own queue delays pushes and pulls alike, and says nothing about the stripes.
+        if self.get_capacity().is_congested {
+            return;
+        }
         let delay = &mut self.broadcast.repair.pull_delay;
         *delay = (*delay + Duration::from_millis(15)).min(MAX_PULL_DELAY);
     }
@@ -371,7 +391,9 @@ impl Peer {
             return;
         };
         // A parent that failed outright has been replaced, and says nothing about packet loss.
-        if self.links.get(&parent).is_some_and(|link| link.is_usable()) {
+        if self.links.get(&parent).is_some_and(|link| link.is_usable())
+            && self.is_reliable_witness()
+        {
             if !self.broadcast.repair.repair_budget.try_take(self.now, 1.0) {
                 self.broadcast.repair.lossy_until = self.now + LOSSY_MODE_DURATION;
             }
@@ -380,12 +402,21 @@ impl Peer {
     }
 
     fn add_strike(&mut self, link: LinkId) {
+        if !self.is_reliable_witness() {
+            return;
+        }
+        let is_lossy = self
+            .links
+            .get(&link)
+            .is_some_and(|state| self.is_link_lossy(state));
         if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
             neighbor.routes.add_strike(self.now);
-            let is_withholding = neighbor.routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT;
+            // Children leave after two strikes, so few witnesses ever reach the limit.
+            let is_withholding =
+                neighbor.routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT - u32::from(!is_lossy);
             self.metrics.add("routes", "strike", 1);
             if is_withholding {
-                self.retire_stripe_rooted_at(link);
+                self.complain_of_root(link);
             }
             self.refresh_broadcast();
         }

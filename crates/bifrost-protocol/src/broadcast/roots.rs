@@ -1,5 +1,4 @@
-//! Who is the root of a stripe. Any reachable member claims a vacant stripe, and a root's
-//! neighbors declare the stripe vacant when the root fails.
+//! Who is the root of a stripe. Any reachable member with a fast access link claims a vacant stripe.
 
 use std::time::Duration;
 
@@ -12,8 +11,7 @@ use crate::{LinkId, Peer};
 
 /// Two simultaneous claims have equal generations once in this many times.
 const MAX_GENERATION_STEP: u32 = 1 << 16;
-/// How long a root may stay unresponsive before its stripe is retired.
-const ROOT_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The wait before a claim, per millisecond of delay from the former root. Its neighbors claim
 /// first, and their claim reaches the others in time to suppress theirs.
 const CLAIM_DELAY_PER_MILLISECOND: Duration = Duration::from_millis(150);
@@ -23,6 +21,11 @@ const REGION_RADIUS_MS: u16 = 28;
 const MIN_REGION_NEIGHBOR_COUNT: usize = 4;
 /// Bounds the changes of roots if there are more regions than stripes.
 const TAKEOVER_INTERVAL: Duration = Duration::from_secs(1800);
+/// The send delays at which a peer that is slower than its neighbors claims no stripe, and gives
+/// its own up.
+const NO_CLAIM_SEND_DELAY_MS: u8 = 2;
+const RESIGNATION_SEND_DELAY_MS: u8 = 4;
+
 const MAX_CLAIM_JITTER: Duration = Duration::from_secs(2);
 
 impl Peer {
@@ -31,6 +34,12 @@ impl Peer {
             && self.accepts_inbound()
             && self.roles.is_member(&self.peer_id())
             && self.links.values().any(|link| link.is_usable())
+    }
+
+    fn can_claim_stripe(&self) -> bool {
+        self.can_be_root()
+            && !self.get_capacity().is_congested
+            && !self.is_bottleneck(NO_CLAIM_SEND_DELAY_MS)
     }
 
     fn find_own_stripe(&self) -> Option<usize> {
@@ -59,12 +68,19 @@ impl Peer {
     }
 
     pub(super) fn maintain_root(&mut self) {
-        match self.find_own_stripe() {
-            Some(index) if !self.can_be_root() => self.retire_stripe(index),
-            None if !self.list_vacant_stripes().is_empty() || self.lacks_regional_root() => {
-                self.schedule_claim(0)
-            }
-            _ => {}
+        if !self.can_be_root() || self.is_bottleneck(RESIGNATION_SEND_DELAY_MS) {
+            self.resign_stripe();
+        } else if !self.is_root()
+            && (!self.list_vacant_stripes().is_empty() || self.lacks_regional_root())
+        {
+            self.schedule_claim(0);
+        }
+    }
+
+    pub(super) fn resign_stripe(&mut self) {
+        if let Some(index) = self.find_own_stripe() {
+            self.metrics.add("routes", "root_resigned", 1);
+            self.retire_stripe(index);
         }
     }
 
@@ -98,7 +114,7 @@ impl Peer {
     /// Plans a claim, unless one is planned. The former root was `delay_ms` away.
     pub(super) fn schedule_claim(&mut self, delay_ms: u16) {
         let timer = Timer::Broadcast(BroadcastTimer::Claim);
-        if self.can_be_root() && !self.is_timer_set(timer) {
+        if self.can_claim_stripe() && !self.is_timer_set(timer) {
             let jitter = MAX_CLAIM_JITTER.mul_f64(self.rng.random());
             self.set_timer(
                 timer,
@@ -108,7 +124,7 @@ impl Peer {
     }
 
     pub(super) fn claim_stripe(&mut self) {
-        if !self.can_be_root() || self.find_own_stripe().is_some() {
+        if !self.can_claim_stripe() || self.find_own_stripe().is_some() {
             return;
         }
         let mut stripes = self.list_vacant_stripes();
@@ -119,6 +135,7 @@ impl Peer {
         }
         if let Some(index) = stripes.into_iter().choose(&mut self.rng) {
             self.metrics.add("routes", "root_claimed", 1);
+            tracing::debug!(stripe = index, "claiming a stripe");
             let stripe = &self.broadcast.stripes[index];
             let last_generation = stripe
                 .get_retired_generation(self.now)
@@ -136,49 +153,5 @@ impl Peer {
                 },
             );
         }
-    }
-
-    /// Starts or stops the timeout of a neighbor that may be a root.
-    pub(super) fn watch_root(&mut self, link: LinkId) {
-        let Some((state, neighbor)) = self
-            .links
-            .get(&link)
-            .zip(self.broadcast.neighbors.get_mut(&link))
-        else {
-            return;
-        };
-        if state.closes_at.is_some() {
-            // The neighbor stays online, so the end of this link says nothing about its stripe.
-            neighbor.routes.offers.fill(Route::default());
-        }
-        if state.is_responsive {
-            self.cancel_timer(Timer::Broadcast(BroadcastTimer::RootTimeout(link)));
-        } else {
-            self.advance_broadcast_timer(BroadcastTimer::RootTimeout(link), ROOT_TIMEOUT);
-        }
-    }
-
-    /// The neighbor on `link` is gone. Without a retirement, routes to it would circulate with
-    /// growing delays.
-    pub(super) fn retire_stripe_rooted_at(&mut self, link: LinkId) {
-        let Some(neighbor) = self.broadcast.neighbors.get(&link) else {
-            return;
-        };
-        let is_rooted_there = |index: &usize| {
-            let offer = neighbor.routes.offers[*index];
-            offer.starts_here()
-                && offer.generation == self.broadcast.stripes[*index].route.generation
-        };
-        if let Some(index) = (0..STRIPE_COUNT).find(is_rooted_there) {
-            self.retire_stripe(index);
-        }
-    }
-
-    /// Drops the current generation of a stripe, and tells the neighbors to do the same.
-    pub(super) fn retire_stripe(&mut self, index: usize) {
-        let stripe = &mut self.broadcast.stripes[index];
-        stripe.retire_up_to(stripe.route.generation, self.now);
-        let parent = stripe.parent.filter(|link| self.links.contains_key(link));
-        self.set_route(index, parent, Route::default());
     }
 }

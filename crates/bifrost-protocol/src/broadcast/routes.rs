@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+use super::retirement::Complaint;
 use super::{BroadcastTimer, STRIPE_COUNT, list_stripes};
 use crate::link::Link;
 use crate::{Instant, LinkId, Peer};
@@ -62,6 +63,7 @@ pub(super) struct Stripe {
     retired_until: Instant,
     /// What the neighbors were told, or are about to be.
     pub advertised: Route,
+    pub complaint: Option<Complaint>,
 }
 
 /// What a neighbor offers and takes.
@@ -247,7 +249,9 @@ impl Peer {
                             .min(Duration::from_secs(1))
                             .as_micros() as u32
                             + HOP_COST_US,
-                        penalty_us: strike_cost_us + trust_cost_us,
+                        penalty_us: strike_cost_us
+                            + trust_cost_us
+                            + 1000 * u32::from(link.get_capacity().get_cost_ms()),
                     }
                 });
         candidates.collect()
@@ -329,11 +333,13 @@ impl Peer {
                         .parent
                         .and_then(|link| self.links.get(&link))
                         .is_some_and(|link| link.is_responsive);
+            let parent = stripe.parent.and_then(|link| self.links.get(&link));
+            let parent_cost_ms = parent.map_or(0, |link| link.get_capacity().get_cost_ms());
             let jitter_ms = self.rng.next_u32() as u16 % ROOT_DELAY_TOLERANCE_MS;
             is_usable.then_some((
                 (
                     stripe.settled_at > self.now,
-                    stripe.route.delay_ms + jitter_ms,
+                    stripe.route.delay_ms + parent_cost_ms + jitter_ms,
                     self.rng.next_u32(),
                 ),
                 index,

@@ -30,6 +30,8 @@ pub(super) struct Entry {
     /// The key last seen at this address.
     pub peer: Option<PeerId>,
     pub round_trip: Option<Duration>,
+    /// The round trip of the last answered probe alone.
+    pub probe_round_trip: Option<Duration>,
     pub probed_at: Option<Instant>,
     /// The nonce of the unanswered probe.
     pub nonce: Option<u32>,

@@ -19,6 +19,10 @@ const SAMPLE_SIZE: usize = 8;
 const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(45);
 /// A packet from an address that this peer contacted this recently may have used a NAT mapping.
 const NAT_MAPPING_LIFETIME: Duration = Duration::from_secs(180);
+/// A peer that syncs for longer than usual relays nothing, and reports no free slot beyond a few
+/// inbound links.
+const USUAL_SYNCING_DURATION: Duration = Duration::from_secs(3);
+const MAX_SYNCING_INBOUND_COUNT: usize = 6;
 const MAX_CONTACT_COUNT: usize = 1024;
 /// Without new evidence for this long, a peer stops claiming that it accepts inbound links.
 const REACHABILITY_LIFETIME: Duration = Duration::from_secs(900);
@@ -237,7 +241,20 @@ impl Peer {
 
     fn compute_own_load(&self) -> PeerLoad {
         let inbound_links = || self.links.values().filter(|link| link.is_inbound);
-        let saturate = |count: usize| u8::try_from(count).unwrap_or(u8::MAX);
+        // Dialers compare the counts with the default limit, so a slow peer scales them up.
+        let factor =
+            self.config.overlay.max_inbound_link_count / self.get_inbound_link_limit().max(1);
+        // Handshakes can fill a slow link, and keep its peer from ever becoming ready.
+        let is_full = self.get_capacity().is_congested
+            || !self.is_ready()
+                && self.now - self.started_at > USUAL_SYNCING_DURATION
+                && inbound_links().count() >= MAX_SYNCING_INBOUND_COUNT;
+        let saturate = |count: usize| {
+            u8::try_from(count * factor)
+                .ok()
+                .filter(|_| !is_full)
+                .unwrap_or(u8::MAX)
+        };
         PeerLoad {
             is_member: self.roles.is_member(&self.peer_id()),
             is_root: self.is_root(),
@@ -263,12 +280,18 @@ impl Peer {
         let round_trip = now - entry.probed_at.unwrap_or(now);
         // A peer that was running while earlier probes failed is on the other side of a partition.
         let uptime = Duration::from_secs(u16::from_le_bytes(load.uptime_seconds).into());
-        let was_partitioned =
-            entry.failure_count > 1 && entry.failing_since.is_some_and(|time| now - time < uptime);
+        // One that is full may only have dropped them.
+        let has_slot =
+            usize::from(load.trusted_inbound_count) < self.config.overlay.max_inbound_link_count;
+        let was_partitioned = has_slot
+            && entry.failure_count > 1
+            && entry.failing_since.is_some_and(|time| now - time < uptime);
         // A delayed answer raises the estimate only slowly.
         entry.round_trip = Some(entry.round_trip.map_or(round_trip, |known| {
             round_trip.min((known * 3 + round_trip) / 4)
         }));
+        // The answer may be to an earlier attempt than the last, whose time is known.
+        entry.probe_round_trip = Some(round_trip).filter(|_| entry.failure_count <= 1);
         entry.nonce = None;
         entry.answer = Some((now, load));
         entry.failure_count = 0;

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
+use super::selection::ANSWER_LIFETIME;
 use super::suspects::compute_address_digest;
 use super::{
-    LinkPurpose, LinkSuspicion, OverlayMessage, OverlayTimer, Pauses, RoundTripTest, Status,
+    LinkLoss, LinkPurpose, LinkSuspicion, OverlayMessage, OverlayTimer, Pauses, RoundTripTest,
+    Status,
 };
 use crate::link::Link;
 use crate::message::Violation;
@@ -68,6 +70,16 @@ impl Peer {
             self.outputs
                 .push_back(Output::SaveTicket(Box::new(self.ticket.clone())));
         }
+        // On a slow link, the handshakes of a start wait for each other. The probe went before them.
+        let entry = self.overlay.book.entries.get(&address);
+        let probe_round_trip = entry
+            .filter(|entry| {
+                entry
+                    .answer
+                    .is_some_and(|(time, _)| self.now - time < ANSWER_LIFETIME)
+            })
+            .and_then(|entry| entry.probe_round_trip);
+        let round_trip = round_trip.min(probe_round_trip.unwrap_or(round_trip));
         let state = Link {
             peer,
             address,
@@ -77,9 +89,11 @@ impl Peer {
             opened_at: self.now,
             round_trip,
             round_trip_test: RoundTripTest::new(self.now),
+            loss: LinkLoss::default(),
             status: None,
             is_responsive: true,
             ping: None,
+
             closes_at: None,
             received_at: self.now,
             sent_at: self.now,
@@ -128,7 +142,7 @@ impl Peer {
             self.close_link(existing, CloseReason::Duplicate);
         }
         let inbound_count = self.links.values().filter(|link| link.is_inbound).count();
-        if is_inbound && inbound_count >= 2 * self.config.overlay.max_inbound_link_count {
+        if is_inbound && inbound_count >= 2 * self.get_inbound_link_limit() {
             let untrusted_links = self
                 .links
                 .iter()
@@ -179,6 +193,13 @@ impl Peer {
 
     pub(crate) fn close_link(&mut self, link: LinkId, reason: CloseReason) {
         if self.links.contains_key(&link) {
+            // Without these, either end would take a root at the other for dead.
+            if self.is_root() {
+                self.send(link, Channel::Control, OverlayMessage::Closing);
+            }
+            if reason == CloseReason::Duplicate {
+                self.forget_offers(link);
+            }
             self.outputs.push_back(Output::Close { link, reason });
             self.remove_link(link);
         }

@@ -16,8 +16,12 @@ const HEARTBEAT_BATCH_WINDOW: Duration = Duration::from_millis(200);
 const HEARTBEAT_GRACE: Duration = Duration::from_millis(150);
 /// Unanswered pings after which a neighbor is unresponsive. One could be packet loss.
 const UNRESPONSIVE_PING_COUNT: u8 = 2;
+/// The same on a lossy link, and where either end is congested.
+const LOSSY_UNRESPONSIVE_PING_COUNT: u8 = 4;
+const CONGESTED_UNRESPONSIVE_PING_COUNT: u8 = 7;
 /// Unanswered pings after which a link closes.
 const TIMEOUT_PING_COUNT: u8 = 10;
+
 const SLOW_PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Pings that the neighbor has not answered.
@@ -27,28 +31,33 @@ pub(crate) struct PendingPing {
     count: u8,
 }
 
-impl Link {
-    /// Returns how long an immediate answer from this neighbor may take.
-    pub fn get_reply_timeout(&self) -> Duration {
-        self.round_trip * 3 / 2 + Duration::from_millis(40)
+impl Peer {
+    /// Returns how long an immediate answer on `link` may take.
+    pub(crate) fn get_reply_timeout(&self, link: &Link) -> Duration {
+        link.round_trip * 3 / 2 + Duration::from_millis(40) + self.get_reply_allowance(link)
     }
 
-    fn get_ping_deadline(&self, heartbeat_interval: Duration) -> Instant {
-        match self.ping {
-            None => self.received_at + heartbeat_interval + HEARTBEAT_GRACE,
-            Some(ping) if self.is_responsive => ping.sent_at + self.get_reply_timeout(),
+    fn get_ping_deadline(&self, link: &Link, heartbeat_interval: Duration) -> Instant {
+        match link.ping {
+            None => {
+                link.received_at
+                    + heartbeat_interval
+                    + HEARTBEAT_GRACE
+                    + self.get_reply_allowance(link)
+            }
+            Some(ping) if link.is_responsive => ping.sent_at + self.get_reply_timeout(link),
             Some(ping) => ping.sent_at + SLOW_PING_INTERVAL,
         }
     }
-}
 
-impl Peer {
     /// Something arrived on `link`.
     pub(crate) fn record_activity(&mut self, link: LinkId) {
+        self.count_packet(link);
         let Some(state) = self.links.get_mut(&link) else {
             return;
         };
         state.received_at = self.now;
+
         state.ping = None;
         if !std::mem::replace(&mut state.is_responsive, true) {
             self.on_link_changed(link);
@@ -64,6 +73,11 @@ impl Peer {
         {
             self.send_ping(link);
         }
+    }
+
+    /// Returns whether a neighbor's silence is more likely its own fault than this peer's.
+    pub(crate) fn is_reliable_witness(&self) -> bool {
+        !self.get_capacity().is_congested && !self.is_too_slow_to_relay()
     }
 
     pub(super) fn handle_suspicion(&mut self, link: LinkId, key_prefix: [u8; 4]) {
@@ -84,7 +98,7 @@ impl Peer {
             };
             if state.closes_at.is_some_and(|time| time <= self.now) {
                 self.close_link(link, CloseReason::Surplus);
-            } else if state.get_ping_deadline(interval) <= self.now {
+            } else if self.get_ping_deadline(state, interval) <= self.now {
                 self.handle_silence(link);
             } else if state.sent_at + interval <= self.now + HEARTBEAT_BATCH_WINDOW {
                 self.metrics.add("heartbeats", "sent", 1);
@@ -94,7 +108,7 @@ impl Peer {
         }
         let list_deadlines = |link: &Link| {
             [
-                Some(link.get_ping_deadline(interval)),
+                Some(self.get_ping_deadline(link, interval)),
                 Some(link.sent_at + interval),
                 link.closes_at,
             ]
@@ -108,6 +122,15 @@ impl Peer {
     }
 
     fn handle_silence(&mut self, link: LinkId) {
+        let unresponsive_ping_count = match self.links.get(&link) {
+            Some(state)
+                if self.get_capacity().is_congested || state.get_capacity().is_congested =>
+            {
+                CONGESTED_UNRESPONSIVE_PING_COUNT
+            }
+            Some(state) if self.is_link_lossy(state) => LOSSY_UNRESPONSIVE_PING_COUNT,
+            _ => UNRESPONSIVE_PING_COUNT,
+        };
         let Some(state) = self.links.get_mut(&link) else {
             return;
         };
@@ -115,14 +138,15 @@ impl Peer {
         if ping_count >= TIMEOUT_PING_COUNT {
             return self.close_link(link, CloseReason::Timeout);
         }
-        if ping_count >= UNRESPONSIVE_PING_COUNT
+        if ping_count >= unresponsive_ping_count
             && std::mem::replace(&mut state.is_responsive, false)
         {
             let peer = state.peer;
             self.metrics.add("links", "unresponsive", 1);
             self.advance_overlay_timer(OverlayTimer::Selection, SLOW_PING_INTERVAL);
             self.on_link_changed(link);
-            if self.is_trusted(&peer) {
+            self.suspect_congestion();
+            if self.is_trusted(&peer) && self.is_reliable_witness() {
                 let key_prefix = std::array::from_fn(|index| peer.0[index]);
                 for neighbor in self.list_usable_link_ids() {
                     self.send(
@@ -144,7 +168,7 @@ impl Peer {
             sent_at: self.now,
             count: state.ping.map_or(1, |ping| ping.count + 1),
         });
-        let timeout = state.get_reply_timeout();
+        let timeout = self.get_reply_timeout(&self.links[&link]);
         self.send(link, Channel::Datagram, OverlayMessage::Ping);
         self.flush_datagram(link);
         self.advance_overlay_timer(OverlayTimer::Liveness, timeout);

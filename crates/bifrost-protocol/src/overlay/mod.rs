@@ -5,9 +5,12 @@
 //! nothing cannot take its outbound links.
 
 mod address_book;
+mod capacity;
+mod congestion;
 mod discovery;
 mod lifecycle;
 mod liveness;
+mod loss;
 mod nat;
 mod pauses;
 mod probing;
@@ -30,8 +33,10 @@ use crate::store::StoreError;
 use crate::{Channel, Instant, LinkId, Peer};
 use address_book::AddressBook;
 pub(crate) use address_book::is_plausible_address;
+pub use capacity::Capacity;
 pub use discovery::{PeerLoad, Probe};
 pub(crate) use liveness::PendingPing;
+pub(crate) use loss::LinkLoss;
 pub(crate) use pauses::Pauses;
 pub use pauses::RequestKind;
 pub(crate) use round_trip::RoundTripTest;
@@ -88,6 +93,7 @@ pub struct Status {
     pub is_ready: bool,
     pub accepts_inbound: bool,
     pub is_archive: bool,
+    pub capacity: Capacity,
 }
 
 /// The overlay's messages.
@@ -129,10 +135,13 @@ pub enum OverlayMessage {
         pause_ms: u32,
     },
     PauseConfirmation(RequestKind),
+    /// A datagram from the receiver did not arrive.
+    Loss,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum OverlayTimer {
+    CongestionRound,
     Liveness,
     Selection,
     Sampling,
@@ -151,6 +160,9 @@ pub(crate) struct OverlayState {
     nat: nat::NatState,
     suspects: suspects::SuspectState,
     suspect_links: suspect_links::SuspectLinkState,
+    congestion: congestion::CongestionState,
+    send_delay: capacity::SendDelayState,
+    access_link_loss: loss::AccessLinkLoss,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,
@@ -202,6 +214,7 @@ impl Peer {
     pub(crate) fn send_status_to_all(&mut self) {
         let status = self.get_own_status();
         if self.overlay.sent_status.replace(status) != Some(status) {
+            tracing::debug!(?status, link_count = self.links.len(), "status changed");
             for link in self.list_link_ids() {
                 self.send(link, Channel::Control, OverlayMessage::Status(status));
             }
@@ -213,6 +226,7 @@ impl Peer {
             is_ready: self.is_ready(),
             accepts_inbound: self.accepts_inbound(),
             is_archive: self.is_archive(),
+            capacity: self.get_capacity(),
         }
     }
 
@@ -236,6 +250,10 @@ impl Peer {
             OverlayMessage::ProbeRequest(address) => self.handle_probe_request(link, address),
             OverlayMessage::Suspicion(key_prefix) => self.handle_suspicion(link, key_prefix),
             OverlayMessage::Closing => self.mark_closing(link),
+            OverlayMessage::Loss => {
+                self.mark_link_lossy(link);
+                self.suspect_congestion();
+            }
             OverlayMessage::PunchRequest(address) => self.handle_punch_request(link, address),
             OverlayMessage::ForwardedPort(port) => self.handle_forwarded_port(link, port),
             OverlayMessage::SuspectReports(reports) => self.handle_suspect_reports(link, reports),
@@ -249,6 +267,7 @@ impl Peer {
 
     pub(crate) fn handle_overlay_timer(&mut self, timer: OverlayTimer) {
         match timer {
+            OverlayTimer::CongestionRound => self.end_congestion_round(),
             OverlayTimer::Liveness => self.check_liveness(),
             OverlayTimer::Selection => self.select_neighbors(),
             OverlayTimer::Sampling => self.request_sample(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::OverlayMessage;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Instant, LinkId, Peer};
 
 /// The interval between tests is the link's age, within these bounds.
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
@@ -16,8 +16,23 @@ const MAX_INTERVAL: Duration = Duration::from_secs(120);
 
 pub(crate) struct RoundTripTest {
     due_at: Instant,
-    /// The number and the time of the unanswered request.
-    request: Option<(u8, Instant)>,
+    request: Option<EchoRequest>,
+}
+
+/// An unanswered request.
+struct EchoRequest {
+    number: u8,
+    sent_at: Instant,
+    purpose: EchoPurpose,
+}
+
+/// What an echo measures.
+pub(super) enum EchoPurpose {
+    RoundTrip,
+    /// The standing queue of the access link.
+    Queue,
+    /// The time to send this many bytes, which leave just before the request.
+    Burst(usize),
 }
 
 impl RoundTripTest {
@@ -32,22 +47,30 @@ impl RoundTripTest {
 impl Peer {
     /// Sends the requests that are due. A request and its reply each stand in for a heartbeat.
     pub(super) fn test_round_trips(&mut self) {
-        let mut requests = Vec::new();
-        for (link, state) in self
-            .links
-            .iter_mut()
-            .filter(|(_, state)| state.round_trip_test.due_at <= self.now)
-        {
-            let number = self.rng.next_u32() as u8;
-            let interval = (self.now - state.opened_at).clamp(MIN_INTERVAL, MAX_INTERVAL);
-            state.round_trip_test = RoundTripTest {
-                due_at: self.now + interval,
-                request: Some((number, self.now)),
-            };
-            requests.push((*link, number));
+        let mut due_links = Vec::new();
+        for (link, state) in &mut self.links {
+            if state.round_trip_test.due_at <= self.now {
+                let interval = (self.now - state.opened_at).clamp(MIN_INTERVAL, MAX_INTERVAL);
+                state.round_trip_test.due_at = self.now + interval;
+                due_links.push(*link);
+            }
         }
-        for (link, number) in requests {
-            self.send(link, Channel::Datagram, OverlayMessage::EchoRequest(number));
+        for link in due_links {
+            self.add_echo_request(link, EchoPurpose::RoundTrip);
+            self.flush_datagram(link);
+        }
+    }
+
+    /// Adds a request to the next datagram on `link`.
+    pub(super) fn add_echo_request(&mut self, link: LinkId, purpose: EchoPurpose) {
+        let number = self.rng.next_u32() as u8;
+        if let Some(state) = self.links.get_mut(&link) {
+            state.round_trip_test.request = Some(EchoRequest {
+                number,
+                sent_at: self.now,
+                purpose,
+            });
+            self.send_deferred(link, OverlayMessage::EchoRequest(number));
         }
     }
 
@@ -56,14 +79,22 @@ impl Peer {
         let Some(state) = self.links.get_mut(&link) else {
             return;
         };
-        if let Some((_, sent_at)) = state
-            .round_trip_test
-            .request
-            .take_if(|(expected, _)| *expected == number)
-        {
-            let sample = self.now - sent_at;
-            let known = state.round_trip;
-            state.round_trip = sample.min((known * 7 + sample.min(known * 2)) / 8);
+        let request = &mut state.round_trip_test.request;
+        let Some(request) = request.take_if(|request| request.number == number) else {
+            return;
+        };
+        let (sample, known) = (self.now - request.sent_at, state.round_trip);
+        let delay = sample.saturating_sub(known);
+        state.round_trip = sample.min(known);
+        match request.purpose {
+            EchoPurpose::RoundTrip => {
+                state.round_trip = sample.min((known * 7 + sample.min(known * 2)) / 8)
+            }
+            EchoPurpose::Queue => self.record_queue_delay(delay),
+            EchoPurpose::Burst(burst_bytes) => {
+                self.record_burst_delay(delay, burst_bytes);
+                self.record_queue_delay(delay);
+            }
         }
     }
 }

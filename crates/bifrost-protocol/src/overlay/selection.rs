@@ -133,6 +133,8 @@ impl Peer {
         self.update_link_trust();
         self.request_suspect_lists();
         self.test_round_trips();
+
+        self.expire_send_delay();
         self.send_status_to_all();
         self.dial_near_candidates();
         self.dial_random_candidates();
@@ -194,7 +196,9 @@ impl Peer {
     pub(super) fn get_link_target(&self, purpose: LinkPurpose) -> usize {
         let config = &self.config.overlay;
         // A guest relays nothing, so further links would only use up members' slots.
-        let is_relay = self.accepts_inbound() && self.roles.is_member(&self.peer_id());
+        let is_relay = self.accepts_inbound()
+            && !self.is_too_slow_to_relay()
+            && self.roles.is_member(&self.peer_id());
         match purpose {
             LinkPurpose::Near if is_relay => config.near_link_count,
             LinkPurpose::Near => config.outbound_only_near_link_count,

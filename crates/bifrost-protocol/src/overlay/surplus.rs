@@ -56,12 +56,13 @@ impl Peer {
 
     /// Keeps trusted neighbors, then those from the least crowded IP addresses, then the oldest.
     pub(super) fn retire_surplus_inbound_links(&mut self) {
+        let limit = self.get_inbound_link_limit();
         let mut links: Vec<_> = self
             .links
             .iter()
             .filter(|(_, link)| link.is_inbound && link.closes_at.is_none())
             .collect();
-        if links.len() <= self.config.overlay.max_inbound_link_count {
+        if links.len() <= limit {
             return;
         }
         links.sort_by_cached_key(|(_, link)| {
@@ -72,9 +73,7 @@ impl Peer {
                 .count();
             (!link.is_trusted, same_ip_count, link.opened_at)
         });
-        let surplus = links
-            .into_iter()
-            .skip(self.config.overlay.max_inbound_link_count);
+        let surplus = links.into_iter().skip(limit);
         let surplus: Vec<_> = surplus
             .filter(|(_, link)| link.pinned_until <= self.now)
             .map(|(id, _)| *id)

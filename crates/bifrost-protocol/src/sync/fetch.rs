@@ -16,7 +16,7 @@ use crate::message::Violation;
 use crate::store::{StoreError, StoreReader, WinnerSummary};
 
 /// The expected number of winners in one range request. They usually fit one response.
-const WINNERS_PER_RANGE_REQUEST: u128 = 112;
+const WINNERS_PER_RANGE_REQUEST: usize = 112;
 /// How many local winners with one short key are compared with a reference.
 const MAX_COMPARED_WINNERS: usize = 4;
 /// The edits in one request. At 200 bytes each, it holds a 20 Mbit/s link for 10 ms.
@@ -40,7 +40,8 @@ impl Peer {
             return self.find_bases(id);
         };
         let keys_per_winner = u128::MAX / u128::from(pull.remote_video_count.max(1));
-        let key_count = keys_per_winner.saturating_mul(WINNERS_PER_RANGE_REQUEST);
+        let key_count = keys_per_winner
+            .saturating_mul(pull.sources.scale_request(WINNERS_PER_RANGE_REQUEST) as u128);
         let last = end.min(VideoKey(first.0.saturating_add(key_count)));
         if last < end {
             pull.ranges.push_front(VideoKey(last.0 + 1)..=end);
@@ -71,7 +72,10 @@ impl Peer {
             return;
         };
         let salt = pull.salt;
-        let count = pull.references.len().min(EDITS_PER_REQUEST);
+        let count = pull
+            .references
+            .len()
+            .min(pull.sources.scale_request(EDITS_PER_REQUEST));
         let references: Vec<_> = pull.references.drain(..count).collect();
         self.run_pull_job(
             id,

@@ -4,6 +4,7 @@
 //! on each new link, when a neighbor becomes ready or advertises winners that it did not push, and
 //! periodically with a random neighbor. `docs/catch-up.md` describes the protocol.
 
+mod advertisement;
 mod archive;
 mod changes;
 mod descent;
@@ -20,6 +21,7 @@ mod requests;
 mod responder;
 mod schedule;
 mod serve;
+mod slow_link;
 mod sources;
 mod turn;
 mod verification;
@@ -76,6 +78,7 @@ pub(crate) enum SyncTimer {
     /// Evaluates readiness and starts the pulls that are due.
     Schedule,
     AntiEntropy,
+    PulledWinners,
     Advertise,
     /// Continues the pulls that wait for the store, the turn or a slow source.
     Resume,
@@ -99,6 +102,8 @@ pub(crate) struct SyncState {
     checkpoint: Option<changes::Checkpoint>,
     /// The position for the advertisement that is about to be sent.
     advertisement: Option<Option<u64>>,
+    pulled_winners: advertisement::PulledWinners,
+    timeouts: slow_link::TimeoutHistory,
     readiness: readiness::Readiness,
     /// Whether the store is known to be new or a copy, until the peer is ready.
     is_disk_replaced: bool,
@@ -122,6 +127,8 @@ struct SyncLink {
     /// The neighbor's report, plus what it has since served this peer.
     load: load::Load,
     next_request_id: u32,
+    /// Since when the oldest request has been the oldest.
+    waiting_since: Instant,
     requests: VecDeque<requests::OutstandingRequest>,
 }
 
@@ -165,10 +172,12 @@ impl Peer {
     pub(crate) fn handle_sync_timer(&mut self, timer: SyncTimer) {
         match timer {
             SyncTimer::Schedule => {
+                self.test_access_link_if_stalled();
                 self.update_readiness();
                 self.schedule_pulls();
             }
             SyncTimer::AntiEntropy => self.run_anti_entropy(),
+            SyncTimer::PulledWinners => self.advertise_pulled_winners(),
             SyncTimer::Advertise => self.send_advertisements(),
             SyncTimer::Resume => {
                 for id in self.sync.pulls.keys().copied().collect::<Vec<_>>() {
@@ -176,7 +185,7 @@ impl Peer {
                 }
             }
             SyncTimer::Archive(id) => self.finish_archive_lookup(id, None),
-            SyncTimer::Response(link) => self.abandon_sync_requests(link),
+            SyncTimer::Response(link) => self.handle_response_timeout(link),
         }
     }
 
@@ -192,6 +201,7 @@ impl Peer {
             schedule: schedule::LinkSchedule::new(backoff.unwrap_or_default()),
             load: load::Load::default(),
             next_request_id: 0,
+            waiting_since: self.now,
             requests: VecDeque::new(),
         };
         self.sync.links.insert(link, state);
@@ -231,12 +241,5 @@ impl Peer {
             self.retry_refused_edits(link);
         }
         self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
-    }
-
-    fn abandon_sync_requests(&mut self, link: LinkId) {
-        if let Some(state) = self.sync.links.get_mut(&link) {
-            let requests = std::mem::take(&mut state.requests);
-            self.fail_sync_requests(link, requests);
-        }
     }
 }

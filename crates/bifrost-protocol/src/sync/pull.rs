@@ -20,6 +20,7 @@ use super::requests::RequestError;
 use super::sources::Sources;
 use super::verification::VerificationQueue;
 use super::{SyncTimer, Timer};
+use crate::broadcast::Tag;
 use crate::message::Violation;
 use crate::store::{StoreError, StoreReader};
 use crate::{Acceptance, Instant, LinkId, Peer};
@@ -315,7 +316,10 @@ impl Peer {
                     pull.won_count += 1;
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER + edit.body.synopsis.len();
                     if !pull.is_catch_up {
-                        self.schedule_advertisement(Some(previous_position));
+                        self.await_broadcast(
+                            Tag::from_signature(&edit.header.signature),
+                            previous_position,
+                        );
                     }
                     self.sync.fetched_count += 1;
                     self.extend_turn(id);

@@ -54,6 +54,7 @@ impl Peer {
             handler: Box::new(handler),
         });
         if state.requests.len() == 1 {
+            state.waiting_since = self.now;
             self.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT);
         }
         self.pin_link(link, PIN_DURATION);
@@ -78,12 +79,26 @@ impl Peer {
         if state.requests.is_empty() {
             self.cancel_timer(timer);
         } else if index == Some(0) {
+            state.waiting_since = self.now;
             self.set_timer(timer, RESPONSE_TIMEOUT);
         }
         self.metrics
             .add("sync_response_bytes", request.kind, byte_count);
         self.charge_download(byte_count);
         (request.handler)(self, payload.ok_or(RequestError::Busy));
+    }
+
+    pub(super) fn handle_response_timeout(&mut self, link: LinkId) {
+        let timeout = RESPONSE_TIMEOUT * self.get_timeout_factor();
+        let Some(state) = self.sync.links.get_mut(&link) else {
+            return;
+        };
+        if self.now - state.waiting_since < timeout {
+            return self.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT / 2);
+        }
+        let requests = std::mem::take(&mut state.requests);
+        self.record_response_timeout(link);
+        self.fail_sync_requests(link, requests);
     }
 
     /// Ends `requests`, which the caller has removed from `link`, as unanswered.

@@ -8,12 +8,11 @@ use bifrost_record::{Validity, VerifiedEdit};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::message::SyncMessage;
 use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
 use super::{REQUIRED_PARTNER_COUNT, SyncLink, SyncTimer, Timer};
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Instant, LinkId, Peer};
 
 /// Mean time between pulls from a random neighbor, which repair what the push missed.
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
@@ -27,10 +26,6 @@ const STALL_DURATION: Duration = Duration::from_secs(1);
 const MIN_PULL_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait after a first deferral, in which the partner usually catches up.
 const DEFERRAL_DELAY: Duration = Duration::from_secs(1);
-/// The time for which unpushed winners are collected into one advertisement.
-const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(250);
-/// How far back an advertisement reaches that another module asks for.
-const ADVERTISED_AGE_MS: u64 = 1000;
 /// A pull of the catalog that wastes more than this counts as a failure.
 const TOLERATED_DESCENT_BYTES: usize = 32 * 1024;
 /// The same for a pull of changes. Several neighbors list the same ones after a partition.
@@ -164,8 +159,9 @@ impl Peer {
             let Some(earliest) = candidates.iter().map(|(.., time)| *time).min() else {
                 return;
             };
+            let stall_duration = STALL_DURATION * self.get_timeout_factor();
             let is_active =
-                |pull: &&Pull| pull.step_count == 0 || self.now - pull.progress_at < STALL_DURATION;
+                |pull: &&Pull| pull.step_count == 0 || self.now - pull.progress_at < stall_duration;
             let active_count = self.sync.pulls.values().filter(is_active).count();
             let timer = Timer::Sync(SyncTimer::Schedule);
             if active_count >= MAX_ACTIVE_PULLS || self.sync.pulls.len() >= MAX_PULLS {
@@ -174,7 +170,12 @@ impl Peer {
             let due = candidates
                 .into_iter()
                 .filter(|(.., time)| *time <= self.now);
-            let best = due.max_by_key(|(link, ..)| (self.rank_partner(*link), Reverse(*link)));
+            let best = due.max_by_key(|(link, ..)| {
+                (
+                    self.rank_partner(*link),
+                    Reverse((self.get_link_cost_ms(*link), *link)),
+                )
+            });
             let Some((link, scope, _)) = best else {
                 return self.advance_timer(timer, earliest - self.now);
             };
@@ -197,6 +198,12 @@ impl Peer {
         self.links
             .get(&link)
             .map_or((false, false), |state| (state.is_ready(), state.is_trusted))
+    }
+
+    pub(super) fn get_link_cost_ms(&self, link: LinkId) -> u16 {
+        self.links
+            .get(&link)
+            .map_or(0, |state| state.get_capacity().get_cost_ms())
     }
 
     pub(super) fn is_pulling_from(&self, link: LinkId) -> bool {
@@ -336,42 +343,5 @@ impl Peer {
             None => schedule.is_pull_due = true,
         }
         self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
-    }
-
-    /// This peer has just staged winners that it did not push, so its neighbors should pull.
-    pub(crate) fn advertise_unpushed_winners(&mut self) {
-        if self.sync.advertisement.is_none() {
-            let unix_ms = self.unix_ms.saturating_sub(ADVERTISED_AGE_MS);
-            self.schedule_advertisement(self.reader.find_position(unix_ms).ok());
-        }
-    }
-
-    /// Soon tells all neighbors of the changes after `after_position`, or with `None` to compare
-    /// catalogs.
-    pub(super) fn schedule_advertisement(&mut self, after_position: Option<u64>) {
-        // The neighbors of a syncing peer pull anyway once it is ready.
-        if !self.is_ready() {
-            return;
-        }
-        match &mut self.sync.advertisement {
-            Some(pending) => *pending = after_position.min(*pending),
-            None => {
-                self.sync.advertisement = Some(after_position);
-                self.set_timer(Timer::Sync(SyncTimer::Advertise), ADVERTISEMENT_DELAY);
-            }
-        }
-    }
-
-    pub(super) fn send_advertisements(&mut self) {
-        let Some(after_position) = self.sync.advertisement.take() else {
-            return;
-        };
-        for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
-            self.send(
-                link,
-                Channel::Control,
-                SyncMessage::Advertise { after_position },
-            );
-        }
     }
 }

@@ -27,11 +27,16 @@ const MAX_WINDOW: usize = 64;
 const MAX_DELTA_WINDOW: usize = 24;
 /// The window grows with each response that takes less than this, and shrinks beyond twice this.
 const TARGET_LATENCY: Duration = Duration::from_millis(400);
+/// Requests shrink while responses take longer than this, down to this fraction.
+const MAX_FULL_REQUEST_LATENCY: Duration = Duration::from_secs(2);
+const MAX_REQUEST_DIVISOR: usize = 8;
 /// After this many rounds with secondary sources the partner is used alone, so that the pull ends.
 const MAX_PARALLEL_ROUND_COUNT: u32 = 2;
 /// A lightly loaded source gets at most this many more outstanding requests than another, so that a
 /// slow one cannot occupy the window.
 const MAX_REQUEST_IMBALANCE: usize = 6;
+/// A neighbor with a slower access link is a secondary source only if the partner is as slow.
+const MAX_SOURCE_COST_MS: u16 = 4;
 /// The assumed size of a response that has not arrived.
 const TYPICAL_RESPONSE_BYTES: usize = 48 * 1024;
 /// The least wait for the last responses of secondary sources.
@@ -87,6 +92,13 @@ impl Sources {
         }
     }
 
+    /// Returns how many of at most `full_count` edits one request should ask for. On a slow link a full
+    /// response takes so long that the failure of its link would discard much of the work.
+    pub fn scale_request(&self, full_count: usize) -> usize {
+        let divisor = self.latency.div_duration_f64(MAX_FULL_REQUEST_LATENCY) as usize + 1;
+        full_count / divisor.min(MAX_REQUEST_DIVISOR)
+    }
+
     /// Sends no further request to the secondary source `link`.
     pub fn exclude_source(&mut self, link: LinkId) {
         self.excluded.insert(link);
@@ -127,6 +139,8 @@ impl Peer {
                 && (sources.used.contains(&link)
                     || active_count < self.config.sync.max_source_count)
                 && self.rank_partner(link) >= self.rank_partner(id.link).max((true, false))
+                && self.get_link_cost_ms(link)
+                    <= self.get_link_cost_ms(id.link).max(MAX_SOURCE_COST_MS)
                 && self.is_usable_partner(link)
         };
         let links = self.sync.links.iter();
@@ -192,13 +206,15 @@ impl Peer {
     /// Takes back the work of secondary sources if a pull has only been waiting for them for a
     /// while. Returns whether it did.
     pub(super) fn abandon_slow_sources(&mut self, id: PullId) -> bool {
+        let factor = self.get_timeout_factor();
         let Some(pull) = self.sync.pulls.get_mut(&id) else {
             return false;
         };
         if pull.sources.secondary_transfers.len() < pull.step_count {
             return false;
         }
-        let deadline = pull.progress_at + MIN_TAIL_TIMEOUT.max(2 * pull.sources.latency);
+        let deadline =
+            pull.progress_at + (MIN_TAIL_TIMEOUT * factor * factor).max(2 * pull.sources.latency);
         if self.now < deadline {
             self.advance_timer(Timer::Sync(SyncTimer::Resume), deadline - self.now);
             return false;

@@ -33,10 +33,14 @@ impl Peer {
         let Some(turn) = self.sync.turn.filter(|turn| turn.holder != id) else {
             return true;
         };
-        let is_available = turn.expires_at <= self.now
+        let expires_at = turn.expires_at + INITIAL_DURATION * 3 * (self.get_timeout_factor() - 1);
+        let is_available = expires_at <= self.now
             || self.rank_partner(id.link) > self.rank_partner(turn.holder.link);
         if !is_available {
-            self.advance_timer(Timer::Sync(SyncTimer::Resume), turn.expires_at - self.now);
+            self.advance_timer(
+                Timer::Sync(SyncTimer::Resume),
+                (expires_at - self.now).min(INITIAL_DURATION),
+            );
         }
         is_available
     }

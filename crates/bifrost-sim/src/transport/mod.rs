@@ -51,6 +51,7 @@ pub(crate) enum PacketBody {
     Confirm,
     Datagram {
         link: LinkId,
+        counter: u32,
         payload: Bytes,
     },
     Stream {
@@ -75,6 +76,8 @@ struct Connection {
     deadline: Option<Instant>,
     /// Set once the protocol has closed the link.
     linger_deadline: Option<Instant>,
+    sent_datagram_count: u32,
+    expected_datagram_counter: u32,
 }
 
 enum ConnectionState {
@@ -160,15 +163,23 @@ impl Transport {
             address,
             remote_link: Some(remote_link),
             state: ConnectionState::Open(streams),
+            sent_datagram_count,
             ..
         }) = self.connections.get_mut(&link)
         else {
             return;
         };
         if channel == Channel::Datagram {
-            let link = *remote_link;
-            self.packets
-                .push((*address, PacketBody::Datagram { link, payload }));
+            let (link, counter) = (*remote_link, *sent_datagram_count);
+            *sent_datagram_count += 1;
+            self.packets.push((
+                *address,
+                PacketBody::Datagram {
+                    link,
+                    counter,
+                    payload,
+                },
+            ));
         } else {
             streams.enqueue(channel == Channel::Bulk, payload);
             self.links_to_flush.push(link);
@@ -266,9 +277,20 @@ impl Transport {
                     self.fail_connection(link);
                 }
             }
-            PacketBody::Datagram { link, payload } => {
-                if self.find_streams(link, source).is_some() {
+            PacketBody::Datagram {
+                link,
+                counter,
+                payload,
+            } => {
+                if self.find_streams(link, source).is_some()
+                    && let Some(connection) = self.connections.get_mut(&link)
+                {
                     self.inputs.push(Input::Received { link, payload });
+                    let expected = &mut connection.expected_datagram_counter;
+                    if counter > *expected {
+                        self.inputs.push(Input::DatagramLost { link });
+                    }
+                    *expected = (counter + 1).max(*expected);
                 }
             }
             PacketBody::Stream { link, packet } => {
@@ -369,6 +391,8 @@ impl Transport {
             },
             deadline: None,
             linger_deadline: None,
+            sent_datagram_count: 0,
+            expected_datagram_counter: 0,
         };
         self.connections.insert(link, connection);
         self.send_handshake_flight(now, link);

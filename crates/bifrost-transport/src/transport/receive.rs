@@ -112,6 +112,13 @@ impl Transport {
                             channel: Channel::Datagram,
                             payload: payload.into(),
                         });
+                        if link
+                            .datagrams
+                            .as_mut()
+                            .is_some_and(|channel| channel.take_gap())
+                        {
+                            self.events.push_back(Event::DatagramLost { link: *id });
+                        }
                         if link.interrupt_backoff(now) {
                             self.queue_flush(*id);
                         }

@@ -1,0 +1,122 @@
+//! The end of a stripe whose root has failed.
+//!
+//! Without a retirement, routes to a dead root would circulate with growing delays. But a new root
+//! costs every peer several packets, and a peer with a bad access link takes healthy neighbors for
+//! dead. So a neighbor only complains, and whoever knows of two complaints retires the stripe.
+
+use std::time::Duration;
+
+use bifrost_record::PeerId;
+
+use super::{BroadcastMessage, BroadcastTimer, Route, STRIPE_COUNT};
+use crate::peer::Timer;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// How long a root may stay unresponsive before a complaint.
+const ROOT_TIMEOUT: Duration = Duration::from_millis(500);
+const COMPLAINT_LIFETIME: Duration = Duration::from_secs(60);
+/// A complaint goes to this many of the nearest relays, which other witnesses also know.
+const COMPLAINT_RECIPIENT_COUNT: usize = 12;
+/// With fewer trusted neighbors than this there may be no second witness, so one is enough.
+const MIN_TRUSTED_LINK_COUNT: usize = 3;
+
+/// The unconfirmed complaint about one stripe's root.
+#[derive(Clone, Copy)]
+pub(super) struct Complaint {
+    witness: PeerId,
+    generation: u32,
+    expires_at: Instant,
+}
+
+impl Peer {
+    /// Starts or stops the timeout of a neighbor that may be a root.
+    pub(super) fn watch_root(&mut self, link: LinkId) {
+        let Some(state) = self.links.get(&link) else {
+            return;
+        };
+        let is_responsive = state.is_responsive;
+        if state.closes_at.is_some() {
+            self.forget_offers(link);
+        }
+        if is_responsive {
+            self.cancel_timer(Timer::Broadcast(BroadcastTimer::RootTimeout(link)));
+        } else {
+            self.advance_broadcast_timer(BroadcastTimer::RootTimeout(link), ROOT_TIMEOUT);
+        }
+    }
+
+    /// The neighbor stays online, so the end of `link` says nothing about its stripe.
+    pub(crate) fn forget_offers(&mut self, link: LinkId) {
+        if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
+            neighbor.routes.offers.fill(Route::default());
+        }
+    }
+
+    /// The neighbor on `link` is gone, silent, or withholds edits. Complains if it is a root.
+    pub(super) fn complain_of_root(&mut self, link: LinkId) {
+        let Some(neighbor) = self.broadcast.neighbors.get(&link) else {
+            return;
+        };
+        let is_rooted_there = |index: &usize| {
+            let offer = neighbor.routes.offers[*index];
+            offer.starts_here()
+                && offer.generation == self.broadcast.stripes[*index].route.generation
+        };
+        let index = (0..STRIPE_COUNT).find(is_rooted_there);
+        let Some(index) = index.filter(|_| self.is_reliable_witness()) else {
+            return;
+        };
+        let mut recipients: Vec<_> = (self.links.iter())
+            .filter(|(id, state)| **id != link && state.is_trusted && state.is_usable())
+            .map(|(id, state)| (!state.accepts_inbound(), state.round_trip, *id))
+            .collect();
+        if recipients.len() < MIN_TRUSTED_LINK_COUNT {
+            return self.retire_stripe(index);
+        }
+        let (stripe, generation) = (index as u8, self.broadcast.stripes[index].route.generation);
+        recipients.sort();
+        for (.., recipient) in recipients.into_iter().take(COMPLAINT_RECIPIENT_COUNT) {
+            self.send(
+                recipient,
+                Channel::Datagram,
+                BroadcastMessage::Complaint { stripe, generation },
+            );
+        }
+        self.add_complaint(self.peer_id(), index, generation);
+    }
+
+    pub(super) fn handle_complaint(&mut self, link: LinkId, index: usize, generation: u32) {
+        if let Some(state) = self.links.get(&link).filter(|state| state.is_trusted) {
+            self.add_complaint(state.peer, index, generation);
+        }
+    }
+
+    fn add_complaint(&mut self, witness: PeerId, index: usize, generation: u32) {
+        let stripe = &mut self.broadcast.stripes[index];
+        if generation == 0 || generation != stripe.route.generation {
+            return;
+        }
+        let expires_at = self.now + COMPLAINT_LIFETIME;
+        let earlier = stripe.complaint.replace(Complaint {
+            witness,
+            generation,
+            expires_at,
+        });
+        if earlier.is_some_and(|earlier| {
+            earlier.witness != witness
+                && earlier.generation == generation
+                && earlier.expires_at > self.now
+        }) {
+            tracing::debug!(stripe = index, "retiring a stripe after two complaints");
+            self.retire_stripe(index);
+        }
+    }
+
+    /// Drops the current generation of a stripe, and tells the neighbors to do the same.
+    pub(super) fn retire_stripe(&mut self, index: usize) {
+        let stripe = &mut self.broadcast.stripes[index];
+        stripe.retire_up_to(stripe.route.generation, self.now);
+        let parent = stripe.parent.filter(|link| self.links.contains_key(link));
+        self.set_route(index, parent, Route::default());
+    }
+}

@@ -1,0 +1,104 @@
+//! The detection of a standing queue in this peer's access link.
+//!
+//! A loss or a late answer leads to one echo request. If its reply is late, a round of requests to
+//! other neighbors shows whose fault that is. A full queue drops most of them, so the round counts
+//! late replies against timely ones, and ignores the missing ones.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::OverlayTimer;
+use super::round_trip::EchoPurpose;
+use crate::{Instant, Peer};
+
+/// A reply is late beyond this excess over the link's usual round trip.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
+const SUSPICION_INTERVAL: Duration = Duration::from_secs(1);
+const ROUND_LINK_COUNT: usize = 5;
+/// The time for the replies of a first round, and of each further one.
+const FIRST_ROUND_DURATION: Duration = Duration::from_millis(700);
+const ROUND_DURATION: Duration = Duration::from_millis(1500);
+/// Congestion is over after this many rounds with mostly timely replies.
+const CLEAR_ROUND_COUNT: u8 = 3;
+/// A queue can be empty for a few rounds while a download recovers from its losses.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct CongestionState {
+    pub is_congested: bool,
+    suspicion_allowed_at: Instant,
+    /// Late replies minus timely ones, while a round is open.
+    round_balance: Option<i32>,
+    clear_round_count: u8,
+    remembered_until: Instant,
+}
+
+impl Peer {
+    pub(crate) fn was_recently_congested(&self) -> bool {
+        self.now < self.overlay.congestion.remembered_until
+    }
+
+    /// Tests for congestion, because a packet was lost or an answer is late.
+    pub(crate) fn suspect_congestion(&mut self) {
+        let state = &mut self.overlay.congestion;
+        if self.now >= state.suspicion_allowed_at && state.round_balance.is_none() {
+            state.suspicion_allowed_at = self.now + SUSPICION_INTERVAL;
+            self.send_queue_tests(1);
+        }
+    }
+
+    /// An echo came `delay` later than usual.
+    pub(super) fn record_queue_delay(&mut self, delay: Duration) {
+        let is_late = delay > MAX_QUEUE_DELAY;
+        match &mut self.overlay.congestion.round_balance {
+            Some(balance) => *balance += if is_late { 1 } else { -1 },
+            None if is_late => self.start_congestion_round(1, FIRST_ROUND_DURATION),
+            None => {}
+        }
+    }
+
+    pub(super) fn end_congestion_round(&mut self) {
+        let state = &mut self.overlay.congestion;
+        if state
+            .round_balance
+            .take()
+            .is_some_and(|balance| balance > 0)
+        {
+            state.clear_round_count = 0;
+            state.remembered_until = self.now + CONGESTION_MEMORY;
+            match std::mem::replace(&mut state.is_congested, true) {
+                true => self.double_send_delay(),
+                false => self.metrics.add("congestion", "detected", 1),
+            }
+        } else {
+            state.clear_round_count = state.clear_round_count.saturating_add(1);
+            state.is_congested &= state.clear_round_count < CLEAR_ROUND_COUNT;
+        }
+        if self.overlay.congestion.is_congested {
+            self.start_congestion_round(0, ROUND_DURATION);
+        }
+        self.send_status_to_all();
+    }
+
+    fn start_congestion_round(&mut self, balance: i32, duration: Duration) {
+        self.overlay.congestion.round_balance = Some(balance);
+        self.advance_overlay_timer(OverlayTimer::CongestionRound, duration);
+        self.send_queue_tests(ROUND_LINK_COUNT);
+    }
+
+    /// Avoids congested neighbors, and new links: one that opened behind a queue has too long a
+    /// usual round trip, which hides the delay.
+    fn send_queue_tests(&mut self, link_count: usize) {
+        let mut links = self.list_preferred_links();
+        links.sort_by_key(|link| {
+            let state = &self.links[link];
+            (state.get_capacity().is_congested, state.opened_at)
+        });
+        links.truncate(ROUND_LINK_COUNT.max(links.len() / 2));
+        for link in links.into_iter().sample(&mut self.rng, link_count) {
+            self.add_echo_request(link, EchoPurpose::Queue);
+            self.flush_datagram(link);
+        }
+    }
+}

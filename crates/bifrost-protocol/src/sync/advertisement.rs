@@ -1,0 +1,108 @@
+//! Tells neighbors of winners that the broadcast does not bring them.
+//!
+//! A pull often overtakes a push that is on its way. Advertising such an edit would make every
+//! neighbor pull, overtake further pushes, and advertise in turn.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::message::SyncMessage;
+use super::{SyncTimer, Timer};
+use crate::broadcast::Tag;
+use crate::{Channel, Instant, Peer};
+
+/// The time for which unpushed winners are collected into one advertisement.
+const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(250);
+/// The same for a congested peer, whose neighbors' pulls would add to its queue.
+const CONGESTED_ADVERTISEMENT_DELAY: Duration = Duration::from_secs(10);
+/// How far back an advertisement reaches that another module asks for.
+const ADVERTISED_AGE_MS: u64 = 1000;
+/// The time within which an edit that is being broadcast is pushed or announced to this peer.
+const BROADCAST_TIMEOUT: Duration = Duration::from_millis(700);
+/// More pulled winners than this at once are no race with the broadcast.
+const MAX_UNCONFIRMED_COUNT: usize = 64;
+
+/// A winner from a pull, which the broadcast may yet deliver.
+pub(super) struct PulledWinner {
+    tag: Tag,
+    previous_position: u64,
+    deadline: Instant,
+}
+
+pub(super) type PulledWinners = VecDeque<PulledWinner>;
+
+impl Peer {
+    /// A pull staged the winner with `tag` after `previous_position`.
+    pub(super) fn await_broadcast(&mut self, tag: Tag, previous_position: u64) {
+        let winners = &mut self.sync.pulled_winners;
+        winners.push_back(PulledWinner {
+            tag,
+            previous_position,
+            deadline: self.now + BROADCAST_TIMEOUT,
+        });
+        if winners.len() > MAX_UNCONFIRMED_COUNT
+            && let Some(oldest) = winners.pop_front()
+        {
+            self.schedule_advertisement(Some(oldest.previous_position));
+        }
+        self.advance_timer(Timer::Sync(SyncTimer::PulledWinners), BROADCAST_TIMEOUT);
+    }
+
+    /// The edit with `tag` was pushed or announced to this peer.
+    pub(crate) fn confirm_broadcast(&mut self, tag: Tag) {
+        self.sync.pulled_winners.retain(|winner| winner.tag != tag);
+    }
+
+    pub(super) fn advertise_pulled_winners(&mut self) {
+        let now = self.now;
+        while let Some(winner) =
+            (self.sync.pulled_winners).pop_front_if(|winner| winner.deadline <= now)
+        {
+            self.schedule_advertisement(Some(winner.previous_position));
+        }
+        if let Some(winner) = self.sync.pulled_winners.front() {
+            self.advance_timer(Timer::Sync(SyncTimer::PulledWinners), winner.deadline - now);
+        }
+    }
+
+    /// This peer has just staged winners that it did not push, so its neighbors should pull.
+    pub(crate) fn advertise_unpushed_winners(&mut self) {
+        if self.sync.advertisement.is_none() {
+            let unix_ms = self.unix_ms.saturating_sub(ADVERTISED_AGE_MS);
+            self.schedule_advertisement(self.reader.find_position(unix_ms).ok());
+        }
+    }
+
+    /// Soon tells all neighbors of the changes after `after_position`, or with `None` to compare
+    /// catalogs.
+    pub(super) fn schedule_advertisement(&mut self, after_position: Option<u64>) {
+        // The neighbors of a syncing peer pull anyway once it is ready.
+        if !self.is_ready() {
+            return;
+        }
+        match &mut self.sync.advertisement {
+            Some(pending) => *pending = after_position.min(*pending),
+            None => {
+                self.sync.advertisement = Some(after_position);
+                let delay = match self.get_capacity().is_congested {
+                    true => CONGESTED_ADVERTISEMENT_DELAY,
+                    false => ADVERTISEMENT_DELAY,
+                };
+                self.set_timer(Timer::Sync(SyncTimer::Advertise), delay);
+            }
+        }
+    }
+
+    pub(super) fn send_advertisements(&mut self) {
+        let Some(after_position) = self.sync.advertisement.take() else {
+            return;
+        };
+        for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
+            self.send(
+                link,
+                Channel::Control,
+                SyncMessage::Advertise { after_position },
+            );
+        }
+    }
+}
