@@ -38,8 +38,7 @@ impl Peer {
             return false;
         };
         pull.is_paced = false;
-        let has_data = pull.received_bytes > UNPACED_BYTES || pull.has_backlog();
-        if !has_data {
+        if pull.received_bytes <= UNPACED_BYTES && !pull.has_backlog() {
             return false;
         }
         let resumes_at = self.sync.download_ends_at;
