@@ -422,9 +422,9 @@ impl Peer {
 
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
-        self.note_winner_for_broadcast(edit);
-        self.note_winner_for_custody(edit);
-        self.note_winner_for_admission(edit);
-        self.note_winner_for_moderation(edit);
+        self.handle_winner_for_broadcast(edit);
+        self.handle_winner_for_custody(edit);
+        self.handle_winner_for_admission(edit);
+        self.handle_winner_for_moderation(edit);
     }
 }

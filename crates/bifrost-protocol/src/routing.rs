@@ -37,8 +37,8 @@ const SEARCH_BYTES_PER_PEER: f64 = 100.0;
 /// The bytes per second that a neighbor may cause in the network, without and with trust.
 const RELAY_BYTES_PER_SECOND: [f64; 2] = [200.0, 20_000.0];
 const RELAY_BURST_BYTES: f64 = 100_000.0;
-/// Limit on the searches, own or answered, and on the routes that a peer remembers.
-const MAX_REMEMBERED_COUNT: usize = 64;
+/// Limit on the searches, own or answered, and on the routes that a peer caches.
+const MAX_CACHED_COUNT: usize = 64;
 /// The round-trip time that is assumed for a link between two other peers.
 const HOP_ROUND_TRIP: Duration = Duration::from_millis(90);
 /// A route whose check stays unanswered for this long is broken.
@@ -199,11 +199,11 @@ impl Peer {
     fn register_search(&mut self, target: SearchTarget) -> [u8; 8] {
         let nonce = self.rng.random();
         let state = &mut self.routing;
-        push_bounded(&mut state.answered_nonces, nonce, MAX_REMEMBERED_COUNT);
+        push_bounded(&mut state.answered_nonces, nonce, MAX_CACHED_COUNT);
         push_bounded(
             &mut state.own_searches,
             (nonce, target, self.now),
-            MAX_REMEMBERED_COUNT,
+            MAX_CACHED_COUNT,
         );
         nonce
     }
@@ -349,11 +349,7 @@ impl Peer {
         let peer = self.peer_id();
         let is_target = self.is_search_target(target, &peer);
         if is_target && !self.routing.answered_nonces.contains(&nonce) {
-            push_bounded(
-                &mut self.routing.answered_nonces,
-                nonce,
-                MAX_REMEMBERED_COUNT,
-            );
+            push_bounded(&mut self.routing.answered_nonces, nonce, MAX_CACHED_COUNT);
             let path = return_path.clone();
             self.send_presence(&Route { link, path }, nonce);
         }
@@ -448,7 +444,7 @@ impl Peer {
             checked_at: None,
         };
         self.remove_route(&peer);
-        push_bounded(&mut self.routing.routes, known, MAX_REMEMBERED_COUNT);
+        push_bounded(&mut self.routing.routes, known, MAX_CACHED_COUNT);
         if !was_reachable {
             self.notify_peer_reachable(&peer);
         }

@@ -127,7 +127,7 @@ impl Peer {
     }
 
     /// Ends the applications that `winner` fulfils or outranks.
-    pub(crate) fn note_winner_for_admission(&mut self, winner: &VerifiedEdit) {
+    pub(crate) fn handle_winner_for_admission(&mut self, winner: &VerifiedEdit) {
         self.record_payment(winner);
         self.remove_applications(|_, edit| {
             edit.key() == winner.key() && edit.version() <= winner.version()

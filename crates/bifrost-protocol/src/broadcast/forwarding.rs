@@ -40,7 +40,7 @@ impl Peer {
         let acceptance = self.accept_edit(edit);
         if self.is_worth_forwarding(edit, &acceptance) {
             if !self.broadcast.recent.contains(&edit.header.signature) {
-                self.remember_edit(edit, self.pack_edit(edit), None);
+                self.cache_recent_edit(edit, self.pack_edit(edit), None);
             }
             self.forward_edit(
                 Tag::from_signature(&edit.header.signature),
@@ -56,7 +56,7 @@ impl Peer {
         self.broadcast.recent.contains(signature)
     }
 
-    pub(crate) fn note_winner_for_broadcast(&mut self, edit: &VerifiedEdit) {
+    pub(crate) fn handle_winner_for_broadcast(&mut self, edit: &VerifiedEdit) {
         self.broadcast.recent.add_winner(
             edit.id(),
             Tag::from_signature(&edit.header.signature),
@@ -143,7 +143,7 @@ impl Peer {
                 neighbor.routes.credit_delivery();
             }
             let packed = packed.filter(|packed| !packed.is_whole() || edit.parent().is_none());
-            self.remember_edit(
+            self.cache_recent_edit(
                 edit,
                 packed.unwrap_or_else(|| self.pack_edit(edit)),
                 Some(link),
@@ -184,7 +184,7 @@ impl Peer {
         }
     }
 
-    fn remember_edit(
+    fn cache_recent_edit(
         &mut self,
         edit: &VerifiedEdit,
         packed: AddressedEdit,

@@ -209,10 +209,10 @@ impl Peer {
         self.schedule_retained_review();
     }
 
-    pub(crate) fn note_winner_for_custody(&mut self, edit: &VerifiedEdit) {
+    pub(crate) fn handle_winner_for_custody(&mut self, edit: &VerifiedEdit) {
         self.report_visibility_changes(edit.key());
         if edit.endorsement.is_some() && edit.author() == self.peer_id() {
-            self.note_own_endorsement(&edit.id());
+            self.record_own_endorsement(&edit.id());
         }
     }
 

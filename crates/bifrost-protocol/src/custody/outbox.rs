@@ -191,7 +191,7 @@ impl Peer {
     }
 
     /// Exempts the own edit `id` from the throttle: custodians take an endorsed edit in an attack too.
-    pub(super) fn note_own_endorsement(&mut self, id: &EditId) {
+    pub(super) fn record_own_endorsement(&mut self, id: &EditId) {
         if let Ok(Some(number)) = self.read_own_value(&id.0)
             && let Some(batch) = self.custody.outbox.batches.get_mut(&number)
         {

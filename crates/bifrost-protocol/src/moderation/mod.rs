@@ -136,7 +136,7 @@ impl Peer {
         self.schedule_rollbacks();
     }
 
-    pub(crate) fn note_winner_for_moderation(&mut self, winner: &VerifiedEdit) {
+    pub(crate) fn handle_winner_for_moderation(&mut self, winner: &VerifiedEdit) {
         self.remove_from_review_queue(&winner.id());
         self.schedule_rollbacks();
     }

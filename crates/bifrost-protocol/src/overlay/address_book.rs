@@ -119,7 +119,7 @@ pub(crate) fn is_plausible_address(address: SocketAddr, source: SocketAddr) -> b
 
 impl Peer {
     /// Records that `peer` accepts links at `address`.
-    pub(super) fn remember_neighbor(
+    pub(super) fn record_neighbor_address(
         &mut self,
         address: SocketAddr,
         peer: PeerId,

@@ -56,7 +56,7 @@ impl Peer {
         if is_inbound {
             self.record_inbound_packet(address);
         } else {
-            self.remember_neighbor(address, peer, round_trip);
+            self.record_neighbor_address(address, peer, round_trip);
         }
         if !self.links.values().any(Link::is_usable) {
             self.resume_discovery();
@@ -165,7 +165,7 @@ impl Peer {
         let previous = state.status.replace(status);
         let (address, peer, round_trip) = (state.address, state.peer, state.round_trip);
         if status.accepts_inbound {
-            self.remember_neighbor(address, peer, round_trip);
+            self.record_neighbor_address(address, peer, round_trip);
         }
         if previous != Some(status) {
             self.on_link_changed(link);

@@ -232,7 +232,7 @@ impl Peer {
         if was_needed && state.was_ready && self.is_trusted(&state.peer) {
             self.sync.readiness.resume_search(self.now);
         }
-        self.remember_backoff(&state);
+        self.save_backoff(&state);
         self.fail_sync_requests(link, state.requests);
     }
 

@@ -329,7 +329,7 @@ impl Peer {
                 Acceptance::Superseded { .. } => "superseded",
                 Acceptance::Refused(_) => {
                     pull.refused_bytes += serialized_size(&*edit).unwrap_or(0);
-                    self.note_refused_edit(id.link, edit);
+                    self.record_refused_edit(id.link, edit);
                     "refused"
                 }
                 Acceptance::StoreBusy => {

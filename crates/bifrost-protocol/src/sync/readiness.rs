@@ -33,7 +33,7 @@ const DISSENT_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
 const MAX_POLL_GAP: Duration = Duration::from_secs(2);
 /// How often a syncing peer evaluates the conditions that depend on time and on the overlay.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Limit on the remembered partners.
+/// Limit on the recorded partners.
 const MAX_PARTNER_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -86,7 +86,7 @@ impl Readiness {
     }
 
     /// Discards the completed pull from `peer`, which turned out to be incomplete.
-    pub fn forget_partner(&mut self, peer: &PeerId) {
+    pub fn remove_partner(&mut self, peer: &PeerId) {
         if self.phase == Phase::Reconciling {
             self.partners.remove(peer);
         }
@@ -144,7 +144,7 @@ impl Peer {
             && self.sync.pulls.values().any(|pull| pull.was_partner_ready)
     }
 
-    pub(super) fn note_reconciled_partner(&mut self, link: LinkId, was_ready: bool) {
+    pub(super) fn record_reconciled_partner(&mut self, link: LinkId, was_ready: bool) {
         let readiness = &mut self.sync.readiness;
         if let Some(state) = self.links.get(&link)
             && readiness.phase == Phase::Reconciling

@@ -41,8 +41,8 @@ const EMPTY_PULL_BURST: f64 = 30.0;
 const EMPTY_PULLS_PER_SECOND: f64 = 0.1;
 /// How many refused edits are kept, in order to notice when a role change makes them valid.
 const MAX_REFUSED_SAMPLES: usize = 4;
-/// Limit on the neighbors whose backoff is remembered after their link closes.
-const MAX_REMEMBERED_BACKOFFS: usize = 256;
+/// Limit on the neighbors whose backoff is kept after their link closes.
+const MAX_SAVED_BACKOFF_COUNT: usize = 256;
 
 /// When the next pull on one link starts, and what it covers.
 pub(super) struct LinkSchedule {
@@ -254,7 +254,7 @@ impl Peer {
         match result {
             Ok(()) if matches!(pull.scope, Scope::Advertised(_)) => {}
             Ok(()) => {
-                self.note_reconciled_partner(id.link, pull.was_partner_ready);
+                self.record_reconciled_partner(id.link, pull.was_partner_ready);
                 if is_ready && pull.was_partner_ready {
                     self.set_checkpoint(pull.started_at);
                 }
@@ -268,7 +268,7 @@ impl Peer {
         self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
-    pub(super) fn note_refused_edit(&mut self, link: LinkId, edit: VerifiedEdit) {
+    pub(super) fn record_refused_edit(&mut self, link: LinkId, edit: VerifiedEdit) {
         self.request_role_reconciliation(link);
         if let Some(state) = self.sync.links.get_mut(&link) {
             let samples = &mut state.schedule.refused_samples;
@@ -291,16 +291,16 @@ impl Peer {
             schedule.is_pull_due = true;
             schedule.not_before = self.now;
             schedule.descent_not_before = self.now;
-            self.sync.readiness.forget_partner(&state.peer);
+            self.sync.readiness.remove_partner(&state.peer);
         }
     }
 
     /// Keeps a long backoff of a closed link, so that reconnecting does not reset it.
-    pub(super) fn remember_backoff(&mut self, state: &SyncLink) {
+    pub(super) fn save_backoff(&mut self, state: &SyncLink) {
         let backoffs = &mut self.sync.backoffs;
         backoffs.retain(|_, not_before| *not_before > self.now);
         let not_before = (state.schedule.descent_not_before).max(state.schedule.not_before);
-        if not_before > self.now + MAX_BACKOFF && backoffs.len() < MAX_REMEMBERED_BACKOFFS {
+        if not_before > self.now + MAX_BACKOFF && backoffs.len() < MAX_SAVED_BACKOFF_COUNT {
             backoffs.insert(state.peer, not_before);
         }
     }

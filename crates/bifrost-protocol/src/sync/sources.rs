@@ -104,7 +104,7 @@ impl Sources {
         self.excluded.insert(link);
     }
 
-    /// Notes that the descent returns to the root.
+    /// Records that the descent returns to the root.
     pub fn end_round(&mut self) {
         self.parallel_round_count += u32::from(self.transfer_count > self.previous_transfer_count);
         self.previous_transfer_count = self.transfer_count;
