@@ -78,6 +78,23 @@ event stream, and 1.3 ms per hop), which put the fourth peak at 98 ms, and that 
 - **The simulator starts all sites at once, and real machines do not.** The first members took all 64 stripes, and a
   root's successor is its neighbor, so a late site never got one: its edits took 20 ms longer. Time zones would do the same.
 
+## Two more attempts at an even load
+
+The busiest peers are all roots with about 90 links. Their own stripe costs them 2 to 4 copies of each edit, and the other
+stripes 3 more. Even a perfect balance among reachable members would leave about 3.3 times the mean. Simulated, on two
+traces; the code is in `experiments/load-balance`.
+
+| Change | Busiest 1% / mean | p90 ms | p99 ms |
+|---|---|---|---|
+| None | 5.6, 6.2 | 73 | 83 |
+| Load counts 3 times as much where a route has slack | 5.1, 5.5 | 83 | 83 |
+| 6 times | 4.1, 4.8 | 83 | 93 |
+| Authors prefer lightly loaded roots | 5.4, 6.1 | 83 | 93 |
+
+Seven sites in eight have slack, so I expected the first to be free. But a peer knows only its own delay, not its
+descendants', and at a p90 of 83 ms the real p99 has no margin left. Neither is kept. A relay that is really short of
+bandwidth now sheds load by itself (`bad-networks.md`).
+
 ## Failures
 
 1. **Load balancing oscillated.** A busy relay raised its cost, all children left at once, and the next
