@@ -97,7 +97,7 @@ const GUEST_REQUEST_BURST: f64 = 12.0;
 /// third of all traffic. Over 90% of honest edits are below the limit.
 const MAX_ATTACK_EDIT_BYTES: usize = 512;
 
-fn exceeds_attack_limit(edit: &AddressedEdit) -> bool {
+pub(crate) fn exceeds_attack_limit(edit: &AddressedEdit) -> bool {
     encode(edit).len() > MAX_ATTACK_EDIT_BYTES
 }
 

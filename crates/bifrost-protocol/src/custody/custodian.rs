@@ -6,13 +6,14 @@ use bifrost_record::{
     EditId, PeerId, Rate, RecordError, Role, Validity, VerifiedEdit, verify_edits,
 };
 
-use super::guest_limit::{GUEST_RATE, GuestLimit};
+use super::guest_limit::{GUEST_RATE, GuestLimit, LARGE_EDIT_COST};
 use super::submit::get_rate_bucket;
 use super::throttle::ATTACK_PAUSE;
 use super::{
     Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, check_batch_length,
     compute_batch_digest, list_ids,
 };
+use crate::admission::exceeds_attack_limit;
 use crate::message::Violation;
 use crate::overlay::RequestKind;
 use crate::packing::UnpackError;
@@ -117,18 +118,19 @@ impl Peer {
                     Err(UnpackError::Unresolved) => None,
                     Err(UnpackError::Violation(violation)) => return Err(violation),
                 };
-                return self.take_custody(link, batch, Ok(resolved));
+                let is_small = !exceeds_attack_limit(&addressed);
+                return self.take_custody(link, batch, Ok(resolved), is_small);
             }
         };
         if edit_count == 1 {
-            return self.take_custody(link, batch, resolve());
+            return self.take_custody(link, batch, resolve(), false);
         }
         self.update_custody_job_counts(link, 1);
         self.run_job(resolve, move |peer, resolved| {
             peer.update_custody_job_counts(link, -1);
             if matches!(resolved, Ok(None)) && peer.is_pull_progressing(link) {
                 peer.send(link, Channel::Control, CustodyMessage::Defer { batch });
-            } else if let Err(violation) = peer.take_custody(link, batch, resolved) {
+            } else if let Err(violation) = peer.take_custody(link, batch, resolved, false) {
                 peer.ban_neighbor(link, &violation);
             }
         });
@@ -160,14 +162,14 @@ impl Peer {
     }
 
     /// Returns the rate limit that has room for `edit_count` more edits of the neighbor (`None`
-    /// for a moderator), or the pause to demand. An endorsement exempts a guest's edit from the
-    /// shared limit, because the endorser has already applied one.
+    /// for a moderator) with the cost of a large edit, or else the pause to demand. An endorsement
+    /// exempts a guest's edit from the shared limit, because the endorser has already applied one.
     fn check_custody_rate(
         &mut self,
         link: LinkId,
         edit_count: usize,
         is_endorsed: bool,
-    ) -> Result<Option<&mut TokenBucket>, Duration> {
+    ) -> Result<Option<(&mut TokenBucket, f64)>, Duration> {
         let neighbor = self.links.get(&link).ok_or(BUSY_PAUSE)?;
         let (author, source) = (neighbor.peer, neighbor.address.ip());
         let own_rate = match self.roles.get_role(&author) {
@@ -188,7 +190,12 @@ impl Peer {
             None => guest_limit.get_shared_bucket(),
         };
         if bucket.get_tokens(self.now) >= edit_count as f64 {
-            Ok(Some(bucket))
+            let large_edit_cost = if is_under_attack {
+                LARGE_EDIT_COST
+            } else {
+                1.0
+            };
+            Ok(Some((bucket, large_edit_cost)))
         } else if is_under_attack {
             Err(ATTACK_PAUSE)
         } else {
@@ -220,6 +227,7 @@ impl Peer {
         link: LinkId,
         batch: BatchNumber,
         resolved: ResolvedBatch,
+        is_small: bool,
     ) -> Result<(), Violation> {
         let Some(author) = self.links.get(&link).map(|state| state.peer) else {
             return Ok(());
@@ -237,7 +245,11 @@ impl Peer {
         let now = self.now;
         let is_endorsed = (edits.iter()).all(|edit| self.roles.check_edit(edit) == Validity::Valid);
         match self.check_custody_rate(link, edits.len(), is_endorsed) {
-            Ok(bucket) => drop(bucket.map(|bucket| bucket.try_take(now, edits.len() as f64))),
+            Ok(None) => {}
+            Ok(Some((bucket, large_edit_cost))) => {
+                let cost = if is_small { 1.0 } else { large_edit_cost };
+                bucket.take_with_debt(now, cost * edits.len() as f64);
+            }
             Err(pause) => {
                 self.refuse_custody(link, batch, pause);
                 return Ok(());

@@ -25,10 +25,12 @@ const ATTACK_GUEST_RATE: Rate = Rate {
     burst: 2,
 };
 /// The rate of one source address during an attack.
-const SOURCE_EDITS_PER_SECOND: f64 = 1.0 / 300.0;
-const SOURCE_BURST: f64 = 2.0;
-/// Limit on the sources that have used their rate. Together they stay below [`GUEST_RATE`].
-const MAX_SOURCE_COUNT: usize = 512;
+const SOURCE_EDITS_PER_SECOND: f64 = 1.0 / 75.0;
+const SOURCE_BURST: f64 = 8.0;
+/// During an attack, an edit that does not arrive as a small delta counts as this many.
+pub(super) const LARGE_EDIT_COST: f64 = 4.0;
+/// Limit on the sources that have used their rate, and so on the sum of the rates.
+const MAX_SOURCE_COUNT: usize = 256;
 /// One IPv6 subscriber has at least the addresses of a /64.
 const IPV6_PREFIX_MASK: u128 = u128::MAX << 64;
 
@@ -92,7 +94,7 @@ mod tests {
         let mut limit = GuestLimit::default();
         let create_ip = |subnet, host| IpAddr::from([0x2001, 0xdb8, 0, subnet, 0, 0, 0, host]);
         let ring = (0..100).map(|host| create_ip(1, host));
-        assert_eq!(count_accepted(&mut limit, ring), 4);
+        assert_eq!(count_accepted(&mut limit, ring), 8 + 2);
         assert_eq!(count_accepted(&mut limit, [create_ip(2, 0)].into_iter()), 1);
     }
 

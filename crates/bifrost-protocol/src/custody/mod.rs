@@ -52,7 +52,7 @@ pub enum CustodyMessage {
         batch: BatchNumber,
         signature: Signature,
     },
-    /// The sender cannot resolve an abbreviated [`BatchContent`], and needs the whole edits.
+    /// The sender cannot resolve an abbreviated [`BatchContent`], and needs the next fuller form.
     Resend { batch: BatchNumber },
     /// The sender takes no batch from the receiver for `retry_after_ms`.
     Refuse {
@@ -164,7 +164,7 @@ impl Peer {
             CustodyMessage::Acknowledge { batch, signature } => {
                 self.handle_acknowledgement(link, batch, signature)?;
             }
-            CustodyMessage::Resend { batch } => self.resend_whole_batch(link, batch),
+            CustodyMessage::Resend { batch } => self.resend_batch(link, batch),
             CustodyMessage::Refuse {
                 batch,
                 retry_after_ms,

@@ -89,6 +89,8 @@ struct Request {
     /// `None` once the request has timed out.
     deadline: Option<Instant>,
     is_abbreviated: bool,
+    /// Whether the throttle replaced the delta by its id.
+    is_delta_withheld: bool,
     is_endorsed: bool,
 }
 
@@ -339,12 +341,17 @@ impl Peer {
         self.schedule_dispatch();
     }
 
-    pub(super) fn resend_whole_batch(&mut self, link: LinkId, number: BatchNumber) {
+    pub(super) fn resend_batch(&mut self, link: LinkId, number: BatchNumber) {
         let request = (self.custody.outbox.batches.get_mut(&number)).and_then(|batch| {
             let mut requests = batch.requests.iter_mut();
             requests.find(|request| request.link == link && request.is_abbreviated)
         });
-        if let Some(request) = request {
+        let Some(request) = request else { return };
+        if std::mem::take(&mut request.is_delta_withheld) {
+            let id = self.custody.outbox.batches[&number].ids[0];
+            let content = self.pack_own_edit(id, &mut None);
+            self.send_custody_request(link, Channel::Datagram, number, content);
+        } else {
             request.is_abbreviated = false;
             self.metrics.add("custody_requests", "resent_whole", 1);
             self.send_stored_batch(link, number);
@@ -471,6 +478,7 @@ impl Peer {
                 sent_at: self.now,
                 deadline: Some(self.now + timeout),
                 is_abbreviated: true,
+                is_delta_withheld: is_throttled && batch.ids.len() == 1,
                 is_endorsed: batch.is_endorsed,
             });
             let (channel, content) = match batch.ids[..] {
