@@ -211,6 +211,7 @@ impl Peer {
         };
         self.metrics.add("links", "closed", 1);
         self.record_contact(state.address);
+        self.record_former_neighbor(&state);
         self.delay_redial(state.address);
         self.advance_overlay_timer(OverlayTimer::Selection, Duration::ZERO);
         self.on_link_closed(link);

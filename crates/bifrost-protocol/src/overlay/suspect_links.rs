@@ -2,7 +2,8 @@
 //!
 //! All suspects share one low rate of new links. Beyond it, a ping gets a challenge instead of a
 //! pong, and a suspect that dials anyway has its later handshakes dropped before any cryptography.
-//! A member, or a guest with credit here, signs the challenge, and is exempt from both.
+//! A member, or a guest with credit here, signs the challenge, and is exempt from both. So is a
+//! former neighbor that broke no rule here, which protects an honest guest from a false report.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Probe;
 use super::suspects::{AddressDigest, compute_address_digest};
+use crate::link::Link;
 use crate::routing::push_bounded;
 use crate::token_bucket::TokenBucket;
 use crate::{Output, Peer};
@@ -24,6 +26,9 @@ const SUSPECT_LINKS_PER_SECOND: f64 = 1.0 / 60.0;
 const SUSPECT_LINK_BURST: usize = 2;
 /// The time for which the transport drops the handshakes of an address.
 const HANDSHAKE_FILTER_DURATION: Duration = Duration::from_secs(600);
+/// An untrusted neighbor whose link lasted this long without an offense may return once.
+const MIN_CLEAN_LINK_AGE: Duration = Duration::from_secs(120);
+const MAX_FORMER_NEIGHBOR_COUNT: usize = 256;
 /// The upload recipients among which a guest looks for the sender of a challenge.
 const MAX_RECIPIENT_COUNT: usize = 128;
 
@@ -38,6 +43,8 @@ pub(super) struct SuspectLinkState {
     budget: TokenBucket,
     /// The latest suspects that got a pong, and may each open one link.
     invited_digests: VecDeque<AddressDigest>,
+    /// The latest neighbors that may return; each may open one link too.
+    former_digests: VecDeque<AddressDigest>,
     /// Drawn for the first challenge.
     cookie_key: Option<[u8; 32]>,
 }
@@ -56,6 +63,7 @@ impl Default for SuspectLinkState {
         Self {
             budget: TokenBucket::new(SUSPECT_LINKS_PER_SECOND, SUSPECT_LINK_BURST as f64),
             invited_digests: VecDeque::new(),
+            former_digests: VecDeque::new(),
             cookie_key: None,
         }
     }
@@ -125,7 +133,9 @@ impl Peer {
         let is_admitted = !self.is_suspect(digest)
             || !self.is_banned(peer)
                 && (self.is_trusted(peer) || self.try_invite_suspect(address, digest));
-        (self.overlay.suspect_links.invited_digests).retain(|invited| *invited != digest);
+        let state = &mut self.overlay.suspect_links;
+        state.invited_digests.retain(|other| *other != digest);
+        state.former_digests.retain(|other| *other != digest);
         if !is_admitted {
             self.metrics.add("suspects", "refused_link", 1);
             self.set_handshake_filter(address, HANDSHAKE_FILTER_DURATION);
@@ -133,9 +143,20 @@ impl Peer {
         is_admitted
     }
 
+    /// Lets the neighbor on the closed `link` return, if it has earned that.
+    pub(super) fn record_former_neighbor(&mut self, link: &Link) {
+        if !link.is_trusted
+            && !link.suspicion.has_offended
+            && self.now - link.opened_at >= MIN_CLEAN_LINK_AGE
+        {
+            let digests = &mut self.overlay.suspect_links.former_digests;
+            push_bounded(digests, link.suspicion.digest, MAX_FORMER_NEIGHBOR_COUNT);
+        }
+    }
+
     fn try_invite_suspect(&mut self, address: SocketAddr, digest: AddressDigest) -> bool {
         let state = &mut self.overlay.suspect_links;
-        if state.invited_digests.contains(&digest) {
+        if state.invited_digests.contains(&digest) || state.former_digests.contains(&digest) {
             return true;
         }
         let is_invited = state.budget.try_take(self.now, 1.0);

@@ -49,7 +49,8 @@ pub(super) struct SuspectState {
 /// What this module tracks of one neighbor.
 pub(crate) struct LinkSuspicion {
     /// Of the address at the handshake. The neighbor can later change `Link::address`.
-    digest: AddressDigest,
+    pub(super) digest: AddressDigest,
+    pub(super) has_offended: bool,
     has_requested_list: bool,
 }
 
@@ -68,6 +69,7 @@ impl LinkSuspicion {
     pub(super) fn new(digest: AddressDigest) -> Self {
         Self {
             digest,
+            has_offended: false,
             has_requested_list: false,
         }
     }
@@ -108,7 +110,11 @@ impl Peer {
 
     /// Makes the address of the neighbor on `link` a suspect, which a member also gossips.
     pub(super) fn report_suspect(&mut self, link: LinkId) {
-        let report = SuspectReport::from_digest(self.links[&link].suspicion.digest);
+        let Some(state) = self.links.get_mut(&link) else {
+            return;
+        };
+        state.suspicion.has_offended = true;
+        let report = SuspectReport::from_digest(state.suspicion.digest);
         if self.is_report_new(report) {
             self.insert_suspect(report);
             self.gossip_suspect(link, report);

@@ -179,3 +179,18 @@ fn member_and_uploader_at_suspect_addresses_link_while_a_ring_takes_the_shared_r
     simulation.run_for(seconds(2));
     assert_eq!(count_shown(&simulation, "Paid"), 1);
 }
+
+#[test]
+fn falsely_reported_guest_returns_to_its_neighbors_while_a_ring_takes_the_shared_rate() {
+    let (guest, ring) = (MEMBER_COUNT, MEMBER_COUNT + 1..MEMBER_COUNT + 101);
+    let mut simulation = start_with_guests(6, 101);
+    send_reports(&mut simulation, 1, guest..ring.end);
+    ring.clone().for_each(|index| simulation.stop(index));
+    ring.for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(130));
+    assert!(sum_counter(&simulation, "suspects", "challenged") > 0);
+    restart_peer(&mut simulation, guest);
+    simulation.wait_until(seconds(5), "the guest's catch-up", |simulation| {
+        simulation.is_ready(guest) && count_links(simulation, guest, &(0..MEMBER_COUNT)) >= 6
+    });
+}
