@@ -56,3 +56,11 @@ Flooding pending edits to reach the moderators would hand a ring the broadcast. 
 moderators request at their own pace. A decision is the answer to a later offer, so it needs no
 replication. The first version lost decisions: accepting a proposal outranks it, and an author that was
 offline then stopped offering it. An author now keeps offering its own proposal until it has the decision.
+
+## Corrections that outlive a restart
+
+A revert without its parent was retried from memory: at most 1,024, for a day, and not after a restart. In each case a
+description that the rollback had deleted stayed deleted. Each such revert now has a row with the reverted and the
+restored edit. Ids alone would be smaller, but the history budget can evict those edits. The row is durable before the
+revert is signed, because a revert is pushed before its own commit. So the row cannot name the revert, and recognizes it
+as this peer's fix on the reverted version.

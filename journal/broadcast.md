@@ -121,3 +121,16 @@ bandwidth now sheds load by itself (`bad-networks.md`).
   maximum and not in the p99.
 - A member can advertise false delays. Its children leave after a few missed edits, but authors near it may
   keep using a stripe that it roots. The edit then spreads by announcements, in about a second.
+
+## A member that lies about routes
+
+The threat model guessed that such a member delays edits to about a second. In `examples/false_routes.rs` it offers all 64
+stripes with rising generations, acknowledges what is sent towards it, and forwards nothing. Simulated, 600 edits, two seeds:
+
+| Peers | p50 | p90 | p99 | Slowest |
+|---|---|---|---|---|
+| 200, no liar | 53 ms | 73 ms | 83 ms | 83 ms |
+| 200 | 0.45 to 0.47 s | 1.6 to 1.7 s | 6.8 s | 9.6 s |
+| 100, with 100 edits and one seed | 0.35 s | 0.65 s | 1.6 s | 1.9 s |
+
+The guess held for the median only, and the tail may grow with the community. Nothing was changed.

@@ -25,3 +25,24 @@ current neighbor.
 
 A restored block device keeps the time, and gets the ordinary rule. A peer that restarts inside a
 partition without the version still goes back; the alternative is to show nothing until the heal.
+
+## A moment after the pulls
+
+A 30-minute run with 40 partitions still had 40 regressions, and its history did not list the partners. It does now, and
+the checker excuses no peer that had a current one. `cargo run --release -p bifrost-sim --example disk_loss -- --peers 100
+--side-divisor 6` isolates the case: a sixth of the peers is cut off and edits, and 8 of them are wiped and start between
+10 s before the heal and 5 s after it. Every regression in it was avoidable. The peer was ready within about 2 s of the heal,
+with all partners from the other side, and often a partner had the version a moment later.
+
+| Rule after a detected disk loss | Regressions in 240 starts, simulated | Time until ready, outside a partition |
+|---|---|---|
+| A pull from every ready neighbor | 11 and 16 (seeds 1 and 2) | 1.3 to 1.7 s |
+| Also await the pulls that advertisements make due | 14 | 1.5 to 1.7 s |
+| The same, and 3 s from having enough partners | 0 | 3.6 s |
+| **The same, and 4 s from the first ready neighbor** | 0 and 0 | 4.3 s |
+
+The last one overlaps with a long download. A key's first start is exempt, through a file that `join` writes with a new
+key. Reading that code also showed that a video requested during the download came from the 3 nearest neighbors alone.
+
+What remains is a peer that gets ready on the wrong side of a partition that lasts, and a heal that takes longer than 4 s
+to reach any of its neighbors. I did not repeat the 30-minute run, so I do not know how its 40 cases divide.

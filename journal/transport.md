@@ -102,3 +102,11 @@ but would leave gateway discovery, fallback and renewal to us. It tries only UPn
 first, and maps the default route's interface whatever the listen address is, which is why we use it
 only with a wildcard address. The mapped port can differ from the one that neighbors see, so a peer
 names it in a `ForwardedPort` message. Only NAT-PMP has been tested, against our own server.
+
+## Data behind a gap
+
+quinn held up to 5 MiB of it per link, 3.8 GB for 768 inbound links, and does not report how much. Smaller windows would
+limit a first download to a few MB/s per link. Received minus delivered bytes drifts with headers and duplicates, and would
+close honest links. So streams are read out of order, and reassembled in memory that counts against the limit of all
+links. Data that arrives in order is not copied once more. Flow control no longer bounds one link; the link that holds the
+most closes instead.
