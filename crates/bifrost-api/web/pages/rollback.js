@@ -17,6 +17,7 @@ import {
   renderCard,
   renderHeading,
   renderNotice,
+  renderProgress,
   renderTable,
   renderTarget,
   renderTime,
@@ -118,7 +119,14 @@ export async function renderRollbackPage(page) {
   const loadPreview = async () => {
     const targets = targetsInput.value.split(/[\s,]+/).filter(Boolean);
     const since_ms = Math.max(0, Date.now() - Number(period.value) * HOUR_MS);
-    const preview = await sendJson("POST", `/v1/rollbacks/preview?limit=${PAGE_LENGTH}`, { targets, since_ms });
+    const notice = renderNotice(
+      "accent",
+      renderProgress("Preview", 0, 0),
+      "Reading the edits of the period. A shorter one is faster.",
+    );
+    setChildren(previewElement, notice);
+    const path = `/v1/rollbacks/preview?limit=${PAGE_LENGTH}`;
+    const preview = await sendJson("POST", path, { targets, since_ms }).finally(() => notice.remove());
     setChildren(previewElement, renderPreview(preview, targets, previewElement));
   };
   const form = renderForm(

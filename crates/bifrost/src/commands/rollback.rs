@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bifrost_api::Target;
 use bifrost_record::EditId;
+use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::{Value, json};
 
 use super::edit::EditTarget;
@@ -168,7 +169,14 @@ impl Rollback {
         }
         let body = json!({ "targets": self.targets, "since_ms": self.since_ms, "reason": self.reason, "block": self.is_blocking });
         if self.is_preview {
+            // The peer reads every winner of the period, which can take over a minute.
+            let spinner = ProgressBar::new_spinner()
+                .with_message("Reading the edits of the period; a shorter --since is faster")
+                .with_finish(ProgressFinish::AndClear);
+            spinner.enable_steady_tick(PROGRESS_POLL_INTERVAL);
+            let client = client.with_reply_timeout(None);
             let document = client.send_json("POST", "/v1/rollbacks/preview", &body)?;
+            drop(spinner);
             return context.print(&document, |document| {
                 format_list(document, "reverts", format_planned_revert)
             });
