@@ -1,6 +1,6 @@
 //! The transfer log and the gossip of transfer reports.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -346,6 +346,25 @@ fn flood_of_walks_from_a_guest_is_bounded_and_delays_no_member() {
     simulation.wait_until(DELIVERY_TIMEOUT, "the member's lookup", |simulation| {
         get_credit(simulation, relay, &SOURCE) == GIGABYTE
     });
+}
+
+#[test]
+fn uploader_that_never_reports_causes_few_lookups() {
+    let mut simulation = start_cluster(1, 10);
+    let lookup_count = Arc::new(AtomicUsize::new(0));
+    let counter = lookup_count.clone();
+    simulation.set_filter(move |envelope, message| {
+        if let Message::Transfers(TransfersMessage::Walk(walk)) = message
+            && envelope.source == VIEWER
+            && walk.key == ReporterKey::from(&SOURCE)
+        {
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+        true
+    });
+    record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+    simulation.run_for(Duration::from_secs(1800));
+    assert_eq!(lookup_count.load(Ordering::Relaxed), 3);
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Measures, on real processes, how many reports of their uploaders viewers get.
 //!
-//! A third of the peers accept inbound links, and a fifth are guests. Each logs downloads from ids
-//! that no other peer lists. Then 60% stop, and each of the others logs downloads from random
-//! peers. A viewer holds a report if it credits the first of those ids.
+//! A third of the peers accept inbound links, and a fifth are guests. Each logs transfers with ids
+//! that no other peer lists: one download, and uploads that give its report a size. Then 60% stop,
+//! and each of the others logs downloads from random peers. A viewer holds a report if it credits
+//! the source of that one download.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -65,7 +66,10 @@ async fn main() -> Result<()> {
     for peer in 0..options.peers {
         let make_id = |_| data_encoding::HEXLOWER.encode(&rng.random::<[u8; 32]>());
         let mut partners: Vec<_> = (0..options.pairs).map(make_id).collect();
-        record_downloads(&cluster, peer, &partners).await?;
+        let mut transfers: Vec<_> =
+            (partners.iter().map(|id| (id.as_str(), GIGABYTE, 0))).collect();
+        transfers[0] = (&partners[0], 0, GIGABYTE);
+        cluster.get_client(peer)?.post_transfers(&transfers).await?;
         markers.push(partners.swap_remove(0));
     }
     sleep(SETTLING_TIME).await;

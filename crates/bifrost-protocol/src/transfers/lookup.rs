@@ -20,7 +20,15 @@ const LOOKUP_TARGET_COUNT: u8 = 16;
 /// The same for the own report, which every start looks up.
 const RECOVERY_TARGET_COUNT: u8 = 10;
 
-/// The wait after the first lookup of a missing report. It triples with each attempt.
+/// The waits between lookups that bring no offer. One costs about 4 kB, and its subscriptions catch
+/// a report that is published meanwhile, so only the first retry is early.
+const UNANSWERED_RETRY_DELAYS: [Duration; 3] = [
+    Duration::from_secs(3),
+    Duration::from_secs(600),
+    MAX_RETRY_DELAY,
+];
+
+/// The wait after a failed fetch, and between lookups of the own report. It triples with each attempt.
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1800);
 
@@ -41,6 +49,7 @@ const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 5];
 
 struct Lookup {
+    scheduled_at: Instant,
     attempt_count: u32,
     /// The time of the next attempt. Without one, no new lookup is scheduled before this time.
     due_at: Instant,
@@ -53,7 +62,10 @@ pub(super) struct LookupState {
     lookups: BTreeMap<PeerId, Lookup>,
     /// Spreads the dials of a long history over time.
     pacing: TokenBucket,
-    /// Limits the lookups of missing reports, whose reporters may never publish one.
+    /// Limits the first lookups of reports that were missing at the start. Their reporters may
+    /// never publish one.
+    backlog_budget: TokenBucket,
+    /// Limits the later lookups of missing reports.
     retry_budget: TokenBucket,
     /// Limits the lookups of reports that are held.
     refresh_budget: TokenBucket,
@@ -66,7 +78,8 @@ impl Default for LookupState {
         Self {
             lookups: BTreeMap::new(),
             pacing: TokenBucket::new(5.0, 16.0),
-            retry_budget: TokenBucket::new(1.0 / 60.0, 128.0),
+            backlog_budget: TokenBucket::new(1.0 / 120.0, 64.0),
+            retry_budget: TokenBucket::new(1.0 / 240.0, 16.0),
             refresh_budget: TokenBucket::new(1.0 / 240.0, 12.0),
             recovered_version: ReportVersion(0),
         }
@@ -128,9 +141,7 @@ impl Peer {
     pub(super) fn repeat_lookup(&mut self, key: ReporterKey) {
         let lookups = &mut self.transfers.lookup.lookups;
         let uploader = self.transfers.uploaders.get(&key);
-        if let Some(lookup) = uploader.and_then(|uploader| lookups.get_mut(uploader))
-            && !lookup.is_pending
-        {
+        if let Some(lookup) = uploader.and_then(|uploader| lookups.get_mut(uploader)) {
             let delay = compute_retry_delay(lookup.attempt_count);
             (lookup.is_pending, lookup.due_at) = (true, self.now + delay);
             self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
@@ -198,13 +209,14 @@ impl Peer {
         let lookups = &mut self.transfers.lookup.lookups;
         let is_allowed = match lookups.get(&reporter) {
             Some(old) if old.is_pending => {
-                is_after_upload && old.due_at > self.now + SUBSCRIPTION_LIFETIME
+                is_after_upload && self.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
             }
             Some(old) => old.due_at <= self.now,
             None => lookups.len() < MAX_LOOKUP_COUNT,
         };
         if is_allowed {
             let lookup = Lookup {
+                scheduled_at: self.now,
                 attempt_count: 0,
                 due_at: self.now,
                 is_pending: true,
@@ -229,9 +241,10 @@ impl Peer {
         }
         let is_first_attempt = lookup.attempt_count == 0;
         let is_exempt = is_own || is_missing && is_first_attempt && lookup.is_after_upload;
-        let budget = match is_missing {
-            true => &mut state.retry_budget,
-            false => &mut state.refresh_budget,
+        let budget = match (is_missing, is_first_attempt) {
+            (true, true) => &mut state.backlog_budget,
+            (true, false) => &mut state.retry_budget,
+            (false, _) => &mut state.refresh_budget,
         };
         if !is_exempt && !budget.try_take(now, 1.0) {
             return budget.get_wait(now, 1.0);
@@ -246,7 +259,9 @@ impl Peer {
             false => is_missing,
         };
         let delay = match lookup.is_pending {
-            true => compute_retry_delay(lookup.attempt_count),
+            true if is_own => compute_retry_delay(lookup.attempt_count),
+            true => (UNANSWERED_RETRY_DELAYS.get(lookup.attempt_count as usize - 1))
+                .map_or(MAX_RETRY_DELAY, |delay| *delay),
             false => SUBSCRIPTION_LIFETIME,
         };
         lookup.due_at = now + delay;
