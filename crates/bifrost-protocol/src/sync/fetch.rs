@@ -1,16 +1,14 @@
-//! The part of a pull that transfers and verifies edits.
+//! The part of a pull that transfers and unpacks edits.
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{
-    CommunityId, KeyCache, RoleTable, VerifiedEdit, VideoKey, decode, verify_edits_with_cache,
-};
+use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey, decode};
 
 use super::message::{FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served};
 use super::prefix::{Reference, Salt};
 use super::pull::{PullId, check_response};
 use super::sources::Work;
-use super::verification::Delivery;
+use super::verification::{Delivery, UnpackedResponse};
 use crate::Peer;
 use crate::message::Violation;
 use crate::store::{StoreError, StoreReader, WinnerSummary};
@@ -48,19 +46,10 @@ impl Peer {
         }
         let expected_count = ((last.0 - first.0) / keys_per_winner) as usize;
         let source = self.choose_source(id, expected_count >= MIN_BULK_COUNT);
-        let community = self.community;
         let (request, work) = (Request::Range(first..=last), Work::Range(first..=last));
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.enqueue_verification(id, source, move |_, key_cache| {
-                let delivery = verify_range(&community, key_cache, &payload, first..=last)?;
-                Ok(Delivery {
-                    expected_count: if delivery.ranges.is_empty() {
-                        expected_count
-                    } else {
-                        0
-                    },
-                    ..delivery
-                })
+            peer.enqueue_verification(id, source, move |_| {
+                unpack_range(&payload, first..=last, expected_count)
             });
         });
     }
@@ -101,8 +90,8 @@ impl Peer {
         let (request, work) = (Request::Edits { salt, items }, Work::References(references));
         let community = self.community;
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.enqueue_verification(id, source, move |roles, key_cache| {
-                verify_answers(&community, key_cache, roles, &payload, &missing)
+            peer.enqueue_verification(id, source, move |roles| {
+                unpack_answers(&community, roles, &payload, &missing)
             });
         });
     }
@@ -132,17 +121,13 @@ fn list_missing_versions(
     Ok(missing.into_iter().map(read_base).collect())
 }
 
-/// Unpacks and verifies the response to a request for `missing`.
-///
-/// A packed edit can fail through an honest collision of a short reference, so it is then requested
-/// as a range, in which an invalid edit is a violation.
-fn verify_answers(
+/// Unpacks the response to a request for `missing`. What cannot be unpacked is requested as a range.
+fn unpack_answers(
     community: &CommunityId,
-    key_cache: &KeyCache,
     roles: &RoleTable,
     payload: &[u8],
     missing: &[MissingVersion],
-) -> Result<Delivery, Violation> {
+) -> Result<UnpackedResponse, Violation> {
     let answers: Vec<Served> = decode(payload)?;
     check_response((1..=missing.len()).contains(&answers.len()), "edits")?;
     let unanswered = missing[answers.len()..].iter();
@@ -151,7 +136,7 @@ fn verify_answers(
         references: unanswered.map(|version| version.reference).collect(),
         ..Delivery::default()
     };
-    let (mut edits, mut keys) = (Vec::new(), Vec::new());
+    let (mut edits, mut short_keys) = (Vec::new(), Vec::new());
     for (version, answer) in missing.iter().zip(answers) {
         let edit = match answer {
             Served::NotNewer => continue,
@@ -165,30 +150,24 @@ fn verify_answers(
         match edit {
             Some(edit) => {
                 edits.push(edit);
-                keys.push(version.reference.key);
+                short_keys.push(version.reference.key);
             }
             None => delivery.ranges.push(version.reference.key.get_keys()),
         }
     }
-    for (key, result) in keys
-        .into_iter()
-        .zip(verify_edits_with_cache(community, edits, key_cache))
-    {
-        match result {
-            Ok(edit) => delivery.edits.push(edit),
-            Err(_) => delivery.ranges.push(key.get_keys()),
-        }
-    }
-    Ok(delivery)
+    Ok(UnpackedResponse {
+        edits,
+        short_keys,
+        delivery,
+    })
 }
 
-/// Verifies the response to a request for the range `keys`.
-fn verify_range(
-    community: &CommunityId,
-    key_cache: &KeyCache,
+/// Decodes the response to a request for the range `keys`, which has about `expected_count` winners.
+fn unpack_range(
     payload: &[u8],
     keys: RangeInclusive<VideoKey>,
-) -> Result<Delivery, Violation> {
+    expected_count: usize,
+) -> Result<UnpackedResponse, Violation> {
     let page = RangePage::from_bytes(payload)?;
     let (first, last) = keys.into_inner();
     let is_advancing = page.next_key.is_none_or(|key| first < key && key <= last);
@@ -196,10 +175,13 @@ fn verify_range(
         is_advancing && page.edits.len() <= MAX_EDITS_PER_REQUEST,
         "range",
     )?;
-    let results = verify_edits_with_cache(community, page.edits, key_cache);
-    Ok(Delivery {
-        edits: results.into_iter().collect::<Result<_, _>>()?,
-        ranges: page.next_key.map(|key| key..=last).into_iter().collect(),
-        ..Delivery::default()
+    Ok(UnpackedResponse {
+        edits: page.edits,
+        short_keys: Vec::new(),
+        delivery: Delivery {
+            expected_count: page.next_key.map_or(expected_count, |_| 0),
+            ranges: page.next_key.map(|key| key..=last).into_iter().collect(),
+            ..Delivery::default()
+        },
     })
 }

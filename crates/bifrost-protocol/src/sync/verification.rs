@@ -6,25 +6,40 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bifrost_record::{KeyCache, RoleTable, Validity, VerifiedEdit, VideoKey};
+use bifrost_record::{
+    CommunityId, Edit, KeyCache, RoleTable, Validity, VerifiedEdit, VideoKey,
+    verify_edits_with_cache,
+};
 
-use super::prefix::Reference;
+use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
 use crate::message::Violation;
 use crate::store::StoreReader;
 use crate::{LinkId, Peer};
 
 /// Limit on one pull's verification jobs. This many verify faster than the store writes.
-const MAX_JOB_COUNT: usize = 8;
+const MAX_JOB_COUNT: usize = 4;
+/// Waiting responses share a batch, in which a signature takes up to a quarter fewer additions.
+const MAX_RESPONSES_PER_JOB: usize = 4;
 /// No job starts while this many verified edits wait for the store.
 const MAX_FETCHED_COUNT: usize = 512;
 
-type Verifier = Box<dyn FnOnce(&RoleTable, &KeyCache) -> Result<Delivery, Violation> + Send>;
+type Unpacker = Box<dyn FnOnce(&RoleTable) -> Result<UnpackedResponse, Violation> + Send>;
+
+/// A response whose signatures are not yet checked.
+pub(super) struct UnpackedResponse {
+    pub edits: Vec<Edit>,
+    /// For each edit, the short key by which it was requested. Empty for a range, in which an
+    /// invalid edit is a violation.
+    pub short_keys: Vec<ShortKey>,
+    /// The result so far, without edits.
+    pub delivery: Delivery,
+}
 
 /// The responses that are received and not yet verified. Each is a step of its pull.
 #[derive(Default)]
 pub(super) struct VerificationQueue {
-    waiting: VecDeque<(LinkId, Verifier)>,
+    waiting: VecDeque<(LinkId, Unpacker)>,
     job_count: usize,
     keys: Arc<KeyCache>,
 }
@@ -49,16 +64,16 @@ impl VerificationQueue {
 }
 
 impl Peer {
-    /// Queues `verify`, which checks a response from `source`.
+    /// Queues a response from `source`, which `unpack` decodes.
     pub(super) fn enqueue_verification(
         &mut self,
         id: PullId,
         source: LinkId,
-        verify: impl FnOnce(&RoleTable, &KeyCache) -> Result<Delivery, Violation> + Send + 'static,
+        unpack: impl FnOnce(&RoleTable) -> Result<UnpackedResponse, Violation> + Send + 'static,
     ) {
         if let Some(pull) = self.sync.pulls.get_mut(&id) {
             pull.step_count += 1;
-            (pull.verification.waiting).push_back((source, Box::new(verify)));
+            (pull.verification.waiting).push_back((source, Box::new(unpack)));
         }
     }
 
@@ -67,56 +82,149 @@ impl Peer {
         while let Some(pull) = self.sync.pulls.get_mut(&id)
             && pull.verification.job_count < MAX_JOB_COUNT
             && pull.fetched.len() < MAX_FETCHED_COUNT
-            && let Some((source, verify)) = pull.verification.waiting.pop_front()
+            && !pull.verification.waiting.is_empty()
         {
-            // The job takes over the step.
+            let queue = &mut pull.verification;
+            let response_count = queue.waiting.len().min(MAX_RESPONSES_PER_JOB);
+            let (sources, unpackers): (Vec<_>, Vec<_>) =
+                queue.waiting.drain(..response_count).unzip();
+            queue.job_count += 1;
+            // The job takes over one of the steps.
             pull.step_count -= 1;
-            pull.verification.job_count += 1;
-            let keys = pull.verification.keys.clone();
-            self.start_verification(id, source, verify, keys);
+            let (community, roles, keys) = (self.community, self.roles.clone(), queue.keys.clone());
+            let compute = move |_: &dyn StoreReader| {
+                let responses = unpackers.into_iter().map(|unpack| unpack(&roles));
+                let mut results = verify_responses(&community, &keys, responses.collect());
+                for (source, result) in sources.iter().zip(&mut results) {
+                    // Refusals count against the partner, which the next round asks for these videos.
+                    if *source != id.link
+                        && let Ok(delivery) = result
+                    {
+                        (delivery.edits).retain(|edit| roles.check_edit(edit) == Validity::Valid);
+                    }
+                }
+                sources.into_iter().zip(results)
+            };
+            self.run_pull_job(id, compute, move |peer, mut results| {
+                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
+                    pull.verification.job_count -= 1;
+                    pull.step_count -= response_count - 1;
+                }
+                results.try_for_each(|(source, result)| peer.add_delivery(id, source, result))
+            });
         }
     }
 
-    /// Runs `verify` in a job, and adds its result to the pull.
-    fn start_verification(
+    /// Adds the result of verifying a response from `source` to the pull.
+    fn add_delivery(
         &mut self,
         id: PullId,
         source: LinkId,
-        verify: Verifier,
-        keys: Arc<KeyCache>,
-    ) {
-        let roles = self.roles.clone();
-        let compute = move |_: &dyn StoreReader| {
-            let mut delivery = verify(&roles, &keys)?;
-            // Refusals count against the partner, which the next round asks for these videos.
-            if source != id.link {
-                (delivery.edits).retain(|edit| roles.check_edit(edit) == Validity::Valid);
+        result: Result<Delivery, Violation>,
+    ) -> Result<(), PullError> {
+        let delivery = match result {
+            Ok(delivery) => delivery,
+            Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
+            Err(violation) => {
+                self.ban_neighbor(source, &violation);
+                Delivery::default()
             }
-            Ok(delivery)
         };
-        self.run_pull_job(id, compute, move |peer, result| {
-            let delivery = match result {
-                Ok(delivery) => delivery,
-                Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
-                Err(violation) => {
-                    peer.ban_neighbor(source, &violation);
-                    Delivery::default()
-                }
-            };
-            peer.metrics
-                .add("pulled_deltas", "verified", delivery.delta_count);
-            if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                pull.verification.job_count -= 1;
-                if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
-                    pull.sources.exclude_source(source);
-                }
-                pull.fetched.extend(delivery.edits);
-                pull.references.extend(delivery.references);
-                for keys in delivery.ranges {
-                    pull.ranges.push_front(keys);
-                }
+        self.metrics
+            .add("pulled_deltas", "verified", delivery.delta_count);
+        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+            if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
+                pull.sources.exclude_source(source);
             }
-            Ok(())
-        });
+            pull.fetched.extend(delivery.edits);
+            pull.references.extend(delivery.references);
+            for keys in delivery.ranges {
+                pull.ranges.push_front(keys);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks the signatures of all `responses` in one batch, and returns a result for each response.
+///
+/// A packed edit can fail through an honest collision of a short reference, so it is then requested
+/// as a range.
+fn verify_responses(
+    community: &CommunityId,
+    keys: &KeyCache,
+    mut responses: Vec<Result<UnpackedResponse, Violation>>,
+) -> Vec<Result<Delivery, Violation>> {
+    let (mut edits, mut edit_counts) = (Vec::new(), Vec::new());
+    for response in responses.iter_mut().flatten() {
+        edit_counts.push(response.edits.len());
+        edits.append(&mut response.edits);
+    }
+    let mut results = verify_edits_with_cache(community, edits, keys).into_iter();
+    let mut edit_counts = edit_counts.into_iter();
+    let finish_response = |response: Result<UnpackedResponse, Violation>| {
+        let UnpackedResponse {
+            short_keys,
+            mut delivery,
+            ..
+        } = response?;
+        let own_results: Vec<_> =
+            (results.by_ref().take(edit_counts.next().unwrap_or(0))).collect();
+        for (index, result) in own_results.into_iter().enumerate() {
+            match (result, short_keys.get(index)) {
+                (Ok(edit), _) => delivery.edits.push(edit),
+                (Err(_), Some(key)) => delivery.ranges.push(key.get_keys()),
+                (Err(error), None) => return Err(error.into()),
+            }
+        }
+        Ok(delivery)
+    };
+    responses.into_iter().map(finish_response).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_record::{Body, EditKind, Identity, VideoId};
+
+    use super::*;
+
+    const COMMUNITY: CommunityId = CommunityId([1; 32]);
+
+    /// Returns a response with the edits of two videos, of which the first may be forged.
+    fn make_response(first_video: u8, is_forged: bool) -> UnpackedResponse {
+        let sign_edit = |number| {
+            let (author, video) = (Identity::from_seed([2; 32]), VideoId::V1([number; 20]));
+            let edit = author.sign_edit(
+                &COMMUNITY,
+                video,
+                None,
+                EditKind::Ordinary,
+                Body::default(),
+                1,
+            );
+            Edit::clone(&edit.unwrap())
+        };
+        let mut edits = vec![sign_edit(first_video), sign_edit(first_video + 1)];
+        edits[0].header.payload.timestamp_ms += u64::from(is_forged);
+        UnpackedResponse {
+            edits,
+            short_keys: Vec::new(),
+            delivery: Delivery::default(),
+        }
+    }
+
+    #[test]
+    fn invalid_response_does_not_affect_the_others_of_its_batch() {
+        let responses = vec![
+            Ok(make_response(0, true)),
+            Err(Violation("malformed".into())),
+            Ok(make_response(2, false)),
+        ];
+        let results = verify_responses(&COMMUNITY, &KeyCache::default(), responses);
+        let [Err(_), Err(_), Ok(delivery)] = &results[..] else {
+            panic!("expected two violations and a delivery");
+        };
+        let videos: Vec<_> = delivery.edits.iter().map(VerifiedEdit::video).collect();
+        assert_eq!(videos, [VideoId::V1([2; 20]), VideoId::V1([3; 20])]);
     }
 }
