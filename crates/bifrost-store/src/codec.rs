@@ -16,6 +16,8 @@ const PLAIN_LEVEL: i32 = 1;
 /// The level and the size with the smallest output for their time; see journal/dictionary.md.
 const DICTIONARY_LEVEL: i32 = 3;
 const DICTIONARY_BYTES: usize = 64 << 10;
+/// Its output is 7% larger, and it takes 7% less of a first download's CPU time.
+const BULK_DICTIONARY_LEVEL: i32 = 2;
 /// The winners that training reads, and the limit on the bytes of each: about 3.5 MB in all.
 const SAMPLE_COUNT: usize = 2000;
 const MAX_SAMPLE_BYTES: usize = 4096;
@@ -28,7 +30,15 @@ thread_local! {
 /// Compresses and decompresses encoded bodies. A zstd frame says whether it needs the dictionary.
 #[derive(Default)]
 pub(crate) struct BodyCodec {
-    dictionary: OnceLock<(CDict<'static>, DDict<'static>)>,
+    dictionary: OnceLock<([CDict<'static>; 2], DDict<'static>)>,
+}
+
+/// How much time a body's compression may take. The number indexes the prepared dictionaries.
+#[derive(Clone, Copy)]
+pub(crate) enum Effort {
+    Normal = 0,
+    /// For a commit of many edits, whose rate is limited by the CPU.
+    Bulk = 1,
 }
 
 impl BodyCodec {
@@ -37,7 +47,8 @@ impl BodyCodec {
         if !dictionary.is_empty() {
             self.dictionary.get_or_init(|| {
                 (
-                    CDict::create(dictionary, DICTIONARY_LEVEL),
+                    [DICTIONARY_LEVEL, BULK_DICTIONARY_LEVEL]
+                        .map(|level| CDict::create(dictionary, level)),
                     DDict::create(dictionary),
                 )
             });
@@ -48,13 +59,15 @@ impl BodyCodec {
         self.dictionary.get().is_some()
     }
 
-    pub fn compress_body(&self, encoded: &[u8]) -> Vec<u8> {
+    pub fn compress_body(&self, encoded: &[u8], effort: Effort) -> Vec<u8> {
         let mut frame = Vec::with_capacity(zstd_safe::compress_bound(encoded.len()));
         COMPRESSOR
             .with_borrow_mut(|context| match self.dictionary.get() {
-                Some((dictionary, _)) => {
-                    context.compress_using_cdict(&mut frame, encoded, dictionary)
-                }
+                Some((dictionaries, _)) => context.compress_using_cdict(
+                    &mut frame,
+                    encoded,
+                    &dictionaries[effort as usize],
+                ),
                 None => context.compress(&mut frame, encoded, PLAIN_LEVEL),
             })
             .expect("compression into a buffer of compress_bound bytes succeeds");

@@ -24,6 +24,9 @@ pub(crate) const MAX_MEMTABLE_BYTES: u64 = 8 << 20;
 /// Typical frames are under 4 times their index entries. This bounds the replay of larger ones.
 const MAX_LOG_TO_MEMTABLE_RATIO: u64 = 4;
 
+/// A commit of this size updates the catalog's checksum, in 1 ms or more, while it waits for the disk.
+const MIN_OVERLAPPED_BYTES: usize = 512 << 10;
+
 /// The state that commits change.
 pub(crate) struct Engine {
     pub appender: Appender,
@@ -106,7 +109,14 @@ impl Engine {
         };
         fill_batch(&mut batch)?;
         if !batch.bytes.is_empty() {
-            (self.appender.append_bytes(&batch.bytes)).map_err(convert_io_error)?;
+            std::thread::scope(|scope| {
+                if batch.bytes.len() >= MIN_OVERLAPPED_BYTES {
+                    // Without a thread, `publish_changes` does this.
+                    let update_checksum = || batch.transaction.update_checksum();
+                    let _ = std::thread::Builder::new().spawn_scoped(scope, update_checksum);
+                }
+                (self.appender.append_bytes(&batch.bytes)).map_err(convert_io_error)
+            })?;
         }
         self.replay_bytes += batch.bytes.len() as u64;
         let replacements;

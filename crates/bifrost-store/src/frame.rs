@@ -10,7 +10,7 @@ use bifrost_record::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::BodyCodec;
+use crate::codec::{BodyCodec, Effort};
 use crate::error::convert_decode_error;
 use crate::log::Location;
 
@@ -88,22 +88,27 @@ pub(crate) struct ShortVersion {
 
 impl Frame {
     /// Returns the frame that records `write`, with `previous` still unresolved.
-    pub fn from_write(write: &Write, position: u64, codec: &BodyCodec) -> Option<Self> {
+    pub fn from_write(
+        write: &Write,
+        position: u64,
+        codec: &BodyCodec,
+        effort: Effort,
+    ) -> Option<Self> {
         Some(match write {
             Write::Winner { edit, unix_ms } => Self::Winner {
-                edit: PackedEdit::pack(edit, codec),
+                edit: PackedEdit::pack(edit, codec, effort),
                 position,
                 stored_at_ms: *unix_ms,
                 previous: None,
             },
             Write::History { edit, unix_ms } => Self::History {
-                edit: PackedEdit::pack(edit, codec),
+                edit: PackedEdit::pack(edit, codec, effort),
                 position,
                 stored_at_ms: *unix_ms,
                 epoch: None,
             },
             Write::Retain { edit } => Self::Retained {
-                edit: PackedEdit::pack(edit, codec),
+                edit: PackedEdit::pack(edit, codec, effort),
                 previous: None,
             },
             Write::Metadata { table, key, value } => {
@@ -129,13 +134,13 @@ impl Frame {
 }
 
 impl PackedEdit {
-    fn pack(edit: &Edit, codec: &BodyCodec) -> Self {
+    fn pack(edit: &Edit, codec: &BodyCodec, effort: Effort) -> Self {
         Self {
             header: edit.header.clone(),
             anchor: edit.anchor.clone().map(Box::new),
             endorsement: edit.endorsement.clone().map(Box::new),
             is_deleted: edit.body.deleted,
-            body: codec.compress_body(&encode(&edit.body)).into(),
+            body: codec.compress_body(&encode(&edit.body), effort).into(),
         }
     }
 

@@ -68,8 +68,8 @@ impl Default for StoreOptions {
             // About two days of edits at 300 a minute.
             history_budget_bytes: 1 << 30,
             disk_limit_bytes: None,
-            // About 0.1 s of a first download at 50,000 records a second.
-            staged_budget_bytes: 14 << 20,
+            // Three commits of a first download: one written, one compressed and one filling.
+            staged_budget_bytes: 18 << 20,
             // Training takes 0.3 s and 12 MiB, which a smaller catalog does not repay.
             dictionary_video_count: 50_000,
         }

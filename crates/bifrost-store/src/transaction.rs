@@ -20,6 +20,8 @@ pub(crate) struct Transaction<'a> {
     max_epoch_bytes: u64,
     pub totals: Totals,
     replacements: Vec<Replacement>,
+    /// How many of `replacements` are included in `totals.checksum`.
+    checksummed_count: usize,
     mutations: Vec<Mutation>,
     /// For each key, the index of its last element in `mutations`.
     last_mutations: HashMap<Slice, usize>,
@@ -38,6 +40,7 @@ impl<'a> Transaction<'a> {
             max_epoch_bytes,
             totals,
             replacements: Vec::new(),
+            checksummed_count: 0,
             mutations: Vec::new(),
             last_mutations: HashMap::new(),
         }
@@ -196,9 +199,6 @@ impl<'a> Transaction<'a> {
         totals.last_winner_position = totals.last_winner_position.max(entry.position);
         let previous_short_id = previous.map(|previous| previous.get_short_id());
         let short_id = entry.get_short_id();
-        if previous_short_id != Some(short_id) {
-            totals.checksum.replace_winner(previous_short_id, short_id);
-        }
         self.replacements.push(Replacement {
             key,
             previous_short_id,
@@ -206,8 +206,23 @@ impl<'a> Transaction<'a> {
         });
     }
 
+    /// Adds the changes of winners so far to the catalog's checksum.
+    pub fn update_checksum(&mut self) {
+        for replacement in &self.replacements[self.checksummed_count..] {
+            let (previous_short_id, short_id) =
+                (replacement.previous_short_id, replacement.short_id);
+            if previous_short_id != Some(short_id) {
+                self.totals
+                    .checksum
+                    .replace_winner(previous_short_id, short_id);
+            }
+        }
+        self.checksummed_count = self.replacements.len();
+    }
+
     /// Writes the changes to the index, and returns the new totals and the changes of winners.
-    pub fn publish_changes(self) -> (Totals, Vec<Replacement>) {
+    pub fn publish_changes(mut self) -> (Totals, Vec<Replacement>) {
+        self.update_checksum();
         self.index.apply_mutations(self.mutations);
         (self.totals, self.replacements)
     }

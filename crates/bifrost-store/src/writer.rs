@@ -12,7 +12,7 @@ use bifrost_protocol::store::{
 use parking_lot::MutexGuard;
 
 use crate::FlushError;
-use crate::codec::BodyCodec;
+use crate::codec::{BodyCodec, Effort};
 use crate::database::Database;
 use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, shorten_id};
@@ -22,8 +22,8 @@ use crate::maintenance::run_maintenance;
 use crate::staging::{Shared, StagedWrite, State};
 use crate::totals::Replacement;
 
-/// Limit on the staged size of one commit: about 1,200 edits, which amortize its two syncs.
-const MAX_COMMIT_BYTES: u64 = 4 << 20;
+/// Limit on the staged size of one commit: about 2,000 edits, which amortize its two syncs.
+const MAX_COMMIT_BYTES: u64 = 6 << 20;
 /// The writes whose compression, about 1 ms, repays starting a thread.
 const MIN_WRITES_PER_THREAD: usize = 64;
 /// Limit on compression threads. With this many, the writer thread is the bottleneck.
@@ -174,7 +174,7 @@ pub(crate) fn start_threads(
 }
 
 fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
-    let mut prepared = None;
+    let (mut prepared, mut committed) = (None, None);
     loop {
         // Work that precedes an append is done before an edit waits for it. The commit reports
         // a failure.
@@ -188,8 +188,12 @@ fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
         // With a backlog, the next commit is compressed while this one waits for the disk.
         let next_writes = select_writes(shared, &shared.state.lock(), writes.len());
         let is_durable = thread::scope(|scope| {
+            let committed = committed.take();
             let preparation = (next_writes.len() >= MIN_WRITES_PER_THREAD).then(|| {
-                thread::Builder::new().spawn_scoped(scope, || prepare_commit(shared, next_writes))
+                thread::Builder::new().spawn_scoped(scope, || {
+                    drop(committed);
+                    prepare_commit(shared, next_writes)
+                })
             });
             let sequence = commit_until_durable(shared, &writes, &mut frames);
             if let Some(sequence) = sequence {
@@ -202,6 +206,8 @@ fn run_writer(shared: &Shared, mut on_durable: DurableCallback) {
         if !is_durable || shared.state.lock().is_closing {
             return;
         }
+        // Freeing the edits would delay the next commit, so the next preparation does it.
+        committed = prepared.is_some().then_some((writes, frames));
     }
 }
 
@@ -265,11 +271,15 @@ fn prepare_commit(
 
 /// Compresses `writes`, on several threads if there are many.
 fn build_frames(codec: &BodyCodec, writes: &[StagedWrite]) -> Vec<Option<Frame>> {
+    let effort = match writes.len() {
+        0..MIN_WRITES_PER_THREAD => Effort::Normal,
+        _ => Effort::Bulk,
+    };
     let build_chunk = |chunk: &[StagedWrite]| -> Vec<_> {
         let build_frame = |staged: &StagedWrite| match staged.write {
             // Usually a pin suffices, so `append_write` builds this frame if it is needed.
             Write::Retain { .. } => None,
-            _ => Frame::from_write(&staged.write, staged.position, codec),
+            _ => Frame::from_write(&staged.write, staged.position, codec, effort),
         };
         chunk.iter().map(build_frame).collect()
     };
@@ -386,7 +396,7 @@ fn append_write(
         }
         write => {
             if frame.is_none() {
-                *frame = Frame::from_write(write, staged.position, codec);
+                *frame = Frame::from_write(write, staged.position, codec, Effort::Normal);
             }
             (frame.as_mut()).map_or(Ok(()), |frame| batch.append_frame(frame))
         }
