@@ -31,6 +31,5 @@ fail, and the receiver asks for the whole edit. So a chosen collision costs one 
 
 ## Not built
 
-- **A shipped dictionary.** A trained one shrinks a lone 2 KB body by about a quarter, which is 15 bytes per edit
-  here. It would become part of the wire format, and suit only the language that it was trained on.
+- **A dictionary** was built as an experiment, and lost: see [dictionary.md](dictionary.md).
 - **Reverts as references to an old version.** Peers that were offline skipped that version.

@@ -70,14 +70,12 @@ Descriptions of 2,846 bytes, one at a time. Dictionaries were trained on the oth
 | zstd 3, 16 KiB dictionary | 1,184 | 26 | 8 |
 | zstd 3, 110 KiB dictionary | 1,117 | 23 | 8 |
 
-Levels above 1 buy nothing on texts this short. A dictionary trained by each peer on its own catalog
-would save 20% on English, and less on mixed languages. It would also be one more file without which
-the whole log is unreadable, and level 1 meets the size target, if narrowly. It is the next step if
-more room is needed.
+Levels above 1 buy nothing on texts this short. The store first used level 1, and later gained a dictionary
+that each peer trains on its own catalog: see [dictionary.md](dictionary.md).
 
 Storing the wire's compressed bytes would save the largest CPU cost of a download, about 15 of 43 µs
 per record. But the wire compresses whole pages, which is smaller than per record, and on a home link
-bytes are scarcer than CPU. Instead, bulk commits compress on up to four threads, and the next commit
+bytes are scarcer than CPU. Instead, bulk commits compress on other threads, and the next commit
 is compressed while the current one waits for the disk. Alternating runs gave 25,600, 32,000 and
 24,800 records a second without that overlap, and 35,100, 29,900 and 47,000 with it (load average 70).
 
