@@ -103,7 +103,55 @@ Profiles of real processes, on a machine loaded by other work, which inflates al
 | First download | 100 µs | decoding and batch verification 40%, the store's compression and index 43%, the event loop 16% |
 | Deltas, 2 million videos | 340 µs | reading the local winner 36%, unpacking and verifying 18%, the store's writer 19%, reading it again to accept 15% |
 
-Both profiles are flat below that level. 50,000 records a second on 4 cores needs 80 µs. The remaining
-candidates are to store the page's compression instead of compressing each record again, and to skip the
-second read of a winner that cannot have changed; the second touches the one path that keeps versions from
-going back, and gains under 15%.
+Both profiles are flat below that level. 50,000 records a second on 4 cores needs 80 µs, and no idle time.
+
+## Speeding up the first download
+
+Shares are of the profile of the downloading process, because times on a shared machine varied by a factor of two.
+
+| Change | Its own effect |
+|---|---|
+| The AVX-512 IFMA backend of curve25519-dalek | Multiscalar multiplication 14% → 6%; nothing on processors without it |
+| A cache of decompressed keys for each pull | Point decompression 10.4% → 5.3%, for up to 8 MB |
+| Up to 4 waiting pages in one batch | 89 → 68 point additions per signature (calculated) |
+| Pages wait compressed, and requests continue while the store is busy | Peak memory 133 → 91 to 109 MiB at 600,000 videos |
+| The dictionary ([dictionary.md](dictionary.md)) | A *loss*: compression 17% → 20%, so bulk commits use level 2, which saves 7% of all CPU time |
+| The winner is not read if its indexed version is lower | Removes the 15% of a delta's time above |
+
+Coalescing repeated authors gains nothing: a page of 112 edits has 112 of 32,000 authors. The library's batch verifier
+takes no decompressed keys, so the cache needed our own sum of the ZIP-215 terms.
+
+I guessed that the store's writer, the one serial stage, lost its core to the other threads. On an idle machine with
+800,000 videos, 3 verification and 2 compression threads gave 36,300 and 36,400 records a second, against 38,400 and 39,700
+with 8 and 4. The writer waits for the disk instead: commits of 8 MiB rather than 4 gave 41,000, for 25 MiB more memory.
+They are 6 MiB, and the catalog's checksum is now computed during that wait.
+
+Not built: keeping the sender's stored bytes, which would save the remaining compression. Each store has its own
+dictionary, so a peer would have to adopt, and depend on for good, dictionaries that its neighbors chose.
+
+## The fixed cost of a return
+
+The testbed's `estimated_mb_per_day` was 240 against a goal of 170, so I expected returns to be wasteful.
+
+| Received until ready, bytes | Real process, 8 neighbors | Simulated, 1,000 peers, 6.4 links |
+|---|---|---|
+| Handshakes | 9,800 | 10,700 |
+| Routes and first pushes | 900 | 3,000 |
+| Fingerprints and listings | 1,200 | 2,100 |
+| Roles, addresses, probes, reports | 800 | 2,600 |
+| Headers, acknowledgements and the rest | 2,700 | 2,700 |
+
+A real handshake is one packet of 1,228 bytes, the minimum of QUIC, so only fewer links would help. But a peer returns 14
+times a day, which makes 0.3 MB. The estimate divides the cost of a return by the 70 edits that a peer can miss in a
+trace of 60 s, and so charges 3,600 returns a day. The same code gives 224 MB for 60 s and 134 MB for two hours
+(simulated). I left the bytes alone.
+
+Of the time, a third was reading 32,000 grants, each with a second index lookup, which is gone. The rest is about six round trips:
+probe, handshake, roles, changes, edits and fingerprints.
+
+## A mass return
+
+Sources serve their links round robin, so all returning peers finish at about the same time, and none can help another.
+The time is then the transfer time at the sources' uplinks. Serving a few peers at a time would halve the median and
+add sources as they finish. I did not build it: a waiting peer gives up on a partner that makes no progress, and becomes
+ready without it, and a hostile peer could hold a slot.

@@ -95,8 +95,23 @@ With the history budget full, the cleaner's copies are the largest cost:
 | Uniform, edits 864,000 to 1,080,000 | 10.7 | 4.6 |
 | Uniform, edits 1,080,000 to 1,296,000 | 9.4 | 4.1 |
 
-Uniform edits miss the target: every segment is then about a quarter obsolete, so freeing one byte
-copies three. A larger budget lowers that. Greedy cleaning alone could also delete a version that was
+Uniform edits missed the target: every segment is then about a quarter obsolete, so freeing one byte
+copies three. Half of the rest was the index, which leveled compaction rewrote 11 times. Two changes followed. These
+figures are from bulk commits, so they lack the 1.3 KB of the write-ahead log:
+
+| Written per uniform edit, KB | Before the budget is full | Worst day after that |
+|---|---|---|
+| With the [dictionary](dictionary.md) | 3.4 | 6.8 |
+| And tiered compaction | 2.1 | 4.9 |
+
+Seven flushed memtables become one run, which stays as it is until the runs reach half the size of the last level. Then
+everything is merged. The price is about two more runs per range scan, and a second copy of the index during that merge.
+lsm-tree has no public tiered strategy, so this uses its hidden `PullDown`; the version is pinned, and a test covers every level.
+
+I also considered storing edits as deltas against an earlier version. That should write less still, but a corrupt or
+evicted version would then take others with it.
+
+Greedy cleaning alone could also delete a version that was
 superseded a second ago, which a revert needs; hence the two protected epochs.
 
 ## What reading the sources and testing changed
