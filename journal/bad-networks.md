@@ -20,6 +20,7 @@ the tail of the last two columns.
 | A slow peer stops relaying | 83, 395 | | | 342, 389 | 1,212, 738 |
 | Congestion by rounds; a budget for retransmissions | 83, 395 | 103, 516 | 174, 552 | 241, 360 | 465, 537 |
 | The probe's round trip as the baseline; smaller requests | 83, 395 | 112, 509 | 195, 544 | 231, 363 | 276, 517 |
+| Two echoes per test, for busy processors (below) | 83, 398 | 92, 515 | 176, 554 | 305, 384 | 389, 515 |
 
 Most rows hold two changes, which act on different columns or counters. I did not measure them further apart.
 
@@ -52,7 +53,7 @@ links that seemed sound. Repairs at 1% loss fell from 0.65% of the deliveries to
 ## Capacity
 
 I rejected a packet train at the start, because it misses a link that becomes slow later. An echo request on the last copy
-of a push measures exactly the delay that a child suffers, for about 2 bytes per edit.
+of a push measures exactly the delay that a child suffers, for a few bytes per edit.
 
 Wrong guesses about detecting a standing queue:
 
@@ -64,6 +65,17 @@ Wrong guesses about detecting a standing queue:
 
 A peer gives work away only if a third of the relays around it are much faster. Otherwise a uniformly slow community, or
 many processes on an overloaded machine, would shed all links and all roots.
+
+## A busy processor looked like a slow link
+
+The simulator has no CPU contention. With 400 real processes on 8 cores, the single echo took scheduling delays for a slow
+link: about 50 roots resigned, which made more work, and the p99 was 444 to 461 ms at 662 to 1,018 bytes, against 153 to 194 ms
+at about 325 before (two runs each). A test now takes the *difference* between an early and a late copy, so a delay that is
+common to both cancels, and the smallest of 8 samples counts. Congestion under 500 ms also needs a recent loss. Five runs
+each then gave 155 to 416 ms at 325 to 383 bytes, against 185 to 7,995 ms at 325 to 838 for the old code. The price is
+slower detection, in the last row of the table.
+
+The fault run that started this passes on the same trace.
 
 Also tried: telling only relays of a new root at once, and leaves with the next heartbeat. It saved a third of the urgent
 packets with slow links, but one quiet run then needed 0.11% repairs instead of 0.02%. Not kept.

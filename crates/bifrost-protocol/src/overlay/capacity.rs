@@ -1,8 +1,8 @@
 //! The speed of this peer's access link, and the work that a slow peer gives up.
 //!
-//! An echo request travels with the last copy of a pushed edit. The excess over the link's usual
-//! round trip is the time that the earlier copies took to leave. A single late reply may be the
-//! neighbor's fault, so only the smallest of several samples counts.
+//! Echo requests travel with an early and a late copy of a pushed edit. The difference of their
+//! delays is the time that the copies between them took to leave. Jitter and busy neighbors add
+//! noise of either sign, so only the smallest of several samples counts.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,14 +14,14 @@ use super::round_trip::EchoPurpose;
 use crate::link::Link;
 use crate::{Instant, LinkId, Peer};
 
-const SAMPLE_COUNT: usize = 4;
+const SAMPLE_COUNT: usize = 8;
 /// The time between tests, and the same while a higher sample awaits confirmation.
 const TEST_INTERVAL: Duration = Duration::from_secs(4);
 const QUICK_TEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Processing and jitter, which say nothing about the access link.
-const IGNORED_DELAY: Duration = Duration::from_millis(3);
+const IGNORED_DELAY: Duration = Duration::from_millis(1);
 /// A smaller burst takes too little time to measure.
-const MIN_BURST_BYTES: usize = 700;
+const MIN_BURST_BYTES: usize = 600;
 /// A child typically waits for five copies of 300 bytes before its own.
 const BYTES_AHEAD: u32 = 1500;
 /// Without evidence for this long, the send delay halves, so that children return and test it.
@@ -49,11 +49,19 @@ pub struct Capacity {
     pub is_congested: bool,
 }
 
+/// The latest test: the bytes between its two copies, and the delays of their echoes so far.
+#[derive(Default)]
+struct BurstTest {
+    burst_bytes: usize,
+    delays: [Option<Duration>; 2],
+}
+
 #[derive(Default)]
 pub(super) struct SendDelayState {
     delay_ms: u8,
     expires_at: Instant,
     samples: VecDeque<Duration>,
+    test: BurstTest,
     test_allowed_at: Instant,
     bulk_drained_at: Instant,
 }
@@ -127,38 +135,53 @@ impl Peer {
     }
 
     /// This peer is about to send a message of `size_bytes` to each of `links`, in order. Measures
-    /// how long one of the last waits, if a test is due.
+    /// how long that takes, if a test is due.
     pub(crate) fn test_burst_delay(&mut self, links: &[LinkId], size_bytes: usize) {
         if self.now < self.overlay.send_delay.test_allowed_at {
             return;
         }
         // A slow neighbor would add its own delay, and an untrusted one any that it likes.
-        let is_suitable = |(index, link): &(usize, &LinkId)| {
-            (index + 1) * size_bytes >= MIN_BURST_BYTES
-                && self.links.get(link).is_some_and(|state| {
-                    state.is_trusted && state.get_capacity().get_cost_ms() == 0
-                })
+        let is_suitable = |index: &usize| {
+            self.links
+                .get(&links[*index])
+                .is_some_and(|state| state.is_trusted && state.get_capacity().get_cost_ms() == 0)
         };
-        let last_links: Vec<_> = links
-            .iter()
-            .enumerate()
-            .rev()
-            .filter(is_suitable)
-            .take(SAMPLE_COUNT)
-            .collect();
-        if let Some((index, link)) = last_links.choose(&mut self.rng) {
-            self.overlay.send_delay.test_allowed_at = self.now + TEST_INTERVAL;
-            self.add_echo_request(**link, EchoPurpose::Burst((index + 1) * size_bytes));
+        let indexes: Vec<_> = (0..links.len()).filter(is_suitable).collect();
+        let choice_count = indexes.len().div_ceil(4);
+        let early = indexes[..choice_count].choose(&mut self.rng);
+        let late = indexes[indexes.len() - choice_count..].choose(&mut self.rng);
+        let Some((&early, &late)) = early.zip(late) else {
+            return;
+        };
+        let burst_bytes = (late - early) * size_bytes;
+        if burst_bytes >= MIN_BURST_BYTES {
+            let state = &mut self.overlay.send_delay;
+            state.test_allowed_at = self.now + TEST_INTERVAL;
+            state.test = BurstTest {
+                burst_bytes,
+                delays: [None; 2],
+            };
+            self.add_echo_request(
+                links[early],
+                EchoPurpose::Burst {
+                    is_late_copy: false,
+                },
+            );
+            self.add_echo_request(links[late], EchoPurpose::Burst { is_late_copy: true });
         }
     }
 
-    /// An echo came `delay` later than usual, after a burst of `burst_bytes`.
-    pub(super) fn record_burst_delay(&mut self, delay: Duration, burst_bytes: usize) {
-        if !self.is_free_of_catch_up() {
-            return;
-        }
+    /// One echo of the current burst test came `delay` later than usual.
+    pub(super) fn record_burst_delay(&mut self, delay: Duration, is_late_copy: bool) {
+        let is_valid = self.is_free_of_catch_up();
         let state = &mut self.overlay.send_delay;
-        let sample = delay.saturating_sub(IGNORED_DELAY) * BYTES_AHEAD / burst_bytes as u32;
+        state.test.delays[usize::from(is_late_copy)] = Some(delay).filter(|_| is_valid);
+        let [Some(early_delay), Some(late_delay)] = state.test.delays else {
+            return;
+        };
+        state.test.delays = [None; 2];
+        let sample = late_delay.saturating_sub(early_delay + IGNORED_DELAY) * BYTES_AHEAD
+            / state.test.burst_bytes as u32;
         state.samples.truncate(SAMPLE_COUNT - 1);
         state.samples.push_front(sample);
         let delay_ms = quantize_send_delay(*state.samples.iter().min().unwrap_or(&sample));
@@ -192,7 +215,9 @@ impl Peer {
     }
 
     fn set_send_delay(&mut self, delay_ms: u8) {
-        self.overlay.send_delay.delay_ms = delay_ms;
+        if std::mem::replace(&mut self.overlay.send_delay.delay_ms, delay_ms) < delay_ms {
+            self.metrics.add("congestion", "send_delay_raised", 1);
+        }
         self.overlay.send_delay.expires_at = self.now + SEND_DELAY_LIFETIME;
         self.send_status_to_all();
     }

@@ -14,6 +14,10 @@ use crate::{Instant, Peer};
 
 /// A reply is late beyond this excess over the link's usual round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// The same while nothing is lost. A busy processor also delays replies, but drops none, and moving
+/// the routes would only give it more work.
+const MAX_LOSSLESS_QUEUE_DELAY: Duration = Duration::from_millis(500);
+const LOSS_MEMORY: Duration = Duration::from_secs(10);
 const SUSPICION_INTERVAL: Duration = Duration::from_secs(1);
 const ROUND_LINK_COUNT: usize = 5;
 /// The time for the replies of a first round, and of each further one.
@@ -32,11 +36,18 @@ pub(super) struct CongestionState {
     round_balance: Option<i32>,
     clear_round_count: u8,
     remembered_until: Instant,
+    lossy_until: Instant,
 }
 
 impl Peer {
     pub(crate) fn was_recently_congested(&self) -> bool {
         self.now < self.overlay.congestion.remembered_until
+    }
+
+    /// A full queue drops packets, so a loss may mean congestion.
+    pub(super) fn suspect_congestion_after_loss(&mut self) {
+        self.overlay.congestion.lossy_until = self.now + LOSS_MEMORY;
+        self.suspect_congestion();
     }
 
     /// Tests for congestion, because a packet was lost or an answer is late.
@@ -50,7 +61,13 @@ impl Peer {
 
     /// An echo came `delay` later than usual.
     pub(super) fn record_queue_delay(&mut self, delay: Duration) {
-        let is_late = delay > MAX_QUEUE_DELAY;
+        let is_link_suspect = !self.is_ready() || self.now < self.overlay.congestion.lossy_until;
+        let is_late = delay
+            > if is_link_suspect {
+                MAX_QUEUE_DELAY
+            } else {
+                MAX_LOSSLESS_QUEUE_DELAY
+            };
         match &mut self.overlay.congestion.round_balance {
             Some(balance) => *balance += if is_late { 1 } else { -1 },
             None if is_late => self.start_congestion_round(1, FIRST_ROUND_DURATION),

@@ -66,7 +66,7 @@ impl Peer {
             self.send(link, Channel::Datagram, OverlayMessage::Loss);
             self.mark_link_lossy(link);
         }
-        self.suspect_congestion();
+        self.suspect_congestion_after_loss();
     }
 
     pub(super) fn mark_link_lossy(&mut self, link: LinkId) {

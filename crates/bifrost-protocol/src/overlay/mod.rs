@@ -252,7 +252,7 @@ impl Peer {
             OverlayMessage::Closing => self.mark_closing(link),
             OverlayMessage::Loss => {
                 self.mark_link_lossy(link);
-                self.suspect_congestion();
+                self.suspect_congestion_after_loss();
             }
             OverlayMessage::PunchRequest(address) => self.handle_punch_request(link, address),
             OverlayMessage::ForwardedPort(port) => self.handle_forwarded_port(link, port),
