@@ -15,6 +15,7 @@ use bifrost_testbed::history::History;
 use bifrost_testbed::replay::shard::{ShardOptions, prepare_plan, replay_shard};
 use bifrost_testbed::replay::{ReplayOptions, replay_trace};
 use bifrost_testbed::report::build_report;
+use bifrost_testbed::stress::{StressOptions, run_stress};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
 use bifrost_trace::{Trace, read_trace_file, write_trace};
 use clap::{Args, Parser};
@@ -53,6 +54,13 @@ enum Command {
         /// Run nothing; write the faults, transfers and plain edits to this file, for `replay`
         #[arg(long)]
         write_trace: Option<PathBuf>,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
+    /// Run one long scenario on real processes, check it, and print one JSON object
+    Stress {
+        #[command(flatten)]
+        options: StressOptions,
         #[command(flatten)]
         cluster: ClusterArguments,
     },
@@ -169,6 +177,11 @@ async fn run_command(command: Command) -> Result<ExitCode> {
             options, cluster, ..
         } => {
             let report = run_until_signal(run_audit(cluster.build_options()?, &options)).await?;
+            println!("{}", serde_json::to_string(&report)?);
+            Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
+        }
+        Command::Stress { options, cluster } => {
+            let report = run_until_signal(run_stress(cluster.build_options()?, options)).await?;
             println!("{}", serde_json::to_string(&report)?);
             Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
         }

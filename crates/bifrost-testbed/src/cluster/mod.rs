@@ -109,6 +109,8 @@ struct Peer {
     is_paused: bool,
     is_disk_full: bool,
     clock_offset_ms: i64,
+    /// Overrides [`ClusterOptions::binary`].
+    binary: Option<PathBuf>,
 }
 
 /// A running cluster. Dropping it kills every process that it started. Calls for different peers
@@ -387,6 +389,16 @@ impl Cluster {
         self.peers[peer].lock().clock_offset_ms = offset_ms;
     }
 
+    /// Runs `peer` and its subcommands with the executable `binary`, from its next start.
+    pub fn set_binary(&self, peer: usize, binary: &Path) {
+        self.peers[peer].lock().binary = Some(binary.to_owned());
+    }
+
+    fn build_peer_command(&self, peer: usize) -> Command {
+        let state = self.peers[peer].lock();
+        self.build_command(state.binary.as_ref().unwrap_or(&self.options.binary))
+    }
+
     /// If the process of `peer` has ended by itself, marks it as stopped and returns its status.
     pub fn poll_crash(&self, peer: usize) -> Option<ExitStatus> {
         let mut state = self.peers[peer].lock();
@@ -425,7 +437,7 @@ impl Cluster {
 
     fn spawn_peer(&self, peer: usize) -> Result<()> {
         let addresses = self.emulator.get_addresses();
-        let mut command = self.build_command(&self.options.binary);
+        let mut command = self.build_peer_command(peer);
         command
             .arg("run")
             .arg("--data-dir")
@@ -454,7 +466,7 @@ impl Cluster {
         subcommand: &str,
         arguments: &[&str],
     ) -> Result<Vec<u8>> {
-        let mut command = self.build_command(&self.options.binary);
+        let mut command = self.build_peer_command(peer);
         command
             .arg(subcommand)
             .arg("--data-dir")

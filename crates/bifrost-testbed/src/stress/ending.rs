@@ -1,0 +1,133 @@
+//! The waits and reads that end every scenario.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bifrost_trace::Description;
+use serde_json::Value;
+
+use super::checks::{DiskLosses, list_required_copies};
+use super::history::{Fact, Version, get_string, hash_description};
+use super::{OWNER, Stress};
+use crate::client::{Method, StatusCode};
+
+impl Stress {
+    pub(super) async fn require_convergence(&self) {
+        self.require_success(OWNER, "not_converged", || async {
+            self.cluster
+                .wait_for_convergence(Duration::ZERO)
+                .await
+                .map(drop)
+        })
+        .await;
+    }
+
+    /// Requires that each queued edit is saved, unless its author has lost its disk.
+    pub(super) async fn require_saved_edits(&self) {
+        self.require_success(OWNER, "never_saved", || async {
+            let queued_edits = self.list_queued_edits();
+            for (edit_id, &(peer, sent_us)) in &queued_edits {
+                let status = self
+                    .get_document(peer, &format!("/v1/edits/{edit_id}?local=true"))
+                    .await?;
+                let count = queued_edits.len();
+                ensure!(
+                    status["state"] == "saved",
+                    "edit {edit_id} of peer {peer} is queued, one of up to {count}"
+                );
+                self.record_status(peer, sent_us, &status);
+            }
+            Ok(())
+        })
+        .await;
+    }
+
+    /// Returns the author and the submission time by edit id.
+    fn list_queued_edits(&self) -> BTreeMap<String, (usize, u64)> {
+        let (entries, mut edits) = (self.entries.borrow(), BTreeMap::new());
+        let losses = DiskLosses::collect_from(&entries);
+        for entry in entries.iter() {
+            if let Fact::Status {
+                version, is_saved, ..
+            } = &entry.fact
+            {
+                if *is_saved {
+                    edits.remove(&version.edit_id);
+                } else if losses.has_kept_disk(entry.peer, entry.sent_us) {
+                    edits.insert(version.edit_id.clone(), (entry.peer, entry.sent_us));
+                }
+            }
+        }
+        edits
+    }
+
+    /// Requires that `peer` exports exactly the text of each of `rows`.
+    pub(super) async fn compare_export(
+        &self,
+        peer: usize,
+        rule: &str,
+        rows: &[(String, Description)],
+    ) -> Result<()> {
+        let request = self
+            .cluster
+            .get_client(peer)?
+            .build_request(Method::GET, "/v1/export");
+        let mut text_hashes = HashMap::new();
+        for line in request
+            .send()
+            .await?
+            .error_for_status()?
+            .text()
+            .await?
+            .lines()
+        {
+            let row: Value = serde_json::from_str(line)?;
+            let video = get_string(&row, "video_id");
+            text_hashes.insert(
+                video.clone(),
+                Version::parse_document(&video, &row).text_hash,
+            );
+        }
+        let wrong_rows = (rows.iter()).filter(|(video, description)| {
+            text_hashes.get(video) != Some(&Some(hash_description(description)))
+        });
+        let wrong_videos: Vec<_> = wrong_rows.map(|(video, _)| video).collect();
+        let subject = format!("{} wrong videos among {}", wrong_videos.len(), rows.len());
+        self.record_comparison(peer, rule, &subject, Vec::new(), wrong_videos);
+        Ok(())
+    }
+
+    /// Waits for convergence, and records each peer's winners and the copies that it must store.
+    pub(super) async fn record_final_state(&self) -> Result<()> {
+        self.require_saved_edits().await;
+        // A pending edit can still be endorsed, so the reads count only if no digest changed meanwhile.
+        self.require_success(OWNER, "not_converged", || async {
+            let digest = self.cluster.wait_for_convergence(Duration::ZERO).await?;
+            let (sent_us, mut catalogs) = (self.get_time_us(), Vec::new());
+            for peer in self.list_peers() {
+                catalogs.push(self.read_catalog(peer, false).await?);
+            }
+            let later_digest = self.cluster.wait_for_convergence(Duration::ZERO).await?;
+            ensure!(digest == later_digest, "the catalog is still changing");
+            for (peer, catalog) in catalogs.into_iter().enumerate() {
+                self.record_fact(peer, sent_us, Fact::FinalCatalog(catalog));
+            }
+            Ok(())
+        })
+        .await;
+        let copies = list_required_copies(&self.entries.borrow());
+        for ((peer, edit_id), Version { video, .. }) in copies {
+            let (sent_us, path) = (
+                self.get_time_us(),
+                format!("/v1/edits/{edit_id}?local=true"),
+            );
+            let (status, document) = self.send_request(peer, Method::GET, &path, None).await?;
+            let version =
+                (status == StatusCode::OK).then(|| Version::parse_document(&video, &document));
+            self.record_fact(peer, sent_us, Fact::Copy { edit_id, version });
+        }
+        self.list_peers().for_each(|peer| self.check_process(peer));
+        Ok(())
+    }
+}

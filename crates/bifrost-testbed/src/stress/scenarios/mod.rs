@@ -1,0 +1,38 @@
+//! One module per [`Scenario`].
+
+mod bad_links;
+mod caps;
+mod first_download;
+mod ring;
+mod rollback;
+mod search;
+mod upgrade;
+
+use anyhow::Result;
+use bifrost_trace::Description;
+
+use super::{OWNER, Scenario, Stress};
+
+impl Stress {
+    pub(super) async fn run_scenario(&self) -> Result<()> {
+        match self.options.scenario {
+            Scenario::BadLinks => self.run_bad_links().await,
+            Scenario::FirstDownload => self.run_first_download().await,
+            Scenario::Upgrade => self.run_upgrade().await,
+            Scenario::Rollback => self.run_rollback().await,
+            Scenario::Ring => self.run_ring().await,
+            Scenario::Caps => self.run_caps().await,
+            Scenario::Search => self.run_search().await,
+        }?;
+        self.record_final_state().await
+    }
+
+    /// The owner imports `rows`; returns once all online peers show them.
+    async fn import_catalog(&self, rows: &[(String, Description)]) -> Result<()> {
+        for rows in rows.chunks(10_000) {
+            self.import_rows(OWNER, rows).await?;
+        }
+        self.require_convergence().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The checker accepts a correct history, and reports a planted violation of each rule.
+
+use super::history::{Entry, Fact, Version};
+use super::{UNKNOWN_PEER, check_history};
+
+const AUTHOR: usize = 0;
+const CUSTODIANS: [usize; 3] = [1, 2, 3];
+
+fn build_version(number: u64) -> Version {
+    Version {
+        video: "video".into(),
+        edit_id: format!("edit {number}"),
+        version: format!("{number:04}"),
+        text_hash: Some(number),
+    }
+}
+
+fn build_status(number: u64, custodians: &[usize]) -> Fact {
+    Fact::Status {
+        version: build_version(number),
+        is_saved: true,
+        custodians: custodians.to_vec(),
+        visibility: "superseded".into(),
+    }
+}
+
+/// Returns the rules that fail once `planted_facts` follow a history in which version 2 is saved
+/// and shown everywhere, and versions 1 and 3 were submitted.
+fn list_violated_rules(planted_facts: Vec<(usize, Fact)>) -> Vec<String> {
+    let submit = |text_hash| {
+        (
+            AUTHOR,
+            Fact::Submit {
+                video: "video".into(),
+                text_hash,
+            },
+        )
+    };
+    let mut facts = vec![
+        submit(1),
+        submit(2),
+        submit(3),
+        (AUTHOR, build_status(2, &CUSTODIANS)),
+    ];
+    for peer in 0..4 {
+        let version = build_version(2);
+        facts.push((peer, Fact::FinalCatalog(vec![version.clone()])));
+        facts.push((
+            peer,
+            Fact::Copy {
+                edit_id: version.edit_id.clone(),
+                version: Some(version),
+            },
+        ));
+    }
+    let timed_facts = facts.into_iter().chain(planted_facts).zip((0..).step_by(2));
+    let entries: Vec<_> = timed_facts
+        .map(|((peer, fact), sent_us)| Entry {
+            peer,
+            sent_us,
+            received_us: sent_us + 1,
+            fact,
+        })
+        .collect();
+    check_history(&entries).violations.into_keys().collect()
+}
+
+#[test]
+fn permitted_histories_have_no_violation() {
+    assert!(list_violated_rules(Vec::new()).is_empty());
+    let regression_after_disk_loss = vec![
+        (1, Fact::DiskLoss),
+        (1, Fact::Ready { partners: vec![7] }),
+        (1, Fact::Shown(build_version(1))),
+    ];
+    assert!(list_violated_rules(regression_after_disk_loss).is_empty());
+}
+
+#[test]
+fn each_planted_violation_is_reported() {
+    let show_text = |text_hash| {
+        Fact::Shown(Version {
+            text_hash: Some(text_hash),
+            ..build_version(2)
+        })
+    };
+    let comparison = Fact::Comparison {
+        rule: "wrong_search_results".into(),
+        subject: "a query".into(),
+        expected: ["video"].into(),
+        actual: Vec::<String>::new().into(),
+    };
+    let cases = [
+        (
+            "version_decreased",
+            vec![(1, Fact::Shown(build_version(1)))],
+        ),
+        (
+            "regression_despite_partner",
+            vec![
+                (1, Fact::DiskLoss),
+                (1, Fact::Ready { partners: vec![2] }),
+                (1, Fact::Shown(build_version(1))),
+            ],
+        ),
+        ("unsubmitted_text", vec![(1, Fact::Shown(build_version(9)))]),
+        ("edit_changed", vec![(1, show_text(3))]),
+        (
+            "too_few_custodians",
+            vec![(AUTHOR, build_status(2, &[AUTHOR, 1, 1, 2]))],
+        ),
+        (
+            "saved_by_ring_alone",
+            vec![(AUTHOR, build_status(2, &[UNKNOWN_PEER; 3]))],
+        ),
+        ("copy_lost", vec![(AUTHOR, build_status(1, &CUSTODIANS))]),
+        (
+            "saved_edit_lost",
+            vec![(AUTHOR, build_status(3, &CUSTODIANS))],
+        ),
+        ("winners_differ", vec![(4, Fact::FinalCatalog(Vec::new()))]),
+        ("wrong_search_results", vec![(1, comparison)]),
+    ];
+    for (rule, facts) in cases {
+        let rules = list_violated_rules(facts);
+        assert!(
+            rules.iter().any(|other| other == rule),
+            "expected {rule} in {rules:?}"
+        );
+    }
+}
