@@ -15,7 +15,7 @@ use bifrost_testbed::history::History;
 use bifrost_testbed::replay::shard::{ShardOptions, prepare_plan, replay_shard};
 use bifrost_testbed::replay::{ReplayOptions, replay_trace};
 use bifrost_testbed::report::build_report;
-use bifrost_testbed::stress::{StressOptions, run_stress};
+use bifrost_testbed::stress::{StressOptions, StressReport, check_history, run_stress};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
 use bifrost_trace::{Trace, read_trace_file, write_trace};
 use clap::{Args, Parser};
@@ -64,6 +64,8 @@ enum Command {
         #[command(flatten)]
         cluster: ClusterArguments,
     },
+    /// Check the recorded history of a stress scenario
+    CheckStress { history: PathBuf },
     /// Create the identities and the plan for a replay on several machines
     Prepare {
         trace: PathBuf,
@@ -180,10 +182,17 @@ async fn run_command(command: Command) -> Result<ExitCode> {
             println!("{}", serde_json::to_string(&report)?);
             Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
         }
-        Command::Stress { options, cluster } => {
-            let report = run_until_signal(run_stress(cluster.build_options()?, options)).await?;
-            println!("{}", serde_json::to_string(&report)?);
-            Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
+        Command::Stress { options, cluster } => print_stress_report(
+            &run_until_signal(run_stress(cluster.build_options()?, options)).await?,
+        ),
+        Command::CheckStress { history } => {
+            let text = std::fs::read_to_string(&history)
+                .with_context(|| format!("cannot read {}", history.display()))?;
+            let entries: Vec<_> = text
+                .lines()
+                .map(serde_json::from_str)
+                .collect::<Result<_, _>>()?;
+            print_stress_report(&check_history(&entries))
         }
         Command::Prepare {
             trace,
@@ -272,6 +281,11 @@ fn print_report(history: &History) -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(
         !report.verdict.violations.is_empty(),
     )))
+}
+
+fn print_stress_report(report: &StressReport) -> Result<ExitCode> {
+    println!("{}", serde_json::to_string(report)?);
+    Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
 }
 
 fn load_trace(path: &Path) -> Result<Trace> {

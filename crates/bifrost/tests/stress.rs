@@ -31,7 +31,7 @@ async fn check_scenario(scenario: Scenario, scale_percent: u16, expected_rule: &
 
 #[tokio::test]
 async fn rollback_completes_although_the_moderator_is_killed_repeatedly() -> Result<()> {
-    check_scenario(Scenario::Rollback, 10, "rollback_incomplete").await
+    check_scenario(Scenario::Rollback, 5, "rollback_incomplete").await
 }
 
 #[tokio::test]

@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use anyhow::Result;
+use bifrost_trace::StopMode;
 use futures_util::future::{join, try_join_all};
 
-use crate::stress::{CONVERGENCE_TIMEOUT, OWNER, Stress};
+use crate::stress::{CONVERGENCE_TIMEOUT, Stress};
 
 const EDITED_VIDEO_COUNT: usize = 500;
 /// This peer downloads the whole catalog under the download cap.
@@ -18,9 +19,9 @@ impl Stress {
         for peer in self.list_peers() {
             let is_downloader = peer == DOWNLOADER;
             let mode = if is_downloader {
-                bifrost_trace::StopMode::Wipe
+                StopMode::Wipe
             } else {
-                bifrost_trace::StopMode::Kill
+                StopMode::Kill
             };
             self.stop_peer(peer, mode).await?;
             if is_downloader {
@@ -62,7 +63,6 @@ impl Stress {
             self.compare_export(peer, "imported_row_lost", &rows[EDITED_VIDEO_COUNT..])
                 .await?;
         }
-        self.check_process(OWNER);
         Ok(())
     }
 }

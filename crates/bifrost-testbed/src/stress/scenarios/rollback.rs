@@ -3,7 +3,9 @@
 use anyhow::{Result, ensure};
 use bifrost_trace::StopMode;
 use futures_util::future::join;
+use serde_json::json;
 
+use crate::client::Method;
 use crate::stress::{OWNER, Stress};
 
 const VANDAL: usize = 4;
@@ -37,9 +39,9 @@ impl Stress {
         let vandal_id = self.cluster.get_peer_id(VANDAL);
         self.call_api(
             OWNER,
-            crate::client::Method::POST,
+            Method::POST,
             "/v1/rollbacks",
-            serde_json::json!({"targets": [vandal_id], "block": true}),
+            json!({"targets": [vandal_id], "block": true}),
         )
         .await?;
         let interrupt = async {

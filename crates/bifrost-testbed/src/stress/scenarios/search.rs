@@ -1,7 +1,7 @@
 //! Searches with known answers while the index is built, descriptions change and the peer is killed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bifrost_trace::Description;
@@ -90,7 +90,7 @@ impl Stress {
                 self.cluster.wait_for_status(peer, |_| true).await?;
                 let interval_ms =
                     self.draw_number(1..duration.as_millis() as usize / (3 * peer * peer) + 1000);
-                kill_at = Instant::now() + std::time::Duration::from_millis(interval_ms as u64);
+                kill_at = Instant::now() + Duration::from_millis(interval_ms as u64);
             }
         }
         Ok(())
