@@ -38,8 +38,53 @@ Catching up with 1.7 million edits took 547 MiB. The writer queues a scoring obj
 each deleted term. With one set query per 1,024 deletions, catching up with 400,000 edits of a catalog
 of 300,000 peaked at 133 MiB, against 112 MiB for building it. The larger case was not repeated.
 
-## What is left
+## The first build
 
-Building the index takes about 250 µs of CPU per description, half of it in tantivy's posting lists, so
-the first search of a full catalog waits for minutes. Indexing titles and tags first would give partial
-results sooner, but an incomplete result looks like a complete one, so the API reports progress instead.
+The first search of a full catalog showed only a progress bar for minutes. The figures from here on are from 2 million
+descriptions on 3 cores of a busy machine.
+
+The plan was to build faster, and it failed. I guessed that one thread that reads and analyzes was the limit, and moved
+that work into the indexing threads. But most of the time is inside tantivy, in writing and merging the term
+dictionaries of small segments. Only memory buys that down, and a peer has 150 MiB.
+
+| Indexing threads × memory, one run each | Complete | CPU | Peak memory | Written |
+|---|---|---|---|---|
+| 3 × 15 MB, the library's minimum | 317 s | 821 s | 135 MiB | 7.4 GB |
+| 3 × 27 MB | cores were shared | 494 s | 165 MiB | 2.5 GB |
+| Titles first, then 3 × 20 MB | 229 s | 657 s | 159 MiB | 3.0 GB |
+| The same, with large merges last (`experiments/search-deferred-merges.patch`) | cores were shared | 585 s | 165 MiB | 3.0 GB |
+| Titles first, then 2 × 28 MB | 252 s | 586 s | 152 MiB | 2.6 GB |
+
+Those builds had no link-time optimization. The choice, against the earlier design, with it and in alternation:
+
+| Three runs each | Any result | All titles | Complete | Peak memory |
+|---|---|---|---|---|
+| Before: 2 × 20 MB | when complete | when complete | 160, 186, 175 s | 144, 147, 146 MiB |
+| Titles first, then 2 × 24 MB | 9, 8, 8 s | 32, 26, 32 s | 208, 201, 211 s | 130, 144, 132 MiB |
+
+"Any result" is the first match of `murder train`, which few titles have. So the complete index comes a fifth later, and
+a search for a title is answered six times sooner. Partial results travel in the 503 reply, because a client that
+ignored a flag in a 200 reply would take them for complete.
+
+Building on every peer would hide the wait, but adds 0.77 GB to a disk target that has no room, for peers that nobody
+searches. Opening the pages starts it instead.
+
+## Long queries
+
+A profile of whole titles showed a third of the time in block-max pruning, which steps through the blocks of the most
+common word. With one rare word, following that word unpruned is cheaper, so the document frequencies now choose. On the
+same index, p99 fell from 36 ms to 15 and 21 ms. In the alternating runs, whose earlier design left fewer segments at
+times, it was 23, 23 and 21 ms before, and 15, 18 and 16 ms after.
+
+## A second wrong answer
+
+The timing script also requires a result, and "murdered his father by walling him ali" had none. I suspected the
+pruning, but every subset of the words matched. The query has 32 letters, and the parser of video ids removed the spaces
+and read it as a base32 infohash. Base32 may no longer have separators, and a single word that names no video is searched.
+
+## Export and import
+
+Export read, formatted and sent one page at a time on one core: 74, 78 and 79 s. With three pages at once it takes 30, 35
+and 32 s. Import is bound by the store's writer thread, which also compressed every edit twice. After that and other
+changes to the store it ran at 22,500, 10,900 and 16,400 rows a second, against 15,400, 15,700 and 15,800, on a disk
+that compilers shared. That shows no gain.

@@ -44,4 +44,5 @@ uploader passes half on. The page's legend had the same gap, and now states the 
 ## Speed
 
 No page's time grew with the catalog beyond the noise, except search (median 24 ms, then 61 ms at 2 million videos).
-The one large gap is the first search, which waited about 5 minutes for the index. It shows progress, and remains.
+The one large gap is the first search, which waited about 5 minutes for the index. [search.md](search.md#the-first-build) has
+what was done about it.
