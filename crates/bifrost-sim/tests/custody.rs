@@ -299,6 +299,23 @@ fn guests_alone_do_not_save_an_edit_while_a_member_is_reachable() {
 }
 
 #[test]
+fn guests_alone_save_an_edit_only_after_a_search_for_members_that_excludes_sleep() {
+    const AUTHOR: usize = 1;
+    let mut simulation = start_simulation(Blueprint::with_roles(19, 1, 1, 6));
+    simulation.stop(0);
+    for video_number in 0..2 {
+        simulation.run_for(Duration::from_secs(3));
+        let edit = submit_edit(&mut simulation, AUTHOR, video_number);
+        simulation.run_for(Duration::from_secs(5));
+        assert!(!is_saved(&simulation, AUTHOR, &edit));
+        wait_until_saved(&mut simulation, Duration::from_secs(15), AUTHOR, &edit);
+        simulation.pause(AUTHOR);
+        simulation.run_for(Duration::from_secs(30));
+        simulation.resume(AUTHOR);
+    }
+}
+
+#[test]
 fn guests_share_one_custody_rate_that_spares_members_and_recovers() {
     let mut simulation = start_simulation(Blueprint::with_roles(10, 1, 1, 3));
     let edits: Vec<_> = (0..900)

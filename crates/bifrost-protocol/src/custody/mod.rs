@@ -101,6 +101,7 @@ pub(crate) enum CustodyTimer {
 pub(crate) struct CustodyState {
     author: submit::AuthorState,
     outbox: outbox::Outbox,
+    member_absence: selection::MemberAbsence,
     custodian: custodian::CustodianState,
     review: retained::ReviewState,
     /// Winners that came with a custody request, until the next `PushCheck`.
@@ -186,6 +187,7 @@ impl Peer {
     }
 
     pub(crate) fn update_custody_link(&mut self, link: LinkId) {
+        self.check_member_absence();
         self.schedule_dispatch();
         self.start_archive_offers(link);
     }

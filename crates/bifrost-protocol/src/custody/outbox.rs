@@ -14,7 +14,7 @@ use bifrost_record::{Edit, EditId, PeerId, Signature, Signed, VerifiedEdit, deco
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::selection::{Candidate, is_group_allowed};
+use super::selection::Candidate;
 use super::throttle::{ATTACK_PAUSE, Throttle};
 use super::{
     Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyStatus, CustodyTimer,
@@ -270,11 +270,7 @@ impl Peer {
             .collect();
         let is_needed = batch.custodians.len() < REQUIRED_ACKNOWLEDGEMENTS
             && !batch.custodians.contains(&request.peer)
-            && is_group_allowed(
-                self.get_trust_group(&request.peer),
-                &groups,
-                &self.list_custody_candidates(),
-            );
+            && self.is_group_allowed(self.get_trust_group(&request.peer), &groups);
         if batch.priority == Priority::Interactive {
             let round_trip = self.links.get(&link).map(|state| state.round_trip);
             let sample =
@@ -529,7 +525,7 @@ impl Peer {
                     && candidate.refused_until <= self.now
                     && (batch.is_endorsed || candidate.unendorsed_refused_until <= self.now)
                     && (candidate.is_ready || batch.priority == Priority::Interactive)
-                    && is_group_allowed(candidate.group, &groups, candidates)
+                    && self.is_group_allowed(candidate.group, &groups)
             })
             .min_by_key(|(_, candidate)| {
                 let asked_at = batch

@@ -11,6 +11,12 @@ use super::REQUIRED_ACKNOWLEDGEMENTS;
 use crate::overlay::RequestKind;
 use crate::{Instant, LinkId, Peer};
 
+/// After a start, a wake or an outage, a ring can link before any member does. Members count as
+/// unreachable only once the search for neighbors has found none for this long.
+const MEMBER_SEARCH_DURATION: Duration = Duration::from_secs(10);
+/// The overlay checks every 5 seconds, so a longer gap means that this peer was asleep.
+const MAX_CHECK_GAP: Duration = Duration::from_secs(7);
+
 /// What an author has learned about one neighbor as a custodian.
 #[derive(Default)]
 pub(super) struct CandidateState {
@@ -65,25 +71,54 @@ impl Candidate {
     }
 }
 
-/// Returns whether a custodian from `group` may join `used_groups`. While a member is reachable,
-/// guests alone never make an edit saved: their keys are free, so one ring could hold them all.
-pub(super) fn is_group_allowed(
-    group: TrustGroup,
-    used_groups: &[TrustGroup],
-    candidates: &[Candidate],
-) -> bool {
-    let guest_count = used_groups
-        .iter()
-        .filter(|used| **used == TrustGroup::Guests)
-        .count();
-    group != TrustGroup::Guests
-        || guest_count + 1 < REQUIRED_ACKNOWLEDGEMENTS
-        || candidates
-            .iter()
-            .all(|candidate| candidate.group == TrustGroup::Guests)
+/// The time for which this peer has been running with guests as its only neighbors.
+#[derive(Default)]
+pub(super) struct MemberAbsence {
+    since: Option<Instant>,
+    checked_at: Instant,
 }
 
 impl Peer {
+    /// Returns whether a custodian from `group` may join `used_groups`. While a member may be
+    /// reachable, guests alone never make an edit saved: their keys are free, so one ring could
+    /// hold them all.
+    pub(super) fn is_group_allowed(&self, group: TrustGroup, used_groups: &[TrustGroup]) -> bool {
+        let guest_count = (used_groups.iter())
+            .filter(|used| **used == TrustGroup::Guests)
+            .count();
+        group != TrustGroup::Guests
+            || guest_count + 1 < REQUIRED_ACKNOWLEDGEMENTS
+            || self.are_members_unreachable()
+    }
+
+    /// Updates the time for which guests have been the only neighbors.
+    pub(crate) fn check_member_absence(&mut self) {
+        let (now, has_only_guests) = (self.now, self.has_only_guest_neighbors());
+        let absence = &mut self.custody.member_absence;
+        let since = (absence.since).filter(|_| now - absence.checked_at <= MAX_CHECK_GAP);
+        absence.since = has_only_guests.then(|| since.unwrap_or(now));
+        absence.checked_at = now;
+        if self.are_members_unreachable() {
+            self.schedule_dispatch();
+        }
+    }
+
+    fn are_members_unreachable(&self) -> bool {
+        let MemberAbsence { since, checked_at } = self.custody.member_absence;
+        since.is_some_and(|time| self.now - time >= MEMBER_SEARCH_DURATION)
+            && self.now - checked_at <= MAX_CHECK_GAP
+            && self.has_only_guest_neighbors()
+    }
+
+    fn has_only_guest_neighbors(&self) -> bool {
+        let mut links = self
+            .links
+            .values()
+            .filter(|link| link.is_usable())
+            .peekable();
+        links.peek().is_some() && links.all(|link| !self.roles.is_member(&link.peer))
+    }
+
     /// Lists the responsive neighbors that are not blocked.
     pub(super) fn list_custody_candidates(&self) -> Vec<Candidate> {
         let default_state = CandidateState::default();

@@ -131,6 +131,7 @@ impl Peer {
             .dials
             .retain(|_, dial| now - dial.started_at < DIAL_TIMEOUT);
         self.update_link_trust();
+        self.check_member_absence();
         self.request_suspect_lists();
         self.test_round_trips();
 
