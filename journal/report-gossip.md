@@ -3,45 +3,73 @@
 ## Problem
 
 A viewer needs the reports of its uploaders, which are rarely its neighbors and are offline 60% of the
-time. Reports should cost under 15 bytes per edit, which is 75 bytes a second. Flooding is out: one 4 kB
+time. Reports should cost about 15 bytes per edit, which is 75 bytes a second. Flooding is out: one 4 kB
 report from each of 16,000 online peers an hour would be 18 kB a second. That is arithmetic; it was not built.
 
-All figures are simulated, one run each (`report_gossip` example; docs/reputation.md has the main table).
+Figures are simulated unless stated, one run each (`report_gossip` example; docs/reputation.md has the method).
 
-## Choice
+## Options
 
-The reporter leaves 3 replicas. A viewer subscribes at its neighbors and then searches with a growing
-reach. Offers of about 20 bytes come back on every path, and the report on one. A version is the sum of a
-report's totals, so the nearly empty report of a wiped peer cannot replace the one that it must recover.
+| Option | Result |
+|---|---|
+| 3 replicas on the reporter's neighbors, and a random search of up to 160 peers | Built first; its code is at commit 4973569. It works up to a few hundred online peers |
+| A DHT with its own connections | Not built: each step would cost a 4 kB handshake |
+| A ring of extra links between members | Not built: heartbeats and repair under churn, for a job that is not urgent |
+| **Walks towards the reporter's key over existing links** | A relay sees some hundred others within two links, so two walks to one key meet |
+
+| Peers, uploaders each | Reports held | Random search | Walks |
+|---|---|---|---|
+| 40,000, 10 | history, after 5 minutes | 16.5% | 92.6% |
+| | offline reporters, after 2 minutes | 7.3% | 85.6% |
+| 1,000, 100 | history, after 95 minutes | 59.7% | 99.7% |
+| | IP bytes per edit | 43.5 | 32.6 |
+| 1,000, 10 | history, after 95 minutes | 99.9% | 99.9% |
+| | share of the reporters' bytes that they cover | 97.5% | 87.4% |
+| | IP bytes per edit | 15.8 | 11.7 |
+| | messages per peer in the first 5 minutes | 52 kB | 87 kB |
+
+So small communities pay with older reports and a higher one-time cost. In the default trace of 1,000 peers, report
+messages are 3.5 bytes per edit, and 6.3 with 500 fakes that run the honest protocol (180 s each).
+
+A holder keeps its key and its disk, so it is useful again when it returns, and nothing is handed over when it
+leaves. A version is the sum of a report's totals, so the nearly empty report of a wiped peer cannot replace the one that
+it must recover. Deltas come from a digest of the viewer's copy. The earlier stored delta fitted only the previous
+version, and whole reports were its largest cost.
+
+## Parameters
+
+`experiments/report-walks` replicates once on a random graph of 4,300 relays, redraws the graph, and looks up.
+A *hint* is a relay at three links whose key is near the receiver's.
+
+| Hints per link | Replicas | Lookup targets | Found at once | In 4 attempts | Steps of a replication |
+|---|---|---|---|---|---|
+| 0 | 10 | 10 | 95.3% | 97.2% | 24 |
+| **0** | **10** | **16** | 98.3% | 98.6% | 24 |
+| 0 | 16 | 16 | 99.3% | 99.4% | 38 |
+| 2 | 10 | 16 | 98.3% | 98.3% | 27 |
+
+Longer lookups cost only on a miss, and give what hints would.
 
 ## What failed
 
-- **Offers without a hop count.** Relays offered a version to each other and then fetched from each other
-  in a cycle, at 4 seconds a timeout. Four of the delivery tests failed on some seed below 150. Offers now count
-  their relays, and a fetch waits only for a source that is closer to a holder. Then 101 seeds passed.
-- **Treating an offer as proof that its sender holds the version.** One false offer of the highest version
-  silenced all later real ones. Only a transferred report counts now.
-- **Ending a search at a relayed offer.** Its source may have left. Only a stored report ends it.
-- **Adding local increments on top of every recovered report.** Two machines with one key would raise each
-  other's logs without end. That is done once per run.
-- **Sending offers of updates only in packets that leave anyway**, past a small budget. It was meant to
-  save headers. With 300 peers, 10 uploaders and 6 downloads an hour, IP bytes per edit went from 26.9 to
-  29.1, and message bytes from 17.2 to 22.1. A likely cause is that late direct offers lose to relayed
-  ones. It was reverted.
+- **Treating every dialed neighbor as reachable.** Peers behind NAT that one neighbor had reached by hole punching
+  became targets that no other walk could find. Only a peer's own status counts now.
+- **Chasing departed relays.** All former neighbors of one announce it for some seconds, and a walk went from each to the
+  next. It now lists the relays that were announced but not linked.
+- **Crowding the best-linked relays.** They ran out of the guests' budget. Ties now go to the neighbor with the fewest links,
+  and the budget grows with the links. This and the previous change together took offline reporters from 95.3% to 99.9% at
+  5,000 peers, but only from 82.0% to 85.6% at 40,000, where longer lookups and fewer retries changed too.
+- **Retrying missing reports eagerly.** The first version of the benchmark on real processes gave each peer 200 uploaders
+  that did not exist. Their lookups cost relays 2 to 4 MB each, and viewers held only 95.8% of the real reports after 2 minutes,
+  with guests missing most. Retries are now rare. That has a price: with 100 uploaders each, the history after 5 minutes fell from
+  95% to 84%. The benchmark now pads its reports with uploads, and was not rerun with the absent uploaders.
+- From the random search, still valid: an offer is no proof that its sender holds the version, and adding local increments on
+  top of every recovered report lets two machines with one key raise each other's logs without end.
 
 ## Open
 
-The budget holds with a fixed history (2.3 bytes per edit), but not with 6 downloads per peer and hour
-(28, and 61 with 100 uploaders each). The message bytes per edit of such a run, with 300 peers:
+At 40,000 peers 14% of the offline reporters are not found, where the model predicts 2%. The cause is not measured. They
+had published on an overlay that was at most 3 minutes old, and never again; real peers renew their replicas in every session.
 
-| Whole reports | Offers | Deltas | Searches | Subscriptions | Fetches |
-|---|---|---|---|---|---|
-| 7.7 | 4.0 | 1.8 | 1.2 | 1.2 | 0.4 |
-
-Headers add about 10. A peer keeps only the last delta, so a viewer that skipped a version, or a relay
-without the base, takes the whole report. A chain of deltas, and not announcing changes below a few percent
-of a report, are the next things to try.
-
-Among 16,000 peers with 10 uploaders each, searches found 17% of the reports in 30 seconds. A peer
-connected to its trade partner gets the report directly, so the torrent adapter dials partners. Transfers
-that are logged through the API have no such help. Looking the reporter up by key would give them that.
+With 100 uploaders each, the aim of 15 bytes per edit is missed. Half of the 33 are reports sent over one link, and 32 of a
+pair's 38 bytes are its partner's id. Shorter ids need a new signed format.

@@ -30,10 +30,10 @@ is 4 bytes: an 18-bit peer index and a 14-bit floating-point amount, rounded dow
 
 | Budget | Measured heap | Pairs | Second-hand credit kept | Attacked |
 |---|---|---|---|---|
-| 64 MB | 41.0 MB | 3.01 M | 100% | 99.86% |
-| **16 MB** | 15.6 MB | 2.65 M | 99.78% | 99.76% |
-| 12 MB | 11.6 MB | 1.65 M | 98.27% | 98.07% |
-| 8 MB | 7.6 MB | 0.65 M | 89.13% | 88.47% |
+| 64 MB | 42.7 MB | 3.01 M | 100% | 99.86% |
+| **16 MB** | 15.6 MB | 2.24 M | 99.48% | 99.40% |
+| 12 MB | 11.6 MB | 1.24 M | 96.32% | 95.83% |
+| 8 MB | 7.5 MB | 0.24 M | 72.47% | 69.24% |
 
 Each peer's credit is kept as a running sum, so the lookup on the edit path is one hash probe (about 2 µs
 at p99). Pruning takes the row with the smallest flow from an ordered set and drops a batch from it. No
@@ -46,14 +46,21 @@ step visits the whole graph.
 - The peer table cannot shrink. Counting its spare capacity let one report of invented ids push a small
   graph over its budget for good, and all real pairs were dropped. A test with inflated reports caught it.
 - With the table limited to a third of the budget, 8 MB could not index 40,000 peers, and kept 67% instead
-  of 89%. The limit is half. The same cliff now lies at about 110,000 distinct peers for 16 MB.
+  of 89% (before the filters below). The limit is half. The same cliff now lies at about 110,000 distinct peers for 16 MB.
 - Keying rows by peer id in a tree cost about 540 bytes a reporter, a fifth of the budget for this viewer.
   They are in a vector now.
 
-## Open
+## The time of a verdict
 
-A verdict with its paths searches every row: 13,000 binary searches, run 32 at a time so that their cache
-misses overlap. That took 0.85 ms at the median and 1.7 ms at p99 on a machine with a load average near 90,
-and 2.1 ms at the median with one near 150. It has not been timed on an idle machine, nor
-against plain binary searches. An index by peer would
-make it fast, but would double the bytes per pair.
+A verdict searched every row: 13,000 binary searches, run 32 at a time so that their cache misses overlap. Now each
+row has a Bloom filter of 1,024 bits, stored by bit position, so that one word answers for 64 rows. p99 on an idle
+machine (`latency`), three alternating runs:
+
+| Uploaders | Without, in a loop | With | Without, empty caches | With |
+|---|---|---|---|---|
+| 6,612 | 0.82 to 1.13 ms | 0.23 to 0.26 ms | 1.97 to 2.22 ms | 0.45 to 0.76 ms |
+| 2,931 | 0.42 to 0.51 ms | 0.18 to 0.37 ms | 0.79 to 1.19 ms | 0.52 to 0.75 ms |
+
+The filters take 1.7 MB of the larger view's budget, which lowers the credit kept from 99.78% to 99.48%. Two options
+were not built. A full index by peer doubles the bytes per pair. Blocks of 64 rows sorted by peer need no more memory,
+but each pruning step would rewrite a block on the event loop.
