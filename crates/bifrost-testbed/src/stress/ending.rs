@@ -23,11 +23,14 @@ impl Stress {
         .await;
     }
 
-    /// Requires that each queued edit is saved, unless its author has lost its disk.
+    /// Requires that each queued edit is saved, unless its author is blocked or has lost its disk.
     pub(super) async fn require_saved_edits(&self) {
         self.require_success(OWNER, "never_saved", || async {
             let queued_edits = self.list_queued_edits();
             for (edit_id, &(peer, sent_us)) in &queued_edits {
+                if self.cluster.get_client(peer)?.get_status().await?.role == "blocked" {
+                    continue;
+                }
                 let status = self
                     .get_document(peer, &format!("/v1/edits/{edit_id}?local=true"))
                     .await?;
