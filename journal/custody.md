@@ -52,6 +52,27 @@ Endorsed edits and guests with credit are exempt. The price falls on honest newc
 attack anyway: they now also stay `queued` for longer. Over all honest edits of that run, the time until saved had p50
 22.5 ms, p90 108 ms and p99 37 s. A ring that ignores refusals still costs the bytes of its requests, but no disk.
 
+### A rate for each source address
+
+On real processes the ring used up that shared rate, and 115 of 792 honest edits in 150 s were unsaved at the end. Fairness by
+ticket was not built, because all guests hold the same one. Simulated for 10 minutes with 500 fake identities:
+
+| Option | Honest edits saved, of 2,974 | Custody bytes per edit | All bytes per edit |
+|---|---|---|---|
+| Only the shared rate | 2,577 | 8.5 | 440 |
+| Each address also gets 2 edits, then 1 per 5 minutes | 2,639 | 14.6 | 444 |
+| A small delta costs a quarter of that, and an edit offered by id follows as a delta. Chosen | 2,717 | 13.2 | 442 |
+
+The rest are probably by the busiest guests, which edit about half as fast as a fake identity; I did not list them.
+Asking further custodians would triple the ring's share too. Against `bifrost-hostile`, whose identities become
+suspects and lose this rate, all 1,547 honest edits of a 5-minute run were saved, 54 of them after more than 10 s.
+
+## Guests as the only custodians
+
+A stress run found edits saved by three discarding fake keys while members were online. The author had just woken,
+and the ring had linked 1.2 s before any member; the rule only looked at current neighbors. Now guests alone count
+after 10 s of running time with guests as the only neighbors. Time asleep or without any link does not count.
+
 ## Offering edits again
 
 Scanning all retained edits at each start would cost 2 million reads at an importer. Instead, winners are left to

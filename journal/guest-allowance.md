@@ -72,3 +72,16 @@ Simulated, one seed each, `bifrost-sim run --peers 1000 --duration-s 120`, with 
 
 After its first refusal a guest sends no more bodies: 2 bytes per new edit, and a poll every 20 to 45 s.
 The volley at 16,000 members was run only in the model.
+
+## The start and the end of an attack
+
+The first 40 edits of a ring are rewrites, and go to 600 subscribers. On a busy machine their copies delayed all
+packets by seconds, members saw endorsements at 15 a second, below the threshold of the pause, and 115 to 1,050 spam
+edits passed in four runs. Large edits now have a pause of their own, which starts after about 9 of them and which
+each member extends from its own refusals. The next four runs showed 34 to 64; the machine's load differed, so that is
+no clean comparison. Counting a large edit as several in the common pause was not built: one guest's bulk edit would
+then stop everybody's small ones.
+
+After a ring stops, its backlog is endorsed at 12 edits a minute until 5 minutes after each first refusal, as designed.
+A test now checks that nothing follows. One hole existed: the time of the refusal was stored as a past instant, which
+the monotonic clock cannot represent soon after a boot, so such a restart extended the period.
