@@ -3,6 +3,7 @@
 mod corruption;
 mod crash;
 mod dictionary;
+mod formats;
 mod full_disk;
 mod history;
 mod model;

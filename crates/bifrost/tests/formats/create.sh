@@ -57,5 +57,5 @@ jq -s add replies >"$output_directory/expected.json"
 kill $owner_process_id
 wait $owner_process_id
 # After a clean stop, the 512 KiB `wal` holds only copies.
-rm 0/store/wal
+rm 0/store/wal 0/.api.json.spare
 cp -r 0 "$output_directory/data"

@@ -10,22 +10,24 @@ use serde_json::Value;
 
 use crate::TestPeer;
 
-fn get_sample_path(name: &str) -> PathBuf {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.1.0");
-    directory.join(name)
+const RELEASES: [&str; 2] = ["0.1.0", "0.2.0"];
+
+fn get_sample_path(release: &str, name: &str) -> PathBuf {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats");
+    directory.join(release).join(name)
 }
 
-fn read_expected_replies() -> Value {
-    serde_json::from_slice(&fs::read(get_sample_path("expected.json")).unwrap()).unwrap()
+fn read_expected_replies(release: &str) -> Value {
+    serde_json::from_slice(&fs::read(get_sample_path(release, "expected.json")).unwrap()).unwrap()
 }
 
-fn read_ticket_text() -> String {
-    let text = fs::read_to_string(get_sample_path("member.ticket")).unwrap();
+fn read_ticket_text(release: &str) -> String {
+    let text = fs::read_to_string(get_sample_path(release, "member.ticket")).unwrap();
     text.trim().to_owned()
 }
 
-fn copy_data_directory() -> TestPeer {
-    let (peer, source) = (TestPeer::create(), get_sample_path("data"));
+fn copy_data_directory(release: &str) -> TestPeer {
+    let (peer, source) = (TestPeer::create(), get_sample_path(release, "data"));
     for entry in walkdir::WalkDir::new(&source) {
         let path = entry.unwrap().into_path();
         let destination = peer
@@ -59,19 +61,23 @@ fn assert_contains(actual: &Value, expected: &Value, path: &str) {
 
 #[test]
 fn released_data_directory_gives_the_same_replies() {
-    let mut peer = copy_data_directory();
-    peer.start();
-    let mut expected_replies = read_expected_replies();
-    // Release 0.1.0 derived its digest from a sum, which chosen edits can make collide.
-    expected_replies["/v1/status"]["catalog_digest"] = compute_digest_from_log();
-    for (path, expected_reply) in expected_replies.as_object().unwrap() {
-        assert_contains(&peer.get_json(path), expected_reply, path);
+    for release in RELEASES {
+        let mut peer = copy_data_directory(release);
+        peer.start();
+        let mut expected_replies = read_expected_replies(release);
+        // Release 0.1.0 derived its digest from a sum, which chosen edits can make collide.
+        if release == "0.1.0" {
+            expected_replies["/v1/status"]["catalog_digest"] = compute_digest_from_log(release);
+        }
+        for (path, expected_reply) in expected_replies.as_object().unwrap() {
+            assert_contains(&peer.get_json(path), expected_reply, path);
+        }
     }
 }
 
 /// Returns the `catalog_digest` of the released store when no checkpoint contributes to it.
-fn compute_digest_from_log() -> Value {
-    let mut peer = copy_data_directory();
+fn compute_digest_from_log(release: &str) -> Value {
+    let mut peer = copy_data_directory(release);
     fs::remove_file(peer.get_path("data/store/checkpoint")).unwrap();
     peer.start();
     peer.get_digest()
@@ -79,48 +85,52 @@ fn compute_digest_from_log() -> Value {
 
 #[test]
 fn released_role_records_verify_and_custody_is_kept() {
-    let peer = copy_data_directory();
-    let ticket: Ticket = read_ticket_text().parse().unwrap();
-    let (directory, community) = (peer.get_path("data/store"), ticket.charter.community_id());
-    let store =
-        bifrost_store::open(&directory, community, StoreOptions::default(), |_| {}).unwrap();
-    let list_rows = |table| store.reader.list_metadata(table, &[], usize::MAX).unwrap();
-    let rows = list_rows(Table::Authority);
-    assert!(rows.len() >= 5, "expected 2 grants, 2 rosters and a block");
-    for (key, value) in rows {
-        let record = decode::<AuthorityRecord>(&value).unwrap();
-        assert_eq!(record.verify(&community).unwrap().id().0[..], key);
+    for release in RELEASES {
+        let peer = copy_data_directory(release);
+        let ticket: Ticket = read_ticket_text(release).parse().unwrap();
+        let (directory, community) = (peer.get_path("data/store"), ticket.charter.community_id());
+        let store =
+            bifrost_store::open(&directory, community, StoreOptions::default(), |_| {}).unwrap();
+        let list_rows = |table| store.reader.list_metadata(table, &[], usize::MAX).unwrap();
+        let rows = list_rows(Table::Authority);
+        assert!(rows.len() >= 5, "expected 2 grants, 2 rosters and a block");
+        for (key, value) in rows {
+            let record = decode::<AuthorityRecord>(&value).unwrap();
+            assert_eq!(record.verify(&community).unwrap().id().0[..], key);
+        }
+        assert!(!list_rows(Table::Custody).is_empty());
     }
-    assert!(!list_rows(Table::Custody).is_empty());
 }
 
 #[test]
 fn released_ticket_and_records_verify_and_encode_to_the_same_bytes() {
-    let ticket: Ticket = read_ticket_text().parse().unwrap();
-    assert_eq!(ticket.to_string(), read_ticket_text());
-    assert!(ticket.invite.is_some() && !ticket.addresses.is_empty());
-    let replies = read_expected_replies();
-    for name in [
-        "edit",
-        "endorsed-edit",
-        "fix",
-        "proposal",
-        "second-edit",
-        "deletion",
-    ] {
-        let bytes = fs::read(get_sample_path(&format!("{name}.record"))).unwrap();
-        let record = Record::from_bytes(&bytes).unwrap();
-        assert_eq!(record.to_bytes(), bytes, "{name}");
-        let Record::Edit(edit) = record else {
-            panic!("{name} is not an edit");
-        };
-        let edit = edit.verify(&ticket.charter.community_id()).unwrap();
-        let expected_reply = &replies[format!("/v1/edits/{}?local=true", edit.id())];
-        assert_eq!(
-            expected_reply["version"],
-            edit.version().to_string(),
-            "{name}"
-        );
-        assert_eq!(expected_reply["title"], edit.body.title, "{name}");
+    for release in RELEASES {
+        let ticket: Ticket = read_ticket_text(release).parse().unwrap();
+        assert_eq!(ticket.to_string(), read_ticket_text(release));
+        assert!(ticket.invite.is_some() && !ticket.addresses.is_empty());
+        let replies = read_expected_replies(release);
+        for name in [
+            "edit",
+            "endorsed-edit",
+            "fix",
+            "proposal",
+            "second-edit",
+            "deletion",
+        ] {
+            let bytes = fs::read(get_sample_path(release, &format!("{name}.record"))).unwrap();
+            let record = Record::from_bytes(&bytes).unwrap();
+            assert_eq!(record.to_bytes(), bytes, "{name}");
+            let Record::Edit(edit) = record else {
+                panic!("{name} is not an edit");
+            };
+            let edit = edit.verify(&ticket.charter.community_id()).unwrap();
+            let expected_reply = &replies[format!("/v1/edits/{}?local=true", edit.id())];
+            assert_eq!(
+                expected_reply["version"],
+                edit.version().to_string(),
+                "{name}"
+            );
+            assert_eq!(expected_reply["title"], edit.body.title, "{name}");
+        }
     }
 }

@@ -1,0 +1,62 @@
+//! Every release opens the store in `tests/formats/0.2.0`, whose bodies use a dictionary.
+
+use std::path::Path;
+
+use bifrost_protocol::store::{Store, Write};
+use bifrost_record::{Body, EditKind, Identity, VerifiedEdit, VideoId};
+use bifrost_store::StoreOptions;
+
+use crate::{COMMUNITY, TIMEOUT, copy_store, open_store, wait_until};
+
+const TRAINING_VIDEO_COUNT: u8 = 100;
+const VIDEO_COUNT: u8 = 120;
+
+fn sign_sample_edit(number: u8) -> VerifiedEdit {
+    let body = Body {
+        title: format!("Tide Pools, part {number}"),
+        synopsis: format!(
+            "On night {number} of the survey, crabs leave the pools at dusk, and the anemones close as the water falls."
+        ),
+        ..Body::default()
+    };
+    let video = VideoId::V1([number; 20]);
+    Identity::from_seed([1; 32])
+        .sign_edit(&COMMUNITY, video, None, EditKind::Ordinary, body, 1)
+        .unwrap()
+}
+
+#[test]
+fn released_store_with_a_dictionary_has_all_its_winners() {
+    let copy = copy_store(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0"));
+    let opened = open_store(copy.path(), StoreOptions::default().history_budget_bytes);
+    for edit in (0..VIDEO_COUNT).map(sign_sample_edit) {
+        assert_eq!(opened.reader.get_edit(&edit.id()).unwrap(), Some(edit));
+    }
+}
+
+#[test]
+#[ignore = "writes the sample store of a new format to tests/formats/new"]
+fn write_sample_store() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/new");
+    let options = StoreOptions {
+        dictionary_video_count: TRAINING_VIDEO_COUNT.into(),
+        ..StoreOptions::default()
+    };
+    let mut opened = bifrost_store::open(&directory, COMMUNITY, options, |_| {}).unwrap();
+    for number in 0..VIDEO_COUNT {
+        let edit = sign_sample_edit(number);
+        opened.store.write(Write::Winner { edit, unix_ms: 1 });
+        opened.handle.flush(TIMEOUT).unwrap();
+        if number == TRAINING_VIDEO_COUNT {
+            wait_until("the dictionary is written", || {
+                directory
+                    .join("dictionary")
+                    .metadata()
+                    .is_ok_and(|file| file.len() > 200)
+            });
+        }
+    }
+    opened.handle.close(TIMEOUT).unwrap();
+    // After a clean stop, the 512 KiB `wal` holds only copies.
+    std::fs::remove_file(directory.join("wal")).unwrap();
+}
