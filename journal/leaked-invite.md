@@ -22,3 +22,16 @@ members' edits stay at 113 ms.
 
 The old run showed only 30% of the spam. These show 90% to 99.5%, and all of it when it goes to videos of its own, which
 nobody protects. That fits a ring that was too slow to build on current versions, but I did not reproduce it.
+
+## At full size, on real processes
+
+The small runs hid a second cause. With 500 identities against 100 honest peers online, members' p99 was 56 s and the peers
+converged 8 minutes after the trace. With 100 identities, or 40 honest peers, over 1% of the deliveries were missed. All three
+had 8 cores, and peers waited for one 34 to 79% of the time. But on 32 cores the peers had not converged 2 minutes after the
+trace either, when I stopped the run. Then the ring's process used 3.7 cores, and an honest member with 126 neighbors sent 230
+urgent route updates a second and could not unpack most of the pushes that it got.
+
+My reading, not confirmed: the ring's keys are trusted like any member's, so they hold most stripes and links, and the broadcast
+is as slow as the ring. A ring that does this on purpose needs no overload. The fix would be to stop trusting, as relays, the keys
+without credit of an invite that floods. I did not build it: a community whose honest members all came by one invite must not
+lose its relays in a burst, so the rule needs more than the queue's 20 edits a second.
