@@ -126,6 +126,12 @@ I guessed that the store's writer, the one serial stage, lost its core to the ot
 with 8 and 4. The writer waits for the disk instead: commits of 8 MiB rather than 4 gave 41,000, for 25 MiB more memory.
 They are 6 MiB, and the catalog's checksum is now computed during that wait.
 
+All together, in alternating runs with 2 million videos on an idle Zen 3 machine, which has no AVX-512: 49,800, 41,000 and
+51,200 records a second, against 44,100, 42,900 and 42,900 before. An earlier series on a contended host showed no gain
+(28,200 to 35,300 against 28,700 to 37,500), but there the new code also had a day of edits to download. Peak memory did not fall: the key cache and
+the larger batches took what the queue saved. An hour's catch-up is unchanged at 2.5 to 2.8 s; presumably the additional runs of the
+tiered index cost about what the skipped read saves.
+
 Not built: keeping the sender's stored bytes, which would save the remaining compression. Each store has its own
 dictionary, so a peer would have to adopt, and depend on for good, dictionaries that its neighbors chose.
 
