@@ -7,10 +7,10 @@ mod common;
 
 use std::time::Duration;
 
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::Simulation;
 use clap::Parser;
 
-use common::write_edits;
+use common::{start_community, write_edits};
 
 #[derive(Parser)]
 struct Arguments {
@@ -33,15 +33,12 @@ struct Arguments {
 
 fn main() {
     let arguments = Arguments::parse();
-    let mut blueprint =
-        Blueprint::with_members(arguments.seed, arguments.peers).with_catalog(arguments.videos);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
-        spec.inbound = index % 3 == 0;
-    }
-    blueprint.thread_count = arguments.threads;
-    let mut simulation = Simulation::new(blueprint);
-    simulation.wait_until_ready();
-    simulation.run_for(Duration::from_secs(60));
+    let mut simulation = start_community(
+        arguments.seed,
+        arguments.peers,
+        arguments.videos,
+        arguments.threads,
+    );
     (0..arguments.peers).for_each(|index| simulation.set_bandwidth(index, 20_000_000));
 
     // Sites 0 to 3 against sites 4 to 7.

@@ -5,13 +5,13 @@ mod common;
 use std::time::Duration;
 
 use bifrost_protocol::store::Store;
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::Simulation;
 use clap::Parser;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
 
-use common::write_edits;
+use common::{start_community, write_edits};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(600);
@@ -42,15 +42,12 @@ struct Arguments {
 
 fn main() {
     let arguments = Arguments::parse();
-    let mut blueprint =
-        Blueprint::with_members(arguments.seed, arguments.peers).with_catalog(arguments.videos);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
-        spec.inbound = index % 3 == 0;
-    }
-    blueprint.thread_count = arguments.threads;
-    let mut simulation = Simulation::new(blueprint);
-    simulation.wait_until_ready();
-    simulation.run_for(Duration::from_secs(60));
+    let mut simulation = start_community(
+        arguments.seed,
+        arguments.peers,
+        arguments.videos,
+        arguments.threads,
+    );
     let all_peers = Vec::from_iter(0..arguments.peers);
     let (current_peers, stale_peers) = all_peers.split_at(arguments.current);
     for &index in &all_peers {

@@ -1,8 +1,10 @@
 //! Writes edits straight to the stores of simulated peers.
 
+use std::time::Duration;
+
 use bifrost_protocol::store::{Store, Write};
 use bifrost_record::EditKind;
-use bifrost_sim::{START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
 use rayon::prelude::*;
 
 /// Gives every peer of `side` a new version of the videos with these `numbers`.
@@ -35,4 +37,22 @@ pub fn write_edits(
             store.commit(sequence);
         }
     });
+}
+
+/// Starts members, two thirds of them outbound-only, and lets the routes settle.
+pub fn start_community(
+    seed: u64,
+    peer_count: usize,
+    video_count: u64,
+    thread_count: usize,
+) -> Simulation {
+    let mut blueprint = Blueprint::with_members(seed, peer_count).with_catalog(video_count);
+    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+        spec.inbound = index % 3 == 0;
+    }
+    blueprint.thread_count = thread_count;
+    let mut simulation = Simulation::new(blueprint);
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(60));
+    simulation
 }
