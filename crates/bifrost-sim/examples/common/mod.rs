@@ -1,4 +1,4 @@
-//! Writes edits straight to the stores of simulated peers.
+//! Starts a simulated community, and writes edits straight to the stores of its peers.
 
 use std::time::Duration;
 
