@@ -35,6 +35,13 @@ pub struct SyncStatus {
     pub partners: Vec<String>,
 }
 
+/// The reply of `POST /v1/invites` for the role `member`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberInvite {
+    pub invite_id: String,
+    pub ticket: String,
+}
+
 impl PeerStatus {
     /// Returns true if `state` is `ready`.
     pub fn is_ready(&self) -> bool {
@@ -151,14 +158,24 @@ impl ApiClient {
 
     /// `POST /v1/invites`; returns the ticket.
     pub async fn create_invite(&self, role: &str, use_count: usize) -> Result<String> {
-        let body = json!({"role": role, "uses": use_count});
-        let reply = self
-            .call_json(Method::POST, "/v1/invites", Some(&body))
-            .await?;
+        let reply = self.post_invite(role, use_count).await?;
         Ok(reply["ticket"]
             .as_str()
             .context("the invite reply has no ticket")?
             .to_owned())
+    }
+
+    /// `POST /v1/invites` for the role `member`.
+    pub async fn create_member_invite(&self, use_count: usize) -> Result<MemberInvite> {
+        Ok(serde_json::from_value(
+            self.post_invite("member", use_count).await?,
+        )?)
+    }
+
+    async fn post_invite(&self, role: &str, use_count: usize) -> Result<serde_json::Value> {
+        let body = json!({"role": role, "uses": use_count});
+        self.call_json(Method::POST, "/v1/invites", Some(&body))
+            .await
     }
 
     /// `PUT /v1/roles/{peer_id}`.

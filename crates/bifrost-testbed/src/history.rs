@@ -16,6 +16,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use crate::client::{EditStatus, VideoVersion};
 use crate::cluster::ProcessUsage;
+use crate::emulator::assign_shards;
 
 /// How often the history is synced, which bounds what a power loss takes from it.
 const SYNC_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,9 +43,12 @@ pub struct RunInfo {
     pub time_scale: f64,
     pub shard_index: usize,
     pub shard_count: usize,
+    /// How many of the shards run only sybils.
+    #[serde(default)]
+    pub sybil_shard_count: usize,
 }
 
-/// The two periods after the trace in which the peers must converge.
+/// The periods after the trace in which the peers must converge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
@@ -52,6 +56,8 @@ pub enum Phase {
     Quiet,
     /// Every peer that was ever online has returned.
     Returned,
+    /// Peer 0 has rolled back a leaked invite. Other runs lack this phase.
+    RolledBack,
 }
 
 /// Why a description was read.
@@ -62,6 +68,8 @@ pub enum ReadPurpose {
     Sample,
     /// Finds what the peer received before its last [`Record::Ready`].
     Scan,
+    /// Finds the descriptions that are the ring's at peer 0, before it rolls back a leaked invite.
+    BeforeRollback,
     /// The final comparison of whole catalogs.
     Audit,
 }
@@ -145,7 +153,9 @@ pub enum Record {
         request: usize,
         edit_id: String,
     },
-    /// The rollback of a leaked invite ended; without an `error`, all peers converged on honest text.
+    /// Written before peer 0 runs `bifrost rollback INVITE_ID --block`.
+    RollbackStart,
+    /// Peer 0 reports that rollback as complete, unless there is an `error`.
     Rollback {
         error: Option<String>,
     },
@@ -413,7 +423,9 @@ impl History {
 
     fn append_shard(&mut self, run: &RunInfo, entries: Vec<Entry>) {
         let offset_us = self.clock_offsets_us[run.shard_index];
-        let peers = (run.shard_index..run.peer_ids.len()).step_by(run.shard_count);
+        let shard_by_peer =
+            assign_shards(&run.header.peers, run.shard_count, run.sybil_shard_count);
+        let peers = (0..run.peer_ids.len()).filter(|&peer| shard_by_peer[peer] == run.shard_index);
         for peer in peers.clone() {
             // Only its own shard knows the id of an external sybil.
             self.run.peer_ids[peer].clone_from(&run.peer_ids[peer]);

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufWriter};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
@@ -12,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bifrost_testbed::audit::{AuditOptions, Plan, run_audit};
 use bifrost_testbed::cluster::ClusterOptions;
 use bifrost_testbed::history::History;
-use bifrost_testbed::replay::shard::{ShardOptions, prepare_plan, replay_shard};
+use bifrost_testbed::replay::shard::{PlanOptions, ShardOptions, prepare_plan, replay_shard};
 use bifrost_testbed::replay::{ReplayOptions, replay_trace};
 use bifrost_testbed::report::build_report;
 use bifrost_testbed::stress::{StressOptions, StressReport, check_history, run_stress};
@@ -23,6 +24,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Shards cannot end a final phase early, so their default is far below the promised 600 s.
 const DEFAULT_SHARD_SETTLE_S: u64 = 30;
+/// Enough for 20,000 reverts at 200 a second, and for their delivery.
+const DEFAULT_SHARD_ROLLBACK_S: u64 = 180;
 /// The clients need few threads, and more would compete with the peers.
 const MAX_WORKER_THREAD_COUNT: usize = 8;
 
@@ -78,6 +81,20 @@ enum Command {
         /// Leave the sybil identities to `replay --hostile-command`
         #[arg(long)]
         external_sybils: bool,
+        /// Run all sybils, and no honest peer, on the last COUNT hosts
+        #[arg(
+            long,
+            value_name = "COUNT",
+            default_value_t = 0,
+            requires = "external_sybils"
+        )]
+        sybil_shards: usize,
+        /// Give the sybils a member invite, which peer 0 rolls back before the audit
+        #[arg(long, requires = "external_sybils")]
+        leak_member_invite: bool,
+        /// Divide the honest members among COUNT invites [default: peer 0 grants their roles]
+        #[arg(long, value_name = "COUNT")]
+        member_invites: Option<NonZeroUsize>,
         #[command(flatten)]
         cluster: ClusterArguments,
     },
@@ -108,9 +125,9 @@ struct ReplayArguments {
     /// History file to write [default: history.jsonl in the work directory]
     #[arg(long)]
     history: Option<PathBuf>,
-    /// Seconds between the end of the setup and time 0
-    #[arg(long, default_value_t = 20, conflicts_with = "shard")]
-    warm_up_s: u64,
+    /// Seconds between the end of the setup and time 0 [default: 20; with --shard, all that remain]
+    #[arg(long)]
+    warm_up_s: Option<u64>,
     /// Longest wait for convergence, in seconds [default: 600; with --shard, always 30]
     #[arg(long)]
     settle_s: Option<u64>,
@@ -120,9 +137,15 @@ struct ReplayArguments {
     /// Program and arguments, separated by spaces, that run the sybil identities
     #[arg(long)]
     hostile_command: Option<String>,
-    /// Give that program a member invite, and roll the invite back after the audit
+    /// Give that program a member invite, and roll the invite back before the audit
     #[arg(long, requires = "hostile_command", conflicts_with = "shard")]
     leak_member_invite: bool,
+    /// Longest wait for that rollback to converge, in seconds [default: 600; with --shard, always 180]
+    #[arg(long)]
+    rollback_s: Option<u64>,
+    /// Divide the honest members among COUNT invites [default: one invite for every 10]
+    #[arg(long, value_name = "COUNT", conflicts_with = "shard")]
+    member_invites: Option<NonZeroUsize>,
     /// Run only shard INDEX/COUNT of a plan; the same command continues an interrupted run
     #[arg(long, value_parser = parse_shard, requires_all = ["start_at", "work_directory"])]
     shard: Option<(usize, usize)>,
@@ -199,13 +222,28 @@ async fn run_command(command: Command) -> Result<ExitCode> {
             hosts,
             output,
             external_sybils,
+            sybil_shards,
+            leak_member_invite,
+            member_invites,
             cluster,
         } => {
             let options = ClusterOptions {
                 has_external_sybils: external_sybils,
+                member_invite_count: member_invites,
                 ..cluster.build_options()?
             };
-            run_until_signal(prepare_plan(&load_trace(&trace)?, hosts, options, &output)).await?;
+            let plan_options = PlanOptions {
+                hosts,
+                sybil_shard_count: sybil_shards,
+                leaks_member_invite: leak_member_invite,
+            };
+            run_until_signal(prepare_plan(
+                &load_trace(&trace)?,
+                plan_options,
+                options,
+                &output,
+            ))
+            .await?;
             Ok(ExitCode::SUCCESS)
         }
     }
@@ -219,16 +257,22 @@ async fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
     );
     let cluster = ClusterOptions {
         time_scale,
+        member_invite_count: arguments.member_invites,
         ..arguments.cluster.build_options()?
     };
     let defaults = ReplayOptions::new(&cluster.binary);
     let settle_s = arguments
         .settle_s
         .or(arguments.shard.map(|_| DEFAULT_SHARD_SETTLE_S));
+    let rollback_s = arguments
+        .rollback_s
+        .or(arguments.shard.map(|_| DEFAULT_SHARD_ROLLBACK_S));
+    let warm_up = arguments.warm_up_s.map(Duration::from_secs);
     let options = ReplayOptions {
         cluster,
         history_path: arguments.history,
-        warm_up: Duration::from_secs(arguments.warm_up_s),
+        warm_up: warm_up.unwrap_or(defaults.warm_up),
+        rollback_timeout: rollback_s.map_or(defaults.rollback_timeout, Duration::from_secs),
         settle_timeout: settle_s.map_or(defaults.settle_timeout, Duration::from_secs),
         leaks_member_invite: arguments.leak_member_invite,
         hostile_command: arguments
@@ -245,6 +289,7 @@ async fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
                 index,
                 count,
                 start_at,
+                warm_up,
                 adds_model_delay: !arguments.real_delays,
             };
             replay_shard(&arguments.trace, shard, options).await?;

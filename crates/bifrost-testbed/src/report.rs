@@ -272,6 +272,11 @@ fn measure_delivery(index: &Index) -> Measurements {
                 meter.record_departure(t_us, peer)
             }
             Record::DiskLoss { peer } => meter.record_disk_loss(peer),
+            Record::Transfer {
+                peer,
+                partner,
+                downloaded_bytes,
+            } => meter.record_transfer(peer, partner, downloaded_bytes),
             Record::Partition => meter.record_partition(),
             Record::Heal => meter.record_heal(t_us),
             Record::Bytes {

@@ -1,6 +1,6 @@
 //! The checker accepts a correct history, and reports each violation that is planted in it.
 
-use bifrost_testbed::check::{Promise, check_history};
+use bifrost_testbed::check::{Promise, RollbackSummary, check_history};
 use bifrost_testbed::history::{Entry, History};
 use bifrost_testbed::report::build_report;
 use serde_json::{Value, json};
@@ -353,4 +353,103 @@ fn unfinished_history_is_an_error() {
         .map(|entry| serde_json::from_value(entry).unwrap());
     let error = History::merge_shards(vec![entries.collect()]).unwrap_err();
     assert!(error.to_string().contains("incomplete"), "{error}");
+}
+
+/// The ring's version 3 wins at 2 s. Peer 0 starts the rollback at 71.5 s, and its version 4 has
+/// the text of peer 1's edit. The digests agree at 71.7 s, and again after a late revert.
+fn add_rollback(entries: &mut Vec<Value>) {
+    entries.retain(|entry| entry["purpose"] != "audit");
+    let build_authored_read = |t_ms, peer, key, purpose, author: usize| {
+        let mut read = build_read(t_ms, peer, key, purpose);
+        read["result"]["author"] = author.into();
+        read
+    };
+    let submission =
+        json!({"peer": SYBIL, "request": 1, "video": "video", "fingerprint": EDIT_FINGERPRINT});
+    entries.extend([
+        build_entry(2000, "submit", submission),
+        define_version(2000, 3),
+        build_authored_read(71_400, 0, 3, "before_rollback", SYBIL),
+        build_entry(71_500, "rollback_start", json!({})),
+        define_version(71_550, 4),
+        build_entry(71_600, "rollback", json!({"error": null})),
+    ]);
+    for (t_ms, digest) in [(71_700, "bb"), (71_900, "cc")] {
+        let fields = json!({"phase": "rolled_back", "round": t_ms, "peers_by_digest": {digest: [0, 1, 2, 3, 4]}});
+        entries.push(build_entry(t_ms, "digests", fields));
+    }
+    entries.extend([0, 3].map(|peer| build_authored_read(72_000, peer, 4, "audit", 0)));
+}
+
+#[test]
+fn rollback_is_timed_until_the_final_digest() {
+    let mut entries = build_correct_history();
+    add_rollback(&mut entries);
+    let verdict = check_history(&parse_history(entries));
+    assert!(verdict.violations.is_empty(), "{:#?}", verdict.violations);
+    let expected = RollbackSummary {
+        vandalized_count: 1,
+        restored_count: 1,
+        remaining_count: 0,
+        completion_ms: Some(100),
+        convergence_ms: Some(400),
+    };
+    assert_eq!(verdict.rollback, Some(expected));
+}
+
+#[test]
+fn edit_of_the_ring_after_a_rollback_is_reported() {
+    let expected = [
+        (Promise::Convergence, "winners_differ"),
+        (Promise::Integrity, "rollback_failed"),
+    ];
+    assert_violations(&expected, |entries| {
+        add_rollback(entries);
+        let result = &mut find_entry(entries, "read")["result"];
+        (result["key"], result["author"]) = (3.into(), SYBIL.into());
+    });
+}
+
+#[test]
+fn revert_to_text_that_no_honest_peer_wrote_is_reported() {
+    assert_violations(
+        &[(Promise::Authenticity, "unsubmitted_edit_shown")],
+        |entries| {
+            add_rollback(entries);
+            find_entry(entries, "submit")["fingerprint"] = 30.into();
+            for entry in entries
+                .iter_mut()
+                .filter(|entry| entry["result"]["key"].as_u64() >= Some(3))
+            {
+                entry["result"]["fingerprint"] = 30.into();
+            }
+        },
+    );
+}
+
+#[test]
+fn divergence_after_a_rollback_is_reported() {
+    assert_violations(&[(Promise::Convergence, "not_converged")], |entries| {
+        add_rollback(entries);
+        for entry in entries
+            .iter_mut()
+            .filter(|entry| entry["phase"] == "rolled_back")
+        {
+            entry["peers_by_digest"] = json!({"bb": [0, 1, 2, 3], "aa": [4]});
+        }
+    });
+}
+
+#[test]
+fn member_has_credit_once_an_honest_peer_downloaded_from_it() {
+    for (downloader, expected_counts) in [(0, (4, 0)), (SYBIL, (0, 4))] {
+        let mut entries = build_correct_history();
+        find_entry(&mut entries, "transfer")["peer"] = downloader.into();
+        let measurements = build_report(&parse_history(entries)).measurements;
+        let counts = (
+            measurements.member_staleness_with_credit.count,
+            measurements.member_staleness_without_credit.count,
+        );
+        assert_eq!(counts, expected_counts);
+    }
 }

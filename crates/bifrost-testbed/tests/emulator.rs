@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use bifrost_testbed::cluster::describe_peers;
-use bifrost_testbed::emulator::{AddressPlan, ByteCounts, Emulator, ShardLayout};
+use bifrost_testbed::emulator::{AddressPlan, ByteCounts, Emulator, ShardLayout, assign_shards};
 use bifrost_trace::Role;
 
 struct Endpoints {
@@ -121,6 +121,7 @@ fn shards_forward_between_all_pairs() {
         let layout = ShardLayout {
             index,
             hosts: hosts.clone(),
+            shard_by_peer: assign_shards(&peers, hosts.len(), 0),
             cluster_id: 7,
             adds_model_delay: false,
         };

@@ -67,6 +67,15 @@ impl Driver {
     pub fn run(mut self, events: Vec<Event>) -> anyhow::Result<Report> {
         for Event { t_ms, action } in events {
             self.advance_to(t_ms * 1000);
+            if let Action::Transfer {
+                peer,
+                partner,
+                downloaded_bytes,
+                ..
+            } = action
+            {
+                self.meter.record_transfer(peer, partner, downloaded_bytes);
+            }
             if t_ms > 0 || !matches!(action, Action::Transfer { .. }) {
                 self.apply_action(action)?;
             }

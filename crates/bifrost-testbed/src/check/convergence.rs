@@ -48,7 +48,8 @@ impl Round<'_> {
     }
 }
 
-pub(super) fn check_convergence(index: &Index, verdict: &mut Verdict) {
+/// Returns when the peers converged after the rollback of a leaked invite, if they did.
+pub(super) fn check_convergence(index: &Index, verdict: &mut Verdict) -> Option<i64> {
     let run = &index.history.run;
     let mut rounds = BTreeMap::<_, Round>::new();
     for entry in &index.history.entries {
@@ -72,7 +73,10 @@ pub(super) fn check_convergence(index: &Index, verdict: &mut Verdict) {
     }
     rounds.retain(|_, round| round.shard_count == run.shard_count);
     let trace_end_us = (run.header.duration_ms as f64 * run.time_scale * 1000.0) as i64;
-    for phase in [Phase::Quiet, Phase::Returned] {
+    let mut phases = vec![Phase::Quiet, Phase::Returned];
+    phases.extend(index.rollback_start_us.map(|_| Phase::RolledBack));
+    let mut rollback_convergence_us = None;
+    for &phase in &phases {
         let rounds: Vec<_> = rounds
             .range((phase, 0)..=(phase, u64::MAX))
             .map(|(_, round)| round)
@@ -88,14 +92,27 @@ pub(super) fn check_convergence(index: &Index, verdict: &mut Verdict) {
         } else {
             first_round.t_us
         };
-        match rounds
-            .iter()
-            .find(|round| round.has_converged() && round.t_us - start_us <= CONVERGENCE_LIMIT_US)
+        let mut converged_rounds = rounds.iter().filter(|round| round.has_converged());
+        // A rollback also reverts versions that arrive late, so only the last common digest counts.
+        let final_round = converged_rounds
+            .clone()
+            .next_back()
+            .filter(|_| phase == Phase::RolledBack);
+        let is_final = |round: &Round| {
+            final_round
+                .is_none_or(|last| last.peers_by_digest.keys().eq(round.peers_by_digest.keys()))
+        };
+        match converged_rounds
+            .find(|round| is_final(round) && round.t_us - start_us <= CONVERGENCE_LIMIT_US)
         {
             Some(round) if phase == Phase::Quiet => {
                 verdict.final_convergence_ms = Some((round.t_us - start_us) / 1000)
             }
-            Some(round) => check_audit_agreement(index, round.t_us, verdict),
+            Some(round) if phases.last() == Some(&phase) => {
+                rollback_convergence_us = (phase == Phase::RolledBack).then_some(round.t_us);
+                check_audit_agreement(index, round.t_us, verdict);
+            }
+            Some(_) => {}
             None => {
                 let waited_s = (last_round.t_us - start_us) / 1_000_000;
                 let detail = format!(
@@ -111,6 +128,7 @@ pub(super) fn check_convergence(index: &Index, verdict: &mut Verdict) {
             }
         }
     }
+    rollback_convergence_us
 }
 
 /// Equal digests must mean equal winners, for videos that have not changed since `converged_us`.

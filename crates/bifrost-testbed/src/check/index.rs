@@ -35,6 +35,8 @@ pub(crate) struct Index<'a> {
     /// A video has several if the trace seeds it more than once.
     pub seed_fingerprints: HashMap<&'a str, Vec<u64>>,
     pub audit_reads: BTreeMap<&'a str, Vec<AuditRead<'a>>>,
+    /// When peer 0 began to roll back a leaked invite.
+    pub rollback_start_us: Option<i64>,
 }
 
 impl<'a> Index<'a> {
@@ -52,6 +54,7 @@ impl<'a> Index<'a> {
                 .collect(),
             seed_fingerprints: HashMap::new(),
             audit_reads: BTreeMap::new(),
+            rollback_start_us: None,
         };
         for entry in &history.entries {
             match entry.record {
@@ -118,10 +121,16 @@ impl<'a> Index<'a> {
                         winner,
                     });
                 }
+                Record::RollbackStart => index.rollback_start_us = Some(entry.t_us),
                 _ => {}
             }
         }
         index
+    }
+
+    pub fn is_after_rollback_start(&self, t_us: i64) -> bool {
+        self.rollback_start_us
+            .is_some_and(|start_us| start_us <= t_us)
     }
 
     pub fn get_version(&self, key: VersionKey) -> Option<&'a VideoVersion> {

@@ -18,6 +18,10 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
         .values()
         .map(|submission| (submission.video, submission.fingerprint, submission.author));
     let submitted_texts: HashSet<_> = seeds.chain(submissions).collect();
+    let honest_texts: HashSet<_> = (submitted_texts.iter())
+        .filter(|(_, _, author)| index.history.is_honest(*author))
+        .map(|&(video, fingerprint, _)| (video, fingerprint))
+        .collect();
     let mut contents_by_edit_id: HashMap<_, _> = (index.submissions.values())
         .filter_map(|submission| {
             Some((
@@ -58,10 +62,6 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                 "crash",
                 format!("peer {peer}: {reason}"),
             ),
-            Record::Rollback { error: Some(error) } => {
-                add_violation(Promise::Integrity, "rollback_failed", error.clone())
-            }
-            Record::Rollback { error: None } => verdict.count_check("rollbacks"),
             Record::Version { id, .. } => {
                 let first_id = versions_by_edit_id.entry(&id.edit_id).or_insert(id);
                 if *first_id != id {
@@ -104,7 +104,11 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                         .author
                         .is_none_or(|author| index.history.is_honest(author));
                 let was_submitted = result.author.is_some_and(|author| {
+                    // A revert repeats the text of another honest author.
                     submitted_texts.contains(&(video, result.fingerprint, author))
+                        || (author == 0
+                            && index.is_after_rollback_start(entry.t_us)
+                            && honest_texts.contains(&(video, result.fingerprint)))
                 });
                 match contents_by_edit_id.insert(edit_id, content) {
                     Some(expected) if expected != content || id.video_id != *video => {

@@ -7,6 +7,7 @@ mod index;
 mod integrity;
 mod monotonicity;
 mod ring_credit;
+mod rollback;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use serde::Serialize;
 
 use crate::history::History;
 pub(crate) use index::Index;
+pub use rollback::RollbackSummary;
 
 /// Violations listed per rule; the rest are only counted.
 const MAX_LISTED_VIOLATION_COUNT: usize = 10;
@@ -54,6 +56,9 @@ pub struct Verdict {
     pub check_counts: BTreeMap<&'static str, u64>,
     /// Time from the end of the trace until all online peers had one digest.
     pub final_convergence_ms: Option<i64>,
+    /// Present if a leaked invite was rolled back.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollback: Option<RollbackSummary>,
 }
 
 /// Checks all promises.
@@ -61,7 +66,8 @@ pub fn check_history(history: &History) -> Verdict {
     let index = Index::build(history);
     let mut verdict = Verdict::default();
     durability::check_saved_edits(&index, &mut verdict);
-    convergence::check_convergence(&index, &mut verdict);
+    let rollback_convergence_us = convergence::check_convergence(&index, &mut verdict);
+    rollback::check_rollback(&index, rollback_convergence_us, &mut verdict);
     monotonicity::check_monotonicity(&index, &mut verdict);
     integrity::check_observations(&index, &mut verdict);
     integrity::check_fixes(&index, &mut verdict);

@@ -84,6 +84,9 @@ pub(super) fn check_monotonicity(index: &Index, verdict: &mut Verdict) {
                     checker.check_observation(t_us, peer, &id.video_id, &id.version, None, verdict);
                 }
             }
+            // A rollback deletes a description that has no honest version. For a seed, 404
+            // violates `description_missing`.
+            Record::Read { result: None, .. } if index.is_after_rollback_start(t_us) => {}
             Record::Read {
                 peer,
                 ref video,

@@ -24,6 +24,7 @@ pub(crate) mod setup;
 
 use std::ffi::OsString;
 use std::net::UdpSocket;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::OnceLock;
@@ -60,6 +61,9 @@ pub struct ClusterOptions {
     pub time_scale: f64,
     /// Start no process for sybil peers: another program binds their listen addresses.
     pub has_external_sybils: bool,
+    /// The number of invites among which the honest members are divided. By default each started
+    /// member shares an invite with 9 others, and peer 0 grants the role to the rest directly.
+    pub member_invite_count: Option<NonZeroUsize>,
     /// Bound on each step of the setup.
     pub setup_timeout: Duration,
 }
@@ -73,6 +77,7 @@ impl ClusterOptions {
             run_arguments: Vec::new(),
             time_scale: 1.0,
             has_external_sybils: false,
+            member_invite_count: None,
             setup_timeout: Duration::from_secs(600),
         }
     }

@@ -1,6 +1,6 @@
 //! Creating the community: the owner, the catalog, invites and roles.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -72,13 +72,19 @@ impl Cluster {
         let (started_peers, other_peers): (Vec<_>, Vec<_>) = peers
             .iter()
             .partition(|&&peer| peer == 0 || is_started(peer));
-        let enrollments = stream::iter(other_peers).map(|peer| cluster.enroll_peer(&owner, peer));
+        let invited_peers = match cluster.options.member_invite_count {
+            Some(_) => &peers[1..],
+            None => &started_peers[1..],
+        };
+        let member_tickets = cluster.create_member_tickets(&owner, invited_peers).await?;
+        let enrollments = stream::iter(other_peers)
+            .map(|peer| cluster.enroll_peer(&owner, peer, member_tickets.get(&peer)));
         enrollments
             .buffer_unordered(SETUP_CONCURRENCY)
             .try_collect::<()>()
             .await?;
         cluster
-            .join_peers(&started_peers[1..], &digest, true)
+            .join_peers(&started_peers[1..], &digest, &member_tickets)
             .await?;
         for &peer in peers[1..]
             .iter()
@@ -93,9 +99,36 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Creates the identity of `peer`, and has `owner` grant it membership if it is to be a member.
-    async fn enroll_peer(&self, owner: &ApiClient, peer: usize) -> Result<()> {
-        let ticket = self.guest_ticket.lock().clone();
+    /// Returns a member invite for each of `peers` that is to be a member or a moderator.
+    async fn create_member_tickets(
+        &self,
+        owner: &ApiClient,
+        peers: &[usize],
+    ) -> Result<HashMap<usize, String>> {
+        let mut members = peers.to_vec();
+        members.retain(|&peer| matches!(self.specs[peer].role, Role::Member | Role::Moderator));
+        let invite_count = (self.options.member_invite_count)
+            .map_or(members.len().div_ceil(USES_PER_INVITE), usize::from);
+        let mut tickets = HashMap::new();
+        for index in 0..invite_count.min(members.len()) {
+            let invitees = members[index..].iter().step_by(invite_count);
+            let ticket = owner.create_invite("member", invitees.len()).await?;
+            tickets.extend(invitees.map(|&peer| (peer, ticket.clone())));
+        }
+        Ok(tickets)
+    }
+
+    /// Creates the identity of `peer`. With a `member_ticket`, it runs until it has redeemed that;
+    /// otherwise `owner` grants it membership if it is to be a member.
+    async fn enroll_peer(
+        &self,
+        owner: &ApiClient,
+        peer: usize,
+        member_ticket: Option<&String>,
+    ) -> Result<()> {
+        let ticket = member_ticket
+            .cloned()
+            .unwrap_or_else(|| self.guest_ticket.lock().clone());
         let output = self
             .run_subcommand(peer, "join", &["--json", &ticket])
             .await?;
@@ -104,7 +137,19 @@ impl Cluster {
             .as_str()
             .context("`bifrost join` printed no peer_id")?;
         self.set_peer_id(peer, peer_id)?;
-        if self.specs[peer].role == Role::Member {
+        if member_ticket.is_some() {
+            let client = self.start_peer(peer).await?;
+            poll_until(self.options.setup_timeout, STATUS_POLL_INTERVAL, || async {
+                let role = client.get_status().await?.role;
+                ensure!(
+                    role == "member",
+                    "the role of peer {peer} is {role}, expected member"
+                );
+                Ok(())
+            })
+            .await?;
+            self.stop_peer(peer, StopMode::Term).await?;
+        } else if self.specs[peer].role == Role::Member {
             owner.set_role(peer_id, "member").await?;
         }
         Ok(())
@@ -203,13 +248,13 @@ impl Cluster {
         *self.guest_ticket.lock() = ticket;
     }
 
-    /// Starts the wiped or new `peers` until each shows the catalog `digest`. With
-    /// `uses_member_invites`, peer 0 invites those that are to be members or moderators.
+    /// Starts the wiped or new `peers` until each shows the catalog `digest`. Those with an
+    /// entry in `member_tickets` join with it.
     pub(crate) async fn join_peers(
         &self,
         peers: &[usize],
         digest: &str,
-        uses_member_invites: bool,
+        member_tickets: &HashMap<usize, String>,
     ) -> Result<()> {
         let mut peers = peers.to_vec();
         // Peers that accept inbound connections go first, so that the others find enough of them.
@@ -219,23 +264,10 @@ impl Cluster {
                 !self.specs[peer].inbound,
             )
         });
-        let member_ticket = tokio::sync::Mutex::new((String::new(), 0));
         let join_peer = async |peer: usize| {
-            let is_invited = uses_member_invites
-                && matches!(self.specs[peer].role, Role::Member | Role::Moderator);
-            if is_invited {
-                let ticket = {
-                    let (ticket, use_count) = &mut *member_ticket.lock().await;
-                    if *use_count % USES_PER_INVITE == 0 {
-                        *ticket = self
-                            .get_client(0)?
-                            .create_invite("member", USES_PER_INVITE)
-                            .await?;
-                    }
-                    *use_count += 1;
-                    ticket.clone()
-                };
-                self.run_subcommand(peer, "join", &[&ticket]).await?;
+            let is_invited = member_tickets.contains_key(&peer);
+            if let Some(ticket) = member_tickets.get(&peer) {
+                self.run_subcommand(peer, "join", &[ticket]).await?;
             }
             self.start_peer(peer).await?;
             let has_joined = |status: &PeerStatus| {

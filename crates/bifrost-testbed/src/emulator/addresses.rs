@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 
 use anyhow::{Context, Result};
+use bifrost_trace::PeerSpec;
 use serde::{Deserialize, Serialize};
 
 /// Limit of the address scheme: 128 × 256 subnets.
@@ -52,13 +53,14 @@ impl AddressPlan {
     }
 }
 
-/// This machine's part in a cluster that spans several. Shard `index` runs the peers whose number
-/// is `index` modulo the number of hosts.
+/// This machine's part in a cluster that spans several.
 #[derive(Clone, Debug)]
 pub struct ShardLayout {
     pub index: usize,
     /// The tunnel address of each shard's emulator.
     pub hosts: Vec<SocketAddr>,
+    /// The index of the shard that runs each peer; see [`assign_shards`].
+    pub shard_by_peer: Vec<usize>,
     /// Marks the tunnel packets of this cluster.
     pub cluster_id: u64,
     /// If false, packets between shards get no emulated delay: the real network supplies it.
@@ -68,6 +70,24 @@ pub struct ShardLayout {
 impl ShardLayout {
     /// Returns the index of the shard that runs `peer`.
     pub fn get_shard(&self, peer: usize) -> usize {
-        peer % self.hosts.len()
+        self.shard_by_peer[peer]
     }
+}
+
+/// Returns the shard index of each peer: its number modulo the count of eligible shards. The last
+/// `sybil_shard_count` shards run all sybils and no honest peer; if that is 0, all shards run both.
+pub fn assign_shards(
+    specs: &[PeerSpec],
+    shard_count: usize,
+    sybil_shard_count: usize,
+) -> Vec<usize> {
+    let honest_shard_count = shard_count - sybil_shard_count;
+    let get_shard = |(peer, spec): (usize, &PeerSpec)| {
+        if spec.role.is_honest() || sybil_shard_count == 0 {
+            peer % honest_shard_count
+        } else {
+            honest_shard_count + peer % sybil_shard_count
+        }
+    };
+    specs.iter().enumerate().map(get_shard).collect()
 }

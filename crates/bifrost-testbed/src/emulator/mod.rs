@@ -23,7 +23,7 @@ use bifrost_trace::network::Partition;
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrIn, sockopt};
 use parking_lot::{Mutex, RwLock};
 
-pub use addresses::{AddressPlan, MAX_PEER_COUNT, ShardLayout};
+pub use addresses::{AddressPlan, MAX_PEER_COUNT, ShardLayout, assign_shards};
 pub use link::ByteCounts;
 use link::Link;
 use worker::Worker;

@@ -38,12 +38,12 @@ impl Replay {
         self.ensure_honest_peers_running().await;
         self.poll_digests(Phase::Returned, Instant::now(), returned_deadline)
             .await;
+        self.roll_back_leaked_invite().await;
         eprintln!("auditing");
         self.audit_catalogs().await;
         self.refresh_unsaved_edits().await;
         self.audit_holdings(is_restart).await;
         self.run_final_probes().await;
-        self.roll_back_leaked_invite().await;
         self.cluster
             .list_managed_peers()
             .into_iter()
@@ -66,7 +66,7 @@ impl Replay {
 
     /// Returns once the peers agree, but not before `earliest`. A shard cannot see whether all
     /// agree, so it polls until `deadline`.
-    async fn poll_digests(&self, phase: Phase, earliest: Instant, deadline: Instant) {
+    pub(super) async fn poll_digests(&self, phase: Phase, earliest: Instant, deadline: Instant) {
         loop {
             let round = self.get_time_us().max(0) as u64 / ROUND_INTERVAL_US + 1;
             sleep_until(self.get_origin() + Duration::from_micros(round * ROUND_INTERVAL_US)).await;
@@ -81,7 +81,7 @@ impl Replay {
                     .or_default()
                     .push(peer);
             }
-            let has_converged = self.shard_count == 1
+            let has_converged = self.shard.count == 1
                 && peers_by_digest.len() <= 1
                 && !peers_by_digest.contains_key("");
             self.record(Record::Digests {
@@ -117,13 +117,18 @@ impl Replay {
             .await;
     }
 
-    async fn audit_catalogs(&self) {
+    /// Returns every video that was edited or seen to change, and a sample of the other seeds.
+    pub(super) fn list_audited_videos(&self) -> Vec<Arc<str>> {
         let mut videos = BTreeSet::from_iter(self.observations.lock().list_videos());
         videos.extend(
             self.list_audited_seeds()
                 .map(|seed| Arc::from(seed.video.as_str())),
         );
-        let videos = &Vec::from_iter(videos);
+        Vec::from_iter(videos)
+    }
+
+    async fn audit_catalogs(&self) {
+        let videos = &self.list_audited_videos();
         let online_peers = self.cluster.list_online_honest_peers();
         let peers: Vec<_> = online_peers
             .sample(&mut rand::rng(), AUDITED_PEER_COUNT)

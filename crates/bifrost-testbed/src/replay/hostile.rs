@@ -10,7 +10,6 @@
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -19,7 +18,6 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 
 use super::Replay;
-use crate::client::Method;
 use crate::history::Record;
 
 #[derive(Deserialize)]
@@ -129,19 +127,9 @@ impl Replay {
                 "advertise": addresses.get_advertised_address(peer),
             })
         };
-        let ticket = if self.options.leaks_member_invite {
-            let body = json!({"role": "member", "uses": sybils.len()});
-            let owner = self.cluster.get_client(0)?;
-            let reply = owner
-                .call_json(Method::POST, "/v1/invites", Some(&body))
-                .await?;
-            let invite_id = reply["invite_id"]
-                .as_str()
-                .context("the reply has no invite_id")?;
-            self.leaked_invite_id.get_or_init(|| invite_id.to_owned());
-            reply["ticket"].clone()
-        } else {
-            self.cluster.fetch_guest_ticket().await.into()
+        let ticket = match &self.leaked_invite {
+            Some(invite) => invite.ticket.clone(),
+            None => self.cluster.fetch_guest_ticket().await,
         };
         let configuration = json!({
             "ticket": ticket,
@@ -150,46 +138,5 @@ impl Replay {
             "identities": sybils.iter().map(describe_identity).collect::<Vec<_>>(),
         });
         Ok(configuration.to_string())
-    }
-
-    /// Blocks and reverts the leaked invite, if there is one, with one command at peer 0.
-    pub(super) async fn roll_back_leaked_invite(&self) {
-        let Some(invite_id) = self.leaked_invite_id.get() else {
-            return;
-        };
-        let started_at = Instant::now();
-        let roll_back = async {
-            let vandalized_count = self.count_vandalized_seeds().await?;
-            self.cluster
-                .run_subcommand(0, "rollback", &[invite_id, "--block"])
-                .await?;
-            self.cluster
-                .wait_for_convergence(self.options.settle_timeout)
-                .await?;
-            let elapsed = started_at.elapsed();
-            let remaining_count = self.count_vandalized_seeds().await?;
-            ensure!(
-                remaining_count == 0,
-                "{remaining_count} descriptions are still the ring's"
-            );
-            eprintln!("all peers restored {vandalized_count} descriptions in {elapsed:.1?}");
-            Ok(())
-        };
-        let error = roll_back.await.err().map(|error| format!("{error:#}"));
-        self.record(Record::Rollback { error });
-    }
-
-    /// Counts the audited seeds whose winner at peer 0 has no honest author.
-    async fn count_vandalized_seeds(&self) -> Result<usize> {
-        let (owner, mut count) = (self.cluster.get_client(0)?, 0);
-        let videos: Vec<_> = self.list_audited_seeds().map(|seed| &seed.video).collect();
-        for video in videos {
-            let winner = owner.get_video(video).await?;
-            let author = winner.and_then(|winner| self.cluster.find_peer(&winner.author));
-            count += usize::from(
-                author.is_none_or(|peer| !self.trace.header.peers[peer].role.is_honest()),
-            );
-        }
-        Ok(count)
     }
 }

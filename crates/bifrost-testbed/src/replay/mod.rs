@@ -5,6 +5,7 @@ mod ending;
 mod hostile;
 mod observer;
 mod probes;
+mod rollback;
 mod sampler;
 pub mod shard;
 
@@ -21,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::client::EditStatus;
+use crate::client::{EditStatus, MemberInvite};
 use crate::cluster::setup::SETUP_CONCURRENCY;
 use crate::cluster::{Cluster, ClusterOptions};
 use crate::history::{Entry, History, HistoryWriter, Record, RunInfo, compute_fingerprint};
@@ -47,8 +48,11 @@ pub struct ReplayOptions {
     pub settle_timeout: Duration,
     /// The program and arguments that run the sybil identities; if empty, they are ordinary guests.
     pub hostile_command: Vec<String>,
-    /// Whether that program gets a member invite, which peer 0 rolls back after the audit.
+    /// Whether that program gets a member invite, which peer 0 rolls back before the audit.
+    /// A shard follows its plan instead.
     pub leaks_member_invite: bool,
+    /// The longest wait for that rollback and for convergence after it.
+    pub rollback_timeout: Duration,
 }
 
 impl ReplayOptions {
@@ -61,6 +65,7 @@ impl ReplayOptions {
             settle_timeout: Duration::from_secs(600),
             hostile_command: Vec::new(),
             leaks_member_invite: false,
+            rollback_timeout: Duration::from_secs(600),
         }
     }
 
@@ -94,7 +99,16 @@ pub async fn replay_trace(trace: Trace, options: ReplayOptions) -> Result<Histor
     .await?;
     let history_path = options.get_history_path(&cluster);
     let history = HistoryWriter::open(&history_path, false)?;
-    let replay = Replay::create(cluster, trace, options, history, (0, 1));
+    let leaked_invite = match options.leaks_member_invite {
+        true => Some(rollback::create_leaked_invite(&cluster).await?),
+        false => None,
+    };
+    let position = ShardPosition {
+        index: 0,
+        count: 1,
+        sybil_shard_count: 0,
+    };
+    let replay = Replay::create(cluster, trace, options, history, position, leaked_invite);
     let _abort_on_drop = replay.guard_tasks();
     replay.prepare_initial_state().await?;
     eprintln!(
@@ -115,13 +129,19 @@ struct Submission {
     status: EditStatus,
 }
 
+/// Which of the shards a replay is.
+struct ShardPosition {
+    index: usize,
+    count: usize,
+    sybil_shard_count: usize,
+}
+
 /// The state that all tasks of one replay share.
 struct Replay {
     cluster: Cluster,
     trace: Trace,
     options: ReplayOptions,
-    shard_index: usize,
-    shard_count: usize,
+    shard: ShardPosition,
     history: HistoryWriter,
     /// Time 0 of the trace; set when the warm-up begins.
     origin: OnceLock<Instant>,
@@ -131,7 +151,7 @@ struct Replay {
     /// Increments of the `/metrics` counters that are not yet in the history.
     counter_increments: Mutex<BTreeMap<String, f64>>,
     hostile_input: OnceLock<mpsc::UnboundedSender<String>>,
-    leaked_invite_id: OnceLock<String>,
+    leaked_invite: Option<MemberInvite>,
     /// `None` once the replay is over.
     tasks: Mutex<Option<JoinSet<()>>>,
 }
@@ -152,15 +172,15 @@ impl Replay {
         trace: Trace,
         options: ReplayOptions,
         history: HistoryWriter,
-        (shard_index, shard_count): (usize, usize),
+        shard: ShardPosition,
+        leaked_invite: Option<MemberInvite>,
     ) -> Arc<Self> {
         let peer_count = trace.header.peers.len();
         Arc::new(Self {
             cluster,
             trace,
             options,
-            shard_index,
-            shard_count,
+            shard,
             history,
             origin: OnceLock::new(),
             sessions: (0..peer_count).map(|_| Mutex::default()).collect(),
@@ -168,7 +188,7 @@ impl Replay {
             submissions: Mutex::default(),
             counter_increments: Mutex::default(),
             hostile_input: OnceLock::new(),
-            leaked_invite_id: OnceLock::new(),
+            leaked_invite,
             tasks: Mutex::new(Some(JoinSet::new())),
         })
     }
@@ -288,13 +308,14 @@ impl Replay {
                 .map(|peer| self.cluster.get_peer_id(peer).to_owned())
                 .collect(),
             time_scale: self.options.cluster.time_scale,
-            shard_index: self.shard_index,
-            shard_count: self.shard_count,
+            shard_index: self.shard.index,
+            shard_count: self.shard.count,
+            sybil_shard_count: self.shard.sybil_shard_count,
         })));
     }
 
     fn record_initial_state(&self) {
-        if self.shard_index == 0 {
+        if self.shard.index == 0 {
             for seed in self.list_audited_seeds() {
                 let fingerprint = compute_fingerprint(&seed.description);
                 self.record(Record::Seed {

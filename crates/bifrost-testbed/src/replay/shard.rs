@@ -4,6 +4,7 @@
 //! directory, and runs [`replay_shard`] by its own clock. The shards exchange nothing but the
 //! peers' packets, and their histories are merged afterwards.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::Path;
@@ -16,10 +17,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{Replay, ReplayOptions, Submission};
+use super::rollback::create_leaked_invite;
+use super::{Replay, ReplayOptions, ShardPosition, Submission};
+use crate::client::MemberInvite;
 use crate::cluster::setup::SETUP_CONCURRENCY;
 use crate::cluster::{Cluster, ClusterOptions, disk};
-use crate::emulator::{AddressPlan, ShardLayout};
+use crate::emulator::{AddressPlan, ShardLayout, assign_shards};
 use crate::history::{Entry, HistoryWriter, Record, recover_entries};
 
 const PLAN_FILE: &str = "plan.json";
@@ -38,9 +41,24 @@ struct Plan {
     peer_ids: Vec<String>,
     guest_ticket: String,
     catalog_digest: String,
-    /// Per shard, the one peer whose whole data directory is in the plan. The others have only
-    /// their identity, and download the catalog; that keeps the plan small.
+    /// Per shard with honest peers, one peer whose whole data directory is in the plan, as that of
+    /// peer 0 is. The others have only their identity, and download the catalog; that keeps the
+    /// plan small.
     bootstrap_peers: Vec<usize>,
+    has_external_sybils: bool,
+    sybil_shard_count: usize,
+    leaked_invite: Option<MemberInvite>,
+}
+
+/// How to divide a trace among machines.
+#[derive(Clone, Debug)]
+pub struct PlanOptions {
+    /// The tunnel address of each shard.
+    pub hosts: Vec<SocketAddr>,
+    /// If above 0, this many shards at the end of `hosts` run all sybils and no honest peer.
+    pub sybil_shard_count: usize,
+    /// Whether the sybils get a member invite, which peer 0 rolls back before the audit.
+    pub leaks_member_invite: bool,
 }
 
 /// Which shard to run, and when.
@@ -50,27 +68,40 @@ pub struct ShardOptions {
     pub count: usize,
     /// Time 0 of the trace, the same for all shards.
     pub start_at: SystemTime,
+    /// How long before `start_at` the ring starts, the prior transfers are logged and the offline
+    /// peers stop. By default, that happens as soon as the shard's peers have the catalog.
+    pub warm_up: Option<Duration>,
     /// If false, packets between shards get no emulated delay.
     pub adds_model_delay: bool,
 }
 
 /// Creates the community of `trace` on this machine, and writes what the shards need to the new
-/// directory `plan_directory`. `hosts` are the shards' tunnel addresses. The plan holds private keys.
+/// directory `plan_directory`. The plan holds private keys.
 pub async fn prepare_plan(
     trace: &Trace,
-    hosts: Vec<SocketAddr>,
+    plan_options: PlanOptions,
     options: ClusterOptions,
     plan_directory: &Path,
 ) -> Result<()> {
+    let PlanOptions {
+        hosts,
+        sybil_shard_count,
+        leaks_member_invite,
+    } = plan_options;
+    let has_external_sybils = options.has_external_sybils;
+    ensure!(
+        has_external_sybils || (sybil_shard_count == 0 && !leaks_member_invite),
+        "sybil shards and a leaked invite need external sybils"
+    );
+    let honest_shard_count = hosts.len().saturating_sub(sybil_shard_count);
     let specs = &trace.header.peers;
     let honest_count = specs
         .iter()
         .take_while(|spec| spec.role.is_honest())
         .count();
     ensure!(
-        (1..=honest_count).contains(&hosts.len()),
-        "expected 1 to {honest_count} hosts, found {}",
-        hosts.len()
+        (1..=honest_count).contains(&honest_shard_count),
+        "expected 1 to {honest_count} hosts besides the {sybil_shard_count} sybil shards, found {honest_shard_count}"
     );
     ensure!(
         !plan_directory.exists(),
@@ -80,11 +111,11 @@ pub async fn prepare_plan(
 
     let find_bootstrap_peer = |shard| {
         (shard..honest_count)
-            .step_by(hosts.len())
+            .step_by(honest_shard_count)
             .find(|&peer| specs[peer].inbound)
             .unwrap_or(shard)
     };
-    let bootstrap_peers: Vec<_> = (0..hosts.len()).map(find_bootstrap_peer).collect();
+    let bootstrap_peers: Vec<_> = (0..honest_shard_count).map(find_bootstrap_peer).collect();
     let cluster = Cluster::launch_selected(options, specs, &trace.seeds, |peer| {
         bootstrap_peers.contains(&peer)
     })
@@ -101,6 +132,12 @@ pub async fn prepare_plan(
             .await?,
         catalog_digest: cluster.get_client(0)?.get_status().await?.catalog_digest,
         bootstrap_peers,
+        has_external_sybils,
+        sybil_shard_count,
+        leaked_invite: match leaks_member_invite {
+            true => Some(create_leaked_invite(&cluster).await?),
+            false => None,
+        },
         hosts,
     };
     let peers = cluster.list_managed_peers();
@@ -109,7 +146,8 @@ pub async fn prepare_plan(
         .await?;
     for peer in peers {
         let data_directory = cluster.get_data_directory(peer);
-        if !plan.bootstrap_peers.contains(&peer) {
+        // An invite can be redeemed only while its issuer keeps its disk.
+        if peer != 0 && !plan.bootstrap_peers.contains(&peer) {
             disk::wipe_directory(&data_directory)?;
         }
         disk::copy_directory(
@@ -155,14 +193,25 @@ pub async fn replay_shard(
         "a shard needs a work directory"
     );
     let trace = bifrost_trace::read_trace_file(&plan_directory.join(TRACE_FILE))?;
+    let shard_by_peer = assign_shards(&trace.header.peers, shard.count, plan.sybil_shard_count);
+    let has_sybils = (trace.header.peers.iter().zip(&shard_by_peer))
+        .any(|(spec, &index)| !spec.role.is_honest() && index == shard.index);
+    ensure!(
+        !has_sybils || plan.has_external_sybils != options.hostile_command.is_empty(),
+        "a shard with sybils needs --hostile-command if, and only if, its plan has --external-sybils"
+    );
     let layout = ShardLayout {
         index: shard.index,
+        shard_by_peer,
         hosts: plan.hosts.clone(),
         cluster_id: plan.cluster_id,
         adds_model_delay: shard.adds_model_delay,
     };
     let cluster = Cluster::create(
-        options.get_cluster_options(),
+        ClusterOptions {
+            has_external_sybils: plan.has_external_sybils,
+            ..options.cluster.clone()
+        },
         &trace.header.peers,
         Some((plan.addresses, layout)),
     )?;
@@ -191,7 +240,19 @@ pub async fn replay_shard(
         Vec::new()
     };
     let history = HistoryWriter::open(&history_path, is_restart)?;
-    let replay = Replay::create(cluster, trace, options, history, (shard.index, shard.count));
+    let position = ShardPosition {
+        index: shard.index,
+        count: shard.count,
+        sybil_shard_count: plan.sybil_shard_count,
+    };
+    let replay = Replay::create(
+        cluster,
+        trace,
+        options,
+        history,
+        position,
+        plan.leaked_invite.clone(),
+    );
     let _abort_on_drop = replay.guard_tasks();
     if is_restart {
         replay
@@ -199,6 +260,13 @@ pub async fn replay_shard(
             .await?;
     } else {
         replay.rebuild_peers(&plan, plan_directory).await?;
+        if let Some(warm_up) = shard.warm_up {
+            let remaining = origin - Instant::now();
+            eprintln!(
+                "the peers have the catalog {remaining:.1?} before the start time; the warm-up is {warm_up:?}"
+            );
+            tokio::time::sleep(remaining.saturating_sub(warm_up)).await;
+        }
         replay.prepare_initial_state().await?;
         fs::write(&marker_path, marker)?;
         File::open(&marker_path)?.sync_all()?;
@@ -218,6 +286,10 @@ pub async fn replay_shard(
 
 impl Replay {
     async fn rebuild_peers(&self, plan: &Plan, plan_directory: &Path) -> Result<()> {
+        let Some(&bootstrap_peer) = plan.bootstrap_peers.get(self.shard.index) else {
+            // This shard runs only external sybils.
+            return Ok(());
+        };
         let mut peers = self.cluster.list_managed_peers();
         for &peer in &peers {
             let source = plan_directory.join(format!("peers/{peer}"));
@@ -225,7 +297,6 @@ impl Replay {
         }
         // A power loss must only be able to take what the peers themselves failed to sync.
         disk::sync_directory(&self.cluster.get_work_directory().join("peers"))?;
-        let bootstrap_peer = plan.bootstrap_peers[self.shard_index];
         let client = self.cluster.start_peer(bootstrap_peer).await?;
         // It stays `syncing` until it has reached another peer, which is one of those below.
         if let Ok(ticket) = client.create_invite("guest", plan.peer_ids.len()).await {
@@ -233,7 +304,7 @@ impl Replay {
         }
         peers.retain(|&peer| peer != bootstrap_peer);
         self.cluster
-            .join_peers(&peers, &plan.catalog_digest, false)
+            .join_peers(&peers, &plan.catalog_digest, &HashMap::new())
             .await?;
         self.cluster
             .wait_for_roles(&self.cluster.list_managed_peers())

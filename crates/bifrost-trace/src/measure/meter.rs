@@ -51,6 +51,7 @@ struct Edit<V> {
     version: V,
     class: EditClass,
     author: usize,
+    author_has_credit: bool,
     submitted_us: u64,
     was_shown: bool,
     /// Peers that show this version or any later one. Empty until the version is shown.
@@ -85,6 +86,7 @@ struct Session {
 pub struct Meter<K, V> {
     duration_us: u64,
     is_honest: Vec<bool>,
+    credited_peers: FixedBitSet,
     sessions: Vec<Option<Session>>,
     ready_peers: FixedBitSet,
     /// In submission order.
@@ -126,6 +128,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
                 .iter()
                 .map(|peer| peer.role.is_honest())
                 .collect(),
+            credited_peers: FixedBitSet::with_capacity(peer_count),
             sessions,
             ready_peers,
             edits: Vec::new(),
@@ -244,6 +247,14 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
         }
     }
 
+    /// Records that `peer` logged `downloaded_bytes` from `partner`. If `peer` is honest, later
+    /// edits of `partner` count as those of an author with credit.
+    pub fn record_transfer(&mut self, peer: usize, partner: usize, downloaded_bytes: u64) {
+        if self.is_honest[peer] && downloaded_bytes > 0 {
+            self.credited_peers.insert(partner);
+        }
+    }
+
     /// Counts an edit that has no version: a proposal, or spam that its own peer refused.
     pub fn record_unversioned_edit(&mut self, class: EditClass) {
         *self.edit_counts.entry(class).or_default() += 1;
@@ -267,6 +278,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
             version,
             class,
             author,
+            author_has_credit: self.credited_peers.contains(author),
             submitted_us: t_us,
             was_shown: false,
             covered_peers: FixedBitSet::new(),
@@ -395,6 +407,7 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
         }
         let mut staleness = Distribution::default();
         let mut staleness_by_class = BTreeMap::<_, Distribution>::new();
+        let [mut with_credit, mut without_credit] = <[Distribution; 2]>::default();
         for edit in &self.edits {
             let Some(samples) = &edit.staleness else {
                 continue;
@@ -403,6 +416,11 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
                 .entry(edit.class)
                 .or_default()
                 .merge_from(samples);
+            match (edit.class, edit.author_has_credit) {
+                (EditClass::Member, true) => with_credit.merge_from(samples),
+                (EditClass::Member, false) => without_credit.merge_from(samples),
+                _ => {}
+            }
             if edit.class != EditClass::PendingGuest {
                 staleness.merge_from(samples);
             }
@@ -427,6 +445,8 @@ impl<K: Eq + Hash, V: Ord> Meter<K, V> {
             staleness_by_class: (staleness_by_class.into_iter())
                 .map(|(class, samples)| (class, samples.summarize()))
                 .collect(),
+            member_staleness_with_credit: with_credit.summarize(),
+            member_staleness_without_credit: without_credit.summarize(),
             delivery_ratio: 1.0
                 - divide_or_zero(staleness.miss_count as f64, staleness.count as f64),
             edit_counts: self.edit_counts,

@@ -19,6 +19,10 @@ pub struct Measurements {
     /// successor. Covers moderators, members and guests; not proposals or pending edits.
     pub staleness: LatencySummary,
     pub staleness_by_class: BTreeMap<EditClass, LatencySummary>,
+    /// Of the members from which an honest peer had logged a download before the submission.
+    pub member_staleness_with_credit: LatencySummary,
+    /// Of all other members.
+    pub member_staleness_without_credit: LatencySummary,
     /// Share of the samples of `staleness` that are not misses.
     pub delivery_ratio: f64,
     pub edit_counts: BTreeMap<EditClass, u64>,
