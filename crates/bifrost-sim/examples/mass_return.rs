@@ -34,6 +34,12 @@ struct Arguments {
     /// Cap on every link, in each direction
     #[arg(long, default_value_t = 20)]
     mbit_s: u64,
+    /// The stale peers start evenly over this time
+    #[arg(long, default_value_t = 0)]
+    spread_ms: u64,
+    /// Restart the current peers too, so that no peer is ready
+    #[arg(long)]
+    cold_start: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_t = 4)]
@@ -71,12 +77,21 @@ fn main() {
     };
     let expected = get_fingerprint(&simulation, 0);
     let (started_at, initial_bytes) = (simulation.get_time(), sum_bytes(&simulation));
-    stale_peers
-        .iter()
-        .for_each(|index| simulation.start(*index));
+    if arguments.cold_start {
+        (current_peers.iter()).for_each(|index| simulation.stop(*index));
+        (current_peers.iter()).for_each(|index| simulation.start(*index));
+    }
+    let start_interval = Duration::from_millis(arguments.spread_ms) / stale_peers.len() as u32;
+    let mut stopped_peers = (0..).zip(stale_peers).peekable();
     let (mut remaining, mut durations) = (stale_peers.to_vec(), Vec::new());
     let mut early_peers = std::collections::BTreeSet::new();
     while !remaining.is_empty() && simulation.get_time() - started_at < TIMEOUT {
+        let elapsed = simulation.get_time() - started_at;
+        while let Some((_, index)) =
+            stopped_peers.next_if(|(rank, _)| start_interval * *rank <= elapsed)
+        {
+            simulation.start(*index);
+        }
         simulation.run_for(POLL_INTERVAL);
         simulation.take_observations();
         remaining.retain(|index| {

@@ -51,6 +51,8 @@ pub enum SyncMessage {
     },
     /// Sent once on each new link.
     Load(Load),
+    /// Between syncing peers: the sender's hops to a ready peer, or `None` if it has lost its route.
+    SourceDistance(Option<u8>),
 }
 
 /// A question about the neighbor's catalog.

@@ -22,6 +22,7 @@ mod responder;
 mod schedule;
 mod serve;
 mod slow_link;
+mod source_distance;
 mod sources;
 mod turn;
 mod verification;
@@ -105,6 +106,7 @@ pub(crate) struct SyncState {
     pulled_winners: advertisement::PulledWinners,
     timeouts: slow_link::TimeoutHistory,
     readiness: readiness::Readiness,
+    distant_source_wait: source_distance::DistantSourceWait,
     /// Whether the store is known to be new or a copy, until the peer is ready.
     is_disk_replaced: bool,
     /// When a peer with such a store first had enough partners.
@@ -126,6 +128,7 @@ struct SyncLink {
     schedule: schedule::LinkSchedule,
     /// The neighbor's report, plus what it has since served this peer.
     load: load::Load,
+    distances: source_distance::LinkDistances,
     next_request_id: u32,
     /// Since when the oldest request has been the oldest.
     waiting_since: Instant,
@@ -162,6 +165,7 @@ impl Peer {
                     state.load = load;
                 }
             }
+            SyncMessage::SourceDistance(distance) => self.handle_source_distance(link, distance),
             SyncMessage::Advertise { after_position } => {
                 self.handle_advertisement(link, after_position);
             }
@@ -200,6 +204,7 @@ impl Peer {
             was_ready: false,
             schedule: schedule::LinkSchedule::new(backoff.unwrap_or_default()),
             load: load::Load::default(),
+            distances: source_distance::LinkDistances::default(),
             next_request_id: 0,
             waiting_since: self.now,
             requests: VecDeque::new(),

@@ -2,7 +2,8 @@
 //!
 //! A peer cannot tell an intact disk from a restored backup, so after every start it completes a
 //! pull from three ready, trusted neighbors. Other neighbors count only after a grace period in
-//! which such neighbors could have been found.
+//! which such neighbors could have been found, and only if no neighbor has a route to one
+//! (`source_distance`).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -154,12 +155,29 @@ impl Peer {
         }
     }
 
+    /// Counts the partners that were ready, and are trusted.
+    pub(super) fn count_preferred_partners(&self) -> usize {
+        (self.sync.readiness.partners.iter())
+            .filter(|(peer, was_ready)| **was_ready && self.is_trusted(peer))
+            .count()
+    }
+
+    /// Starts the timeouts of the neighbor that became ready or, without one, a new search.
+    pub(super) fn end_distant_source_wait(&mut self, has_ready_neighbor: bool) {
+        self.sync.readiness.progress_at = self.now;
+        if !has_ready_neighbor {
+            self.sync.readiness.resume_search(self.now);
+        }
+    }
+
     /// Leaves the `syncing` state if the rule allows it, and otherwise checks again later.
     pub(super) fn update_readiness(&mut self) {
         if self.sync.readiness.phase != Phase::Reconciling {
             return;
         }
-        self.update_grace_period();
+        let elapsed = self.now - std::mem::replace(&mut self.sync.readiness.evaluated_at, self.now);
+        self.update_source_distance(elapsed.min(MAX_POLL_GAP));
+        self.update_grace_period(elapsed > MAX_POLL_GAP);
         self.update_observation_period();
         if self.has_known_peers()
             && (!self.has_reconciled_enough() || self.is_surveying_neighbors())
@@ -188,7 +206,7 @@ impl Peer {
         self.schedule_pulls();
     }
 
-    fn update_grace_period(&mut self) {
+    fn update_grace_period(&mut self, was_suspended: bool) {
         let has_tried_all_addresses = self.has_tried_all_addresses();
         let (readiness, now) = (&mut self.sync.readiness, self.now);
         let is_delayed_locally = self
@@ -200,8 +218,6 @@ impl Peer {
             readiness.progress_count = self.sync.fetched_count;
             readiness.progress_at = now;
         }
-        let was_suspended =
-            now - std::mem::replace(&mut readiness.evaluated_at, now) > MAX_POLL_GAP;
         // The first neighbor after a time alone may know of better ones.
         if self.links.is_empty() || was_suspended {
             readiness.resume_search(now);
@@ -228,11 +244,10 @@ impl Peer {
     }
 
     fn has_reconciled_enough(&mut self) -> bool {
-        let readiness = &self.sync.readiness;
-        let partners = readiness.partners.iter();
-        let preferred_count = partners
-            .filter(|(peer, was_ready)| **was_ready && self.is_trusted(peer))
-            .count();
+        if self.sync.distant_source_wait.is_active {
+            return false;
+        }
+        let (readiness, preferred_count) = (&self.sync.readiness, self.count_preferred_partners());
         if preferred_count >= REQUIRED_PARTNER_COUNT {
             let quorum_at = *self.sync.readiness.quorum_at.get_or_insert(self.now);
             return !self.has_dissenting_neighbor(quorum_at);

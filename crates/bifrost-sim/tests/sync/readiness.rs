@@ -5,6 +5,8 @@ use bifrost_protocol::custody::{Change, EditRequest, SaveState};
 
 use super::*;
 
+const MASS_RETURN_PEER_COUNT: usize = 60;
+
 #[test]
 fn small_communities_become_ready_after_restarting_together() {
     for peer_count in [1, 2, 4] {
@@ -172,6 +174,83 @@ fn whole_community_recovers_from_a_cold_start() {
         let status = simulation.get_peer(10).get_edit_status(&edit.id()).unwrap();
         status.is_some_and(|status| status.custody.state == SaveState::Saved)
     });
+}
+
+/// Starts 60 members, of which only the first is current and has 4 slots, after the others missed
+/// 1,000 edits.
+fn start_mass_return(seed: u64) -> Simulation {
+    let mut blueprint = Blueprint::with_members(seed, MASS_RETURN_PEER_COUNT).with_catalog(300);
+    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+        peer.inbound = index % 3 == 0;
+    }
+    let mut simulation = start_community(blueprint);
+    (0..MASS_RETURN_PEER_COUNT).for_each(|index| simulation.stop(index));
+    simulation.configure(0, |config, _| config.overlay.max_inbound_link_count = 4);
+    (0..2).for_each(|index| simulation.start(index));
+    simulation.wait_until_ready();
+    simulation.stop(1);
+    edit_on_active_peers(&simulation, 0..1000);
+    simulation.set_bandwidth(0, 1_000_000);
+    (1..MASS_RETURN_PEER_COUNT).for_each(|index| simulation.start(index));
+    simulation
+}
+
+#[test]
+fn returning_peers_wait_for_a_current_peer_that_only_their_neighbors_reach() {
+    for seed in 0..3 {
+        let mut simulation = start_mass_return(seed);
+        let expected = simulation.get_store(0).get_fingerprint(0, 0);
+        simulation.wait_until(seconds(180), "convergence", |simulation| {
+            for index in (0..MASS_RETURN_PEER_COUNT).filter(|index| simulation.is_ready(*index)) {
+                let fingerprint = simulation.get_store(index).get_fingerprint(0, 0);
+                assert!(fingerprint == expected, "peer {index} is ready and stale");
+            }
+            simulation.is_converged()
+        });
+    }
+}
+
+#[test]
+fn returning_peers_stop_waiting_when_the_only_current_peer_leaves() {
+    let mut simulation = start_mass_return(1);
+    simulation.run_for(seconds(4));
+    simulation.kill(0);
+    simulation.wait_until(seconds(60), "convergence", Simulation::is_converged);
+}
+
+/// Restarts 6 members and a guest, has `liar` claim a route to a ready peer while it cannot become
+/// ready itself, and returns the time until peer 0 is ready.
+fn measure_cold_start_with_false_distance(liar: usize) -> Duration {
+    let mut simulation = start_community(Blueprint::with_roles(1, 1, 5, 1).with_catalog(100));
+    (0..7).for_each(|index| simulation.stop(index));
+    simulation.set_filter(move |envelope, message| match message {
+        Message::Sync(SyncMessage::SourceDistance(_)) => envelope.source != liar,
+        Message::Sync(SyncMessage::Response { .. }) => envelope.destination != liar,
+        _ => true,
+    });
+    (0..7).for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(1));
+    for neighbor in simulation.list_neighbors(liar) {
+        let message = SyncMessage::SourceDistance(Some(1));
+        simulation.inject_message(liar, neighbor, Channel::Control, message);
+    }
+    simulation.wait_until(seconds(600), "readiness", |simulation| {
+        simulation.is_ready(0)
+    })
+}
+
+#[test]
+fn false_source_distance_of_a_member_delays_a_cold_start_by_at_most_its_timeout() {
+    let duration = measure_cold_start_with_false_distance(5);
+    assert!(
+        (seconds(290)..seconds(310)).contains(&duration),
+        "ready after {duration:?}"
+    );
+}
+
+#[test]
+fn false_source_distance_of_a_guest_is_ignored() {
+    assert!(measure_cold_start_with_false_distance(6) < seconds(5));
 }
 
 /// Wipes and starts peer 8 of 9, and drops the sync messages between all other peers.

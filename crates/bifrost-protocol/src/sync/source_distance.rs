@@ -1,0 +1,103 @@
+//! The *source distance*: the number of hops from a syncing peer to a ready one.
+//!
+//! Syncing neighbors exchange it as a distance vector. It tells a mass return, in which the few
+//! ready peers have no slot for most others, from a restart of the whole community. In the former,
+//! a peer waits until a neighbor that is nearer to the source is ready, and then pulls from it.
+
+use std::time::Duration;
+
+use super::{SyncMessage, SyncTimer, Timer};
+use crate::link::Link;
+use crate::{Channel, LinkId, Peer};
+
+/// The distance of a ready neighbor that is untrusted. Any route to a trusted one is shorter, so a
+/// guest that claims to be ready does not end the wait for a member.
+const UNTRUSTED_SOURCE_DISTANCE: u8 = 9;
+/// Limit on a distance, which ends the count to infinity after the last source has left.
+const MAX_SOURCE_DISTANCE: u8 = 16;
+/// Limit on the total wait after one start. Nothing proves a distance, so this bounds what a false
+/// one costs, and leaves half of the 10 minutes promised for convergence.
+const DISTANT_SOURCE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The distances that were last exchanged on one link. `None` means that no source is known.
+#[derive(Default)]
+pub(super) struct LinkDistances {
+    received: Option<u8>,
+    sent: Option<u8>,
+}
+
+/// The wait for a source that is no neighbor.
+#[derive(Default)]
+pub(super) struct DistantSourceWait {
+    pub is_active: bool,
+    total_duration: Duration,
+}
+
+impl Peer {
+    pub(super) fn handle_source_distance(&mut self, link: LinkId, distance: Option<u8>) {
+        if !self.is_ready()
+            && let Some(state) = self.sync.links.get_mut(&link)
+        {
+            state.distances.received =
+                distance.filter(|distance| (1..MAX_SOURCE_DISTANCE).contains(distance));
+            self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+        }
+    }
+
+    /// Computes this peer's distance, `elapsed` running time after the last call, and tells its
+    /// syncing neighbors of a change.
+    pub(super) fn update_source_distance(&mut self, elapsed: Duration) {
+        let wait = &mut self.sync.distant_source_wait;
+        if wait.is_active {
+            wait.total_duration += elapsed;
+        }
+        let is_timed_out = wait.total_duration >= DISTANT_SOURCE_TIMEOUT;
+        let direct_distance = self.compute_direct_distance();
+        let relayed_distance = (self.compute_relayed_distance()).filter(|relayed| {
+            !is_timed_out && direct_distance.is_none_or(|direct| *relayed < direct)
+        });
+        let was_active = std::mem::replace(
+            &mut self.sync.distant_source_wait.is_active,
+            relayed_distance.is_some(),
+        );
+        if was_active && relayed_distance.is_none() {
+            self.end_distant_source_wait(direct_distance.is_some());
+        }
+        self.send_source_distance(relayed_distance.or(direct_distance));
+    }
+
+    fn compute_direct_distance(&self) -> Option<u8> {
+        if self.count_preferred_partners() > 0 {
+            return Some(1);
+        }
+        let get_distance = |link: &Link| match link.is_trusted {
+            true => 1,
+            false => UNTRUSTED_SOURCE_DISTANCE,
+        };
+        let ready_links = self.links.values().filter(|link| link.is_ready());
+        ready_links.map(get_distance).min()
+    }
+
+    fn compute_relayed_distance(&self) -> Option<u8> {
+        (self.sync.links.iter())
+            .filter(|(link, _)| self.rank_partner(**link) == (false, true))
+            .filter_map(|(_, state)| Some(state.distances.received? + 1))
+            .min()
+    }
+
+    fn send_source_distance(&mut self, distance: Option<u8>) {
+        for link in self.list_link_ids() {
+            let is_syncing = (self.links[&link].status).is_some_and(|status| !status.is_ready);
+            if is_syncing
+                && let Some(state) = self.sync.links.get_mut(&link)
+                && std::mem::replace(&mut state.distances.sent, distance) != distance
+            {
+                self.send(
+                    link,
+                    Channel::Control,
+                    SyncMessage::SourceDistance(distance),
+                );
+            }
+        }
+    }
+}
