@@ -72,6 +72,8 @@ impl Host {
             advertised_address: Some(spec.advertise),
             ..Config::default()
         };
+        // Jobs run on the thread that many identities share, so a puzzle would stall them.
+        config.overlay.puzzle_batch_interval_ms = None;
         if shared.has_behavior(Behavior::FillSlots) {
             config.overlay.outbound_only_near_link_count = FILL_LINK_COUNT;
             config.overlay.outbound_only_random_link_count = FILL_LINK_COUNT;

@@ -100,7 +100,7 @@ impl Blueprint {
             peers,
             catalog: Vec::new(),
             policy: Policy::default(),
-            config: Config::default(),
+            config: make_default_config(),
             timing: Timing::default(),
             lists_owner_in_tickets: false,
             leaks_member_invite: false,
@@ -188,6 +188,13 @@ impl Genesis {
             charter,
         }
     }
+}
+
+/// Returns the daemon's settings, with puzzles that take the same simulated time and few real hashes.
+pub(crate) fn make_default_config() -> Config {
+    let mut config = Config::default();
+    config.overlay.puzzle_batch_size_bits = 4;
+    config
 }
 
 /// Returns independent random bytes for each `purpose` and `index` of a run.

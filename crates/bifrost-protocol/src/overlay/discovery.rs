@@ -10,6 +10,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
 use super::address_book::is_plausible_address;
+use super::puzzle::Solution;
 use super::{AddressProof, OverlayMessage, OverlayTimer};
 use crate::message::Violation;
 use crate::{Channel, Instant, LinkId, Output, Peer};
@@ -49,6 +50,11 @@ pub enum Probe {
     Proof {
         nonce: [u8; 4],
         proof: Signed<AddressProof>,
+    },
+    /// Answers a challenge, and gets a pong if it shows as much work as the receiver requires.
+    Solution {
+        nonce: [u8; 4],
+        solution: Solution,
     },
 }
 
@@ -173,6 +179,15 @@ impl Peer {
     }
 
     pub(crate) fn send_ping_probe(&mut self, address: SocketAddr) {
+        let ping = Probe::Ping {
+            nonce: self.record_probe(address),
+            community_prefix: std::array::from_fn(|index| self.community.0[index]),
+        };
+        self.send_probe(address, &ping);
+    }
+
+    /// Records that this peer awaits a pong from `address`, and returns its nonce.
+    pub(super) fn record_probe(&mut self, address: SocketAddr) -> [u8; 4] {
         // A retry keeps the nonce, so that an answer counts however late it is.
         let pending_nonce = self
             .overlay
@@ -188,14 +203,7 @@ impl Peer {
             entry.failing_since.get_or_insert(self.now);
         }
         self.record_contact(address);
-        let community_prefix = std::array::from_fn(|index| self.community.0[index]);
-        self.send_probe(
-            address,
-            &Probe::Ping {
-                nonce: nonce.to_le_bytes(),
-                community_prefix,
-            },
-        );
+        nonce.to_le_bytes()
     }
 
     pub(super) fn send_probe(&mut self, address: SocketAddr, probe: &Probe) {
@@ -230,6 +238,9 @@ impl Peer {
                 cookie,
             }) => self.answer_challenge(address, nonce, key_prefix, cookie),
             Ok(Probe::Proof { nonce, proof }) => self.handle_address_proof(address, nonce, proof),
+            Ok(Probe::Solution { nonce, solution }) => {
+                self.handle_solution(address, nonce, &solution)
+            }
             Ok(Probe::Ping { .. }) | Err(_) => {}
         }
     }
@@ -296,6 +307,7 @@ impl Peer {
         entry.answer = Some((now, load));
         entry.failure_count = 0;
         entry.failing_since = None;
+        self.finish_challenge(address);
         self.handle_new_candidate(address, was_partitioned);
     }
 

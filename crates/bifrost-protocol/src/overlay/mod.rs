@@ -14,6 +14,8 @@ mod loss;
 mod nat;
 mod pauses;
 mod probing;
+mod puzzle;
+mod puzzle_solver;
 mod root_links;
 mod round_trip;
 mod selection;
@@ -39,6 +41,7 @@ pub(crate) use liveness::PendingPing;
 pub(crate) use loss::LinkLoss;
 pub(crate) use pauses::Pauses;
 pub use pauses::RequestKind;
+pub use puzzle::{Puzzle, Solution};
 pub(crate) use round_trip::RoundTripTest;
 pub(crate) use selection::LinkPurpose;
 pub use suspect_links::AddressProof;
@@ -69,6 +72,11 @@ pub struct OverlayConfig {
     /// Whether neighbors are asked for addresses. A NAT test turns it off on one peer, which then
     /// probes another only when a common neighbor tells it to.
     pub use_samples: bool,
+    /// A batch of a suspect's proof of work has 2 to this power of hashes. All peers of a community
+    /// need the same value. The simulator lowers it, because its hashes cost real time.
+    pub puzzle_batch_size_bits: u8,
+    /// The least time between two batches of this peer. With `None` it solves no puzzle.
+    pub puzzle_batch_interval_ms: Option<u64>,
 }
 
 impl Default for OverlayConfig {
@@ -83,6 +91,8 @@ impl Default for OverlayConfig {
             max_inbound_link_count: 112,
             heartbeat_interval_ms: 6000,
             use_samples: true,
+            puzzle_batch_size_bits: 20,
+            puzzle_batch_interval_ms: Some(100),
         }
     }
 }
@@ -148,6 +158,7 @@ pub(crate) enum OverlayTimer {
     Reachability,
     SaveAddressBook,
     SuspectGossip,
+    Puzzle,
 }
 
 #[derive(Default)]
@@ -160,6 +171,7 @@ pub(crate) struct OverlayState {
     nat: nat::NatState,
     suspects: suspects::SuspectState,
     suspect_links: suspect_links::SuspectLinkState,
+    puzzle_solver: puzzle_solver::PuzzleSolver,
     congestion: congestion::CongestionState,
     send_delay: capacity::SendDelayState,
     access_link_loss: loss::AccessLinkLoss,
@@ -274,6 +286,7 @@ impl Peer {
             OverlayTimer::Reachability => self.check_reachability(),
             OverlayTimer::SaveAddressBook => self.save_address_book(),
             OverlayTimer::SuspectGossip => self.send_suspect_reports(),
+            OverlayTimer::Puzzle => self.continue_puzzle(),
         }
     }
 

@@ -3,7 +3,9 @@
 //! All suspects share one low rate of new links. Beyond it, a ping gets a challenge instead of a
 //! pong, and a suspect that dials anyway has its later handshakes dropped before any cryptography.
 //! A member, or a guest with credit here, signs the challenge, and is exempt from both. So is a
-//! former neighbor that broke no rule here, which protects an honest guest from a false report.
+//! former neighbor that broke no rule here. Any other suspect can buy a link with a proof of work
+//! (`puzzle`), whose level rises with the links sold beyond the rate. The level has a maximum, so
+//! no ring can keep a falsely reported guest out.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -14,6 +16,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Probe;
+use super::puzzle::{MAX_LEVEL, MIN_LEVEL, Puzzle, Solution};
 use super::suspects::{AddressDigest, compute_address_digest};
 use crate::link::Link;
 use crate::routing::push_bounded;
@@ -49,6 +52,15 @@ pub(super) struct SuspectLinkState {
     cookie_key: Option<[u8; 32]>,
 }
 
+/// The links that one suspect has bought here.
+#[derive(Default)]
+pub(super) struct Payments {
+    /// Whether it may open one link.
+    has_unused: bool,
+    /// Part of the cookie, so that a solution buys one link only.
+    used_count: u32,
+}
+
 impl Payload for AddressProof {
     const KIND: RecordKind = RecordKind::AddressProof;
     const NAME: &'static str = "address proof";
@@ -79,13 +91,14 @@ impl Peer {
         self.metrics.add("suspects", "challenged", 1);
         let challenge = Probe::Challenge {
             nonce,
-            key_prefix: std::array::from_fn(|index| self.peer_id().0[index]),
+            key_prefix: self.get_key_prefix(),
             cookie: self.compute_cookie(address),
         };
         self.send_probe(address, &challenge);
     }
 
-    /// Signs `cookie` if the peer with `key_prefix` is likely to trust this one.
+    /// Keeps the challenge as a puzzle, and signs `cookie` if the peer with `key_prefix` is likely
+    /// to trust this one.
     pub(super) fn answer_challenge(
         &mut self,
         address: SocketAddr,
@@ -95,7 +108,11 @@ impl Peer {
     ) {
         let is_awaited = (self.overlay.book.entries.get(&address))
             .is_some_and(|entry| entry.nonce == Some(u32::from_le_bytes(nonce)));
-        if !is_awaited || !self.is_likely_trusted_by(key_prefix) {
+        if !is_awaited {
+            return;
+        }
+        self.record_challenge(address, self.make_puzzle(key_prefix, cookie));
+        if !self.is_likely_trusted_by(key_prefix) {
             return;
         }
         // The pong then measures one round trip.
@@ -127,12 +144,46 @@ impl Peer {
         }
     }
 
+    /// Sends a pong if `solution` has the level that the demand requires, or none is required.
+    pub(super) fn handle_solution(
+        &mut self,
+        address: SocketAddr,
+        nonce: [u8; 4],
+        solution: &Solution,
+    ) {
+        let digest = compute_address_digest(&self.community, address);
+        if !self.is_suspect(digest) || self.try_invite_suspect(address, digest) {
+            return self.send_pong(address, nonce);
+        }
+        let cookie = self.compute_cookie(address);
+        let level = (self.make_puzzle(self.get_key_prefix(), cookie)).compute_level(solution);
+        let budget = &mut self.overlay.suspect_links.budget;
+        // Each link sold beyond the rate doubles the work for the next.
+        let required_level = MIN_LEVEL + (-budget.get_tokens(self.now)).max(0.0) as u32;
+        if level < required_level.min(MAX_LEVEL) {
+            return;
+        }
+        // A debt beyond the highest level would only prolong it after an attack.
+        if required_level <= MAX_LEVEL {
+            budget.take_with_debt(self.now, 1.0);
+        }
+        if let Some(payments) = self.get_payments(digest) {
+            payments.has_unused = true;
+        }
+        self.metrics.add("suspects", "paid", 1);
+        self.set_handshake_filter(address, Duration::ZERO);
+        self.send_pong(address, nonce);
+    }
+
     /// Returns whether the inbound link of `peer` from `address` may stay.
     pub(super) fn admit_inbound_link(&mut self, peer: &PeerId, address: SocketAddr) -> bool {
         let digest = compute_address_digest(&self.community, address);
         let is_admitted = !self.is_suspect(digest)
             || !self.is_banned(peer)
                 && (self.is_trusted(peer) || self.try_invite_suspect(address, digest));
+        if let Some(payments) = self.get_payments(digest) {
+            payments.used_count += u32::from(std::mem::take(&mut payments.has_unused));
+        }
         let state = &mut self.overlay.suspect_links;
         state.invited_digests.retain(|other| *other != digest);
         state.former_digests.retain(|other| *other != digest);
@@ -155,8 +206,12 @@ impl Peer {
     }
 
     fn try_invite_suspect(&mut self, address: SocketAddr, digest: AddressDigest) -> bool {
+        let has_paid = (self.get_payments(digest)).is_some_and(|payments| payments.has_unused);
         let state = &mut self.overlay.suspect_links;
-        if state.invited_digests.contains(&digest) || state.former_digests.contains(&digest) {
+        if has_paid
+            || state.invited_digests.contains(&digest)
+            || state.former_digests.contains(&digest)
+        {
             return true;
         }
         let is_invited = state.budget.try_take(self.now, 1.0);
@@ -178,9 +233,20 @@ impl Peer {
                 .any(|recipient| recipient.0.starts_with(&key_prefix))
     }
 
+    fn get_key_prefix(&self) -> [u8; 2] {
+        std::array::from_fn(|index| self.peer_id().0[index])
+    }
+
+    fn make_puzzle(&self, key_prefix: [u8; 2], cookie: [u8; 4]) -> Puzzle {
+        let batch_size_bits = self.config.overlay.puzzle_batch_size_bits;
+        Puzzle::new(&self.community, key_prefix, cookie, batch_size_bits)
+    }
+
     fn compute_cookie(&mut self, address: SocketAddr) -> [u8; 4] {
+        let digest = compute_address_digest(&self.community, address);
+        let used_count = (self.get_payments(digest)).map_or(0, |payments| payments.used_count);
         let key = (self.overlay.suspect_links.cookie_key).get_or_insert_with(|| self.rng.random());
-        let hash = blake3::keyed_hash(key, &encode(&address));
+        let hash = blake3::keyed_hash(key, &encode(&(address, used_count)));
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use bifrost_record::{CommunityId, VerifiedEdit, encode};
 use serde::{Deserialize, Serialize};
 
+use super::suspect_links::Payments;
 use super::{OverlayMessage, OverlayTimer};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, CloseReason, Instant, LinkId, Peer};
@@ -38,12 +39,18 @@ pub struct SuspectReport {
 }
 
 pub(super) struct SuspectState {
-    suspected_until: BTreeMap<AddressDigest, Instant>,
+    table: BTreeMap<AddressDigest, Suspect>,
     report_budget: TokenBucket,
     /// The links on which this peer has asked for the list of suspects.
     asked_links: Vec<LinkId>,
     /// The reports to pass on, each with the link that it came from.
     unsent_reports: Vec<(LinkId, SuspectReport)>,
+}
+
+#[derive(Default)]
+struct Suspect {
+    expires_at: Instant,
+    payments: Payments,
 }
 
 /// What this module tracks of one neighbor.
@@ -57,7 +64,7 @@ pub(crate) struct LinkSuspicion {
 impl Default for SuspectState {
     fn default() -> Self {
         Self {
-            suspected_until: BTreeMap::new(),
+            table: BTreeMap::new(),
             report_budget: TokenBucket::new(REPORTS_PER_SECOND, MAX_SUSPECT_COUNT as f64),
             asked_links: Vec::new(),
             unsent_reports: Vec::new(),
@@ -134,7 +141,7 @@ impl Peer {
         while let asked_links = &self.overlay.suspects.asked_links
             && asked_links.len() < LIST_REQUEST_COUNT
             && let Some(link) = (self.links.keys().copied())
-                .find(|link| self.is_member_link(*link) && !asked_links.contains(link))
+                .find(|link| self.is_trusted_member_link(*link) && !asked_links.contains(link))
         {
             self.overlay.suspects.asked_links.push(link);
             self.send(link, Channel::Control, OverlayMessage::SuspectListRequest);
@@ -147,10 +154,10 @@ impl Peer {
         if !is_first_request || self.is_suspect_link(link) {
             return;
         }
-        let reports: Vec<_> = (self.overlay.suspects.suspected_until.iter())
-            .map(|(digest, time)| SuspectReport {
+        let reports: Vec<_> = (self.overlay.suspects.table.iter())
+            .map(|(digest, suspect)| SuspectReport {
                 digest: *digest,
-                remaining_minutes: ((*time - self.now).as_secs() / 60) as u8,
+                remaining_minutes: ((suspect.expires_at - self.now).as_secs() / 60) as u8,
             })
             .filter(|report| report.remaining_minutes > 0)
             .collect();
@@ -168,12 +175,23 @@ impl Peer {
     }
 
     pub(super) fn is_suspect(&self, digest: AddressDigest) -> bool {
-        (self.overlay.suspects.suspected_until.get(&digest)).is_some_and(|time| self.now < *time)
+        (self.overlay.suspects.table.get(&digest))
+            .is_some_and(|suspect| self.now < suspect.expires_at)
+    }
+
+    /// Returns the links that the suspect with `digest` has bought, if it is in the table.
+    pub(super) fn get_payments(&mut self, digest: AddressDigest) -> Option<&mut Payments> {
+        Some(&mut self.overlay.suspects.table.get_mut(&digest)?.payments)
+    }
+
+    /// The members of an invite that floods are not trusted, so their reports do not count.
+    fn is_trusted_member_link(&self, link: LinkId) -> bool {
+        self.is_member_link(link) && self.links[&link].is_trusted
     }
 
     /// Returns whether `report` was new, and has been recorded.
     fn accept_report(&mut self, link: LinkId, report: SuspectReport) -> bool {
-        let is_accepted = self.is_member_link(link)
+        let is_accepted = self.is_trusted_member_link(link)
             && (1..=SUSPICION_MINUTES).contains(&report.remaining_minutes)
             && self.is_report_new(report)
             && self.overlay.suspects.report_budget.try_take(self.now, 1.0);
@@ -185,15 +203,15 @@ impl Peer {
 
     /// Returns whether `report` at least doubles the remaining time, which ends its gossip.
     fn is_report_new(&self, report: SuspectReport) -> bool {
-        (self.overlay.suspects.suspected_until.get(&report.digest))
-            .is_none_or(|time| (*time - self.now) * 2 < report.get_duration())
+        (self.overlay.suspects.table.get(&report.digest))
+            .is_none_or(|suspect| (suspect.expires_at - self.now) * 2 < report.get_duration())
     }
 
     fn insert_suspect(&mut self, report: SuspectReport) {
-        let table = &mut self.overlay.suspects.suspected_until;
-        table.insert(report.digest, self.now + report.get_duration());
+        let table = &mut self.overlay.suspects.table;
+        table.entry(report.digest).or_default().expires_at = self.now + report.get_duration();
         if table.len() > MAX_SUSPECT_COUNT
-            && let Some((&oldest, _)) = table.iter().min_by_key(|(_, time)| **time)
+            && let Some((&oldest, _)) = table.iter().min_by_key(|(_, suspect)| suspect.expires_at)
         {
             table.remove(&oldest);
         }

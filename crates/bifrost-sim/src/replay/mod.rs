@@ -59,7 +59,7 @@ pub struct Report {
 impl Default for ReplayOptions {
     fn default() -> Self {
         Self {
-            config: Config::default(),
+            config: crate::blueprint::make_default_config(),
             timing: Timing::default(),
             seed: None,
             warm_up: Duration::from_secs(60),

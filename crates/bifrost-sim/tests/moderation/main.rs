@@ -26,7 +26,10 @@ fn seconds(count: u64) -> Duration {
 
 /// Starts `blueprint`, and waits until the overlay has settled.
 fn start_community(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint);
+    settle_community(Simulation::new(blueprint))
+}
+
+fn settle_community(mut simulation: Simulation) -> Simulation {
     simulation.wait_until_ready();
     simulation.run_for(seconds(10));
     simulation
