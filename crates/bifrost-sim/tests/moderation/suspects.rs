@@ -340,6 +340,7 @@ fn solution_buys_one_link() {
     assert!(is_solution_accepted(&mut simulation));
     let owner_address = simulation.get_address(0);
     simulation.configure(guest, |_, ticket| ticket.addresses = vec![owner_address]);
+    simulation.partition(&[vec![0, guest], Vec::from_iter(1..guest)]);
     simulation.start(guest);
     simulation.wait_until(seconds(5), "the paid link", |simulation| {
         simulation.list_neighbors(0).contains(&guest)
