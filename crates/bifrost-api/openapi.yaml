@@ -332,6 +332,7 @@ paths:
                 since_ms: { type: integer, description: Unix milliseconds; by default a week ago }
                 reason: *string
                 block: { type: boolean, description: Also block the targets }
+                trust_timestamps: { type: boolean, description: "Where this peer was not current at `since_ms`, keep the targets' versions that are dated earlier. Without it, such a request fails with 409" }
       responses:
         "201": { description: The rollback has started, content: { application/json: { schema: *rollback } } }
         default: *problem

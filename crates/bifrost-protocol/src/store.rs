@@ -6,10 +6,13 @@
 //! until there is space, and [`Store::is_accepting_writes`] bounds the backlog.
 //! Users read durable state only, through an interface that the protocol does not use.
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
+use bifrost_record::{
+    EditHeader, EditId, Endorsement, EndorsementKind, PeerId, Signed, VerifiedEdit, Version,
+    VideoKey,
+};
 
 pub use crate::checksum::CatalogChecksum;
 
@@ -92,6 +95,25 @@ pub struct Change {
     pub winner: WinnerSummary,
 }
 
+/// The keys that signed a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signers {
+    pub author: PeerId,
+    pub endorsement: Option<(PeerId, EndorsementKind)>,
+}
+
+/// A stored version, without its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct VersionSummary {
+    pub version: Version,
+    pub parent: Option<EditId>,
+    pub signers: Signers,
+    /// The `unix_ms` with which it was written.
+    pub stored_at_ms: u64,
+    /// Whether all versions that were stored earlier are known to be lower.
+    pub is_highest_so_far: bool,
+}
+
 /// A digest of a set of winners. It locates differences, but chosen edits can make it collide.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fingerprint {
@@ -130,9 +152,22 @@ pub trait StoreReader: Send + Sync {
     /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError>;
 
-    /// Returns the `unix_ms` with which the edit `id` was written, if the store keeps that.
-    fn get_stored_time(&self, _id: &EditId) -> Result<Option<u64>, StoreError> {
-        Ok(None)
+    /// Visits the winner, then the history from the most recently stored, until `visit` breaks. It
+    /// decompresses no body. A version can be visited twice.
+    fn visit_versions(
+        &self,
+        key: VideoKey,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
+    ) -> Result<(), StoreError>;
+
+    /// Returns the keys of `changes`, in order, without winners that are known to fail `is_match`.
+    /// `changes` are consecutive, so a store can read their headers sequentially.
+    fn filter_winners(
+        &self,
+        changes: &[Change],
+        _is_match: &dyn Fn(Signers) -> bool,
+    ) -> Vec<VideoKey> {
+        changes.iter().map(|change| change.winner.key).collect()
     }
 
     /// Lists the first `limit` winners in `keys`, in key order.
@@ -195,6 +230,34 @@ pub fn truncate_version(version: &Version) -> Version {
         anchor.id.0[16..].fill(0);
     }
     version
+}
+
+impl Signers {
+    /// Returns the signers of an edit with these parts.
+    pub fn new(header: &EditHeader, endorsement: Option<&Signed<Endorsement>>) -> Self {
+        Self {
+            author: header.author,
+            endorsement: endorsement.map(|signed| (signed.payload.endorser, signed.payload.kind)),
+        }
+    }
+
+    /// Returns the signers of `edit`.
+    pub fn from_edit(edit: &VerifiedEdit) -> Self {
+        Self::new(&edit.header.payload, edit.endorsement.as_ref())
+    }
+}
+
+impl VersionSummary {
+    /// Returns the summary of `edit`.
+    pub fn from_edit(edit: &VerifiedEdit, stored_at_ms: u64) -> Self {
+        Self {
+            version: *edit.version(),
+            parent: edit.parent(),
+            signers: Signers::from_edit(edit),
+            stored_at_ms,
+            is_highest_so_far: false,
+        }
+    }
 }
 
 impl WinnerSummary {

@@ -110,11 +110,6 @@ impl Database {
         }
     }
 
-    pub fn get_stored_time(&self, id: &EditId) -> Result<Option<u64>, StoreError> {
-        let stored = self.read_edit(Key::Edit(shorten_id(id)), |location: &Location| *location)?;
-        Ok(stored.map(|stored| stored.stored_at_ms))
-    }
-
     /// Leaves out versions in the history that are corrupt.
     pub fn list_versions(
         &self,
@@ -285,7 +280,7 @@ impl Database {
     }
 
     /// Reads the frame of `key`. The cleaner may move it between the lookup and the read.
-    fn read_frame<T: DeserializeOwned>(
+    pub fn read_frame<T: DeserializeOwned>(
         &self,
         key: Key,
         get_location: fn(&T) -> Location,
@@ -317,6 +312,6 @@ fn parse_change((key, entry): (lsm_tree::Slice, ChangeEntry)) -> Change {
     }
 }
 
-fn report_wrong_frame() -> StoreError {
+pub(crate) fn report_wrong_frame() -> StoreError {
     StoreError::Corrupt("the index refers to another record".into())
 }

@@ -2,7 +2,7 @@
 //!
 //! A frame names the index entry that it replaces, so replaying it reads nothing.
 
-use bifrost_protocol::store::{StoreError, Write};
+use bifrost_protocol::store::{Signers, StoreError, VersionSummary, Write};
 use bifrost_record::{
     AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, RecordId, Signed, VerifiedEdit,
     Version, VideoKey, encode,
@@ -164,10 +164,33 @@ impl PackedEdit {
         self.header.payload.video.compute_key()
     }
 
-    pub fn compute_version(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
+    pub fn get_signers(&self) -> Signers {
+        Signers::new(&self.header.payload, self.endorsement.as_deref())
+    }
+
+    pub fn make_summary(
+        &self,
+        community: &CommunityId,
+        stored_at_ms: u64,
+        is_highest_so_far: bool,
+    ) -> Result<VersionSummary, StoreError> {
+        Ok(VersionSummary {
+            version: self.compute_full_version(community)?,
+            parent: self.header.payload.parent,
+            signers: self.get_signers(),
+            stored_at_ms,
+            is_highest_so_far,
+        })
+    }
+
+    fn compute_full_version(&self, community: &CommunityId) -> Result<Version, StoreError> {
         let anchor = self.anchor.as_ref().map(|anchor| &anchor.payload);
         let version = self.header.payload.compute_version(community, anchor);
-        let version = version.map_err(convert_decode_error)?;
+        version.map_err(convert_decode_error)
+    }
+
+    pub fn compute_version(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
+        let version = self.compute_full_version(community)?;
         Ok(ShortVersion {
             anchor: version.anchor.map(|fix| {
                 let id = shorten_id(&fix.id);

@@ -17,6 +17,7 @@ mod disk_limit;
 mod engine;
 mod error;
 mod frame;
+mod headers;
 mod index;
 mod log;
 mod maintenance;

@@ -21,7 +21,9 @@ const SEGMENT_PREFIX: &str = "log-";
 const HEADER_BYTES: usize = 9;
 /// Limit on cached file descriptors: 8 GiB of log, and an eighth of the usual `RLIMIT_NOFILE`.
 const MAX_OPEN_SEGMENT_COUNT: usize = 128;
-/// The size of one read of a scan.
+/// The size of a scan's first read. It doubles with each read, so a short scan reads little.
+const MIN_SCAN_BUFFER_BYTES: u64 = 4 << 10;
+/// The size of one read of a long scan.
 const SCAN_BUFFER_BYTES: u64 = 256 << 10;
 
 /// A byte in the log. The derived order is the order of writing.
@@ -219,6 +221,13 @@ impl Scanner {
         Ok((invalid.length > 0).then_some(Scanned::Invalid(invalid)))
     }
 
+    /// Returns the next frame, or `None` where there is no valid one.
+    pub fn read_adjacent_frame(&mut self) -> Option<Frame> {
+        let (location, frame) = self.parse_frame().ok()??;
+        self.address.offset += location.length;
+        Some(frame)
+    }
+
     fn parse_frame(&mut self) -> Result<Option<(Location, Frame)>, StoreError> {
         let (address, checksum_seed) = (self.address, self.checksum_seed);
         let Some(header) = self.peek_bytes(HEADER_BYTES as u64)? else {
@@ -241,7 +250,9 @@ impl Scanner {
             return Ok(None);
         }
         if offset + length > self.buffer_offset + self.buffer.len() as u64 {
-            let read_length = length.max(SCAN_BUFFER_BYTES).min(self.end_offset - offset);
+            let buffer_bytes =
+                (2 * self.buffer.len() as u64).clamp(MIN_SCAN_BUFFER_BYTES, SCAN_BUFFER_BYTES);
+            let read_length = length.max(buffer_bytes).min(self.end_offset - offset);
             self.buffer.resize(read_length as usize, 0);
             self.buffer_offset = offset;
             if let Err(error) = self.file.read_exact_at(&mut self.buffer, offset) {

@@ -4,11 +4,11 @@
 //! first and the database second, and holds no lock during disk reads.
 
 use std::collections::{BTreeMap, HashSet};
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use bifrost_protocol::store::{
-    CatalogChecksum, Change, Fingerprint, MetadataEntry, StoreError, StoreReader, Table,
-    WinnerSummary, Write, truncate_version,
+    CatalogChecksum, Change, Fingerprint, MetadataEntry, Signers, StoreError, StoreReader, Table,
+    VersionSummary, WinnerSummary, Write, truncate_version,
 };
 use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
 
@@ -53,14 +53,42 @@ impl StoreReader for Shared {
         self.database.get_edit(id)
     }
 
-    fn get_stored_time(&self, id: &EditId) -> Result<Option<u64>, StoreError> {
-        let staged_time = (self.state.lock().queue.iter()).find_map(|staged| match &staged.write {
-            Write::Winner { edit, unix_ms } | Write::History { edit, unix_ms } => {
-                (edit.id() == *id).then_some(*unix_ms)
+    fn visit_versions(
+        &self,
+        key: VideoKey,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        let (mut winners, mut history) = (Vec::new(), Vec::new());
+        for staged in self.state.lock().queue.iter().rev() {
+            match &staged.write {
+                Write::Winner { edit, unix_ms } if edit.key() == key => {
+                    winners.push(VersionSummary::from_edit(edit, *unix_ms))
+                }
+                Write::History { edit, unix_ms } if edit.key() == key => {
+                    history.push(VersionSummary::from_edit(edit, *unix_ms))
+                }
+                _ => {}
             }
-            _ => None,
+        }
+        let durable_winner = self.database.get_winner_summary(key)?;
+        // The staged history is newer than the durable winner, but a winner is visited first.
+        let durable_winner = durable_winner.map(|summary| VersionSummary {
+            is_highest_so_far: false,
+            ..summary
         });
-        Ok(self.database.get_stored_time(id)?.or(staged_time))
+        let mut newest = winners.into_iter().chain(durable_winner).chain(history);
+        match newest.try_for_each(&mut *visit) {
+            ControlFlow::Break(()) => Ok(()),
+            ControlFlow::Continue(()) => self.database.visit_history(key, visit),
+        }
+    }
+
+    fn filter_winners(
+        &self,
+        changes: &[Change],
+        is_match: &dyn Fn(Signers) -> bool,
+    ) -> Vec<VideoKey> {
+        self.database.filter_winners(changes, is_match)
     }
 
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError> {

@@ -49,6 +49,8 @@ struct RollbackBody {
     reason: String,
     #[serde(default)]
     block: bool,
+    #[serde(default)]
+    trust_timestamps: bool,
 }
 
 impl RollbackBody {
@@ -60,6 +62,7 @@ impl RollbackBody {
                 .unwrap_or(peer.get_unix_ms().saturating_sub(DEFAULT_PERIOD_MS)),
             reason: self.reason,
             is_blocking: self.block,
+            trusts_timestamps: self.trust_timestamps,
         }
     }
 }
@@ -166,8 +169,15 @@ async fn start_rollback(
     State(state): State<ApiState>,
     JsonBody(body): JsonBody<RollbackBody>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
-    let rollback =
-        run_command(&state, |peer| peer.start_rollback(&body.into_request(peer))).await?;
+    state.wait_until_ready().await?;
+    let request = state.call_deferred(move |peer, reply| {
+        let request = body.into_request(peer);
+        peer.check_rollback(&request.clone(), |result| {
+            reply.send(result.map(|()| request))
+        });
+    });
+    let request = request.await??;
+    let rollback = run_command(&state, move |peer| peer.start_rollback(&request)).await?;
     Ok((StatusCode::CREATED, Json(describe_rollback(&rollback))))
 }
 

@@ -52,8 +52,11 @@ function renderRevert({ winner, restored, history_incomplete }) {
   );
 }
 
-/** @param {RollbackPreview} preview @param {string[]} targets @param {HTMLElement} container */
-function renderPreview({ since_ms, total_count, reverts }, targets, container) {
+/**
+ * @param {RollbackPreview} preview @param {{ targets: string[], trust_timestamps: boolean }} scope
+ * @param {HTMLElement} container
+ */
+function renderPreview({ since_ms, total_count, reverts }, scope, container) {
   const reason = h("input", {
     name: "reason",
     dir: "auto",
@@ -62,7 +65,7 @@ function renderPreview({ since_ms, total_count, reverts }, targets, container) {
   const block = h("input", { name: "block", type: "checkbox" });
   const start = async () => {
     await sendJson("POST", "/v1/rollbacks", {
-      targets,
+      ...scope,
       since_ms,
       reason: reason.value,
       block: block.checked,
@@ -115,9 +118,11 @@ export async function renderRollbackPage(page) {
     autocomplete: "off",
   });
   const period = renderSelect("period", PERIODS, "168");
+  const trustTimestamps = h("input", { name: "trust_timestamps", type: "checkbox" });
   const previewElement = h("div", { class: "stack", tabindex: -1 });
   const loadPreview = async () => {
     const targets = targetsInput.value.split(/[\s,]+/).filter(Boolean);
+    const scope = { targets, trust_timestamps: trustTimestamps.checked };
     const since_ms = Math.max(0, Date.now() - Number(period.value) * HOUR_MS);
     const notice = renderNotice(
       "accent",
@@ -126,8 +131,8 @@ export async function renderRollbackPage(page) {
     );
     setChildren(previewElement, notice);
     const path = `/v1/rollbacks/preview?limit=${PAGE_LENGTH}`;
-    const preview = await sendJson("POST", path, { targets, since_ms }).finally(() => notice.remove());
-    setChildren(previewElement, renderPreview(preview, targets, previewElement));
+    const preview = await sendJson("POST", path, { ...scope, since_ms }).finally(() => notice.remove());
+    setChildren(previewElement, renderPreview(preview, scope, previewElement));
   };
   const form = renderForm(
     loadPreview,
@@ -135,9 +140,10 @@ export async function renderRollbackPage(page) {
       "div",
       { class: "fields" },
       renderField("Targets", targetsInput),
-      renderField("Received in", period),
+      renderField("Published in", period),
       renderSubmitButton("Preview"),
     ),
+    renderCheckbox(trustTimestamps, "Trust the targets’ timestamps for the time in which this peer was offline"),
   );
   // A preview of other targets must not stay next to the new ones.
   form.addEventListener("input", () => setChildren(previewElement));

@@ -10,14 +10,19 @@
 //! | `3`, rollback id | a rollback and its progress |
 //! | `4`, edit id | the time of an own proposal that has no decision |
 //! | `5`, video key | a revert whose text may improve once a missing parent arrives |
+//! | `6`, Unix time | the start of the absence that ended then |
 
+mod absence;
 mod decision;
 mod log;
 mod rate;
 mod repair;
 mod review;
 mod rollback;
+mod rollback_history;
+mod rollback_lookup;
 mod rollback_plan;
+mod rollback_publish;
 mod rollback_retry;
 mod submission;
 
@@ -29,6 +34,7 @@ pub use log::{LogAction, LogEntry};
 pub use repair::WinnerReport;
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
 pub use rollback::{Rollback, RollbackRequest};
+pub use rollback_lookup::HistoryRequest;
 pub use rollback_plan::{PlannedRevert, RollbackPreview};
 
 use crate::Peer;
@@ -43,6 +49,7 @@ const LOG_PREFIX: u8 = 2;
 const ROLLBACK_PREFIX: u8 = 3;
 const PROPOSAL_PREFIX: u8 = 4;
 const PROVISIONAL_PREFIX: u8 = 5;
+const ABSENCE_PREFIX: u8 = 6;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -69,6 +76,7 @@ pub(crate) enum ModerationTimer {
     RollbackRetry,
     Report,
     Rollback,
+    RollbackHistory,
 }
 
 #[derive(Default)]
@@ -126,12 +134,14 @@ impl Peer {
             ModerationTimer::Report => self.send_winner_reports(),
             ModerationTimer::RollbackRetry => self.retry_provisional_revert(),
             ModerationTimer::Rollback => self.advance_rollbacks(),
+            ModerationTimer::RollbackHistory => self.retry_history_lookup(),
         }
     }
 
     pub(crate) fn resume_moderation(&mut self) {
         if !self.moderation.rollbacks.rollbacks.is_empty() {
             self.schedule_provisional_retry(std::time::Duration::ZERO);
+            self.restart_history_retries();
         }
         self.schedule_rollbacks();
     }

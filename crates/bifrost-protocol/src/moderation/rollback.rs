@@ -4,15 +4,19 @@
 //! time and also follows the stream, so it survives restarts and covers late arrivals.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bifrost_record::{
-    BlockTarget, Body, EditId, EditKind, MAX_SUMMARY_BYTES, VerifiedEdit, decode, encode,
-};
+use bifrost_record::{BlockTarget, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::absence::Absence;
 use super::decision::check_reason;
-use super::rollback_plan::{Cursor, PlanPage, PlannedRevert, Planner};
+use super::rollback_history::VersionFilter;
+use super::rollback_lookup::MAX_LOOKUP_LENGTH;
+use super::rollback_plan::{Candidate, Cursor, PlannedRevert, Planner};
+use super::rollback_publish::PushBudget;
+use super::rollback_retry::RetryState;
 use super::{LogAction, LogEntry, ModerationTimer, ROLLBACK_PREFIX, RollbackPreview, make_key};
 use crate::Peer;
 use crate::authority::{CommandError, visit_metadata};
@@ -22,28 +26,28 @@ use crate::store::{StoreError, Table};
 /// Limit on the rollbacks that follow the stream. A new one replaces the oldest complete one.
 const MAX_ROLLBACK_COUNT: usize = 64;
 /// Limit on the targets of one rollback.
-const MAX_TARGET_COUNT: usize = 1000;
+pub(super) const MAX_TARGET_COUNT: usize = 1000;
 /// The time for which a rollback reverts late arrivals.
 const ROLLBACK_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// The delay from a new winner to its examination, which batches the reads.
 const SCAN_DELAY: Duration = Duration::from_millis(200);
-/// Reverts are fixes, which go before all edits, so they are paced: 200 a second.
-const REVERT_INTERVAL: Duration = Duration::from_millis(5);
-/// The pause after a failed read, or while the store is busy.
+/// The pause after a failed read.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// Limit on the versions of one video that are fetched from the network.
-const MAX_FETCH_COUNT: usize = 64;
+/// Limit on the batches of reverts in progress. Each takes at least a round trip.
+const MAX_BATCH_COUNT: usize = 6;
 
 /// What a moderator asks to roll back.
 #[derive(Clone, Debug)]
 pub struct RollbackRequest {
     /// [`BlockTarget::GuestAllowance`] covers the edits that the allowance admitted.
     pub targets: Vec<BlockTarget>,
-    /// Covers the winners that this peer stored at or after this Unix time.
+    /// Covers the winners that were published at or after this Unix time.
     pub since_ms: u64,
     pub reason: String,
     /// Whether to block the targets first.
     pub is_blocking: bool,
+    /// Whether the authors' timestamps may decide where this peer cannot confirm them.
+    pub trusts_timestamps: bool,
 }
 
 /// A rollback and its progress.
@@ -61,12 +65,21 @@ pub struct Rollback {
 #[derive(Default)]
 pub(super) struct RollbackState {
     pub rollbacks: BTreeMap<u64, Rollback>,
-    /// The lowest key of the next provisional revert to retry, without its prefix.
-    pub retry_cursor: Vec<u8>,
-    /// The page that is being reverted.
-    current_page: Option<(u64, PlanPage)>,
-    /// Whether a job, a fetch or a paced timer will continue the work.
-    is_working: bool,
+    pub retries: RetryState,
+    pub push_budget: PushBudget,
+    current_page: Option<Page>,
+    /// Whether a job is listing the candidates of the next page.
+    is_scanning: bool,
+}
+
+/// The part of a rollback that is being reverted.
+struct Page {
+    planner: Arc<Planner>,
+    /// Those that no batch has taken.
+    candidates: Vec<Candidate>,
+    /// The rollback's cursor once this page is finished.
+    cursor: Cursor,
+    batch_count: usize,
 }
 
 impl Rollback {
@@ -74,26 +87,74 @@ impl Rollback {
     pub fn is_complete(&self) -> bool {
         self.cursor.backlog.1 <= self.cursor.backlog.0
     }
+
+    /// Returns the id and the creation time. An id alone can be used again.
+    pub(super) fn get_identity(&self) -> (u64, u64) {
+        (self.id, self.created_at_ms)
+    }
+}
+
+fn report_unconfirmed_timestamps(count: usize, absence: Absence, unix_ms: u64) -> CommandError {
+    let (cause, safe_period) = match absence.start_ms {
+        0 => ("had not yet downloaded the catalog", "all".to_owned()),
+        start_ms => {
+            let minutes = unix_ms.saturating_sub(start_ms) / 60_000 + 2;
+            ("was offline or behind", format!("{minutes}m"))
+        }
+    };
+    CommandError::Conflict(format!(
+        "this peer {cause} when the period began, so for {count} of the descriptions only the \
+         targets' own timestamps tell which versions are older, and those can be false; pass \
+         --trust-timestamps (API: trust_timestamps) to keep the versions that are dated earlier, \
+         or --since {safe_period} to revert them too"
+    ))
 }
 
 impl Peer {
-    /// Gives `finish` what [`Self::start_rollback`] would revert now, with details of the first
-    /// `limit` descriptions. `finish` may run within this call.
+    /// Gives `finish` what [`Self::start_rollback`] would revert now, with details of the newest
+    /// `limit` descriptions. It fails if that depends on timestamps which `request` does not trust.
+    /// `finish` may run within this call.
     pub fn preview_rollback(
         &mut self,
         request: &RollbackRequest,
         limit: usize,
         finish: impl FnOnce(Result<RollbackPreview, CommandError>) + Send + 'static,
     ) {
-        match self.make_rollback(request) {
-            Ok(rollback) => {
-                let planner = self.make_planner(rollback);
-                self.run_job(
-                    move || planner.compute_preview(limit),
-                    |_, preview| finish(preview.map_err(Into::into)),
-                );
+        let rollback = self.make_rollback(request);
+        let planner = match rollback.and_then(|rollback| Ok(self.make_planner(rollback)?)) {
+            Ok(planner) => planner,
+            Err(error) => return finish(Err(error)),
+        };
+        let absence = planner.absence.filter(|_| !request.trusts_timestamps);
+        self.run_job(
+            move || planner.compute_preview(limit),
+            move |peer, preview| {
+                finish(match (preview, absence) {
+                    (Ok(preview), Some(absence)) if preview.unconfirmed_count > 0 => {
+                        Err(report_unconfirmed_timestamps(
+                            preview.unconfirmed_count,
+                            absence,
+                            peer.unix_ms,
+                        ))
+                    }
+                    (preview, _) => preview.map_err(Into::into),
+                })
+            },
+        );
+    }
+
+    /// Gives `finish` the error of [`Self::preview_rollback`], and reads the winners only if there
+    /// can be one. [`Self::start_rollback`] itself trusts timestamps, so call this first.
+    pub fn check_rollback(
+        &mut self,
+        request: &RollbackRequest,
+        finish: impl FnOnce(Result<(), CommandError>) + Send + 'static,
+    ) {
+        match self.find_absence(request.since_ms) {
+            Ok(Some(_)) if !request.trusts_timestamps => {
+                self.preview_rollback(request, 0, |preview| finish(preview.map(drop)))
             }
-            Err(error) => finish(Err(error)),
+            result => finish(result.map(drop).map_err(Into::into)),
         }
     }
 
@@ -114,6 +175,7 @@ impl Peer {
             since_ms,
             reason,
             is_blocking,
+            ..
         } = request.clone();
         for target in targets.iter().filter(|_| is_blocking) {
             self.block_target(*target, &reason)?;
@@ -189,12 +251,24 @@ impl Peer {
         })
     }
 
-    pub(super) fn make_planner(&self, rollback: Rollback) -> Planner {
-        Planner {
+    pub(super) fn make_planner(&self, rollback: Rollback) -> Result<Arc<Planner>, StoreError> {
+        Ok(Arc::new(Planner {
             reader: self.reader.clone(),
-            roles: self.roles.clone(),
+            community: self.community,
+            filter: VersionFilter {
+                roles: self.roles.clone(),
+                targets: rollback.targets.iter().copied().collect(),
+                since_ms: rollback.since_ms,
+            },
+            absence: self.find_absence(rollback.since_ms)?,
             rollback,
-        }
+        }))
+    }
+
+    /// Returns the rollback with this [`Rollback::get_identity`], unless it has ended.
+    pub(super) fn find_rollback(&self, identity: (u64, u64)) -> Option<&Rollback> {
+        let rollback = self.moderation.rollbacks.rollbacks.get(&identity.0);
+        rollback.filter(|rollback| rollback.get_identity() == identity)
     }
 
     pub(super) fn load_rollbacks(&mut self) -> Result<(), StoreError> {
@@ -221,45 +295,73 @@ impl Peer {
         );
     }
 
-    pub(super) fn schedule_rollbacks(&mut self) {
-        let state = &self.moderation.rollbacks;
-        if !state.rollbacks.is_empty() && !state.is_working {
-            self.continue_rollbacks_after(SCAN_DELAY);
+    /// Applies `change` to a rollback that has not ended, and saves it if `change` returns true.
+    fn update_rollback(
+        &mut self,
+        identity: (u64, u64),
+        change: impl FnOnce(&mut Rollback) -> bool,
+    ) {
+        let rollback = self.moderation.rollbacks.rollbacks.get_mut(&identity.0);
+        if rollback
+            .filter(|rollback| rollback.get_identity() == identity)
+            .is_some_and(change)
+        {
+            self.save_rollback(identity.0);
         }
     }
 
-    fn continue_rollbacks_after(&mut self, delay: Duration) {
-        self.moderation.rollbacks.is_working = true;
+    pub(super) fn schedule_rollbacks(&mut self) {
+        let timer = Timer::Moderation(ModerationTimer::Rollback);
+        if !self.moderation.rollbacks.rollbacks.is_empty() && !self.is_timer_set(timer) {
+            self.set_timer(timer, SCAN_DELAY);
+        }
+    }
+
+    fn retry_rollbacks(&mut self, error: &CommandError) {
+        let delay = match error {
+            CommandError::StoreBusy => SCAN_DELAY,
+            CommandError::NotModerator | CommandError::Syncing => return,
+            _ => {
+                tracing::warn!(%error, "a step of a rollback failed, and will be repeated");
+                RETRY_DELAY
+            }
+        };
         self.set_timer(Timer::Moderation(ModerationTimer::Rollback), delay);
     }
 
-    /// Takes one step: a revert of the current page, or else the planning of the next page.
+    /// Starts batches of the current page, or once it is finished the scan for the next.
     pub(super) fn advance_rollbacks(&mut self) {
-        match self.check_moderator() {
-            Ok(()) => {}
-            Err(CommandError::StoreBusy) => return self.continue_rollbacks_after(RETRY_DELAY),
-            Err(_) => return self.moderation.rollbacks.is_working = false,
+        if let Err(error) = self.check_moderator() {
+            return self.retry_rollbacks(&error);
         }
-        let state = &mut self.moderation.rollbacks;
-        if let Some((id, mut page)) = state.current_page.take()
-            && let Some(rollback) = state.rollbacks.get_mut(&id)
-        {
-            if let Some(revert) = page.reverts.pop() {
-                state.current_page = Some((id, page));
-                return self.resolve_revert(id, revert, 0);
-            }
+        let Some(mut page) = self.moderation.rollbacks.current_page.take() else {
+            return self.scan_next_page();
+        };
+        let identity = page.planner.rollback.get_identity();
+        if self.find_rollback(identity).is_none() {
+            page.candidates.clear();
+        }
+        while page.batch_count < MAX_BATCH_COUNT && !page.candidates.is_empty() {
+            let first_index = page.candidates.len().saturating_sub(MAX_LOOKUP_LENGTH);
+            page.batch_count += 1;
+            self.start_revert_batch(&page.planner, page.candidates.split_off(first_index));
+        }
+        if page.batch_count > 0 {
+            return self.moderation.rollbacks.current_page = Some(page);
+        }
+        let is_backlog_page = !page.planner.rollback.is_complete();
+        self.update_rollback(identity, |rollback| {
+            let previous = std::mem::replace(&mut rollback.cursor, page.cursor);
             // Repeating a stretch without reverts after a crash is cheaper than a write per page.
-            let is_worth_saving = page.cursor.backlog != rollback.cursor.backlog
-                || page.cursor.late_position / 4096 != rollback.cursor.late_position / 4096;
-            rollback.cursor = page.cursor;
-            if is_worth_saving {
-                self.save_rollback(id);
-            }
-        }
-        self.plan_next_rollback_page();
+            is_backlog_page || previous.late_position / 4096 != page.cursor.late_position / 4096
+        });
+        self.scan_next_page();
     }
 
-    fn plan_next_rollback_page(&mut self) {
+    fn scan_next_page(&mut self) {
+        if self.moderation.rollbacks.is_scanning {
+            return;
+        }
         let is_expired = |rollback: &Rollback| {
             rollback.is_complete()
                 && self.unix_ms.saturating_sub(rollback.created_at_ms) > ROLLBACK_LIFETIME_MS
@@ -276,135 +378,104 @@ impl Peer {
             self.save_rollback(id);
         }
         let last_position = self.reader.get_last_position();
-        let state = &mut self.moderation.rollbacks;
-        let Some(rollback) = state
-            .rollbacks
-            .values()
-            .rev()
-            .find(|rollback| {
+        // The rollback that is furthest behind goes first, so a stream of edits starves none.
+        let rollbacks = self.moderation.rollbacks.rollbacks.values().rev();
+        let Some(rollback) = rollbacks
+            .filter(|rollback| {
                 !rollback.is_complete() || rollback.cursor.late_position < last_position
             })
-            .cloned()
+            .min_by_key(|rollback| (rollback.is_complete(), rollback.cursor.late_position))
         else {
-            return state.is_working = false;
+            return;
         };
-        let id = rollback.id;
-        let planner = self.make_planner(rollback);
+        let planner = match self.make_planner(rollback.clone()) {
+            Ok(planner) => planner,
+            Err(error) => return self.retry_rollbacks(&error.into()),
+        };
+        self.moderation.rollbacks.is_scanning = true;
         self.run_job(
-            move || planner.plan_page(),
-            move |peer, page| match page {
-                Ok(page) => {
-                    peer.moderation.rollbacks.current_page = Some((id, page));
-                    peer.advance_rollbacks();
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot read the winners to roll back");
-                    peer.continue_rollbacks_after(RETRY_DELAY);
+            move || (planner.list_candidates(), planner),
+            |peer, (result, planner)| {
+                peer.moderation.rollbacks.is_scanning = false;
+                match result {
+                    Ok((candidates, cursor)) => {
+                        peer.moderation.rollbacks.current_page = Some(Page {
+                            planner,
+                            candidates,
+                            cursor,
+                            batch_count: 0,
+                        });
+                        peer.advance_rollbacks();
+                    }
+                    Err(error) => peer.retry_rollbacks(&error.into()),
                 }
             },
         );
     }
 
-    /// Fetches the versions that this peer skipped while it was offline, then publishes `revert`.
-    fn resolve_revert(&mut self, id: u64, mut revert: PlannedRevert, fetch_count: usize) {
-        let Some(rollback) = self.moderation.rollbacks.rollbacks.get(&id).cloned() else {
-            return self.continue_rollbacks_after(REVERT_INTERVAL);
-        };
-        if let Some(parent_id) = revert
-            .missing_parent
-            .filter(|_| fetch_count < MAX_FETCH_COUNT)
-        {
-            return self.fetch_version(parent_id, move |peer, parent| {
-                if parent.is_none() {
-                    return peer.resolve_revert(id, revert, MAX_FETCH_COUNT);
+    /// Plans the reverts of `candidates`, completes them from neighbors, and publishes them.
+    fn start_revert_batch(&mut self, planner: &Arc<Planner>, candidates: Vec<Candidate>) {
+        let planner = planner.clone();
+        self.run_job(
+            move || (planner.plan_reverts(&candidates), planner, candidates),
+            |peer, (reverts, planner, candidates)| match reverts {
+                Ok(reverts) if !reverts.is_empty() => {
+                    let rollback = planner.rollback.clone();
+                    peer.complete_reverts(planner, reverts, |peer, reverts| {
+                        peer.publish_revert_batch(rollback, reverts, candidates)
+                    });
                 }
-                peer.make_planner(rollback)
-                    .add_fetched_parent(&mut revert, parent);
-                peer.resolve_revert(id, revert, fetch_count + 1);
-            });
-        }
-        let winner = self.reader.get_winner(revert.winner.key());
-        let is_replaced =
-            winner.is_ok_and(|winner| winner.map(|edit| edit.id()) != Some(revert.winner.id()));
-        if revert.missing_parent.is_none() || is_replaced {
-            return self.finish_revert(&rollback, &revert);
-        }
-        // The revert leaves this peer before it is durable, so its row must be durable first.
-        self.save_provisional_revert(&rollback, &revert, self.unix_ms);
-        self.run_when_durable(move |peer| peer.finish_revert(&rollback, &revert));
+                Ok(_) => peer.finish_revert_batch(candidates, Ok(0)),
+                Err(error) => peer.finish_revert_batch(candidates, Err(error.into())),
+            },
+        );
     }
 
-    fn finish_revert(&mut self, rollback: &Rollback, revert: &PlannedRevert) {
-        let id = rollback.id;
-        match self.publish_revert(revert, revert.winner.id(), &rollback.reason) {
-            Ok(None) => {}
-            Ok(Some(_)) => {
-                self.moderation
-                    .rollbacks
-                    .rollbacks
-                    .entry(id)
-                    .and_modify(|rollback| rollback.reverted_count += 1);
-                self.save_rollback(id);
-            }
-            Err(CommandError::Record(error)) => {
-                tracing::warn!(video = %revert.winner.video(), %error, "cannot revert")
-            }
-            Err(_) => {
-                self.moderation.rollbacks.current_page = None;
-                return self.continue_rollbacks_after(RETRY_DELAY);
-            }
-        }
-        self.continue_rollbacks_after(REVERT_INTERVAL);
-    }
-
-    /// Publishes a fix, which outranks any counter and every edit of the vandal that is still in
-    /// transit. Returns its id, or `None` if the winner is no longer `expected_winner_id`; the
-    /// stream then has the new one.
-    pub(super) fn publish_revert(
+    fn publish_revert_batch(
         &mut self,
-        revert: &PlannedRevert,
-        expected_winner_id: EditId,
-        reason: &str,
-    ) -> Result<Option<EditId>, CommandError> {
-        self.check_moderator()?;
-        let winner = self.reader.get_winner(revert.winner.key())?;
-        let Some(winner) = &winner.filter(|edit| edit.id() == expected_winner_id) else {
-            return Ok(None);
+        rollback: Rollback,
+        reverts: Vec<PlannedRevert>,
+        candidates: Vec<Candidate>,
+    ) {
+        for revert in &reverts {
+            if revert.missing_parent.is_some() && self.is_winner(&revert.winner).unwrap_or(true) {
+                self.save_provisional_revert(&rollback, revert, self.unix_ms);
+                self.restart_history_retries();
+            }
+        }
+        let pairs = reverts
+            .into_iter()
+            .map(|revert| (revert.winner.clone(), revert));
+        // A revert leaves this peer before it is durable, so its row must be durable first.
+        self.run_when_durable(move |peer| {
+            peer.publish_reverts(rollback, pairs.collect(), |peer, result| {
+                peer.finish_revert_batch(candidates, result)
+            })
+        });
+    }
+
+    fn finish_revert_batch(
+        &mut self,
+        candidates: Vec<Candidate>,
+        result: Result<usize, CommandError>,
+    ) {
+        let Some(page) = &mut self.moderation.rollbacks.current_page else {
+            return;
         };
-        let mut body = revert.restored.as_ref().map_or(
-            Body {
-                deleted: true,
-                ..Body::default()
-            },
-            |edit| edit.body.clone(),
-        );
-        body.summary = if reason.is_empty() {
-            "Rollback".to_owned()
-        } else {
-            format!("Rollback: {reason}")
-        };
-        body.normalize();
-        body.summary
-            .truncate(body.summary.floor_char_boundary(MAX_SUMMARY_BYTES));
-        let protected = revert
-            .restored
-            .as_ref()
-            .is_some_and(VerifiedEdit::is_protected)
-            && revert.winner.is_fix();
-        let kind = EditKind::Fix {
-            term: self.roles.get_term(),
-            protected,
-        };
-        let fix = self.identity.sign_edit(
-            &self.community,
-            winner.video(),
-            Some(winner),
-            kind,
-            body,
-            self.unix_ms,
-        )?;
-        self.submit_signed_edit(&fix);
-        self.metrics.add("winners", "rolled_back", 1);
-        Ok(Some(fix.id()))
+        page.batch_count -= 1;
+        match result {
+            Ok(reverted_count) => {
+                let identity = page.planner.rollback.get_identity();
+                self.update_rollback(identity, |rollback| {
+                    rollback.reverted_count += reverted_count as u64;
+                    reverted_count > 0
+                });
+                self.advance_rollbacks();
+            }
+            Err(error) => {
+                page.candidates.splice(..0, candidates);
+                self.retry_rollbacks(&error);
+            }
+        }
     }
 }

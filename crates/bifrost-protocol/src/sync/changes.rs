@@ -92,6 +92,9 @@ impl Peer {
 
     /// Records that this peer was current at `time`. An idle peer writes nothing.
     pub(super) fn set_checkpoint(&mut self, time: Instant) {
+        if self.is_ready() {
+            self.end_absence();
+        }
         let position = Some(self.reader.get_last_position());
         let age = self.now - time;
         let previous = self.sync.checkpoint.replace(Checkpoint {
@@ -106,13 +109,13 @@ impl Peer {
         }
     }
 
-    fn get_checkpoint_age(&self) -> Option<Duration> {
+    pub(crate) fn get_checkpoint_age(&self) -> Option<Duration> {
         let checkpoint = self.sync.checkpoint?;
         Some(checkpoint.age + (self.now - checkpoint.measured_at))
     }
 
     /// Returns whether the peer has been asleep or cut off.
-    pub(super) fn is_stale(&self) -> bool {
+    pub(crate) fn is_stale(&self) -> bool {
         self.get_checkpoint_age().is_none_or(|age| age > STALE_AGE)
     }
 

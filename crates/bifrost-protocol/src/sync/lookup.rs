@@ -4,11 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{Edit, EditId, Validity, VerifiedEdit, VideoKey, decode};
+use bytes::Bytes;
 
 use super::REQUIRED_PARTNER_COUNT;
 use super::message::{RangePage, Request};
 use super::requests::RequestError;
 use crate::message::Violation;
+use crate::moderation::HistoryRequest;
 use crate::{Acceptance, LinkId, Peer};
 
 /// Limit on the lookups in progress. Further ones fail at once.
@@ -84,12 +86,7 @@ impl Peer {
         if self.sync.lookups.count >= MAX_LOOKUP_COUNT {
             return finish(self, None);
         }
-        let mut sources = self.list_lookup_sources();
-        sources.sort_by_key(|link| {
-            !self.links[link]
-                .status
-                .is_some_and(|status| status.is_archive)
-        });
+        let mut sources = self.list_version_sources();
         sources.truncate(MAX_VERSION_SOURCE_COUNT);
         let finish = Box::new(move |peer: &mut Self, edit| {
             peer.sync.lookups.count -= 1;
@@ -128,6 +125,29 @@ impl Peer {
             }
         };
         self.find_highest_version(key, sources, None, Box::new(store_winner));
+    }
+
+    /// Gives `finish` the neighbor's response to `request`, if there is one.
+    pub(crate) fn request_history(
+        &mut self,
+        link: LinkId,
+        request: HistoryRequest,
+        finish: impl FnOnce(&mut Self, Option<Bytes>) + Send + 'static,
+    ) {
+        self.send_sync_request(link, Request::History(request), |peer, response| {
+            finish(peer, response.ok())
+        });
+    }
+
+    /// Lists the usable neighbors, the best source of old versions first.
+    pub(crate) fn list_version_sources(&self) -> Vec<LinkId> {
+        let mut sources = self.list_lookup_sources();
+        sources.sort_by_key(|link| {
+            !self.links[link]
+                .status
+                .is_some_and(|status| status.is_archive)
+        });
+        sources
     }
 
     /// Lists the usable neighbors, the best source first.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::load::Load;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
+use crate::moderation::HistoryRequest;
 use crate::packing::PackedEdit;
 use crate::store::WinnerSummary;
 
@@ -74,6 +75,8 @@ pub enum Request {
         start: ChangeStart,
         catalog: ShortHash,
     },
+    /// Asks which versions a rollback restores. Only a moderator gets an answer.
+    History(HistoryRequest),
 }
 
 /// Where a listing of changes begins, in the order in which the server received its winners.
@@ -167,6 +170,7 @@ impl Request {
             }
             Self::References { prefixes, .. } => are_well_formed(prefixes),
             Self::Edits { items, .. } => items.len() <= MAX_EDITS_PER_REQUEST,
+            Self::History(request) => request.is_well_formed(),
             Self::Range(keys) => !keys.is_empty(),
             Self::Version(_) | Self::Changes { .. } => true,
         }
@@ -181,6 +185,7 @@ impl Request {
             Self::Range(_) => "range",
             Self::Version(_) => "version",
             Self::Changes { .. } => "changes",
+            Self::History(_) => "history",
         }
     }
 }

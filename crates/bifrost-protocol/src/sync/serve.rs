@@ -44,7 +44,13 @@ impl Peer {
             return Err(Violation(format!("malformed {kind} request")));
         }
         let queued_count = self.sync.serving.requests.get(&link).map(VecDeque::len);
-        if queued_count >= Some(MAX_QUEUED_REQUESTS_PER_LINK) || self.is_awaiting_ready_partner() {
+        // Its cost grows with the length of the histories, which a member can raise.
+        let is_forbidden = matches!(request, Request::History(_))
+            && !(self.links.get(&link)).is_some_and(|state| self.roles.is_moderator(&state.peer));
+        if is_forbidden
+            || queued_count >= Some(MAX_QUEUED_REQUESTS_PER_LINK)
+            || self.is_awaiting_ready_partner()
+        {
             self.send_response(link, id, None);
             return Ok(());
         }

@@ -89,6 +89,7 @@ impl Scenario {
             since_ms: START_UNIX_MS,
             reason: "vandalism".to_owned(),
             is_blocking: variant >= 2,
+            trusts_timestamps: true,
         };
         let result = self
             .simulation

@@ -5,12 +5,13 @@
 mod seed;
 mod state;
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bifrost_protocol::store::{
     CatalogChecksum, Change, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, MetadataEntry, Store,
-    StoreError, StoreReader, Table, WinnerSummary, Write, WriteSequence, truncate_version,
+    StoreError, StoreReader, Table, VersionSummary, WinnerSummary, Write, WriteSequence,
+    truncate_version,
 };
 use bifrost_record::{EditId, RoleTable, VerifiedEdit, Version, VideoKey};
 use parking_lot::RwLock;
@@ -176,6 +177,17 @@ impl StoreReader for MemoryStore {
 
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError> {
         Ok(self.state.read().list_versions(key, limit))
+    }
+
+    fn visit_versions(
+        &self,
+        key: VideoKey,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        self.get_winner(key)?;
+        let summaries = self.state.read().list_summaries(key);
+        let _ = summaries.into_iter().try_for_each(visit);
+        Ok(())
     }
 
     fn list_winners(

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bifrost_protocol::store::{
-    CatalogChecksum, Change, Fingerprint, MetadataEntry, Table, WinnerSummary,
+    CatalogChecksum, Change, Fingerprint, MetadataEntry, Table, VersionSummary, WinnerSummary,
 };
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use hashbrown::HashTable;
@@ -35,6 +35,7 @@ struct Entry {
     previous_index: u32,
     /// The highest write time up to this entry, so that the log is sorted by it.
     max_unix_seconds: u32,
+    subsecond_ms: u16,
     kind: EntryKind,
 }
 
@@ -72,6 +73,12 @@ pub(super) struct State {
     durable_count: u64,
 }
 
+impl Entry {
+    fn get_unix_ms(&self) -> u64 {
+        u64::from(self.max_unix_seconds) * 1000 + u64::from(self.subsecond_ms)
+    }
+}
+
 /// Writes and durability.
 impl State {
     pub fn new(seed: Arc<SeedCatalog>) -> Self {
@@ -88,6 +95,7 @@ impl State {
         let unix_seconds = u32::try_from(unix_ms / 1000).unwrap_or(u32::MAX);
         let previous_seconds = self.log.last().map_or(0, |entry| entry.max_unix_seconds);
         let max_unix_seconds = unix_seconds.max(previous_seconds);
+        let subsecond_ms = (unix_ms % 1000) as u16;
         self.staged_writes.push_back(Undo::Append);
         if kind == EntryKind::Lost {
             let previous_index = NO_ENTRY;
@@ -95,6 +103,7 @@ impl State {
                 edit,
                 previous_index,
                 max_unix_seconds,
+                subsecond_ms,
                 kind,
             });
         }
@@ -128,6 +137,7 @@ impl State {
             edit,
             previous_index,
             max_unix_seconds,
+            subsecond_ms,
             kind,
         });
         let get_id = |index: &u32| self.log[*index as usize].edit.id();
@@ -195,7 +205,8 @@ impl State {
                     EntryKind::Superseded => EntryKind::Winner,
                     kind => kind,
                 };
-                self.append(entry.edit, kind, u64::from(entry.max_unix_seconds) * 1000);
+                let unix_ms = entry.get_unix_ms();
+                self.append(entry.edit, kind, unix_ms);
             }
             self.commit(u64::MAX);
         }
@@ -267,6 +278,24 @@ impl State {
             .take(limit)
             .cloned()
             .collect()
+    }
+
+    /// Lists the winner, then the history from the most recently stored.
+    pub fn list_summaries(&self, key: VideoKey) -> Vec<VersionSummary> {
+        let mut entries: Vec<_> = self.list_entries(key).map(|(_, entry)| entry).collect();
+        entries.retain(|entry| entry.kind != EntryKind::Retained);
+        entries.sort_by_key(|entry| entry.kind != EntryKind::Winner);
+        let mut summaries: Vec<_> = (entries.iter())
+            .map(|entry| VersionSummary::from_edit(&entry.edit, entry.get_unix_ms()))
+            .collect();
+        if let Some(edit) = self.seed.get_winner(key) {
+            let index = self.get_changed_winner(key).map_or(0, |_| summaries.len());
+            summaries.insert(
+                index,
+                VersionSummary::from_edit(edit, self.seed.written_at_ms),
+            );
+        }
+        summaries
     }
 
     pub fn list_winners(&self, keys: RangeInclusive<VideoKey>, limit: usize) -> Vec<WinnerSummary> {

@@ -36,6 +36,7 @@ fn fix_and_rollback_outrank_the_largest_counters() {
     let fix = submit_edit(&mut simulation, 1, 0, "Fixed");
     simulation.wait_until_shown(seconds(2), &fix);
     let request = RollbackRequest {
+        trusts_timestamps: false,
         targets: vec![BlockTarget::Key(simulation.get_peer_id(5))],
         since_ms: 0,
         reason: String::new(),

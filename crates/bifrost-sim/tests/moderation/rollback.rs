@@ -2,6 +2,7 @@
 
 use std::sync::mpsc;
 
+use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::moderation::{RollbackPreview, RollbackRequest};
 use bifrost_record::{BlockTarget, Role};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
@@ -9,22 +10,65 @@ use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 use crate::invites::{create_invite, join_with_ticket, start_without_newcomers};
 use crate::*;
 
+type StopPeer = fn(&mut Simulation, usize);
+
 fn make_rollback(target: BlockTarget, is_blocking: bool) -> RollbackRequest {
     RollbackRequest {
         targets: vec![target],
         since_ms: 0,
         reason: "spam".to_owned(),
         is_blocking,
+        trusts_timestamps: false,
     }
 }
 
-fn get_preview(simulation: &mut Simulation, request: &RollbackRequest) -> RollbackPreview {
+fn get_preview(
+    simulation: &mut Simulation,
+    request: &RollbackRequest,
+) -> Result<RollbackPreview, CommandError> {
     let (sender, receiver) = mpsc::channel();
     simulation.call(0, |peer| {
         peer.preview_rollback(request, 10, move |preview| sender.send(preview).unwrap())
     });
     simulation.run_for(seconds(1));
-    receiver.try_recv().unwrap().unwrap()
+    receiver.try_recv().unwrap()
+}
+
+/// Checks and starts `request` at peer 0, as the API does.
+fn start_rollback(
+    simulation: &mut Simulation,
+    request: &RollbackRequest,
+) -> Result<(), CommandError> {
+    let (sender, receiver) = mpsc::channel();
+    simulation.call(0, |peer| {
+        peer.check_rollback(request, move |result| sender.send(result).unwrap())
+    });
+    simulation.run_for(seconds(1));
+    receiver.try_recv().unwrap()?;
+    simulation
+        .call(0, |peer| peer.start_rollback(request))
+        .map(drop)
+}
+
+fn get_unix_ms(simulation: &Simulation) -> u64 {
+    START_UNIX_MS + simulation.get_time().as_millis() as u64
+}
+
+/// Starts peer 0, which then pulls the winners only.
+fn start_moderator(simulation: &mut Simulation) {
+    simulation.set_filter(|_, message| message.get_kind() != "custody");
+    simulation.start(0);
+    simulation.wait_until_ready();
+    wait_until_converged(simulation);
+    simulation.clear_filter();
+}
+
+/// Submits each title at its author, after the previous one has spread.
+fn submit_chain(simulation: &mut Simulation, video_number: u64, edits: &[(usize, &str)]) {
+    for (author, title) in edits {
+        let edit = submit_edit(simulation, *author, video_number, title);
+        simulation.wait_until_shown(seconds(10), &edit);
+    }
 }
 
 fn wait_until_restored(simulation: &mut Simulation, video_numbers: std::ops::Range<u64>) {
@@ -76,7 +120,7 @@ fn one_command_blocks_a_leaked_invite_and_restores_every_description() {
         BlockTarget::Invite(ticket.invite.unwrap().compute_id()),
         true,
     );
-    let preview = get_preview(&mut simulation, &request);
+    let preview = get_preview(&mut simulation, &request).unwrap();
     assert_eq!((preview.total_count, preview.reverts.len()), (280, 10));
     assert_eq!(get_title(&simulation, 0, 0), "Spam");
     simulation
@@ -209,4 +253,168 @@ fn closing_the_allowance_reverts_what_it_admitted() {
         .unwrap();
     simulation.wait_until_shown(seconds(60), &edit);
     simulation.wait_until_shown(seconds(0), &member_edit);
+}
+
+/// Peer 2 edits videos 0 and 1 before the period, and videos 1 and 2 within it. The moderator has
+/// missed all of that.
+fn miss_start_of_period(stop_moderator: StopPeer) -> (Simulation, RollbackRequest) {
+    let mut simulation = start_community(Blueprint::with_members(6, 8).with_catalog(3));
+    stop_moderator(&mut simulation, 0);
+    simulation.run_for(seconds(60));
+    submit_chain(&mut simulation, 0, &[(2, "Earlier")]);
+    submit_chain(&mut simulation, 1, &[(2, "Earlier")]);
+    simulation.run_for(seconds(60));
+    let request = RollbackRequest {
+        since_ms: get_unix_ms(&simulation),
+        ..make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true)
+    };
+    submit_chain(&mut simulation, 1, &[(2, "Spam"), (2, "More spam")]);
+    submit_chain(&mut simulation, 2, &[(2, "Spam")]);
+    simulation.run_for(seconds(60));
+    start_moderator(&mut simulation);
+    (simulation, request)
+}
+
+#[test]
+fn moderator_that_missed_the_start_of_the_period_refuses_unless_timestamps_are_trusted() {
+    // After a wipe, the unknown parent in video 2 can be the target's too.
+    let cases: [(StopPeer, _, _); 2] = [
+        (
+            Simulation::wipe,
+            "had not yet downloaded the catalog",
+            "for 3 of",
+        ),
+        (Simulation::stop, "was offline", "for 2 of"),
+    ];
+    for (stop_moderator, cause, count) in cases {
+        let (mut simulation, mut request) = miss_start_of_period(stop_moderator);
+        let error = start_rollback(&mut simulation, &request)
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains(cause) && error.contains(count), "{error}");
+        assert!(get_preview(&mut simulation, &request).is_err());
+        wait_until_role(&mut simulation, seconds(0), 2, Role::Member);
+
+        request.trusts_timestamps = true;
+        assert_eq!(
+            get_preview(&mut simulation, &request).unwrap().total_count,
+            2
+        );
+        start_rollback(&mut simulation, &request).unwrap();
+        simulation.run_for(seconds(5));
+        assert_eq!(
+            [0, 1, 2].map(|number| get_title(&simulation, 4, number)),
+            ["Earlier", "Earlier", "Video 2"]
+        );
+    }
+}
+
+#[test]
+fn backdating_does_not_help_if_the_moderator_was_current_when_the_period_began() {
+    let mut simulation = start_community(Blueprint::with_members(7, 8).with_catalog(2));
+    submit_chain(&mut simulation, 1, &[(2, "Earlier")]);
+    simulation.run_for(seconds(60));
+    let request = RollbackRequest {
+        since_ms: get_unix_ms(&simulation),
+        ..make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true)
+    };
+    submit_edit(&mut simulation, 3, 100, "New video");
+    simulation.run_for(seconds(60));
+    simulation.stop(0);
+    simulation.set_clock_offset(2, -3_600_000);
+    simulation.run_for(seconds(60));
+    for number in 0..2 {
+        submit_chain(&mut simulation, number, &[(2, "Spam"), (2, "More spam")]);
+    }
+    start_moderator(&mut simulation);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(5));
+    assert_eq!(
+        [0, 1].map(|number| get_title(&simulation, 4, number)),
+        ["Video 0", "Earlier"]
+    );
+}
+
+#[test]
+fn backdating_does_not_help_a_key_that_joined_within_the_period() {
+    let mut simulation = start_without_newcomers(8, 7, 1, true);
+    let since_ms = get_unix_ms(&simulation);
+    let ticket = create_invite(&mut simulation, 0, 10);
+    join_with_ticket(&mut simulation, 8, &ticket);
+    wait_until_role(&mut simulation, seconds(5), 8, Role::Member);
+    simulation.wait_until_ready();
+    simulation.wipe(0);
+    simulation.set_clock_offset(8, -3_600_000);
+    submit_chain(&mut simulation, 0, &[(8, "Spam"), (8, "More spam")]);
+    start_moderator(&mut simulation);
+    let request = RollbackRequest {
+        since_ms,
+        ..make_rollback(
+            BlockTarget::Invite(ticket.invite.unwrap().compute_id()),
+            true,
+        )
+    };
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(5));
+    assert_eq!(get_title(&simulation, 4, 0), "Video 0");
+}
+
+#[test]
+fn long_chain_of_spam_is_reverted_in_one_step_with_or_without_its_history() {
+    for is_moderator_wiped in [false, true] {
+        let mut simulation = start_community(Blueprint::with_members(9, 6).with_catalog(1));
+        if is_moderator_wiped {
+            simulation.wipe(0);
+        }
+        submit_chain(&mut simulation, 0, &[(2, "Spam"), (1, "Improved")]);
+        for number in 0..2000 {
+            submit_edit(&mut simulation, 2, 0, &format!("Spam {number}"));
+            simulation.run_for(Duration::from_millis(20));
+        }
+        if is_moderator_wiped {
+            start_moderator(&mut simulation);
+        }
+        wait_until_converged(&mut simulation);
+        let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+        start_rollback(&mut simulation, &request).unwrap();
+        simulation.run_for(seconds(3));
+        assert_eq!(get_title(&simulation, 4, 0), "Improved");
+        assert_eq!(simulation.get_counter(0, "winners", "rolled_back"), 1);
+    }
+}
+
+#[test]
+fn honest_edit_that_the_moderator_missed_between_spam_versions_is_restored() {
+    let mut simulation = start_community(Blueprint::with_members(10, 6).with_catalog(1));
+    submit_chain(&mut simulation, 0, &[(2, "Spam")]);
+    simulation.run_for(seconds(1));
+    simulation.stop(0);
+    submit_chain(&mut simulation, 0, &[(1, "Improved"), (2, "More spam")]);
+    start_moderator(&mut simulation);
+    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(5));
+    assert_eq!(get_title(&simulation, 4, 0), "Improved");
+}
+
+#[test]
+fn many_descriptions_that_an_isolated_moderator_deleted_are_restored_together() {
+    let mut simulation = start_community(Blueprint::with_members(11, 6).with_catalog(300));
+    simulation.wipe(0);
+    for number in 0..900 {
+        submit_edit(&mut simulation, 2, number % 300, "Spam");
+        simulation.run_for(Duration::from_millis(20));
+    }
+    start_moderator(&mut simulation);
+    simulation.partition(&[vec![0], (1..6).collect()]);
+    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(60));
+    assert_eq!(simulation.get_counter(0, "winners", "rolled_back"), 300);
+    simulation.heal();
+    wait_until_restored(&mut simulation, 0..300);
+    simulation.wait_until(seconds(60), "saved reverts", |simulation| {
+        !simulation.get_peer(0).has_queued_edits()
+    });
+    assert_no_version_decreased(&simulation);
 }

@@ -18,7 +18,7 @@ pub const TABLES: [Table; 2] = [Table::Outbox, Table::Custody];
 #[derive(Clone)]
 pub struct Model {
     rng: ChaCha8Rng,
-    author: Identity,
+    authors: [Identity; 2],
     video_count: u32,
     pub write_count: u64,
     /// Each winner, with the number of the write that stored it.
@@ -33,7 +33,7 @@ impl Model {
     pub fn new(seed: u64, video_count: u32) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
-            author: Identity::from_seed([3; 32]),
+            authors: [3, 4].map(|byte| Identity::from_seed([byte; 32])),
             video_count,
             write_count: 0,
             winners: BTreeMap::new(),
@@ -149,7 +149,15 @@ impl Model {
 
     /// Asserts the same for the users' view. Every write must be durable.
     pub fn assert_durable_reads(&self, opened: &OpenedStore) {
-        self.assert_reads(&*opened.store.get_reader());
+        let reader = opened.store.get_reader();
+        self.assert_reads(&*reader);
+        let author = self.authors[0].peer_id();
+        let changes = reader.list_changes(0, usize::MAX).unwrap();
+        let keys = changes.iter().map(|change| change.winner.key);
+        assert_eq!(
+            reader.filter_winners(&changes, &|signers| signers.author == author),
+            Vec::from_iter(keys.filter(|key| self.winners[key].1.author() == author))
+        );
         let short_ids =
             (self.winners.values()).map(|(_, edit)| WinnerSummary::from_edit(edit).short_id);
         let expected_digest = CatalogChecksum::from_iter(short_ids).compute_digest();
@@ -198,7 +206,7 @@ impl Model {
         };
         // Earlier writes rank higher, so that a later edit without a parent belongs in the history.
         let timestamp_ms = u64::MAX - self.write_count;
-        self.author
+        self.authors[self.write_count as usize % 2]
             .sign_edit(&COMMUNITY, video, parent, kind, body, timestamp_ms)
             .unwrap()
     }

@@ -1,9 +1,11 @@
 //! Reads while writes are staged, durable, and reopened; and the refusals of `open`.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 
-use bifrost_protocol::store::{Store, Write, truncate_version};
+use bifrost_protocol::store::{Store, VersionSummary, Write, truncate_version};
 use bifrost_record::CommunityId;
 use bifrost_store::{CatalogReader, OpenError, StoreOptions};
 
@@ -51,6 +53,18 @@ fn versions_and_recent_changes_are_listed_newest_first() {
                 .filter(|edit| edit.key() == *key && *edit != winner);
             let expected = Vec::from_iter([winner].into_iter().chain(history).take(12).cloned());
             assert_eq!(reader.list_versions(*key, 12).unwrap(), expected);
+            let mut visited_ids = Vec::new();
+            let mut visit = |summary: VersionSummary| {
+                visited_ids.push(summary.version.id);
+                ControlFlow::Continue(())
+            };
+            reader.visit_versions(*key, &mut visit).unwrap();
+            assert_eq!(visited_ids[0], winner.id());
+            let stored = stored_edits.iter().filter(|edit| edit.key() == *key);
+            assert_eq!(
+                BTreeSet::from_iter(visited_ids),
+                stored.map(|edit| edit.id()).collect()
+            );
             assert_eq!(
                 reader.get_winner_version(*key),
                 Ok(Some(truncate_version(winner.version())))

@@ -180,7 +180,7 @@ impl Stores {
         Ok(())
     }
 
-    fn write_all(&mut self, writes: &[Write]) {
+    pub fn write_all(&mut self, writes: &[Write]) {
         std::thread::scope(|scope| {
             for OpenedStore { store, .. } in &mut self.0 {
                 scope.spawn(move || {
@@ -196,7 +196,7 @@ impl Stores {
     }
 }
 
-fn make_body(description: &Description) -> Body {
+pub fn make_body(description: &Description) -> Body {
     Body {
         title: description.title.clone(),
         tags: description.tags.clone(),
@@ -205,7 +205,7 @@ fn make_body(description: &Description) -> Body {
     }
 }
 
-fn read_unix_ms() -> u64 {
+pub fn read_unix_ms() -> u64 {
     let elapsed = SystemTime::now().duration_since(UNIX_EPOCH);
     elapsed.map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

@@ -46,13 +46,17 @@ pub struct Revert {
 pub struct Rollback {
     /// Peer ids, invite ids, or "allowance"
     targets: Vec<Target>,
-    /// Revert what arrived since then: a duration such as 2h or 30d, a time such as
+    /// Revert what was published since then: a duration such as 2h or 30d, a time such as
     /// 2026-05-01T12:00Z, or "all"
     #[arg(long = "since", default_value = "7d", value_name = "WHEN", value_parser = parse_start_time)]
     since_ms: u64,
     /// Block the targets first
     #[arg(long = "block", requires = "targets")]
     is_blocking: bool,
+    /// If the peer was not current when the period began, keep the targets' versions that are dated
+    /// earlier, although a vandal can backdate its edits
+    #[arg(long = "trust-timestamps", requires = "targets")]
+    trusts_timestamps: bool,
     /// Only show what would change
     #[arg(long = "preview", requires = "targets")]
     is_preview: bool,
@@ -167,9 +171,8 @@ impl Rollback {
                 format_list(document, "rollbacks", format_rollback)
             });
         }
-        let body = json!({ "targets": self.targets, "since_ms": self.since_ms, "reason": self.reason, "block": self.is_blocking });
+        let body = json!({ "targets": self.targets, "since_ms": self.since_ms, "reason": self.reason, "block": self.is_blocking, "trust_timestamps": self.trusts_timestamps });
         if self.is_preview {
-            // The peer reads every winner of the period, which can take over a minute.
             let spinner = ProgressBar::new_spinner()
                 .with_message("Reading the edits of the period; a shorter --since is faster")
                 .with_finish(ProgressFinish::AndClear);

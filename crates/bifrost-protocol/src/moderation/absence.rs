@@ -1,0 +1,61 @@
+//! The periods in which this peer was not current: before its first download, offline or isolated.
+//!
+//! The arrival time of a version tells when it was published only outside these periods. Every
+//! peer records them, because any can become a moderator.
+
+use bifrost_record::{decode, encode};
+
+use super::{ABSENCE_PREFIX, make_key};
+use crate::Peer;
+use crate::store::{StoreError, Table};
+
+/// A period in Unix milliseconds. What arrived by its end can be as old as its start.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Absence {
+    pub start_ms: u64,
+    pub end_ms: u64,
+}
+
+impl Peer {
+    /// Ends the open absence, if there is one. Call it before the sync checkpoint advances.
+    pub(crate) fn end_absence(&mut self) {
+        if let Ok(Some(start_ms)) = self.find_open_absence() {
+            let key = make_key(ABSENCE_PREFIX, &self.unix_ms.to_be_bytes());
+            self.write_metadata(Table::Review, &key, Some(encode(&start_ms)));
+        }
+    }
+
+    /// Returns the absence that contains `unix_ms`. An open one ends at `u64::MAX`.
+    pub(super) fn find_absence(&self, unix_ms: u64) -> Result<Option<Absence>, StoreError> {
+        let absence = match self.find_next_absence(unix_ms)? {
+            None => self.find_open_absence()?.map(|start_ms| Absence {
+                start_ms,
+                end_ms: u64::MAX,
+            }),
+            absence => absence,
+        };
+        Ok(absence.filter(|absence| absence.start_ms < unix_ms))
+    }
+
+    /// Returns the start of the absence that has not ended. The first one starts at 0.
+    fn find_open_absence(&self) -> Result<Option<u64>, StoreError> {
+        if self.find_next_absence(0)?.is_none() {
+            return Ok(Some(0));
+        }
+        let age_ms = (self.get_checkpoint_age()).map_or(u64::MAX, |age| age.as_millis() as u64);
+        Ok(self.is_stale().then(|| self.unix_ms.saturating_sub(age_ms)))
+    }
+
+    /// Returns the first recorded absence that ends at or after `unix_ms`.
+    fn find_next_absence(&self, unix_ms: u64) -> Result<Option<Absence>, StoreError> {
+        let first_key = make_key(ABSENCE_PREFIX, &unix_ms.to_be_bytes());
+        let row = (self.reader.list_metadata(Table::Review, &first_key, 1)?).pop();
+        Ok(row.and_then(|(key, value)| {
+            let end = key.strip_prefix(&[ABSENCE_PREFIX])?.try_into().ok()?;
+            Some(Absence {
+                start_ms: decode(&value).unwrap_or(0),
+                end_ms: u64::from_be_bytes(end),
+            })
+        }))
+    }
+}
