@@ -7,6 +7,7 @@ use axum::{Json, Router};
 use bifrost_protocol::Peer;
 use bifrost_protocol::custody::{Change, EditRequest};
 use bifrost_protocol::moderation::{Rollback, RollbackRequest};
+use bifrost_protocol::sync::format_revert_summary;
 use bifrost_record::{Body, EditId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -129,7 +130,7 @@ async fn revert_video(
         .call(|peer| peer.get_roles().is_moderator(&peer.peer_id()))
         .await?;
     let request = EditRequest {
-        summary: body.summary.unwrap_or_else(|| format!("Revert to {id}")),
+        summary: body.summary.unwrap_or_else(|| format_revert_summary(id)),
         // Undoing "the last edit" must not undo one that arrives meanwhile.
         parent: body.parent.or(body.edit_id.is_none().then(|| winner.id())),
         protect: body.protect.or(is_moderator.then(|| winner.is_protected())),

@@ -8,7 +8,8 @@ use super::Rollback;
 use super::rollback_plan::PlannedRevert;
 use crate::Peer;
 use crate::authority::CommandError;
-use crate::store::truncate_version;
+use crate::store::{Write, truncate_version};
+use crate::sync::format_revert_summary;
 use crate::token_bucket::TokenBucket;
 
 /// Reverts are fixes, which go before all other pushes, so only this many are pushed. Neighbors
@@ -25,6 +26,13 @@ struct RevertSigner {
     term: u64,
     reason: String,
     timestamp_ms: u64,
+}
+
+struct SignedRevert {
+    parent: VerifiedEdit,
+    fix: VerifiedEdit,
+    /// The restored version, if it came from the network.
+    fetched: Option<VerifiedEdit>,
 }
 
 impl Default for PushBudget {
@@ -47,9 +55,13 @@ impl RevertSigner {
             },
             |edit| edit.body.clone(),
         );
+        let action = match &revert.restored {
+            Some(edit) => format!("{} in a rollback", format_revert_summary(edit.id())),
+            None => "Rollback".to_owned(),
+        };
         body.summary = match self.reason.as_str() {
-            "" => "Rollback".to_owned(),
-            reason => format!("Rollback: {reason}"),
+            "" => action,
+            reason => format!("{action}: {reason}"),
         };
         body.normalize();
         body.summary
@@ -87,11 +99,18 @@ impl Peer {
             reason: rollback.reason.clone(),
             timestamp_ms: self.unix_ms,
         };
+        let reader = self.reader.clone();
         let sign_pair = move |(parent, revert): (VerifiedEdit, PlannedRevert)| {
             let fix = signer.sign_revert(&parent, &revert).inspect_err(
                 |error| tracing::warn!(video = %parent.video(), %error, "cannot revert"),
             );
-            Some((parent, fix.ok()?))
+            Some(SignedRevert {
+                parent,
+                fix: fix.ok()?,
+                fetched: revert
+                    .restored
+                    .filter(|edit| reader.get_edit(&edit.id()) == Ok(None)),
+            })
         };
         self.run_job(
             move || reverts.into_iter().filter_map(sign_pair).collect(),
@@ -112,7 +131,7 @@ impl Peer {
         &mut self,
         rollback: &Rollback,
         term: u64,
-        signed_pairs: Vec<(VerifiedEdit, VerifiedEdit)>,
+        reverts: Vec<SignedRevert>,
     ) -> Result<usize, CommandError> {
         self.check_moderator()?;
         if self.roles.get_term() != term {
@@ -122,9 +141,18 @@ impl Peer {
             return Ok(0);
         }
         let mut fixes = Vec::new();
-        for (parent, fix) in signed_pairs {
+        for SignedRevert {
+            parent,
+            fix,
+            fetched,
+        } in reverts
+        {
             // A fix of this term does not outrank one that claims a later term.
             if self.is_winner(&parent)? && fix.version() > parent.version() {
+                // Only a peer that holds the restored version serves the revert without its text.
+                if let Some(edit) = fetched {
+                    self.write(Write::Retain { edit });
+                }
                 fixes.push(fix);
             }
         }

@@ -7,6 +7,7 @@ use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey, decode};
 use super::message::{FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served};
 use super::prefix::{Reference, Salt};
 use super::pull::{PullId, check_response};
+use super::restoration::restore_text;
 use super::sources::Work;
 use super::verification::{Delivery, UnpackedResponse};
 use crate::Peer;
@@ -76,9 +77,12 @@ impl Peer {
         );
     }
 
-    fn request_edits(&mut self, id: PullId, salt: Salt, missing: Vec<MissingVersion>) {
-        if missing.is_empty() {
+    fn request_edits(&mut self, id: PullId, salt: Salt, mut missing: Vec<MissingVersion>) {
+        let Some(pull) = self.sync.pulls.get_mut(&id).filter(|_| !missing.is_empty()) else {
             return;
+        };
+        for version in &mut missing {
+            (version.base).take_if(|_| pull.whole_keys.remove(&version.reference.key));
         }
         let references: Vec<_> = missing.iter().map(|version| version.reference).collect();
         let source = self.choose_source(id, missing.len() >= MIN_BULK_COUNT);
@@ -88,10 +92,10 @@ impl Peer {
         };
         let items = missing.iter().map(describe).collect();
         let (request, work) = (Request::Edits { salt, items }, Work::References(references));
-        let community = self.community;
+        let (community, reader) = (self.community, self.reader.clone());
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
             peer.enqueue_verification(id, source, move |roles| {
-                unpack_answers(&community, roles, &payload, &missing)
+                unpack_answers(&community, &*reader, roles, &payload, &missing)
             });
         });
     }
@@ -124,6 +128,7 @@ fn list_missing_versions(
 /// Unpacks the response to a request for `missing`. What cannot be unpacked is requested as a range.
 fn unpack_answers(
     community: &CommunityId,
+    reader: &dyn StoreReader,
     roles: &RoleTable,
     payload: &[u8],
     missing: &[MissingVersion],
@@ -142,6 +147,18 @@ fn unpack_answers(
             Served::NotNewer => continue,
             Served::Ambiguous => None,
             Served::Whole(packed) => packed.unpack(community, None, roles),
+            Served::Restoration { edit, is_delta } => {
+                check_response(version.base.is_some(), "edits")?;
+                let edit =
+                    edit.unpack(community, version.base.as_ref().filter(|_| is_delta), roles);
+                let Some(edit) = edit.and_then(|edit| restore_text(reader, edit)) else {
+                    delivery.expected_count -= 1;
+                    delivery.whole_references.push(version.reference);
+                    continue;
+                };
+                delivery.delta_count += 1;
+                Some(edit)
+            }
             Served::Delta(packed) => {
                 delivery.delta_count += 1;
                 packed.unpack(community, version.base.as_ref(), roles)

@@ -146,6 +146,12 @@ pub enum Served {
     NotNewer,
     /// Several videos share the short key.
     Ambiguous,
+    /// A revert without its text, which is that of the version that its summary names. It is packed
+    /// against the held version if `is_delta`. A requester that lacks the text asks without `held`.
+    Restoration {
+        edit: Box<PackedEdit>,
+        is_delta: bool,
+    },
 }
 
 /// The first winners of a key range, in key order. It is sent as one zstd frame.

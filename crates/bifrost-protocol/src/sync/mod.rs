@@ -19,6 +19,7 @@ mod pull;
 mod readiness;
 mod requests;
 mod responder;
+mod restoration;
 mod schedule;
 mod serve;
 mod slow_link;
@@ -37,6 +38,7 @@ pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
 pub use message::SyncMessage;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
+pub use restoration::format_revert_summary;
 
 use crate::message::Violation;
 use crate::peer::Timer;

@@ -3,7 +3,7 @@
 //! The change stream and the descent find what is missing, and the fetch transfers it. This file
 //! holds their shared state, and decides which of them acts next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use rand::RngExt;
 use super::changes::ChangeStream;
 use super::descent::Descent;
 use super::message::{ChangeStart, MAX_EDITS_PER_REQUEST, Request};
-use super::prefix::{Reference, Salt};
+use super::prefix::{Reference, Salt, ShortKey};
 use super::requests::RequestError;
 use super::sources::Sources;
 use super::verification::VerificationQueue;
@@ -80,6 +80,8 @@ pub(super) struct Pull {
     pub sources: Sources,
     /// Versions to be fetched unless they are the local winners.
     pub references: VecDeque<Reference>,
+    /// The keys in `references` that are to be requested without a base.
+    pub whole_keys: BTreeSet<ShortKey>,
     /// Keys to be downloaded.
     pub ranges: VecDeque<RangeInclusive<VideoKey>>,
     pub verification: VerificationQueue,
@@ -168,6 +170,7 @@ impl Peer {
             stream,
             sources: Sources::default(),
             references: VecDeque::new(),
+            whole_keys: BTreeSet::new(),
             ranges: VecDeque::new(),
             verification: VerificationQueue::default(),
             fetched: VecDeque::new(),

@@ -13,6 +13,7 @@ use super::message::{
     ReferenceLists, Request, Served,
 };
 use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
+use super::restoration::remove_text;
 use crate::packing::PackedEdit;
 use crate::store::{StoreError, StoreReader};
 
@@ -149,6 +150,12 @@ impl Responder {
         }
         let held = held.filter(|_| self.use_deltas);
         let base = held.and_then(|held| self.find_base(salt, winner, held));
+        if let Some(edit) = held.and_then(|_| remove_text(&*self.reader, winner)) {
+            return Served::Restoration {
+                edit: Box::new(PackedEdit::pack(&edit, base.as_ref(), Some(&self.roles))),
+                is_delta: base.is_some(),
+            };
+        }
         let packed = Box::new(PackedEdit::pack(winner, base.as_ref(), Some(&self.roles)));
         match base {
             Some(_) => Served::Delta(packed),

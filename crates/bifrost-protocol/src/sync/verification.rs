@@ -52,6 +52,8 @@ pub(super) struct Delivery {
     pub expected_count: usize,
     /// Versions that did not fit the response.
     pub references: Vec<Reference>,
+    /// Reverts whose text this peer does not hold.
+    pub whole_references: Vec<Reference>,
     /// Keys that did not fit the response, or must be sent in a form that needs no reference.
     pub ranges: Vec<RangeInclusive<VideoKey>>,
     pub delta_count: usize,
@@ -138,6 +140,12 @@ impl Peer {
             }
             pull.fetched.extend(delivery.edits);
             pull.references.extend(delivery.references);
+            let whole_keys = delivery
+                .whole_references
+                .iter()
+                .map(|reference| reference.key);
+            pull.whole_keys.extend(whole_keys);
+            pull.references.extend(delivery.whole_references);
             for keys in delivery.ranges {
                 pull.ranges.push_front(keys);
             }

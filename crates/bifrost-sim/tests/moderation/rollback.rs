@@ -6,6 +6,8 @@ use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::moderation::{RollbackPreview, RollbackRequest};
 use bifrost_record::{BlockTarget, Role};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::invites::{create_invite, join_with_ticket, start_without_newcomers};
 use crate::*;
@@ -417,4 +419,45 @@ fn many_descriptions_that_an_isolated_moderator_deleted_are_restored_together() 
         !simulation.get_peer(0).has_queued_edits()
     });
     assert_no_version_decreased(&simulation);
+}
+
+#[test]
+fn pulled_reverts_carry_their_text_only_to_a_peer_that_lacks_it() {
+    const VIDEO_COUNT: u64 = 100;
+    const SYNOPSIS_BYTES: u64 = 2000;
+    let mut simulation = start_community(Blueprint::with_members(12, 6));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    simulation.stop(5);
+    for number in 0..VIDEO_COUNT {
+        let change = Change::Replace {
+            title: format!("Video {number}"),
+            tags: Vec::new(),
+            synopsis: (0..SYNOPSIS_BYTES)
+                .map(|_| rng.random_range('a'..='z'))
+                .collect(),
+        };
+        let request = EditRequest::new(make_video(number), change);
+        let edit = simulation
+            .call(1, |peer| peer.submit_edit(request))
+            .unwrap();
+        simulation.wait_until_shown(seconds(10), &edit);
+        submit_chain(&mut simulation, number, &[(2, "Spam")]);
+    }
+    simulation.start(5);
+    simulation.wait_until_ready();
+    wait_until_converged(&mut simulation);
+    let count_bytes = |simulation: &Simulation| {
+        [4, 5].map(|index| simulation.get_counter(index, "sync_response_bytes", "edits"))
+    };
+    let initial_bytes = count_bytes(&simulation);
+    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    wait_until_restored(&mut simulation, 0..VIDEO_COUNT);
+    let [with_history, without_history] =
+        [0, 1].map(|index| (count_bytes(&simulation)[index] - initial_bytes[index]) / VIDEO_COUNT);
+    assert!((1..250).contains(&with_history), "{with_history} bytes");
+    assert!(
+        (SYNOPSIS_BYTES / 2..SYNOPSIS_BYTES).contains(&without_history),
+        "{without_history} bytes"
+    );
 }

@@ -1,0 +1,50 @@
+//! Serves a revert without its text, which the requester takes from its own history.
+//!
+//! A revert of a whole rewrite has nothing in common with its parent. Its summary names the version
+//! that it restores, and most peers still hold that one.
+
+use bifrost_record::{Body, Edit, EditId, VerifiedEdit};
+
+use crate::store::StoreReader;
+
+/// How the summary of a revert begins. The id of the restored version follows.
+const SUMMARY_PREFIX: &str = "Revert to ";
+
+/// Returns the summary of a revert to the version `id`. More text may be appended.
+pub fn format_revert_summary(id: EditId) -> String {
+    format!("{SUMMARY_PREFIX}{id}")
+}
+
+/// Returns `edit` without its text, if [`restore_text`] can rebuild it from this peer's history.
+pub(super) fn remove_text(reader: &dyn StoreReader, edit: &VerifiedEdit) -> Option<Edit> {
+    (rebuild_body(reader, edit)? == edit.body).then(|| Edit {
+        header: edit.header.clone(),
+        body: Body {
+            summary: edit.body.summary.clone(),
+            ..Body::default()
+        },
+        anchor: edit.anchor.clone(),
+        endorsement: None,
+    })
+}
+
+/// Undoes [`remove_text`], if this peer holds the restored version. The caller verifies the result.
+pub(super) fn restore_text(reader: &dyn StoreReader, mut edit: Edit) -> Option<Edit> {
+    edit.body = rebuild_body(reader, &edit)?;
+    edit.header.payload.body_hash = edit.body.compute_hash();
+    Some(edit)
+}
+
+fn rebuild_body(reader: &dyn StoreReader, edit: &Edit) -> Option<Body> {
+    // An endorsement names the edit's id, which unpacking derives from the text.
+    if edit.endorsement.is_some() {
+        return None;
+    }
+    let hex_id =
+        (edit.body.summary.strip_prefix(SUMMARY_PREFIX)?).get(..2 * size_of::<EditId>())?;
+    let restored = reader.get_edit(&hex_id.parse().ok()?).ok()??;
+    Some(Body {
+        summary: edit.body.summary.clone(),
+        ..restored.body.clone()
+    })
+}
