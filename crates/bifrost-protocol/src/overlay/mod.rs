@@ -91,7 +91,7 @@ impl Default for OverlayConfig {
             max_inbound_link_count: 112,
             heartbeat_interval_ms: 6000,
             use_samples: true,
-            puzzle_batch_size_bits: 20,
+            puzzle_batch_size_bits: 19,
             puzzle_batch_interval_ms: Some(100),
         }
     }
