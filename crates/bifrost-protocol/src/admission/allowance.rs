@@ -28,7 +28,8 @@ const ATTACK_SHARE: f64 = 0.1;
 /// The next three values are amounts of excess demand, in seconds at the attack threshold.
 /// Endorsements above this amount pause the allowance.
 const PAUSE_EXCESS_SECONDS: f64 = 1.0;
-/// Demand above this amount is an attack.
+/// Demand above this amount is an attack, which lasts until no excess remains. Samples are random
+/// and a ring can send in volleys, so the estimate often falls below this amount during an attack.
 const ATTACK_EXCESS_SECONDS: f64 = 8.0;
 /// The limit on the amount, and so on the time from the end of an attack to recovery.
 const MAX_EXCESS_SECONDS: f64 = 90.0;
@@ -75,6 +76,8 @@ pub(super) struct Applicant {
 #[derive(Clone, Debug, Default)]
 pub(super) struct AllowanceMeter {
     usage: AllowanceUsage,
+    /// Whether `excess_demand_seconds` has exceeded `ATTACK_EXCESS_SECONDS` since it was last 0.
+    is_attack_latched: bool,
     /// Like `excess_demand_seconds`, for endorsements alone.
     excess_endorsement_seconds: f64,
     paused_until: Instant,
@@ -96,6 +99,7 @@ impl AllowanceMeter {
         let refill = seconds * self.tokens_per_second;
         let max_debt = MAX_DEBT_SECONDS * self.tokens_per_second;
         let max_spent_attack_tokens = self.get_attack_capacity() + max_debt * ATTACK_SHARE;
+        let was_under_attack = self.is_under_attack();
         let usage = &mut self.usage;
         usage.spent_tokens = (usage.spent_tokens.min(self.capacity + max_debt) - refill).max(0.0);
         usage.spent_attack_tokens = (usage.spent_attack_tokens.min(max_spent_attack_tokens)
@@ -103,6 +107,7 @@ impl AllowanceMeter {
             .max(0.0);
         usage.excess_demand_seconds =
             (usage.excess_demand_seconds.min(MAX_EXCESS_SECONDS) - seconds).max(0.0);
+        self.is_attack_latched = was_under_attack && usage.excess_demand_seconds > 0.0;
         self.excess_endorsement_seconds = (self.excess_endorsement_seconds - seconds).max(0.0);
         let large_refill = seconds * self.get_attack_demand() * LARGE_DEMAND_SHARE;
         self.excess_large_count = (self.excess_large_count - large_refill).max(0.0);
@@ -117,7 +122,7 @@ impl AllowanceMeter {
     }
 
     pub fn is_under_attack(&self) -> bool {
-        self.usage.excess_demand_seconds > ATTACK_EXCESS_SECONDS
+        self.is_attack_latched || self.usage.excess_demand_seconds > ATTACK_EXCESS_SECONDS
     }
 
     /// Returns whether a peer that has just started would be wrong to assume an unused allowance.
@@ -234,5 +239,35 @@ impl AllowanceMeter {
 
     fn get_attack_capacity(&self) -> f64 {
         (self.capacity * ATTACK_SHARE * RESERVE_SHARE).max(1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: Rate = Rate {
+        per_minute: 120,
+        burst: 300,
+    };
+
+    fn is_under_attack_at(meter: &mut AllowanceMeter, seconds: u64) -> bool {
+        meter.advance_clock(Instant(0) + Duration::from_secs(seconds), RATE);
+        meter.is_under_attack()
+    }
+
+    #[test]
+    fn attack_lasts_until_no_excess_demand_remains() {
+        let mut meter = AllowanceMeter::default();
+        let record_samples = |meter: &mut AllowanceMeter, sample_count| {
+            (0..sample_count).for_each(|_| assert!(meter.record_sample(false)));
+        };
+        // 25 samples stand for 10 seconds of excess demand, and 15 for 6.
+        record_samples(&mut meter, 25);
+        assert!(is_under_attack_at(&mut meter, 5));
+        assert!(is_under_attack_at(&mut meter, 9));
+        assert!(!is_under_attack_at(&mut meter, 11));
+        record_samples(&mut meter, 15);
+        assert!(!is_under_attack_at(&mut meter, 12));
     }
 }
