@@ -74,6 +74,10 @@ impl Host {
         };
         // Jobs run on the thread that many identities share, so a puzzle would stall them.
         config.overlay.puzzle_batch_interval_ms = None;
+        if shared.has_behavior(Behavior::Spam) {
+            // The identities push each other's edits, and trust each other, at any rate.
+            config.broadcast.flow_bytes_per_second = u64::MAX;
+        }
         if shared.has_behavior(Behavior::FillSlots) {
             config.overlay.outbound_only_near_link_count = FILL_LINK_COUNT;
             config.overlay.outbound_only_random_link_count = FILL_LINK_COUNT;

@@ -118,6 +118,14 @@ impl Payload for Endorsement {
 }
 
 impl Basis {
+    /// Raises the `edit_number` of an ordinary edit by `count`, as far as it fits.
+    pub fn skip_edit_numbers(mut self, count: u64) -> Self {
+        if let Self::Ordinary { edit_number, .. } = &mut self {
+            *edit_number = edit_number.saturating_add(count);
+        }
+        self
+    }
+
     /// Returns the counters of the version after `parent`.
     pub fn compute_successor(
         parent: Option<&Version>,
@@ -358,6 +366,20 @@ impl Identity {
         video: VideoId,
         parent: Option<&VerifiedEdit>,
         kind: EditKind,
+        body: Body,
+        timestamp_ms: u64,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let basis = Basis::compute_successor(parent.map(VerifiedEdit::version), kind)?;
+        self.sign_edit_with_basis(community, video, parent, basis, body, timestamp_ms)
+    }
+
+    /// Like [`Self::sign_edit`], with given counters. An ordinary `basis` must cite the anchor of `parent`.
+    pub fn sign_edit_with_basis(
+        &self,
+        community: &CommunityId,
+        video: VideoId,
+        parent: Option<&VerifiedEdit>,
+        basis: Basis,
         mut body: Body,
         timestamp_ms: u64,
     ) -> Result<VerifiedEdit, RecordError> {
@@ -371,12 +393,12 @@ impl Identity {
             video,
             author: self.peer_id(),
             parent: parent.map(VerifiedEdit::id),
-            basis: Basis::compute_successor(parent.map(VerifiedEdit::version), kind)?,
+            basis,
             timestamp_ms,
             body_hash: body.compute_hash(),
         };
         let anchor = parent
-            .filter(|_| kind == EditKind::Ordinary)
+            .filter(|_| matches!(basis, Basis::Ordinary { .. }))
             .and_then(|parent| parent.get_fix_header());
         let edit = Edit {
             header: self.sign(community, header)?.into_signed(),

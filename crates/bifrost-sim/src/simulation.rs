@@ -67,15 +67,12 @@ impl Simulation {
             store.commit(sequence);
             store.close(0);
             let seed = derive_seed(blueprint.seed, "node", index);
-            let mut node = Node::new(
-                index,
-                identity,
-                ticket,
-                blueprint.config.clone(),
-                store,
-                seed,
-            );
-            let spec = blueprint.peers[index];
+            let (spec, mut config) = (blueprint.peers[index], blueprint.config.clone());
+            if !spec.role.is_honest() {
+                // A ring pushes its own edits at any rate.
+                config.broadcast.flow_bytes_per_second = u64::MAX;
+            }
+            let mut node = Node::new(index, identity, ticket, config, store, seed);
             node.address_filter = (!spec.inbound).then(AddressFilter::default);
             if index == 0 || (spec.inbound && spec.online && spec.role.is_honest()) {
                 public_addresses.push(make_address(index, 0));

@@ -121,7 +121,9 @@ impl Peer {
         let stripe = self.broadcast.stripes[index];
         let (old, bit) = (stripe.advertised, 1 << index);
 
-        let new = if self.broadcast.is_relay {
+        // Neighbors would believe this peer, so it vouches for no untrusted route if it has a choice.
+        let is_withheld = stripe.is_untrusted && self.has_trusted_neighbor();
+        let new = if self.broadcast.is_relay && !is_withheld {
             stripe.route
         } else {
             Route::default()
@@ -404,9 +406,7 @@ impl Peer {
         }
         for (index, generation) in retired {
             let stripe = &mut self.broadcast.stripes[index];
-            let is_believed =
-                is_trusted || stripe.parent == Some(link) && stripe.route.generation == generation;
-            if is_believed && generation > stripe.get_retired_generation(self.now) {
+            if is_trusted && generation > stripe.get_retired_generation(self.now) {
                 stripe.retire_up_to(generation, self.now);
                 if (1..=generation).contains(&stripe.route.generation) {
                     self.retire_stripe(index);

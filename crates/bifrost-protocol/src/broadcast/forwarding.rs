@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bifrost_record::{VerifiedEdit, encode};
 
+use super::flows::FlowLoad;
 use super::recent::RecentEdit;
 use super::retransmission::Hop;
 use super::{BroadcastMessage, Tag};
@@ -40,7 +42,7 @@ impl Peer {
         let acceptance = self.accept_edit(edit);
         if self.is_worth_forwarding(edit, &acceptance) {
             if !self.broadcast.recent.contains(&edit.header.signature) {
-                self.cache_recent_edit(edit, self.pack_edit(edit), None);
+                self.cache_recent_edit(edit, self.pack_edit(edit), None, FlowLoad::Normal);
             }
             self.forward_edit(
                 Tag::from_signature(&edit.header.signature),
@@ -143,12 +145,23 @@ impl Peer {
                 neighbor.routes.credit_delivery();
             }
             let packed = packed.filter(|packed| !packed.is_whole() || edit.parent().is_none());
-            self.cache_recent_edit(
-                edit,
-                packed.unwrap_or_else(|| self.pack_edit(edit)),
-                Some(link),
-            );
-            self.forward_edit(tag, path, Some(link));
+            let packed = packed.unwrap_or_else(|| self.pack_edit(edit));
+            // A pull that overtook the push has metered the edit.
+            let age = match acceptance {
+                Acceptance::AlreadyWinner => Duration::MAX,
+                _ => Duration::ZERO,
+            };
+            match self.meter_edit(edit, encode(&packed).len(), age) {
+                FlowLoad::Throttled => {
+                    self.metrics.add("pushes", "throttled", 1);
+                    self.charge_grant_rate(edit);
+                    self.advertise_unpushed_winners();
+                }
+                load => {
+                    self.cache_recent_edit(edit, packed, Some(link), load);
+                    self.forward_edit(tag, path, Some(link));
+                }
+            }
             return true;
         }
         match acceptance {
@@ -189,13 +202,14 @@ impl Peer {
         edit: &VerifiedEdit,
         packed: AddressedEdit,
         source: Option<LinkId>,
+        load: FlowLoad,
     ) {
         let tag = Tag::from_signature(&edit.header.signature);
         let recent_edit = RecentEdit {
             id: edit.id(),
             packed_bytes: encode(&packed).len(),
             packed,
-            priority: self.compute_priority(edit),
+            priority: self.compute_priority(edit, load),
             forwarded_stripes: 0,
             is_routed: false,
         };

@@ -7,6 +7,7 @@
 //! neighbors reveal what a tree failed to deliver.
 
 mod advertising;
+mod flows;
 mod forwarding;
 mod queue;
 mod recent;
@@ -51,6 +52,9 @@ pub struct BroadcastConfig {
     pub target_copy_count: f32,
     /// Pushes beyond this rate wait in a priority queue.
     pub push_bytes_per_second: u64,
+    /// The edits of one invite or key spread by pull while they exceed this rate. A burst of 3,000
+    /// typical edits a minute is about half of it.
+    pub flow_bytes_per_second: u64,
 }
 
 impl Default for BroadcastConfig {
@@ -63,6 +67,7 @@ impl Default for BroadcastConfig {
             lossy_announcement_interval_ms: 50,
             target_copy_count: 5.0,
             push_bytes_per_second: 500_000,
+            flow_bytes_per_second: 24_000,
         }
     }
 }
@@ -149,6 +154,7 @@ pub(crate) struct BroadcastState {
     retransmission_credit: usize,
     repair: repair::RepairState,
     queue: queue::PushQueue,
+    flows: flows::FlowMeter,
 }
 
 impl BroadcastState {
@@ -166,6 +172,7 @@ impl BroadcastState {
             retransmission_credit: 0,
             repair: repair::RepairState::default(),
             queue: queue::PushQueue::new(config.push_bytes_per_second),
+            flows: flows::FlowMeter::default(),
         }
     }
 }
@@ -184,6 +191,8 @@ impl Peer {
             announcements: repair::AnnouncementState::default(),
             waste_budget: TokenBucket::new(50.0, 500.0),
         };
+        // Routes through untrusted parents are withdrawn before a trusted neighbor can take them.
+        (0..STRIPE_COUNT).for_each(|index| self.update_advertised_route(index));
         self.broadcast.neighbors.insert(link, neighbor);
         self.send_all_routes(link);
     }

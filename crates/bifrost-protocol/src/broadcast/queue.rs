@@ -4,23 +4,18 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_record::{InviteId, PeerId, VerifiedEdit};
+use bifrost_record::VerifiedEdit;
 
 use super::BroadcastTimer;
+use super::flows::{Flow, FlowLoad};
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, LinkId, Peer};
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// The bytes that may leave at once, as seconds of the configured rate.
 const BURST_SECONDS: f64 = 0.5;
 /// Large enough for any one push.
 const MIN_BURST_BYTES: f64 = 32_768.0;
-/// The edits of one invite's keys without credit that are served ahead of untrusted neighbors.
-/// This is four times the edits of a whole community at the expected workload.
-const INVITE_EDITS_PER_SECOND: f64 = 20.0;
-const INVITE_EDIT_BURST: f64 = 100.0;
-/// Above this many tracked flows, those with a full bucket are dropped.
-const MAX_IDLE_FLOW_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
@@ -29,15 +24,6 @@ enum Class {
     /// An ordinary edit for a neighbor whose key costs nothing. A ring can subscribe hundreds of times.
     Untrusted,
     OverRate,
-}
-
-/// Signers that share a queue. A leaked invite gets one share, however many keys it admitted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Flow {
-    Key(PeerId),
-    Invite(InviteId),
-    /// Guests do not choose their endorser, so their edits do not wait behind its invite's own.
-    Endorsements(InviteId),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,10 +38,16 @@ pub(super) struct PushQueue {
     /// Keyed by class, virtual finish time and arrival number.
     pushes: BTreeMap<(Class, u64, u64), (Vec<u8>, LinkId)>,
     finish_times: BTreeMap<Flow, u64>,
-    invite_rates: BTreeMap<Flow, TokenBucket>,
     virtual_time: u64,
     arrival_count: u64,
     bytes: usize,
+}
+
+impl Priority {
+    /// Returns whether relays drop the edit first.
+    pub fn is_over_rate(&self) -> bool {
+        self.class == Class::OverRate
+    }
 }
 
 impl PushQueue {
@@ -65,7 +57,6 @@ impl PushQueue {
             budget: TokenBucket::new(rate, (rate * BURST_SECONDS).max(MIN_BURST_BYTES)),
             pushes: BTreeMap::new(),
             finish_times: BTreeMap::new(),
-            invite_rates: BTreeMap::new(),
             virtual_time: 0,
             arrival_count: 0,
             bytes: 0,
@@ -74,21 +65,6 @@ impl PushQueue {
 
     pub fn is_empty(&self) -> bool {
         self.pushes.is_empty()
-    }
-
-    /// Counts an edit of `flow`, and returns whether the flow is within its rate. The excess is a
-    /// debt, so a steady flood stays in one class, and its edits do not overtake their bases.
-    fn charge_invite_rate(&mut self, flow: Flow, now: Instant) -> bool {
-        if self.invite_rates.len() > MAX_IDLE_FLOW_COUNT {
-            (self.invite_rates).retain(|_, bucket| bucket.get_tokens(now) < INVITE_EDIT_BURST);
-        }
-        let bucket = (self.invite_rates.entry(flow))
-            .or_insert_with(|| TokenBucket::new(INVITE_EDITS_PER_SECOND, INVITE_EDIT_BURST));
-        let tokens = bucket.get_tokens(now);
-        if tokens > -INVITE_EDIT_BURST {
-            bucket.take_with_debt(now, 1.0);
-        }
-        tokens >= 1.0
     }
 
     /// Adds a push, and returns how many of the least urgent ones that displaced.
@@ -136,20 +112,11 @@ impl PushQueue {
 
 impl Peer {
     /// Classifies `edit`, and counts it against its signer's rate.
-    pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit) -> Priority {
+    pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit, load: FlowLoad) -> Priority {
         let signer = edit.sponsor();
         let credit_megabytes = self.get_credit(&signer) / 1_000_000;
-        let invite = self.roles.get_grant(&signer).and_then(|grant| grant.invite);
-        let shared_invite =
-            invite.filter(|_| credit_megabytes == 0 && !self.roles.is_moderator(&signer));
-        let flow = match shared_invite {
-            None => Flow::Key(signer),
-            Some(invite) if signer == edit.author() => Flow::Invite(invite),
-            Some(invite) => Flow::Endorsements(invite),
-        };
-        let is_within_invite_rate =
-            shared_invite.is_none() || self.broadcast.queue.charge_invite_rate(flow, self.now);
-        let is_within_rate = self.charge_grant_rate(edit) && is_within_invite_rate;
+        let flow = self.classify_edit(edit);
+        let is_within_rate = self.charge_grant_rate(edit) && load == FlowLoad::Normal;
         let class = match (edit.is_fix(), is_within_rate) {
             (true, _) => Class::Fix,
             (false, true) => Class::Ordinary,
@@ -201,20 +168,9 @@ impl Peer {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use bifrost_record::{InviteId, PeerId};
 
-    #[test]
-    fn flooding_invite_stays_over_its_rate_and_recovers() {
-        let mut queue = PushQueue::new(1000);
-        let invite = InviteId([1; 16]);
-        let results: Vec<_> = (0..5000)
-            .map(|number| queue.charge_invite_rate(Flow::Invite(invite), Instant(number * 12_000)))
-            .collect();
-        assert!(results[..100].iter().all(|is_within_rate| *is_within_rate));
-        assert!(results[150..].iter().all(|is_within_rate| !is_within_rate));
-        assert!(queue.charge_invite_rate(Flow::Endorsements(invite), Instant(60_000_000)));
-        assert!(queue.charge_invite_rate(Flow::Invite(invite), Instant(66_000_000)));
-    }
+    use super::*;
 
     #[test]
     fn flood_from_one_invite_delays_neither_fixes_nor_other_signers() {

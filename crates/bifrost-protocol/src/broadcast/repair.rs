@@ -342,7 +342,10 @@ impl Peer {
             unresolved_path.unwrap_or(Path::FromRoot(stripe)),
             packed,
         )?;
-        if unresolved_path.is_none() && self.broadcast.recent.get(tag).is_some() {
+        // A parent may drop an edit that is over its rate.
+        let is_due =
+            (self.broadcast.recent.get(tag)).is_some_and(|edit| !edit.priority.is_over_rate());
+        if unresolved_path.is_none() && is_due {
             self.record_missed_delivery(stripe, tag);
         }
         Ok(())

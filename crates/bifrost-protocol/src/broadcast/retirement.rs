@@ -52,15 +52,18 @@ impl Peer {
         }
     }
 
-    /// The neighbor on `link` is gone, silent, or withholds edits. Complains if it is a root.
-    pub(super) fn complain_of_root(&mut self, link: LinkId) {
+    /// The neighbor on `link` is gone, silent or no longer trusted, or withholds edits. Complains if
+    /// it is a root.
+    pub(crate) fn complain_of_root(&mut self, link: LinkId) {
         let Some(neighbor) = self.broadcast.neighbors.get(&link) else {
             return;
         };
         let is_rooted_there = |index: &usize| {
             let offer = neighbor.routes.offers[*index];
+            let stripe = &self.broadcast.stripes[*index];
             offer.starts_here()
-                && offer.generation == self.broadcast.stripes[*index].route.generation
+                && offer.generation == stripe.route.generation
+                && !stripe.is_untrusted
         };
         let index = (0..STRIPE_COUNT).find(is_rooted_there);
         let Some(index) = index.filter(|_| self.is_reliable_witness()) else {
@@ -115,7 +118,9 @@ impl Peer {
     /// Drops the current generation of a stripe, and tells the neighbors to do the same.
     pub(super) fn retire_stripe(&mut self, index: usize) {
         let stripe = &mut self.broadcast.stripes[index];
-        stripe.retire_up_to(stripe.route.generation, self.now);
+        if !stripe.is_untrusted {
+            stripe.retire_up_to(stripe.route.generation, self.now);
+        }
         let parent = stripe.parent.filter(|link| self.links.contains_key(link));
         self.set_route(index, parent, Route::default());
     }

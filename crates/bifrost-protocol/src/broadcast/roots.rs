@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use super::routes::Stripe;
 use super::{BroadcastTimer, Route, STRIPE_COUNT};
 use crate::peer::Timer;
 use crate::{LinkId, Peer};
@@ -51,8 +52,12 @@ impl Peer {
 
     fn list_vacant_stripes(&self) -> Vec<usize> {
         let root_count = self.config.broadcast.root_count.min(STRIPE_COUNT);
+        let has_trusted_neighbor = self.has_trusted_neighbor();
+        let is_vacant = |stripe: &Stripe| {
+            stripe.route.generation == 0 || stripe.is_untrusted && has_trusted_neighbor
+        };
         (0..root_count)
-            .filter(|index| self.broadcast.stripes[*index].route.generation == 0)
+            .filter(|index| is_vacant(&self.broadcast.stripes[*index]))
             .collect()
     }
 
@@ -94,7 +99,7 @@ impl Peer {
                 .broadcast
                 .stripes
                 .iter()
-                .any(|stripe| is_close(&stripe.route))
+                .any(|stripe| is_close(&stripe.route) && !stripe.is_untrusted)
         {
             return false;
         }
@@ -137,9 +142,14 @@ impl Peer {
             self.metrics.add("routes", "root_claimed", 1);
             tracing::debug!(stripe = index, "claiming a stripe");
             let stripe = &self.broadcast.stripes[index];
+            let trusted_generation = if stripe.is_untrusted {
+                0
+            } else {
+                stripe.route.generation
+            };
             let last_generation = stripe
                 .get_retired_generation(self.now)
-                .max(stripe.route.generation);
+                .max(trusted_generation);
             let step = self.rng.random_range(2..=MAX_GENERATION_STEP);
             let Some(generation) = last_generation.checked_add(step) else {
                 return;

@@ -52,6 +52,8 @@ pub(super) struct Stripe {
     /// Kept while there is no route, so that edits in flight still arrive.
     pub parent: Option<LinkId>,
     pub parent_changed_at: Instant,
+    /// Whether the route came from an untrusted parent, which can have made it up.
+    pub is_untrusted: bool,
     /// The edits that the stripe carried in about the last minute.
     pub edit_count: f32,
     /// Authors avoid the stripe until this time.
@@ -216,6 +218,7 @@ impl Peer {
         let previous = *stripe;
         stripe.route = route;
         stripe.parent = parent;
+        stripe.is_untrusted = !is_trusted;
         if route.generation != previous.route.generation {
             stripe.settled_at = self.now + SETTLING_TIME;
         }
@@ -338,6 +341,7 @@ impl Peer {
             let jitter_ms = self.rng.next_u32() as u16 % ROOT_DELAY_TOLERANCE_MS;
             is_usable.then_some((
                 (
+                    stripe.is_untrusted,
                     stripe.settled_at > self.now,
                     stripe.route.delay_ms + parent_cost_ms + jitter_ms,
                     self.rng.next_u32(),

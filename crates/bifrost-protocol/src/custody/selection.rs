@@ -151,7 +151,7 @@ impl Peer {
 
     /// Returns whether the credit of `peer` is worth at least one endorsement. A lower threshold
     /// would let one small upload qualify a whole ring.
-    pub(super) fn has_custody_credit(&self, peer: &PeerId) -> bool {
+    pub(crate) fn has_custody_credit(&self, peer: &PeerId) -> bool {
         self.get_credit(peer) >= self.roles.get_policy().endorsement_price_bytes.max(2) / 2
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{
-    Body, Edit, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit, VideoId,
+    Basis, Body, Edit, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit, VideoId,
     VideoKey,
 };
 
@@ -182,11 +182,13 @@ impl Peer {
             return Err(SubmitError::StoreBusy);
         }
         let timestamp_ms = self.take_edit_timestamp();
-        let edit = self.identity.sign_edit(
+        let basis = Basis::compute_successor(winner.as_ref().map(VerifiedEdit::version), kind)?
+            .skip_edit_numbers(self.get_counter_step() - 1);
+        let edit = self.identity.sign_edit_with_basis(
             &self.community,
             request.video,
             winner.as_ref(),
-            kind,
+            basis,
             body,
             timestamp_ms,
         )?;

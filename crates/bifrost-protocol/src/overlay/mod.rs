@@ -190,24 +190,43 @@ impl Peer {
             .unwrap_or_else(|| self.roles.is_moderator(&self.peer_id()))
     }
 
-    /// Returns whether `peer` is a member, or a guest with credit.
+    /// Returns whether `peer` is a member whose invite does not flood, or has credit.
     pub(crate) fn is_trusted(&self, peer: &PeerId) -> bool {
         match self.roles.get_role(peer) {
             Role::Blocked => false,
             Role::Guest => {
                 self.get_credit(peer) >= self.roles.get_policy().endorsement_price_bytes.max(1) / 2
             }
-            Role::Member | Role::Moderator | Role::Owner => true,
+            Role::Member => !self.is_from_flooding_invite(peer),
+            Role::Moderator | Role::Owner => true,
         }
     }
 
+    pub(crate) fn has_trusted_neighbor(&self) -> bool {
+        self.links.values().any(|link| link.is_trusted)
+    }
+
     pub(crate) fn update_link_trust(&mut self) {
+        let mut distrusted_links = Vec::new();
         for link in self.list_link_ids() {
             let is_trusted = self.is_trusted(&self.links[&link].peer);
-            self.links
-                .entry(link)
-                .and_modify(|state| state.is_trusted = is_trusted);
+            if let Some(state) = self.links.get_mut(&link)
+                && std::mem::replace(&mut state.is_trusted, is_trusted)
+                && !is_trusted
+            {
+                distrusted_links.push(link);
+            }
         }
+        for link in distrusted_links {
+            self.complain_of_root(link);
+        }
+    }
+
+    /// Moves routes and outbound links away from neighbors that have just lost their trust.
+    pub(crate) fn replace_distrusted_neighbors(&mut self) {
+        self.update_link_trust();
+        self.refresh_broadcast();
+        self.advance_overlay_timer(OverlayTimer::Selection, std::time::Duration::ZERO);
     }
 
     /// Returns whether this peer has ever had an address or a neighbor.

@@ -280,10 +280,11 @@ fn get_base_timestamp(base: Option<&VerifiedEdit>) -> u64 {
 }
 
 impl Peer {
-    /// Packs `edit` against its parent, which a current neighbor holds.
+    /// Packs `edit` against its parent, if a current neighbor holds that.
     pub(crate) fn pack_edit(&self, edit: &VerifiedEdit) -> AddressedEdit {
         let parent = edit.parent().and_then(|id| self.reader.get_edit(&id).ok()?);
-        let base = parent.filter(|parent| parent.key() == edit.key());
+        let base =
+            parent.filter(|parent| parent.key() == edit.key() && !self.is_edit_spreading(parent));
         AddressedEdit::pack(edit, base.as_ref(), Some(&self.roles))
     }
 

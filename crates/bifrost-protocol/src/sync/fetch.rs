@@ -94,6 +94,9 @@ impl Peer {
         let (request, work) = (Request::Edits { salt, items }, Work::References(references));
         let (community, reader) = (self.community, self.reader.clone());
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
+            if let Some(pull) = peer.sync.pulls.get_mut(&id) {
+                pull.bytes_per_edit = payload.len() / missing.len();
+            }
             peer.enqueue_verification(id, source, move |roles| {
                 unpack_answers(&community, &*reader, roles, &payload, &missing)
             });

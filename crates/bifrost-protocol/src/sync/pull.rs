@@ -96,6 +96,8 @@ pub(super) struct Pull {
     pub won_count: usize,
     /// Bytes from the partner.
     pub received_bytes: usize,
+    /// The mean size of the edits in the last response to a request for single versions.
+    pub bytes_per_edit: usize,
     justified_bytes: usize,
     pub refused_bytes: usize,
 }
@@ -179,6 +181,7 @@ impl Peer {
             is_paced: false,
             won_count: 0,
             received_bytes: 0,
+            bytes_per_edit: 0,
             justified_bytes: 0,
             refused_bytes: 0,
         };
@@ -318,12 +321,14 @@ impl Peer {
                 Acceptance::Won => {
                     pull.won_count += 1;
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER + edit.body.synopsis.len();
+                    let bytes_per_edit = pull.bytes_per_edit;
                     if !pull.is_catch_up {
                         self.await_broadcast(
                             Tag::from_signature(&edit.header.signature),
                             previous_position,
                         );
                     }
+                    self.meter_pulled_edit(&edit, bytes_per_edit);
                     self.sync.fetched_count += 1;
                     self.extend_turn(id);
                     "won"

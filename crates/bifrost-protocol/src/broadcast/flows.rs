@@ -1,0 +1,272 @@
+//! The rate of each group of signers, and what follows when one floods.
+//!
+//! A relay sends dozens of copies of an edit, so the stripes cannot carry a flood. The edits of a
+//! flow above its byte rate are *throttled*: peers store them, but leave their spread to pulls, which
+//! are batched and shared among all peers. If the flood comes from many keys of one invite, those
+//! keys also lose their trust. Every peer meters the same edits, so no verdict is exchanged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{EndorsementKind, InviteId, PeerId, VerifiedEdit};
+
+use crate::token_bucket::TokenBucket;
+use crate::{Instant, Peer};
+
+/// The time constant of the mean rates.
+const RATE_WINDOW: Duration = Duration::from_secs(10);
+/// An edit that is this old adds under 2% of its size to a rate.
+const MAX_METERED_AGE: Duration = Duration::from_secs(40);
+/// What a push costs beyond its packed edit.
+const PACKET_OVERHEAD_BYTES: usize = 60;
+/// One signer's bytes beyond this rate form a flow of their own, so that a mass edit by one member
+/// does not affect the others of its invite.
+const SIGNER_BYTES_PER_SECOND: f64 = 2000.0;
+const SIGNER_BURST_BYTES: f64 = 32_000.0;
+/// A flow above this rate is served last. It is four times that of a whole community at the
+/// expected workload.
+const BUSY_EDITS_PER_SECOND: f64 = 20.0;
+/// The time for which a flow stays throttled after its rate was last too high.
+const THROTTLE_DURATION: Duration = Duration::from_secs(20);
+/// The time after that in which some peer may still lack the flow's edits.
+const SPREAD_DURATION: Duration = Duration::from_secs(30);
+/// The time for which an invite's keys stay untrusted after their flood.
+const DISTRUST_DURATION: Duration = Duration::from_secs(300);
+/// What a member adds to `edit_number` during a flood. That is more than the versions of the most
+/// edited video that the member can have yet to receive.
+const FLOOD_COUNTER_STEP: u64 = 256;
+/// The number of tracked signers above which idle signers and flows are dropped.
+const MIN_PRUNE_COUNT: usize = 16;
+
+/// Signers that share a rate and a queue. A leaked invite gets one share, however many keys it admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Flow {
+    Key(PeerId),
+    Invite(InviteId),
+    /// Guests do not choose their endorser, so their edits do not wait behind its invite's own.
+    Endorsements(InviteId),
+}
+
+/// What the rate of its flow means for an edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FlowLoad {
+    Normal,
+    /// The edit is pushed after all others.
+    Busy,
+    /// The edit is not pushed.
+    Throttled,
+}
+
+/// Exponentially weighted means.
+#[derive(Default)]
+struct FlowRate {
+    bytes_per_second: f64,
+    edits_per_second: f64,
+    updated_at: Instant,
+    busy_until: Instant,
+    throttled_until: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct FlowMeter {
+    signer_budgets: BTreeMap<PeerId, TokenBucket>,
+    /// Keyed by the flow, and by whether the edits are beyond their signer's rate.
+    rates: BTreeMap<(Flow, bool), FlowRate>,
+    distrusted_until: BTreeMap<InviteId, Instant>,
+    prune_count: usize,
+}
+
+fn compute_decay(age: Duration) -> f64 {
+    (-age.div_duration_f64(RATE_WINDOW)).exp()
+}
+
+impl Flow {
+    fn get_invite(self) -> Option<InviteId> {
+        match self {
+            Self::Key(_) => None,
+            Self::Invite(invite) | Self::Endorsements(invite) => Some(invite),
+        }
+    }
+}
+
+impl FlowRate {
+    fn add_edit(&mut self, now: Instant, weight: f64, bytes: f64, max_bytes_per_second: f64) {
+        let decay = compute_decay(now - std::mem::replace(&mut self.updated_at, now));
+        let edit_rate = weight / RATE_WINDOW.as_secs_f64();
+        self.bytes_per_second = self.bytes_per_second * decay + edit_rate * bytes;
+        self.edits_per_second = self.edits_per_second * decay + edit_rate;
+        if self.edits_per_second > BUSY_EDITS_PER_SECOND {
+            self.busy_until = now + RATE_WINDOW;
+        }
+        // Throttled edits arrive later, and so with less weight.
+        let limit_share = if self.is_throttled(now) { 0.5 } else { 1.0 };
+        if self.bytes_per_second > max_bytes_per_second * limit_share {
+            self.throttled_until = Some(now + THROTTLE_DURATION);
+        }
+    }
+
+    fn is_throttled(&self, now: Instant) -> bool {
+        self.throttled_until.is_some_and(|time| now < time)
+    }
+
+    fn is_spreading(&self, now: Instant) -> bool {
+        (self.throttled_until).is_some_and(|time| now < time + SPREAD_DURATION)
+    }
+
+    fn get_load(&self, now: Instant) -> FlowLoad {
+        match self.is_throttled(now) {
+            true => FlowLoad::Throttled,
+            false if now < self.busy_until => FlowLoad::Busy,
+            false => FlowLoad::Normal,
+        }
+    }
+}
+
+impl FlowMeter {
+    /// Takes `bytes` from the budget of `signer`, and returns whether they are within it. The excess
+    /// is a debt, so that a steady flood stays in one flow.
+    fn charge_signer(&mut self, signer: PeerId, now: Instant, bytes: f64) -> bool {
+        if self.signer_budgets.len() >= self.prune_count {
+            (self.signer_budgets).retain(|_, budget| budget.get_tokens(now) < SIGNER_BURST_BYTES);
+            (self.rates).retain(|_, rate| {
+                now - rate.updated_at < MAX_METERED_AGE || rate.is_spreading(now)
+            });
+            self.distrusted_until.retain(|_, time| now < *time);
+            self.prune_count = (2 * self.signer_budgets.len()).max(MIN_PRUNE_COUNT);
+        }
+        let budget = (self.signer_budgets.entry(signer))
+            .or_insert_with(|| TokenBucket::new(SIGNER_BYTES_PER_SECOND, SIGNER_BURST_BYTES));
+        let tokens = budget.get_tokens(now);
+        if tokens > -SIGNER_BURST_BYTES {
+            budget.take_with_debt(now, bytes);
+        }
+        tokens > 0.0
+    }
+
+    fn is_distrusted(&self, invite: &InviteId, now: Instant) -> bool {
+        (self.distrusted_until.get(invite)).is_some_and(|time| now < *time)
+    }
+}
+
+impl Peer {
+    /// Returns the invite whose rate `signer` shares. A key with credit here has its own.
+    fn find_shared_invite(&self, signer: &PeerId) -> Option<InviteId> {
+        let invite = self.roles.get_grant(signer)?.invite?;
+        (!self.roles.is_moderator(signer) && !self.has_custody_credit(signer)).then_some(invite)
+    }
+
+    pub(super) fn classify_edit(&self, edit: &VerifiedEdit) -> Flow {
+        let signer = edit.sponsor();
+        match self.find_shared_invite(&signer) {
+            None => Flow::Key(signer),
+            Some(invite) if signer == edit.author() => Flow::Invite(invite),
+            Some(invite) => Flow::Endorsements(invite),
+        }
+    }
+
+    /// Adds a new edit of `packed_bytes`, which was signed `age` ago, to the rate of its flow.
+    pub(super) fn meter_edit(
+        &mut self,
+        edit: &VerifiedEdit,
+        packed_bytes: usize,
+        age: Duration,
+    ) -> FlowLoad {
+        let (signer, now) = (edit.sponsor(), self.now);
+        if signer == self.peer_id() || self.roles.is_moderator(&signer) {
+            return FlowLoad::Normal;
+        }
+        let flow = self.classify_edit(edit);
+        let (weight, bytes) = (
+            compute_decay(age),
+            (packed_bytes + PACKET_OVERHEAD_BYTES) as f64,
+        );
+        // After a block, many honest members pass on the winners that they show.
+        let is_relayed = (edit.endorsement.as_ref())
+            .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay);
+        let meter = &mut self.broadcast.flows;
+        let is_excess = !meter.charge_signer(signer, now, weight * bytes) || is_relayed;
+        let rate = meter.rates.entry((flow, is_excess)).or_default();
+        let max_rate = self.config.broadcast.flow_bytes_per_second as f64;
+        rate.add_edit(now, weight, bytes, max_rate);
+        let load = rate.get_load(now);
+        if let Some(invite) = flow.get_invite()
+            && load == FlowLoad::Throttled
+            && !is_excess
+        {
+            self.distrust_invite(invite);
+        }
+        load
+    }
+
+    /// Meters a winner from a pull. Its timestamp tells a flood from a catch-up.
+    pub(crate) fn meter_pulled_edit(&mut self, edit: &VerifiedEdit, packed_bytes: usize) {
+        let timestamp_ms = edit.header.payload.timestamp_ms;
+        let age = Duration::from_millis(self.unix_ms.abs_diff(timestamp_ms));
+        if age < MAX_METERED_AGE {
+            self.meter_edit(edit, packed_bytes, age);
+        }
+    }
+
+    /// A member does not distrust its own invite, which may be that of the whole community.
+    fn distrust_invite(&mut self, invite: InviteId) {
+        if self.is_own_invite(Some(invite)) {
+            return;
+        }
+        let meter = &mut self.broadcast.flows;
+        let was_distrusted = meter.is_distrusted(&invite, self.now);
+        (meter.distrusted_until).insert(invite, self.now + DISTRUST_DURATION);
+        if !was_distrusted {
+            tracing::warn!(
+                %invite,
+                "the keys of an invite flood the network; a moderator can run `bifrost rollback INVITE_ID --block`"
+            );
+            self.metrics.add("invites", "distrusted", 1);
+            self.replace_distrusted_neighbors();
+        }
+    }
+
+    fn is_own_invite(&self, invite: Option<InviteId>) -> bool {
+        invite.is_some()
+            && (self.roles.get_grant(&self.peer_id())).is_some_and(|grant| grant.invite == invite)
+    }
+
+    /// Returns whether `peer` has no credit, and came by an invite whose keys flood.
+    pub(crate) fn is_from_flooding_invite(&self, peer: &PeerId) -> bool {
+        let meter = &self.broadcast.flows;
+        !meter.distrusted_until.is_empty()
+            && (self.find_shared_invite(peer))
+                .is_some_and(|invite| meter.is_distrusted(&invite, self.now))
+    }
+
+    /// Returns whether the edits of any flow are spreading by pull.
+    pub(crate) fn is_flood_spreading(&self) -> bool {
+        (self.broadcast.flows.rates.values()).any(|rate| rate.is_spreading(self.now))
+    }
+
+    /// Returns whether `edit` belongs to a throttled flow, so that neighbors may lack it.
+    pub(crate) fn is_edit_spreading(&self, edit: &VerifiedEdit) -> bool {
+        self.is_flood_spreading() && {
+            // Other peers may not know the signer's credit.
+            let invite = (self.roles.get_grant(&edit.sponsor())).and_then(|grant| grant.invite);
+            (self.broadcast.flows.rates.iter()).any(|((flow, _), rate)| {
+                rate.is_spreading(self.now)
+                    && match flow {
+                        Flow::Key(key) => *key == edit.sponsor(),
+                        _ => flow.get_invite() == invite,
+                    }
+            })
+        }
+    }
+
+    /// Returns what this peer's next edit adds to `edit_number`. During a flood by others, an
+    /// increment of 1 would lose to versions that have not arrived yet. Endorsers refuse a larger one.
+    pub(crate) fn get_counter_step(&self) -> u64 {
+        let is_flooded = self.broadcast.flows.rates.iter().any(|((flow, _), rate)| {
+            rate.get_load(self.now) != FlowLoad::Normal && !self.is_own_invite(flow.get_invite())
+        });
+        match is_flooded && self.roles.is_member(&self.peer_id()) {
+            true => FLOOD_COUNTER_STEP,
+            false => 1,
+        }
+    }
+}
