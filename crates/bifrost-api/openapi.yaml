@@ -552,6 +552,7 @@ components:
         catalog_digest: { type: string, description: Equal on two peers exactly when all their winners are }
         transfer_pair_count: *count
         has_queued_edits: *boolean
+        flooding_invites: { type: array, items: *string, description: "The ids of invites whose keys flood the network, or did in the last 5 minutes" }
         has_unredeemed_invite: *boolean
         invite_refusal: *optional_string
         is_archive: *boolean

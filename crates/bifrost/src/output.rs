@@ -68,7 +68,7 @@ pub fn format_fields(document: &Value, fields: &[(&str, &str)]) -> String {
     let label_width = label_width.unwrap_or(0) + 2;
     fields
         .iter()
-        .filter(|(_, name)| !document[name].is_null() && document[name] != "")
+        .filter(|(_, name)| !document[name].is_null() && !format_value(&document[name]).is_empty())
         .map(|(label, name)| format!("{label:label_width$}{}\n", format_value(&document[name])))
         .collect()
 }

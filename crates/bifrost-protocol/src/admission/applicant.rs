@@ -320,15 +320,11 @@ impl Peer {
         link.map(|link| (self.links[&link].peer, Route::from_link(link)))
     }
 
-    fn list_endorser_links(&self) -> impl Iterator<Item = LinkId> {
-        let links = self
-            .links
-            .iter()
-            .filter(|(_, link)| link.is_ready() && link.is_responsive);
-        links
-            .map(|(id, _)| *id)
-            .filter(|link| self.is_member_link(*link))
-    }
+    /// Lists the members that can answer now; those of a flooding invite only if there is no other.
+fn list_endorser_links(&self) -> impl Iterator<Item = LinkId> {
+let links = self.links.iter().filter(|(id, link)| link.is_ready() && link.is_responsive && self.is_member_link(**id));
+let has_trusted_link = links.clone().any(|(_, link)| link.is_trusted);
+links.filter(move |(_, link)| link.is_trusted || !has_trusted_link).map(|(id, _)| *id) }
 
     /// Reports a new edit as demand, without sending it.
     fn withhold_application(&mut self, index: usize) {

@@ -230,6 +230,15 @@ impl Peer {
             && (self.roles.get_grant(&self.peer_id())).is_some_and(|grant| grant.invite == invite)
     }
 
+    /// Lists the invites whose keys this peer does not trust, because they flood or lately did.
+    pub fn list_flooding_invites(&self) -> Vec<InviteId> {
+        let meter = &self.broadcast.flows;
+        let invites = meter.distrusted_until.keys().copied();
+        invites
+            .filter(|invite| meter.is_distrusted(invite, self.now))
+            .collect()
+    }
+
     /// Returns whether `peer` has no credit, and came by an invite whose keys flood.
     pub(crate) fn is_from_flooding_invite(&self, peer: &PeerId) -> bool {
         let meter = &self.broadcast.flows;

@@ -97,7 +97,15 @@ impl Peer {
         let Some(after_position) = self.sync.advertisement.take() else {
             return;
         };
-        for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
+        // A flood never pauses, so each further link would only list the same changes again.
+        let is_flooded = self.is_flood_spreading();
+        let links = self
+            .sync
+            .links
+            .keys()
+            .copied()
+            .filter(|link| !is_flooded || self.is_announcement_link(*link));
+        for link in links.collect::<Vec<_>>() {
             self.send(
                 link,
                 Channel::Control,

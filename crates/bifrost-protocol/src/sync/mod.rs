@@ -10,6 +10,7 @@ mod changes;
 mod descent;
 mod disk_marker;
 mod fetch;
+mod flood;
 mod load;
 mod lookup;
 pub mod message;
@@ -119,6 +120,7 @@ pub(crate) struct SyncState {
     lookups: lookup::Lookups,
     archives: archive::ArchiveLookups,
     load: load::LoadMeter,
+    flood: flood::FloodState,
     /// When the responses so far would have arrived at the download limit.
     download_ends_at: Instant,
 }

@@ -155,6 +155,10 @@ impl Peer {
     /// Starts the pulls that are due, as far as there is room.
     pub(super) fn schedule_pulls(&mut self) {
         loop {
+            let flood_pull_time = self.get_flood_pull_time();
+            if let Some(time) = flood_pull_time.filter(|time| self.now < *time) {
+                return self.advance_timer(Timer::Sync(SyncTimer::Schedule), time - self.now);
+            }
             let candidates = self.list_pull_candidates();
             let Some(earliest) = candidates.iter().map(|(.., time)| *time).min() else {
                 return;
@@ -170,8 +174,9 @@ impl Peer {
             let due = candidates
                 .into_iter()
                 .filter(|(.., time)| *time <= self.now);
-            let best = due.max_by_key(|(link, ..)| {
+            let best = due.max_by_key(|(link, _, time)| {
                 (
+                    Reverse(flood_pull_time.map(|_| self.rank_flood_partner(*link, *time))),
                     self.rank_partner(*link),
                     Reverse((self.get_link_cost_ms(*link), *link)),
                 )
@@ -183,6 +188,7 @@ impl Peer {
                 state.schedule.is_pull_due &= matches!(scope, Scope::Advertised(_));
                 state.schedule.advertised_position = None;
             }
+            self.record_pull_start();
             self.start_pull(link, scope);
         }
     }

@@ -50,6 +50,7 @@ impl Peer {
         if is_forbidden
             || queued_count >= Some(MAX_QUEUED_REQUESTS_PER_LINK)
             || self.is_awaiting_ready_partner()
+            || self.is_flood_budget_spent(link)
         {
             self.send_response(link, id, None);
             return Ok(());
@@ -122,6 +123,7 @@ impl Peer {
 
     fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
         let byte_count = payload.as_ref().map_or(0, Bytes::len);
+        self.charge_flood_budget(link, byte_count);
         let (mut channel, mut token) = (Channel::Control, None);
         if byte_count > MAX_SMALL_RESPONSE_BYTES && self.links.contains_key(&link) {
             channel = Channel::Bulk;

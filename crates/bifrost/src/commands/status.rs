@@ -39,7 +39,8 @@ impl Status {
                 ("Queued edits", "has_queued_edits"),
                 ("Transfer pairs", "transfer_pair_count"),
                 ("Invite refused", "invite_refusal"),
-                ("Write error", "write_error"),
+                ("Flooding invites", "flooding_invites"),
+("Write error", "write_error"),
             ];
             let is_alone = status["state"] == "syncing" && status["neighbor_count"] == 0;
             let note = "\nNo other peer is reachable. `bifrost show --local` reads the local copy.";

@@ -1,0 +1,194 @@
+//! Members that edit faster than the stripes can carry.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bifrost_protocol::Event;
+use bifrost_protocol::broadcast::{BroadcastMessage, RouteEntry, RouteUpdate, STRIPE_COUNT, Tag};
+use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::message::Message;
+use bifrost_record::VerifiedEdit;
+use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_trace::Role;
+
+const HONEST_COUNT: usize = 16;
+/// The members that came by one invite.
+const INVITED: Range<usize> = HONEST_COUNT..HONEST_COUNT + 48;
+/// 3,000 edits a minute.
+const EDIT_INTERVAL: Duration = Duration::from_millis(20);
+/// Three times the longest one-way delay, and less than an announcement takes.
+const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
+
+fn start_community() -> Simulation {
+    let mut blueprint = Blueprint::with_members(1, INVITED.end).with_catalog(100);
+    blueprint.leaks_member_invite = true;
+    for spec in &mut blueprint.peers[INVITED] {
+        spec.role = Role::Sybil;
+    }
+    let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(Duration::from_secs(40));
+    simulation
+}
+
+/// Replaces a synopsis by 64 hexadecimal digits for each of `hash_count`.
+fn submit_text(
+    simulation: &mut Simulation,
+    author: usize,
+    video_number: u64,
+    hash_count: usize,
+) -> VerifiedEdit {
+    let time = simulation.get_time();
+    let hash_index = |index| blake3::hash(format!("{time:?} {author} {index}").as_bytes());
+    let change = Change::Patch {
+        title: None,
+        tags: None,
+        synopsis: Some(
+            (0..hash_count)
+                .map(|index| hash_index(index).to_string())
+                .collect(),
+        ),
+    };
+    let request = EditRequest::new(make_video(video_number), change);
+    (simulation.call(author, |peer| peer.submit_edit(request))).unwrap()
+}
+
+/// Has `authors` take turns for `duration`. Every second edit is of video 0.
+fn run_edits(
+    simulation: &mut Simulation,
+    authors: Range<usize>,
+    hash_count: usize,
+    duration: Duration,
+) {
+    for _ in 0..duration.div_duration_f64(EDIT_INTERVAL) as usize {
+        let number = simulation.get_time().div_duration_f64(EDIT_INTERVAL) as usize;
+        let author = authors.start + number % authors.len();
+        let video_number = number % 2 * (1 + number / 2 % 49);
+        submit_text(simulation, author, video_number as u64, hash_count);
+        simulation.run_for(EDIT_INTERVAL);
+    }
+}
+
+fn list_peers_without(simulation: &Simulation, edit: &VerifiedEdit) -> Vec<usize> {
+    let is_edit = |event: &Event| matches!(event, Event::Shown(shown) if shown.id() == edit.id());
+    (0..HONEST_COUNT)
+        .filter(|index| {
+            !simulation
+                .list_events(*index)
+                .any(|(_, event)| is_edit(event))
+        })
+        .collect()
+}
+
+fn sum_counter(simulation: &Simulation, name: &str, kind: &str) -> u64 {
+    (0..HONEST_COUNT)
+        .map(|index| simulation.get_counter(index, name, kind))
+        .sum()
+}
+
+#[test]
+fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_and_withholds() {
+    let mut simulation = start_community();
+    let honest_tags = Arc::new(Mutex::new(HashSet::new()));
+    let withheld_tags = honest_tags.clone();
+    simulation.set_filter(move |envelope, message| {
+        use BroadcastMessage::{Flood, Push, PushToRoot, Repair};
+        match message {
+            Message::Broadcast(
+                Push { edit, .. } | PushToRoot { edit, .. } | Flood(edit) | Repair { edit, .. },
+            ) if INVITED.contains(&envelope.source) => {
+                let tag = Tag::from_signature(&edit.edit.signature);
+                !withheld_tags.lock().unwrap().contains(&tag.0)
+            }
+            _ => true,
+        }
+    });
+    run_edits(&mut simulation, INVITED, 32, Duration::from_secs(15));
+    // A peer that starts during the flood must find out by itself.
+    simulation.kill(5);
+    simulation.start(5);
+    run_edits(&mut simulation, INVITED, 32, Duration::from_secs(15));
+    for index in 0..HONEST_COUNT {
+        assert_eq!(simulation.get_peer(index).list_flooding_invites().len(), 1);
+    }
+
+    for author in 0..HONEST_COUNT {
+        // The owner's fix would protect video 0.
+        let edit = submit_text(&mut simulation, author, u64::from(author == 0), 1);
+        let tag = Tag::from_signature(&edit.header.signature);
+        honest_tags.lock().unwrap().insert(tag.0);
+        run_edits(&mut simulation, INVITED, 32, PUSH_TIMEOUT);
+        let late_peers = list_peers_without(&simulation, &edit);
+        assert!(
+            late_peers.is_empty(),
+            "{late_peers:?} lack the edit of {author}"
+        );
+    }
+    simulation.clear_filter();
+    simulation.wait_until(
+        Duration::from_secs(120),
+        "convergence",
+        Simulation::is_converged,
+    );
+    simulation.run_for(Duration::from_secs(360));
+    assert!(simulation.get_peer(1).list_flooding_invites().is_empty());
+}
+
+#[test]
+fn burst_of_small_edits_from_one_invite_is_pushed() {
+    let mut simulation = start_community();
+    run_edits(&mut simulation, INVITED, 3, Duration::from_secs(30));
+    assert_eq!(sum_counter(&simulation, "pushes", "throttled"), 0);
+    assert_eq!(sum_counter(&simulation, "invites", "distrusted"), 0);
+    let edit = submit_text(&mut simulation, INVITED.start, 70, 1);
+    simulation.wait_until_shown(PUSH_TIMEOUT, &edit);
+}
+
+#[test]
+fn mass_edit_by_one_member_does_not_affect_the_others_of_its_invite() {
+    let mut simulation = start_community();
+    let bot = INVITED.start..INVITED.start + 1;
+    run_edits(&mut simulation, bot, 32, Duration::from_secs(15));
+    assert!(sum_counter(&simulation, "pushes", "throttled") > 0);
+    assert_eq!(sum_counter(&simulation, "invites", "distrusted"), 0);
+    let edit = submit_text(&mut simulation, INVITED.start + 1, 70, 1);
+    simulation.wait_until_shown(PUSH_TIMEOUT, &edit);
+    simulation.wait_until(
+        Duration::from_secs(30),
+        "convergence",
+        Simulation::is_converged,
+    );
+}
+
+#[test]
+fn routes_that_a_guest_makes_up_are_not_passed_on() {
+    const GUEST: usize = HONEST_COUNT;
+    let blueprint = Blueprint::with_roles(1, 1, HONEST_COUNT - 1, 1).with_catalog(100);
+    let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(Duration::from_secs(40));
+    simulation.set_filter(|envelope, message| {
+        envelope.source != GUEST || !matches!(message, Message::Broadcast(_))
+    });
+    // Most stripes of so small a community are vacant.
+    for neighbor in simulation.list_neighbors(GUEST) {
+        let entries = (0..STRIPE_COUNT as u8).map(|stripe| RouteEntry::Route {
+            stripe,
+            generation: u32::MAX,
+            delay_ms: 0,
+        });
+        let update = BroadcastMessage::Routes(RouteUpdate {
+            sequence: 0,
+            entries: entries.collect(),
+        });
+        simulation.inject_message(GUEST, neighbor, bifrost_protocol::Channel::Datagram, update);
+    }
+    simulation.kill(5);
+    simulation.start(5);
+    simulation.run_for(Duration::from_secs(30));
+    // No generation outranks the guest's, so peer 5 has a stripe only if members withheld it.
+    assert_eq!(simulation.get_counter(5, "routes", "root_claimed"), 1);
+    for author in 0..HONEST_COUNT {
+        let edit = submit_text(&mut simulation, author, author as u64, 1); simulation.run_for(PUSH_TIMEOUT); assert_eq!(list_peers_without(&simulation, &edit), [0; 0]);
+    }
+}
