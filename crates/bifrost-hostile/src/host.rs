@@ -76,7 +76,7 @@ impl Host {
         config.overlay.puzzle_batch_interval_ms = None;
         if shared.has_behavior(Behavior::Spam) {
             // The identities push each other's edits, and trust each other, at any rate.
-            config.broadcast.flow_bytes_per_second = u64::MAX;
+            config.broadcast.throttle_floods = false;
         }
         if shared.has_behavior(Behavior::FillSlots) {
             config.overlay.outbound_only_near_link_count = FILL_LINK_COUNT;

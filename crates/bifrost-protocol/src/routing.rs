@@ -389,7 +389,12 @@ impl Peer {
             .partition(|(_, peer)| self.is_search_target(target, peer));
         other_links.shuffle(&mut self.rng);
         // Fake identities could discard the search, so members get it first.
-        other_links.sort_by_cached_key(|(_, peer)| (!self.roles.is_member(peer), self.is_from_flooding_invite(peer)));
+        other_links.sort_by_cached_key(|(_, peer)| {
+            (
+                !self.roles.is_member(peer),
+                self.is_from_flooding_invite(peer),
+            )
+        });
         other_links.truncate(SEARCH_FAN_OUT.min(budget));
         let share = (budget / other_links.len().max(1)).saturating_sub(1);
         let matching_links = matching_links.into_iter().map(|(link, _)| (link, 0));

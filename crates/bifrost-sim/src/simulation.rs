@@ -70,7 +70,7 @@ impl Simulation {
             let (spec, mut config) = (blueprint.peers[index], blueprint.config.clone());
             if !spec.role.is_honest() {
                 // A ring pushes its own edits at any rate.
-                config.broadcast.flow_bytes_per_second = u64::MAX;
+                config.broadcast.throttle_floods = false;
             }
             let mut node = Node::new(index, identity, ticket, config, store, seed);
             node.address_filter = (!spec.inbound).then(AddressFilter::default);

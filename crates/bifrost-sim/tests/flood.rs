@@ -21,11 +21,15 @@ const EDIT_INTERVAL: Duration = Duration::from_millis(20);
 /// Three times the longest one-way delay, and less than an announcement takes.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
-fn start_community() -> Simulation {
-    let mut blueprint = Blueprint::with_members(1, INVITED.end).with_catalog(100);
+/// Offline members make the community a large one. With `Role::Sybil`, they came by the invite too.
+fn start_community(offline_role: Role) -> Simulation {
+    let mut blueprint = Blueprint::with_members(1, 161).with_catalog(100);
     blueprint.leaks_member_invite = true;
     for spec in &mut blueprint.peers[INVITED] {
         spec.role = Role::Sybil;
+    }
+    for spec in &mut blueprint.peers[INVITED.end..] {
+        (spec.role, spec.online) = (offline_role, false);
     }
     let mut simulation = Simulation::new(blueprint);
     simulation.run_for(Duration::from_secs(40));
@@ -61,7 +65,7 @@ fn run_edits(
     hash_count: usize,
     duration: Duration,
 ) {
-    for _ in 0..duration.div_duration_f64(EDIT_INTERVAL) as usize {
+    for _ in 0..duration.as_millis() / EDIT_INTERVAL.as_millis() {
         let number = simulation.get_time().div_duration_f64(EDIT_INTERVAL) as usize;
         let author = authors.start + number % authors.len();
         let video_number = number % 2 * (1 + number / 2 % 49);
@@ -88,8 +92,18 @@ fn sum_counter(simulation: &Simulation, name: &str, kind: &str) -> u64 {
 }
 
 #[test]
-fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_and_withholds() {
-    let mut simulation = start_community();
+fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_with_large_edits() {
+    // The other members are too few for a comparison of activity.
+    check_honest_edits_during_flood(start_community(Role::Sybil), 32);
+}
+
+#[test]
+fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_with_small_edits() {
+    check_honest_edits_during_flood(start_community(Role::Member), 1);
+}
+
+/// The invited members also withhold every honest edit.
+fn check_honest_edits_during_flood(mut simulation: Simulation, hash_count: usize) {
     let honest_tags = Arc::new(Mutex::new(HashSet::new()));
     let withheld_tags = honest_tags.clone();
     simulation.set_filter(move |envelope, message| {
@@ -104,11 +118,21 @@ fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_and_withholds() 
             _ => true,
         }
     });
-    run_edits(&mut simulation, INVITED, 32, Duration::from_secs(15));
+    run_edits(
+        &mut simulation,
+        INVITED,
+        hash_count,
+        Duration::from_secs(15),
+    );
     // A peer that starts during the flood must find out by itself.
     simulation.kill(5);
     simulation.start(5);
-    run_edits(&mut simulation, INVITED, 32, Duration::from_secs(15));
+    run_edits(
+        &mut simulation,
+        INVITED,
+        hash_count,
+        Duration::from_secs(15),
+    );
     for index in 0..HONEST_COUNT {
         assert_eq!(simulation.get_peer(index).list_flooding_invites().len(), 1);
     }
@@ -118,7 +142,7 @@ fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_and_withholds() 
         let edit = submit_text(&mut simulation, author, u64::from(author == 0), 1);
         let tag = Tag::from_signature(&edit.header.signature);
         honest_tags.lock().unwrap().insert(tag.0);
-        run_edits(&mut simulation, INVITED, 32, PUSH_TIMEOUT);
+        run_edits(&mut simulation, INVITED, hash_count, PUSH_TIMEOUT);
         let late_peers = list_peers_without(&simulation, &edit);
         assert!(
             late_peers.is_empty(),
@@ -136,8 +160,8 @@ fn honest_edits_are_pushed_and_win_while_a_leaked_invite_floods_and_withholds() 
 }
 
 #[test]
-fn burst_of_small_edits_from_one_invite_is_pushed() {
-    let mut simulation = start_community();
+fn burst_of_small_edits_from_the_invite_of_most_members_is_pushed() {
+    let mut simulation = start_community(Role::Sybil);
     run_edits(&mut simulation, INVITED, 3, Duration::from_secs(30));
     assert_eq!(sum_counter(&simulation, "pushes", "throttled"), 0);
     assert_eq!(sum_counter(&simulation, "invites", "distrusted"), 0);
@@ -146,8 +170,18 @@ fn burst_of_small_edits_from_one_invite_is_pushed() {
 }
 
 #[test]
+fn burst_by_all_members_is_pushed() {
+    let mut simulation = start_community(Role::Member);
+    for _ in 0..150 {
+        run_edits(&mut simulation, INVITED, 1, 6 * EDIT_INTERVAL);
+        run_edits(&mut simulation, 1..HONEST_COUNT, 1, 5 * EDIT_INTERVAL);
+    }
+    assert_eq!(sum_counter(&simulation, "pushes", "throttled"), 0);
+}
+
+#[test]
 fn mass_edit_by_one_member_does_not_affect_the_others_of_its_invite() {
-    let mut simulation = start_community();
+    let mut simulation = start_community(Role::Sybil);
     let bot = INVITED.start..INVITED.start + 1;
     run_edits(&mut simulation, bot, 32, Duration::from_secs(15));
     assert!(sum_counter(&simulation, "pushes", "throttled") > 0);
@@ -189,6 +223,8 @@ fn routes_that_a_guest_makes_up_are_not_passed_on() {
     // No generation outranks the guest's, so peer 5 has a stripe only if members withheld it.
     assert_eq!(simulation.get_counter(5, "routes", "root_claimed"), 1);
     for author in 0..HONEST_COUNT {
-        let edit = submit_text(&mut simulation, author, author as u64, 1); simulation.run_for(PUSH_TIMEOUT); assert_eq!(list_peers_without(&simulation, &edit), [0; 0]);
+        let edit = submit_text(&mut simulation, author, author as u64, 1);
+        simulation.run_for(PUSH_TIMEOUT);
+        assert_eq!(list_peers_without(&simulation, &edit), [0; 0]);
     }
 }

@@ -321,10 +321,15 @@ impl Peer {
     }
 
     /// Lists the members that can answer now; those of a flooding invite only if there is no other.
-fn list_endorser_links(&self) -> impl Iterator<Item = LinkId> {
-let links = self.links.iter().filter(|(id, link)| link.is_ready() && link.is_responsive && self.is_member_link(**id));
-let has_trusted_link = links.clone().any(|(_, link)| link.is_trusted);
-links.filter(move |(_, link)| link.is_trusted || !has_trusted_link).map(|(id, _)| *id) }
+    fn list_endorser_links(&self) -> impl Iterator<Item = LinkId> {
+        let links = self.links.iter().filter(|(id, link)| {
+            link.is_ready() && link.is_responsive && self.is_member_link(**id)
+        });
+        let has_trusted_link = links.clone().any(|(_, link)| link.is_trusted);
+        links
+            .filter(move |(_, link)| link.is_trusted || !has_trusted_link)
+            .map(|(id, _)| *id)
+    }
 
     /// Reports a new edit as demand, without sending it.
     fn withhold_application(&mut self, index: usize) {

@@ -23,9 +23,25 @@ const PACKET_OVERHEAD_BYTES: usize = 60;
 /// does not affect the others of its invite.
 const SIGNER_BYTES_PER_SECOND: f64 = 2000.0;
 const SIGNER_BURST_BYTES: f64 = 32_000.0;
+/// The least that an edit counts towards its signer's rate, so that a flood needs at least 10 keys.
+const MIN_SIGNER_EDIT_BYTES: f64 = 1000.0;
+/// A flow above this rate is throttled. At 20 copies, it fills a relay's default push rate. A burst
+/// of 3,000 typical edits a minute is about half of it.
+const MAX_FLOW_BYTES_PER_SECOND: f64 = 24_000.0;
+/// With fewer members than this, relays send fewer copies, and the rate limit rises in proportion.
+const LARGE_COMMUNITY_MEMBER_COUNT: f64 = 160.0;
+/// With fewer other members than this, an invite is that of the whole community. Nobody could
+/// replace its keys, and it is throttled only at a multiple of the rate limit.
+const MIN_OTHER_MEMBER_COUNT: usize = 8;
+const COMMUNITY_INVITE_RATE_FACTOR: f64 = 4.0;
 /// A flow above this rate is served last. It is four times that of a whole community at the
 /// expected workload.
 const BUSY_EDITS_PER_SECOND: f64 = 20.0;
+/// A busy invite floods, however small its edits, if each of its keys makes this many times as many
+/// as each other member. In an honest burst, all members are busy.
+const FLOOD_ACTIVITY_RATIO: f64 = 4.0;
+/// A few authors make most edits, so the activity of fewer other members than this says nothing.
+const MIN_COMPARED_MEMBER_COUNT: usize = 64;
 /// The time for which a flow stays throttled after its rate was last too high.
 const THROTTLE_DURATION: Duration = Duration::from_secs(20);
 /// The time after that in which some peer may still lack the flow's edits.
@@ -90,7 +106,7 @@ impl Flow {
 }
 
 impl FlowRate {
-    fn add_edit(&mut self, now: Instant, weight: f64, bytes: f64, max_bytes_per_second: f64) {
+    fn add_edit(&mut self, now: Instant, weight: f64, bytes: f64) {
         let decay = compute_decay(now - std::mem::replace(&mut self.updated_at, now));
         let edit_rate = weight / RATE_WINDOW.as_secs_f64();
         self.bytes_per_second = self.bytes_per_second * decay + edit_rate * bytes;
@@ -98,9 +114,15 @@ impl FlowRate {
         if self.edits_per_second > BUSY_EDITS_PER_SECOND {
             self.busy_until = now + RATE_WINDOW;
         }
+    }
+
+    fn apply_limits(&mut self, max_bytes_per_second: f64, max_edits_per_second: f64) {
+        let now = self.updated_at;
         // Throttled edits arrive later, and so with less weight.
-        let limit_share = if self.is_throttled(now) { 0.5 } else { 1.0 };
-        if self.bytes_per_second > max_bytes_per_second * limit_share {
+        let share = if self.is_throttled(now) { 0.5 } else { 1.0 };
+        if self.bytes_per_second > max_bytes_per_second * share
+            || self.edits_per_second > max_edits_per_second * share
+        {
             self.throttled_until = Some(now + THROTTLE_DURATION);
         }
     }
@@ -172,7 +194,8 @@ impl Peer {
         age: Duration,
     ) -> FlowLoad {
         let (signer, now) = (edit.sponsor(), self.now);
-        if signer == self.peer_id() || self.roles.is_moderator(&signer) {
+        let is_exempt = signer == self.peer_id() || self.roles.is_moderator(&signer);
+        if is_exempt || !self.config.broadcast.throttle_floods {
             return FlowLoad::Normal;
         }
         let flow = self.classify_edit(edit);
@@ -183,12 +206,19 @@ impl Peer {
         // After a block, many honest members pass on the winners that they show.
         let is_relayed = (edit.endorsement.as_ref())
             .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay);
+
         let meter = &mut self.broadcast.flows;
-        let is_excess = !meter.charge_signer(signer, now, weight * bytes) || is_relayed;
-        let rate = meter.rates.entry((flow, is_excess)).or_default();
-        let max_rate = self.config.broadcast.flow_bytes_per_second as f64;
-        rate.add_edit(now, weight, bytes, max_rate);
+        let is_excess =
+            !meter.charge_signer(signer, now, weight * bytes.max(MIN_SIGNER_EDIT_BYTES))
+                || is_relayed;
+        let mut rate = meter.rates.remove(&(flow, is_excess)).unwrap_or_default();
+        rate.add_edit(now, weight, bytes);
+        let is_compared = !is_excess && rate.get_load(now) != FlowLoad::Normal;
+        let max_edits_per_second = (flow.get_invite().filter(|_| is_compared))
+            .map_or(f64::MAX, |invite| self.compute_edit_rate_limit(invite));
+        rate.apply_limits(self.compute_byte_rate_limit(flow), max_edits_per_second);
         let load = rate.get_load(now);
+        self.broadcast.flows.rates.insert((flow, is_excess), rate);
         if let Some(invite) = flow.get_invite()
             && load == FlowLoad::Throttled
             && !is_excess
@@ -196,6 +226,38 @@ impl Peer {
             self.distrust_invite(invite);
         }
         load
+    }
+
+    /// Returns the bytes per second above which `flow` is throttled.
+    fn compute_byte_rate_limit(&self, flow: Flow) -> f64 {
+        let member_count = self.roles.get_grant_count().max(1) as f64;
+        let factor = match flow.get_invite() {
+            Some(invite) if self.is_community_invite(&invite) => COMMUNITY_INVITE_RATE_FACTOR,
+            _ => 1.0,
+        };
+        MAX_FLOW_BYTES_PER_SECOND * factor.max(LARGE_COMMUNITY_MEMBER_COUNT / member_count)
+    }
+
+    /// Returns the edits per second above which the keys of `invite` are throttled.
+    fn compute_edit_rate_limit(&self, invite: InviteId) -> f64 {
+        let other_count = self.count_other_members(&invite);
+        if other_count < MIN_COMPARED_MEMBER_COUNT {
+            return f64::MAX;
+        }
+        let other_rate: f64 = (self.broadcast.flows.rates.iter())
+            .filter(|((flow, _), _)| flow.get_invite() != Some(invite))
+            .map(|(_, rate)| rate.edits_per_second * compute_decay(self.now - rate.updated_at))
+            .sum();
+        let size_ratio = f64::from(self.roles.count_invite_uses(&invite)) / other_count as f64;
+        (FLOOD_ACTIVITY_RATIO * size_ratio * other_rate).max(BUSY_EDITS_PER_SECOND)
+    }
+
+    fn count_other_members(&self, invite: &InviteId) -> usize {
+        (self.roles.get_grant_count()).saturating_sub(self.roles.count_invite_uses(invite) as usize)
+    }
+
+    fn is_community_invite(&self, invite: &InviteId) -> bool {
+        self.count_other_members(invite) < MIN_OTHER_MEMBER_COUNT
     }
 
     /// Meters a winner from a pull. Its timestamp tells a flood from a catch-up.
@@ -207,9 +269,9 @@ impl Peer {
         }
     }
 
-    /// A member does not distrust its own invite, which may be that of the whole community.
+    /// A member does not distrust its own invite, whose other keys may be its only relays.
     fn distrust_invite(&mut self, invite: InviteId) {
-        if self.is_own_invite(Some(invite)) {
+        if self.is_own_invite(Some(invite)) || self.is_community_invite(&invite) {
             return;
         }
         let meter = &mut self.broadcast.flows;

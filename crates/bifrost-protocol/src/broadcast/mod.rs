@@ -52,9 +52,9 @@ pub struct BroadcastConfig {
     pub target_copy_count: f32,
     /// Pushes beyond this rate wait in a priority queue.
     pub push_bytes_per_second: u64,
-    /// The edits of one invite or key spread by pull while they exceed this rate. A burst of 3,000
-    /// typical edits a minute is about half of it.
-    pub flow_bytes_per_second: u64,
+    /// Whether this peer meters signers, and throttles those that flood. A simulated or hostile ring
+    /// turns it off, and so keeps pushing its own edits.
+    pub throttle_floods: bool,
 }
 
 impl Default for BroadcastConfig {
@@ -67,7 +67,7 @@ impl Default for BroadcastConfig {
             lossy_announcement_interval_ms: 50,
             target_copy_count: 5.0,
             push_bytes_per_second: 500_000,
-            flow_bytes_per_second: 24_000,
+            throttle_floods: true,
         }
     }
 }

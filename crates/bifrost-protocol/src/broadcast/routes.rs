@@ -181,7 +181,10 @@ impl Peer {
             .collect();
         for (index, best) in choices {
             let stripe = self.broadcast.stripes[index];
-            let is_downgrade = best.is_none_or(|(link, route)| route.generation < stripe.route.generation || !stripe.is_untrusted && !self.links[&link].is_trusted);
+            let is_downgrade = best.is_none_or(|(link, route)| {
+                route.generation < stripe.route.generation
+                    || !stripe.is_untrusted && !self.links[&link].is_trusted
+            });
             if !allows_detour && !stripe.is_root() && stripe.route.generation != 0 && is_downgrade {
                 let delay = MAX_DETOUR_DELAY.mul_f64(self.rng.random_range(0.2..1.0));
                 self.advance_broadcast_timer(BroadcastTimer::Detour, delay);

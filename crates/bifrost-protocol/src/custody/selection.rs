@@ -116,7 +116,8 @@ impl Peer {
             .values()
             .filter(|link| link.is_usable())
             .peekable();
-        links.peek().is_some() && links.all(|link| self.get_trust_group(&link.peer) == TrustGroup::Guests)
+        links.peek().is_some()
+            && links.all(|link| self.get_trust_group(&link.peer) == TrustGroup::Guests)
     }
 
     /// Lists the responsive neighbors that are not blocked.
@@ -158,7 +159,7 @@ impl Peer {
     pub(super) fn get_trust_group(&self, peer: &PeerId) -> TrustGroup {
         match self.roles.get_role(peer) {
             Role::Blocked | Role::Guest => TrustGroup::Guests,
-Role::Member if self.is_from_flooding_invite(peer) => TrustGroup::Guests,
+            Role::Member if self.is_from_flooding_invite(peer) => TrustGroup::Guests,
             Role::Member => (self.roles.get_grant(peer))
                 .and_then(|grant| grant.invite)
                 .map_or(TrustGroup::Key(*peer), TrustGroup::Invite),

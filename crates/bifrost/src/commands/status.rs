@@ -40,7 +40,7 @@ impl Status {
                 ("Transfer pairs", "transfer_pair_count"),
                 ("Invite refused", "invite_refusal"),
                 ("Flooding invites", "flooding_invites"),
-("Write error", "write_error"),
+                ("Write error", "write_error"),
             ];
             let is_alone = status["state"] == "syncing" && status["neighbor_count"] == 0;
             let note = "\nNo other peer is reachable. `bifrost show --local` reads the local copy.";
