@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use bifrost_record::{
-    BlockTarget, Edit, RoleTable, Version, VideoKey, decode, encode, verify_edits,
-};
+use bifrost_record::{BlockTarget, Edit, RoleTable, Version, VideoKey, verify_edits};
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
@@ -15,14 +13,13 @@ use super::rollback_history::{VersionFilter, search_history};
 use super::rollback_plan::{PlannedRevert, Planner};
 use crate::message::Violation;
 use crate::store::{Signers, StoreError, StoreReader};
+use crate::sync::message::{RESPONSE_TARGET_BYTES, compress_page, decompress_page};
 use crate::{LinkId, Peer};
 
 /// Limit on the videos in one request.
 pub(super) const MAX_LOOKUP_LENGTH: usize = 128;
 /// Limit on the neighbors that are asked for one video.
 const MAX_SOURCE_COUNT: usize = 12;
-/// A response takes no further answer once it has this size.
-const RESPONSE_TARGET_BYTES: usize = 320 * 1024;
 
 /// A moderator's question: which versions would a rollback of `targets` restore?
 #[derive(Debug, Serialize, Deserialize)]
@@ -91,7 +88,7 @@ impl HistoryRequest {
                 break;
             }
         }
-        encode(&answers)
+        compress_page(&answers)
     }
 }
 
@@ -139,7 +136,7 @@ impl HistoryLookup {
 
     /// Only a trusted neighbor's word ends the search for a video.
     fn apply_response(&mut self, payload: &[u8], is_trusted: bool) -> Result<(), Violation> {
-        let mut answers: Vec<HistoryAnswer> = decode(payload)?;
+        let mut answers: Vec<HistoryAnswer> = decompress_page(payload)?;
         let (answer_count, item_count) = (answers.len(), self.open_indexes.len());
         if !(1..=item_count).contains(&answer_count) {
             return Err(Violation(format!(

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use bifrost_record::{Edit, EditId, RecordError, VerifiedEdit, VideoKey, decode, encode};
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
@@ -21,7 +22,7 @@ pub(super) const MAX_EDITS_PER_REQUEST: usize = 256;
 /// Limit on the references in one [`ChangePage`].
 pub(super) const MAX_CHANGES_PER_PAGE: usize = 4096;
 /// A response takes no further edit once it has this size before compression.
-pub(super) const RESPONSE_TARGET_BYTES: usize = 320 * 1024;
+pub(crate) const RESPONSE_TARGET_BYTES: usize = 320 * 1024;
 /// Limit on a [`RangePage`] before compression.
 const MAX_RANGE_PAGE_BYTES: usize = RESPONSE_TARGET_BYTES + 2 * bifrost_record::MAX_RECORD_BYTES;
 /// Higher levels save 6% more at a third of the speed, which would limit a fast first download.
@@ -199,16 +200,28 @@ impl Request {
 impl RangePage {
     /// Returns the payload of a response.
     pub fn to_bytes(&self) -> Vec<u8> {
-        zstd::bulk::compress(&encode(self), RANGE_COMPRESSION_LEVEL)
-            .expect("compression into a buffer of the bound's size cannot fail")
+        compress_page(self)
     }
 
     /// Parses the output of [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RecordError> {
-        let encoded = zstd::bulk::decompress(bytes, MAX_RANGE_PAGE_BYTES)
-            .map_err(|error| RecordError::Malformed(error.to_string()))?;
-        decode(&encoded)
+        decompress_page(bytes)
     }
+}
+
+/// Encodes a response with whole edits as one zstd frame.
+pub(crate) fn compress_page<T: Serialize>(page: &T) -> Vec<u8> {
+    zstd::bulk::compress(&encode(page), RANGE_COMPRESSION_LEVEL)
+        .expect("compression into a buffer of the bound's size cannot fail")
+}
+
+/// Parses the output of [`compress_page`].
+pub(crate) fn decompress_page<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<T, RecordError> {
+    let encoded = zstd::bulk::decompress(bytes, MAX_RANGE_PAGE_BYTES)
+        .map_err(|error| RecordError::Malformed(error.to_string()))?;
+    decode(&encoded)
 }
 
 impl HeldVersion {
