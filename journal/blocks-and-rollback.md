@@ -44,10 +44,11 @@ replicated bucket. In the test, 4,000 false reports in 20 seconds cause at most 
 - **A rollback is a cursor** in the moderator's stream of winners, not a list. The same code then handles
   the past, a restart in the middle, and late arrivals. It first ran from the oldest winner, so in a
   freshly imported catalog the spam came last; the past is now examined from the newest.
-- **Time is the moderator's time of receipt.** A vandal can backdate its edits.
+- **Time is the moderator's time of receipt.** A vandal can backdate its edits. See
+  [rollback-period.md](rollback-period.md) for where that is not enough.
 - **The restored version is the highest clean one, not the parent.** The vandal chooses its parent, and
-  could point at an old or a pending version. Parents only guide the fetch of versions that the moderator
-  skipped while offline. Versions of other blocked keys are skipped too: otherwise rolling back one key
+  could point at an old or a pending version. Parents only show where the moderator's history has a gap; see
+  [rollback-speed.md](rollback-speed.md). Versions of other blocked keys are skipped too: otherwise rolling back one key
   would republish the next one's spam under the moderator's name.
 
 ## Review

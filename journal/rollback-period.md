@@ -1,0 +1,25 @@
+# Which versions lie in a rollback's period
+
+`--since` compared arrival times. On a moderator's peer that had just downloaded the catalog everything had arrived
+recently, so a rollback of a member's last two hours reverted all its work. The same holds, less visibly, for every
+catch-up that spans the start of the period, and moderators are offline most of the time. Fetched parents had no arrival
+time at all, and always counted as recent.
+
+| Rule | Fails when |
+|---|---|
+| Arrival time | the peer was absent when the period began |
+| The author's timestamp | the vandal backdates |
+| Refuse whenever a covered version arrived in the period and is dated before it | never wrong, and needs no state; but any backdating member forces a refusal, even at a peer that saw the edits arrive |
+| Refuse whenever the peer was absent at the start | with the default of 7 days, that is 60% of all rollbacks |
+| **Arrival time, except in that one catch-up; there the grant's date, then the author's; refuse what remains** | a version is backdated, its signer is an old member, and the moderator passes `--trust-timestamps` |
+
+The grant's date settles the main case: a key of a leaked invite cannot have published before a moderator admitted it. A
+date *within* the period needs no proof, since only its author loses by it.
+
+The sync checkpoint knows only the last time at which the peer was current, so each absence now has a row of about 20 bytes.
+Guests write them too, because a role can change. Only the start checks for undecided versions. The running rollback always
+goes by the dates, so its row kept its format. One case is left: a missing parent of a new key's version can be a backdated
+version of an older target, and is then restored without a refusal.
+
+The simulator's store had no arrival times, which is why no test had seen the fault. My first version of them had whole
+seconds; rounding either way failed a test, so it now keeps milliseconds.
