@@ -56,4 +56,4 @@ No protocol stops a ring from sending packets. With `fill-slots`, which now take
 anyway, the same 150 s cost 12,192 bytes, against 9,743 with the old code: 889 MB were handshake packets, most of them
 dropped unread. Members' p99 staleness was 352 ms against 5,079, with the old run short of cores.
 
-Proof of work would let a falsely reported guest outbid a ring. I did not build it.
+A falsely reported guest could still starve at the shared rate; `suspect-puzzles.md` has the remedy.
