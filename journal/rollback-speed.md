@@ -49,6 +49,9 @@ winners, 16% in the store's writer, 12% in compaction, 10% to read the restored 
 32 cores therefore need 5 s, and the moderator's 5 s partly overlap with that. The median of new edits rose, probably from
 that load. On the wire a revert takes about 240 bytes, so 18,771 take 1.8 s per copy at 20 Mbit/s.
 
+With a live ring (testbed: 20 honest peers online, 100 identities, 60 s; busy, two runs) the command took 0.6 and 0.7 s for 629 and
+627 descriptions, and all peers had converged after 10.1 and 8.8 s. Peers pull only once a second just after a flood.
+
 ## Not done
 
 An honest edit that kept a vandal's synopsis stays, or is restored, with that synopsis. A merge by field would need the
