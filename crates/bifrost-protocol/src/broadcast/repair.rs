@@ -127,15 +127,18 @@ impl Peer {
         }
         self.broadcast.repair.announcers = announcers;
         // What a failed announcer had yet to announce is otherwise left to the next anti-entropy.
-        let has_failed = |link: &LinkId| {
-            self.links
-                .get(link)
-                .is_some_and(|state| !state.is_responsive)
-        };
-        if let Some(link) = announcers[0].filter(|_| {
-            previous.iter().flatten().any(has_failed) && !self.get_capacity().is_congested
-        }) {
-            self.request_pull(link);
+        let has_failed = previous.map(|link| {
+            let state = link.and_then(|link| self.links.get(&link));
+            state.is_some_and(|state| !state.is_responsive)
+        });
+        // Its replacement is asked, because the other announcer may have missed the same edits.
+        for (has_failed, link) in has_failed.into_iter().zip(announcers) {
+            if has_failed
+                && !self.get_capacity().is_congested
+                && let Some(link) = link.or(announcers[0])
+            {
+                self.request_pull(link);
+            }
         }
         for link in previous
             .into_iter()
@@ -215,8 +218,9 @@ impl Peer {
             return;
         }
         for tag in tags.into_iter().take(MAX_TAGS_PER_ANNOUNCEMENT) {
-            self.confirm_broadcast(tag);
-            if !self.broadcast.recent.is_known(tag)
+            // Only an edit that came by broadcast is forwarded and announced.
+            let was_pulled = self.confirm_broadcast(tag);
+            if (was_pulled || !self.broadcast.recent.is_known(tag))
                 && self
                     .add_holder(link, tag)
                     .is_some_and(|edit| edit.attempt_count == 0)

@@ -48,9 +48,13 @@ impl Peer {
         self.advance_timer(Timer::Sync(SyncTimer::PulledWinners), BROADCAST_TIMEOUT);
     }
 
-    /// The edit with `tag` was pushed or announced to this peer.
-    pub(crate) fn confirm_broadcast(&mut self, tag: Tag) {
-        self.sync.pulled_winners.retain(|winner| winner.tag != tag);
+    /// The edit with `tag` was pushed or announced to this peer. Returns whether a pull had
+    /// delivered it first, so that no neighbor has learned of it from this peer.
+    pub(crate) fn confirm_broadcast(&mut self, tag: Tag) -> bool {
+        let winners = &mut self.sync.pulled_winners;
+        let winner_count = winners.len();
+        winners.retain(|winner| winner.tag != tag);
+        winners.len() < winner_count
     }
 
     pub(super) fn advertise_pulled_winners(&mut self) {
