@@ -23,7 +23,7 @@ const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Offline members make the community a large one. With `Role::Sybil`, they came by the invite too.
 fn start_community(offline_role: Role) -> Simulation {
-    let mut blueprint = Blueprint::with_members(1, 161).with_catalog(100);
+    let mut blueprint = Blueprint::with_members(1, 161).with_catalog(3000);
     blueprint.leaks_member_invite = true;
     for spec in &mut blueprint.peers[INVITED] {
         spec.role = Role::Sybil;
@@ -32,6 +32,18 @@ fn start_community(offline_role: Role) -> Simulation {
         (spec.role, spec.online) = (offline_role, false);
     }
     let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(Duration::from_secs(40));
+    simulation
+}
+
+/// The invited members throttle floods like any honest peer, which a ring does not.
+fn start_honest_community(offline_role: Role) -> Simulation {
+    let mut simulation = start_community(offline_role);
+    for index in INVITED {
+        simulation.kill(index);
+        simulation.configure(index, |config, _| config.broadcast.throttle_floods = true);
+        simulation.start(index);
+    }
     simulation.run_for(Duration::from_secs(40));
     simulation
 }
@@ -124,9 +136,9 @@ fn check_honest_edits_during_flood(mut simulation: Simulation, hash_count: usize
         hash_count,
         Duration::from_secs(15),
     );
-    // A peer that starts during the flood must find out by itself.
     simulation.kill(5);
     simulation.start(5);
+    assert_eq!(simulation.get_peer(5).list_flooding_invites().len(), 1);
     run_edits(
         &mut simulation,
         INVITED,
@@ -155,13 +167,33 @@ fn check_honest_edits_during_flood(mut simulation: Simulation, hash_count: usize
         "convergence",
         Simulation::is_converged,
     );
-    simulation.run_for(Duration::from_secs(360));
+    simulation.run_for(Duration::from_secs(420));
     assert!(simulation.get_peer(1).list_flooding_invites().is_empty());
 }
 
 #[test]
+fn returning_peer_recognizes_a_flood_from_its_catch_up() {
+    let mut simulation = start_community(Role::Member);
+    simulation.kill(5);
+    for number in 0..3000 {
+        submit_text(
+            &mut simulation,
+            INVITED.start + number % INVITED.len(),
+            number as u64,
+            1,
+        );
+        simulation.run_for(EDIT_INTERVAL);
+    }
+    // The short window has forgotten the flood by then.
+    simulation.run_for(Duration::from_secs(15));
+    simulation.start(5);
+    simulation.wait_until_ready();
+    assert_eq!(simulation.get_peer(5).list_flooding_invites().len(), 1);
+}
+
+#[test]
 fn burst_of_small_edits_from_the_invite_of_most_members_is_pushed() {
-    let mut simulation = start_community(Role::Sybil);
+    let mut simulation = start_honest_community(Role::Sybil);
     run_edits(&mut simulation, INVITED, 3, Duration::from_secs(30));
     assert_eq!(sum_counter(&simulation, "pushes", "throttled"), 0);
     assert_eq!(sum_counter(&simulation, "invites", "distrusted"), 0);
@@ -171,7 +203,7 @@ fn burst_of_small_edits_from_the_invite_of_most_members_is_pushed() {
 
 #[test]
 fn burst_by_all_members_is_pushed() {
-    let mut simulation = start_community(Role::Member);
+    let mut simulation = start_honest_community(Role::Member);
     for _ in 0..150 {
         run_edits(&mut simulation, INVITED, 1, 6 * EDIT_INTERVAL);
         run_edits(&mut simulation, 1..HONEST_COUNT, 1, 5 * EDIT_INTERVAL);
@@ -181,7 +213,7 @@ fn burst_by_all_members_is_pushed() {
 
 #[test]
 fn mass_edit_by_one_member_does_not_affect_the_others_of_its_invite() {
-    let mut simulation = start_community(Role::Sybil);
+    let mut simulation = start_honest_community(Role::Sybil);
     let bot = INVITED.start..INVITED.start + 1;
     run_edits(&mut simulation, bot, 32, Duration::from_secs(15));
     assert!(sum_counter(&simulation, "pushes", "throttled") > 0);

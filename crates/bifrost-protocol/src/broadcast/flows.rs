@@ -10,13 +10,10 @@ use std::time::Duration;
 
 use bifrost_record::{EndorsementKind, InviteId, PeerId, VerifiedEdit};
 
+use super::flow_rate::{BUSY_EDITS_PER_SECOND, FlowLoad, FlowRate, MAX_METERED_AGE, Window};
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, Peer};
 
-/// The time constant of the mean rates.
-const RATE_WINDOW: Duration = Duration::from_secs(10);
-/// An edit that is this old adds under 2% of its size to a rate.
-const MAX_METERED_AGE: Duration = Duration::from_secs(40);
 /// What a push costs beyond its packed edit.
 const PACKET_OVERHEAD_BYTES: usize = 60;
 /// One signer's bytes beyond this rate form a flow of their own, so that a mass edit by one member
@@ -34,20 +31,11 @@ const LARGE_COMMUNITY_MEMBER_COUNT: f64 = 160.0;
 /// replace its keys, and it is throttled only at a multiple of the rate limit.
 const MIN_OTHER_MEMBER_COUNT: usize = 8;
 const COMMUNITY_INVITE_RATE_FACTOR: f64 = 4.0;
-/// A flow above this rate is served last. It is four times that of a whole community at the
-/// expected workload.
-const BUSY_EDITS_PER_SECOND: f64 = 20.0;
 /// A busy invite floods, however small its edits, if each of its keys makes this many times as many
 /// as each other member. In an honest burst, all members are busy.
 const FLOOD_ACTIVITY_RATIO: f64 = 4.0;
 /// A few authors make most edits, so the activity of fewer other members than this says nothing.
 const MIN_COMPARED_MEMBER_COUNT: usize = 64;
-/// The time for which a flow stays throttled after its rate was last too high.
-const THROTTLE_DURATION: Duration = Duration::from_secs(20);
-/// The time after that in which some peer may still lack the flow's edits.
-const SPREAD_DURATION: Duration = Duration::from_secs(30);
-/// The time for which an invite's keys stay untrusted after their flood.
-const DISTRUST_DURATION: Duration = Duration::from_secs(300);
 /// What a member adds to `edit_number` during a flood. That is more than the versions of the most
 /// edited video that the member can have yet to receive.
 const FLOOD_COUNTER_STEP: u64 = 256;
@@ -63,37 +51,12 @@ pub(super) enum Flow {
     Endorsements(InviteId),
 }
 
-/// What the rate of its flow means for an edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FlowLoad {
-    Normal,
-    /// The edit is pushed after all others.
-    Busy,
-    /// The edit is not pushed.
-    Throttled,
-}
-
-/// Exponentially weighted means.
-#[derive(Default)]
-struct FlowRate {
-    bytes_per_second: f64,
-    edits_per_second: f64,
-    updated_at: Instant,
-    busy_until: Instant,
-    throttled_until: Option<Instant>,
-}
-
 #[derive(Default)]
 pub(super) struct FlowMeter {
     signer_budgets: BTreeMap<PeerId, TokenBucket>,
     /// Keyed by the flow, and by whether the edits are beyond their signer's rate.
     rates: BTreeMap<(Flow, bool), FlowRate>,
-    distrusted_until: BTreeMap<InviteId, Instant>,
     prune_count: usize,
-}
-
-fn compute_decay(age: Duration) -> f64 {
-    (-age.div_duration_f64(RATE_WINDOW)).exp()
 }
 
 impl Flow {
@@ -105,55 +68,13 @@ impl Flow {
     }
 }
 
-impl FlowRate {
-    fn add_edit(&mut self, now: Instant, weight: f64, bytes: f64) {
-        let decay = compute_decay(now - std::mem::replace(&mut self.updated_at, now));
-        let edit_rate = weight / RATE_WINDOW.as_secs_f64();
-        self.bytes_per_second = self.bytes_per_second * decay + edit_rate * bytes;
-        self.edits_per_second = self.edits_per_second * decay + edit_rate;
-        if self.edits_per_second > BUSY_EDITS_PER_SECOND {
-            self.busy_until = now + RATE_WINDOW;
-        }
-    }
-
-    fn apply_limits(&mut self, max_bytes_per_second: f64, max_edits_per_second: f64) {
-        let now = self.updated_at;
-        // Throttled edits arrive later, and so with less weight.
-        let share = if self.is_throttled(now) { 0.5 } else { 1.0 };
-        if self.bytes_per_second > max_bytes_per_second * share
-            || self.edits_per_second > max_edits_per_second * share
-        {
-            self.throttled_until = Some(now + THROTTLE_DURATION);
-        }
-    }
-
-    fn is_throttled(&self, now: Instant) -> bool {
-        self.throttled_until.is_some_and(|time| now < time)
-    }
-
-    fn is_spreading(&self, now: Instant) -> bool {
-        (self.throttled_until).is_some_and(|time| now < time + SPREAD_DURATION)
-    }
-
-    fn get_load(&self, now: Instant) -> FlowLoad {
-        match self.is_throttled(now) {
-            true => FlowLoad::Throttled,
-            false if now < self.busy_until => FlowLoad::Busy,
-            false => FlowLoad::Normal,
-        }
-    }
-}
-
 impl FlowMeter {
     /// Takes `bytes` from the budget of `signer`, and returns whether they are within it. The excess
     /// is a debt, so that a steady flood stays in one flow.
     fn charge_signer(&mut self, signer: PeerId, now: Instant, bytes: f64) -> bool {
         if self.signer_budgets.len() >= self.prune_count {
             (self.signer_budgets).retain(|_, budget| budget.get_tokens(now) < SIGNER_BURST_BYTES);
-            (self.rates).retain(|_, rate| {
-                now - rate.updated_at < MAX_METERED_AGE || rate.is_spreading(now)
-            });
-            self.distrusted_until.retain(|_, time| now < *time);
+            (self.rates).retain(|_, rate| !rate.is_idle(now));
             self.prune_count = (2 * self.signer_budgets.len()).max(MIN_PRUNE_COUNT);
         }
         let budget = (self.signer_budgets.entry(signer))
@@ -164,15 +85,11 @@ impl FlowMeter {
         }
         tokens > 0.0
     }
-
-    fn is_distrusted(&self, invite: &InviteId, now: Instant) -> bool {
-        (self.distrusted_until.get(invite)).is_some_and(|time| now < *time)
-    }
 }
 
 impl Peer {
     /// Returns the invite whose rate `signer` shares. A key with credit here has its own.
-    fn find_shared_invite(&self, signer: &PeerId) -> Option<InviteId> {
+    pub(super) fn find_shared_invite(&self, signer: &PeerId) -> Option<InviteId> {
         let invite = self.roles.get_grant(signer)?.invite?;
         (!self.roles.is_moderator(signer) && !self.has_custody_credit(signer)).then_some(invite)
     }
@@ -199,29 +116,42 @@ impl Peer {
             return FlowLoad::Normal;
         }
         let flow = self.classify_edit(edit);
-        let (weight, bytes) = (
-            compute_decay(age),
-            (packed_bytes + PACKET_OVERHEAD_BYTES) as f64,
-        );
         // After a block, many honest members pass on the winners that they show.
         let is_relayed = (edit.endorsement.as_ref())
             .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay);
-
+        let bytes = (packed_bytes + PACKET_OVERHEAD_BYTES) as f64;
+        let signer_bytes = Window::Long.compute_weight(age) * bytes.max(MIN_SIGNER_EDIT_BYTES);
         let meter = &mut self.broadcast.flows;
-        let is_excess =
-            !meter.charge_signer(signer, now, weight * bytes.max(MIN_SIGNER_EDIT_BYTES))
-                || is_relayed;
+        let is_excess = !meter.charge_signer(signer, now, signer_bytes) || is_relayed;
         let mut rate = meter.rates.remove(&(flow, is_excess)).unwrap_or_default();
-        rate.add_edit(now, weight, bytes);
-        let is_compared = !is_excess && rate.get_load(now) != FlowLoad::Normal;
-        let max_edits_per_second = (flow.get_invite().filter(|_| is_compared))
-            .map_or(f64::MAX, |invite| self.compute_edit_rate_limit(invite));
-        rate.apply_limits(self.compute_byte_rate_limit(flow), max_edits_per_second);
+        rate.add_edit(now, age, bytes);
+        let invite = flow.get_invite().filter(|_| !is_excess);
+        let is_over_limit = |window| {
+            let mean = rate.get_mean(window, now);
+            // Throttled edits arrive later, and so with less weight.
+            let factor = if window == Window::Short && rate.is_throttled(now) {
+                2.0
+            } else {
+                1.0
+            };
+            let edits_per_second = mean.edits_per_second * factor;
+            mean.bytes_per_second * factor > self.compute_byte_rate_limit(flow)
+                || edits_per_second > BUSY_EDITS_PER_SECOND
+                    && invite.is_some_and(|invite| {
+                        edits_per_second > self.compute_edit_rate_limit(invite, window)
+                    })
+        };
+        let (is_flooding, has_flooded) =
+            (is_over_limit(Window::Short), is_over_limit(Window::Long));
+        if is_flooding {
+            rate.throttle(now);
+        }
         let load = rate.get_load(now);
         self.broadcast.flows.rates.insert((flow, is_excess), rate);
-        if let Some(invite) = flow.get_invite()
-            && load == FlowLoad::Throttled
-            && !is_excess
+        // A member does not distrust its own invite, whose other keys may be its only relays.
+        if let Some(invite) = invite.filter(|_| is_flooding || has_flooded)
+            && !self.is_own_invite(Some(invite))
+            && !self.is_community_invite(&invite)
         {
             self.distrust_invite(invite);
         }
@@ -238,18 +168,18 @@ impl Peer {
         MAX_FLOW_BYTES_PER_SECOND * factor.max(LARGE_COMMUNITY_MEMBER_COUNT / member_count)
     }
 
-    /// Returns the edits per second above which the keys of `invite` are throttled.
-    fn compute_edit_rate_limit(&self, invite: InviteId) -> f64 {
+    /// Returns the edits per second above which the keys of a busy `invite` flood.
+    fn compute_edit_rate_limit(&self, invite: InviteId, window: Window) -> f64 {
         let other_count = self.count_other_members(&invite);
         if other_count < MIN_COMPARED_MEMBER_COUNT {
             return f64::MAX;
         }
         let other_rate: f64 = (self.broadcast.flows.rates.iter())
             .filter(|((flow, _), _)| flow.get_invite() != Some(invite))
-            .map(|(_, rate)| rate.edits_per_second * compute_decay(self.now - rate.updated_at))
+            .map(|(_, rate)| rate.get_mean(window, self.now).edits_per_second)
             .sum();
         let size_ratio = f64::from(self.roles.count_invite_uses(&invite)) / other_count as f64;
-        (FLOOD_ACTIVITY_RATIO * size_ratio * other_rate).max(BUSY_EDITS_PER_SECOND)
+        FLOOD_ACTIVITY_RATIO * size_ratio * other_rate
     }
 
     fn count_other_members(&self, invite: &InviteId) -> usize {
@@ -269,44 +199,9 @@ impl Peer {
         }
     }
 
-    /// A member does not distrust its own invite, whose other keys may be its only relays.
-    fn distrust_invite(&mut self, invite: InviteId) {
-        if self.is_own_invite(Some(invite)) || self.is_community_invite(&invite) {
-            return;
-        }
-        let meter = &mut self.broadcast.flows;
-        let was_distrusted = meter.is_distrusted(&invite, self.now);
-        (meter.distrusted_until).insert(invite, self.now + DISTRUST_DURATION);
-        if !was_distrusted {
-            tracing::warn!(
-                %invite,
-                "the keys of an invite flood the network; a moderator can run `bifrost rollback INVITE_ID --block`"
-            );
-            self.metrics.add("invites", "distrusted", 1);
-            self.replace_distrusted_neighbors();
-        }
-    }
-
     fn is_own_invite(&self, invite: Option<InviteId>) -> bool {
         invite.is_some()
             && (self.roles.get_grant(&self.peer_id())).is_some_and(|grant| grant.invite == invite)
-    }
-
-    /// Lists the invites whose keys this peer does not trust, because they flood or lately did.
-    pub fn list_flooding_invites(&self) -> Vec<InviteId> {
-        let meter = &self.broadcast.flows;
-        let invites = meter.distrusted_until.keys().copied();
-        invites
-            .filter(|invite| meter.is_distrusted(invite, self.now))
-            .collect()
-    }
-
-    /// Returns whether `peer` has no credit, and came by an invite whose keys flood.
-    pub(crate) fn is_from_flooding_invite(&self, peer: &PeerId) -> bool {
-        let meter = &self.broadcast.flows;
-        !meter.distrusted_until.is_empty()
-            && (self.find_shared_invite(peer))
-                .is_some_and(|invite| meter.is_distrusted(&invite, self.now))
     }
 
     /// Returns whether the edits of any flow are spreading by pull.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bifrost_record::{VerifiedEdit, encode};
 
-use super::flows::FlowLoad;
+use super::flow_rate::FlowLoad;
 use super::recent::RecentEdit;
 use super::retransmission::Hop;
 use super::{BroadcastMessage, Tag};

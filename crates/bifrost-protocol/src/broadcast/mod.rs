@@ -7,6 +7,8 @@
 //! neighbors reveal what a tree failed to deliver.
 
 mod advertising;
+mod distrust;
+mod flow_rate;
 mod flows;
 mod forwarding;
 mod queue;
@@ -155,6 +157,7 @@ pub(crate) struct BroadcastState {
     repair: repair::RepairState,
     queue: queue::PushQueue,
     flows: flows::FlowMeter,
+    distrusted_invites: distrust::DistrustedInvites,
 }
 
 impl BroadcastState {
@@ -173,6 +176,7 @@ impl BroadcastState {
             repair: repair::RepairState::default(),
             queue: queue::PushQueue::new(config.push_bytes_per_second),
             flows: flows::FlowMeter::default(),
+            distrusted_invites: BTreeMap::new(),
         }
     }
 }
@@ -181,6 +185,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(3);
 
 impl Peer {
     pub(crate) fn start_broadcast(&mut self) {
+        self.load_distrusted_invites();
         self.advance_broadcast_timer(BroadcastTimer::Maintenance, MAINTENANCE_INTERVAL);
     }
 

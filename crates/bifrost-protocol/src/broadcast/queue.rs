@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use bifrost_record::VerifiedEdit;
 
 use super::BroadcastTimer;
-use super::flows::{Flow, FlowLoad};
+use super::flow_rate::FlowLoad;
+use super::flows::Flow;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, LinkId, Peer};
 
