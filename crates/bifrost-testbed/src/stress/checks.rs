@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use serde::Serialize;
 
 use super::history::{Entry, Fact, Version};
+use super::rollback_checks::check_rollback;
 
 const REQUIRED_CUSTODIAN_COUNT: usize = 3;
 const MAX_DETAILS_PER_RULE: usize = 5;
@@ -24,7 +25,12 @@ impl StressReport {
         *self.check_counts.entry(rule.to_owned()).or_default() += 1;
     }
 
-    fn apply_rule(&mut self, rule: &str, is_satisfied: bool, describe: impl FnOnce() -> String) {
+    pub(super) fn apply_rule(
+        &mut self,
+        rule: &str,
+        is_satisfied: bool,
+        describe: impl FnOnce() -> String,
+    ) {
         self.count_check(rule);
         if !is_satisfied {
             *self.violation_counts.entry(rule.to_owned()).or_default() += 1;
@@ -79,6 +85,25 @@ pub(super) fn list_required_copies(entries: &[Entry]) -> BTreeMap<(usize, String
     copies
 }
 
+/// Returns each edit that was saved and valid, and that an honest peer must still store.
+pub(super) fn list_kept_edits(entries: &[Entry]) -> impl Iterator<Item = (&Entry, &Version)> {
+    let copies = list_required_copies(entries).into_keys();
+    let held_edits: HashSet<_> = copies.map(|(_, edit_id)| edit_id).collect();
+    entries.iter().filter_map(move |entry| match &entry.fact {
+        Fact::Status {
+            version,
+            is_saved: true,
+            visibility,
+            ..
+        } if matches!(visibility.as_str(), "shown" | "superseded")
+            && held_edits.contains(&version.edit_id) =>
+        {
+            Some((entry, version))
+        }
+        _ => None,
+    })
+}
+
 /// Checks `entries`, which are in the order of `received_us`.
 pub fn check_history(entries: &[Entry]) -> StressReport {
     let mut report = StressReport::default();
@@ -86,6 +111,7 @@ pub fn check_history(entries: &[Entry]) -> StressReport {
     check_text(entries, &mut report);
     check_copies(entries, &mut report);
     check_final_catalogs(entries, &mut report);
+    check_rollback(entries, &mut report);
     for entry in entries {
         if let Fact::Comparison {
             rule,
@@ -105,7 +131,7 @@ pub fn check_history(entries: &[Entry]) -> StressReport {
     report
 }
 
-fn list_shown_versions(entry: &Entry) -> &[Version] {
+pub(super) fn list_shown_versions(entry: &Entry) -> &[Version] {
     match &entry.fact {
         Fact::Shown(version) => std::slice::from_ref(version),
         Fact::Status {
@@ -194,6 +220,9 @@ fn check_text(entries: &[Entry], report: &mut StressReport) {
 
 fn check_copies(entries: &[Entry], report: &mut StressReport) {
     let mut found_copies = HashSet::new();
+    // The keys of a leaked invite are members, which an author may choose as custodians.
+    let has_leaked_invite =
+        (entries.iter()).any(|entry| matches!(entry.fact, Fact::Rollback { .. }));
     for entry in entries {
         match &entry.fact {
             Fact::Copy {
@@ -217,7 +246,9 @@ fn check_copies(entries: &[Entry], report: &mut StressReport) {
                     count >= REQUIRED_CUSTODIAN_COUNT,
                     describe,
                 );
-                report.apply_rule("saved_by_ring_alone", !known.is_empty(), describe);
+                if !has_leaked_invite {
+                    report.apply_rule("saved_by_ring_alone", !known.is_empty(), describe);
+                }
             }
             _ => {}
         }
@@ -253,23 +284,11 @@ fn check_final_catalogs(entries: &[Entry], report: &mut StressReport) {
             });
         }
     }
-    let copies = list_required_copies(entries);
-    let held_edits: HashSet<_> = copies.keys().map(|(_, edit_id)| edit_id).collect();
-    for entry in entries {
-        if let Fact::Status {
-            version,
-            is_saved: true,
-            visibility,
-            ..
-        } = &entry.fact
-            && matches!(visibility.as_str(), "shown" | "superseded")
-            && held_edits.contains(&version.edit_id)
-        {
-            let winner = winners.get(&version.video);
-            let is_kept = winner.is_some_and(|winner| winner.version >= version.version);
-            report.apply_rule("saved_edit_lost", is_kept, || {
-                format!("the winner {winner:?} is lower than {version:?}")
-            });
-        }
+    for (_, version) in list_kept_edits(entries) {
+        let winner = winners.get(&version.video);
+        let is_kept = winner.is_some_and(|winner| winner.version >= version.version);
+        report.apply_rule("saved_edit_lost", is_kept, || {
+            format!("the winner {winner:?} is lower than {version:?}")
+        });
     }
 }

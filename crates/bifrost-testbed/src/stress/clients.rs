@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use bifrost_trace::Description;
+use bifrost_trace::{Description, Role};
 use futures_util::StreamExt;
 use futures_util::future::{join, join_all};
 use serde_json::{Value, json};
@@ -93,7 +93,7 @@ impl Stress {
     ) -> Result<Value> {
         self.record_submission(peer, video, description);
         let (sent_us, mut body) = (self.get_time_us(), json!(description));
-        if peer == super::OWNER {
+        if self.cluster.get_specs()[peer].role == Role::Moderator {
             body["protect"] = false.into();
         }
         let status = self
@@ -134,19 +134,24 @@ impl Stress {
 
     /// Returns all winners, deletions included, sorted by video.
     pub(super) async fn read_catalog(&self, peer: usize, is_local: bool) -> Result<Vec<Version>> {
-        let (mut winners, mut cursor) = (Vec::new(), String::new());
+        let mut winners: Vec<_> = (self.read_changes(peer, is_local).await?.iter())
+            .map(|change| Version::parse_document(&get_string(change, "video_id"), change))
+            .collect();
+        winners.sort_by(|left, right| left.video.cmp(&right.video));
+        Ok(winners)
+    }
+
+    /// Returns the documents of all pages of `GET /v1/changes`.
+    pub(super) async fn read_changes(&self, peer: usize, is_local: bool) -> Result<Vec<Value>> {
+        let (mut changes, mut cursor) = (Vec::new(), String::new());
         loop {
             let path = format!("/v1/changes?limit=1000&local={is_local}{cursor}");
-            let page = self.get_document(peer, &path).await?;
-            for change in page["changes"].as_array().into_iter().flatten() {
-                winners.push(Version::parse_document(
-                    &get_string(change, "video_id"),
-                    change,
-                ));
-            }
+            let mut page = self.get_document(peer, &path).await?;
+            changes.extend(serde_json::from_value::<Vec<Value>>(
+                page["changes"].take(),
+            )?);
             let Some(position) = page["next_before"].as_u64() else {
-                winners.sort_by(|left, right| left.video.cmp(&right.video));
-                return Ok(winners);
+                return Ok(changes);
             };
             cursor = format!("&before={position}");
         }

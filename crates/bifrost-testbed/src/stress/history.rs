@@ -44,6 +44,13 @@ pub enum Fact {
     },
     /// A winner. For an event, `sent_us` is the time of the subscription.
     Shown(Version),
+    /// The peer is about to roll back a leaked invite, which admitted every peer that is in neither
+    /// list. It shows `spared_winners`, which no key of the invite wrote or endorsed.
+    Rollback {
+        members: Vec<usize>,
+        guests: Vec<usize>,
+        spared_winners: Vec<Version>,
+    },
     /// All winners after the last convergence.
     FinalCatalog(Vec<Version>),
     /// The peer's own copy of an edit after the last convergence.

@@ -6,6 +6,8 @@ mod clients;
 mod ending;
 mod faults;
 pub mod history;
+mod hostile;
+mod rollback_checks;
 mod scenarios;
 #[cfg(test)]
 mod tests;
@@ -51,6 +53,8 @@ pub enum Scenario {
     Rollback,
     /// Honest members and guests restart and edit next to a hostile ring
     Ring,
+    /// A ring floods through a leaked member invite, which a failing moderator rolls back
+    LeakedInvite,
     /// Disk and download caps that are too small
     Caps,
     /// Searches, edits and kills while the search index is built
@@ -95,11 +99,13 @@ pub async fn run_stress(
     let (member_count, guest_count, sybil_count) = match options.scenario {
         Scenario::BadLinks => (17, 6, 0),
         Scenario::Ring => (9, 6, 200),
+        Scenario::LeakedInvite => (20, 8, 150),
         Scenario::Upgrade | Scenario::Caps => (6, 1, 0),
         Scenario::FirstDownload | Scenario::Rollback | Scenario::Search => (4, 1, 0),
     };
+    let is_invite_leaked = options.scenario == Scenario::LeakedInvite;
     let mut specs = describe_peers(&[
-        (Role::Moderator, 1),
+        (Role::Moderator, 1 + usize::from(is_invite_leaked)),
         (Role::Member, member_count),
         (Role::Guest, guest_count),
         (Role::Sybil, sybil_count),

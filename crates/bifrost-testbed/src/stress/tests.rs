@@ -53,7 +53,12 @@ fn list_violated_rules(planted_facts: Vec<(usize, Fact)>) -> Vec<String> {
             },
         ));
     }
-    let timed_facts = facts.into_iter().chain(planted_facts).zip((0..).step_by(2));
+    check_facts(facts.into_iter().chain(planted_facts))
+}
+
+/// Returns the rules that `facts` violate, each of which is complete before the next begins.
+fn check_facts(facts: impl Iterator<Item = (usize, Fact)>) -> Vec<String> {
+    let timed_facts = facts.zip((0..).step_by(2));
     let entries: Vec<_> = timed_facts
         .map(|((peer, fact), sent_us)| Entry {
             peer,
@@ -128,4 +133,50 @@ fn each_planted_violation_is_reported() {
             "expected {rule} in {rules:?}"
         );
     }
+}
+
+/// Returns the rules that fail if a rollback ends with the text of version `restored_number`. A
+/// member saved versions 1 and 2, and the ring wrote version 3. The moderator shows `spared_number`.
+fn check_restoration(restored_number: Option<u64>, spared_number: Option<u64>) -> Vec<String> {
+    let mut facts = Vec::new();
+    for (peer, text_hash) in [(AUTHOR, 1), (AUTHOR, 2), (UNKNOWN_PEER, 3)] {
+        let video = "video".into();
+        facts.push((peer, Fact::Submit { video, text_hash }));
+    }
+    for version in [1, 2, 3].map(build_version) {
+        facts.push((AUTHOR, Fact::Shown(version)));
+    }
+    facts.push((AUTHOR, build_status(2, &CUSTODIANS)));
+    let rollback = Fact::Rollback {
+        members: vec![AUTHOR],
+        guests: CUSTODIANS.to_vec(),
+        spared_winners: Vec::from_iter(spared_number.map(build_version)),
+    };
+    facts.push((AUTHOR, rollback));
+    for peer in 0..4 {
+        let revert = Version {
+            text_hash: restored_number,
+            ..build_version(4)
+        };
+        let version = build_version(2);
+        let (edit_id, version) = (version.edit_id.clone(), Some(version));
+        facts.push((peer, Fact::FinalCatalog(vec![revert])));
+        facts.push((peer, Fact::Copy { edit_id, version }));
+    }
+    check_facts(facts.into_iter())
+}
+
+#[test]
+fn rollback_must_restore_the_highest_honest_text() {
+    assert!(check_restoration(Some(2), Some(2)).is_empty());
+    assert_eq!(check_restoration(Some(3), None), ["vandalism_remains"]);
+    assert_eq!(check_restoration(Some(1), None), ["older_text_restored"]);
+    assert_eq!(
+        check_restoration(Some(1), Some(2)),
+        ["honest_winner_reverted", "older_text_restored"]
+    );
+    assert_eq!(
+        check_restoration(None, None),
+        ["description_deleted", "older_text_restored"]
+    );
 }

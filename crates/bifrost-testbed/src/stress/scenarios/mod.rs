@@ -3,6 +3,7 @@
 mod bad_links;
 mod caps;
 mod first_download;
+mod leaked_invite;
 mod ring;
 mod rollback;
 mod search;
@@ -21,6 +22,7 @@ impl Stress {
             Scenario::Upgrade => self.run_upgrade().await,
             Scenario::Rollback => self.run_rollback().await,
             Scenario::Ring => self.run_ring().await,
+            Scenario::LeakedInvite => self.run_leaked_invite().await,
             Scenario::Caps => self.run_caps().await,
             Scenario::Search => self.run_search().await,
         }?;

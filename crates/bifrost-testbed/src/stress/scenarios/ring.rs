@@ -1,22 +1,18 @@
 //! Honest members and guests edit, restart and lose their disks next to `bifrost-hostile`.
 
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bifrost_trace::Role;
 use futures_util::future::{join_all, try_join_all};
-use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use serde_json::json;
 
-use crate::stress::history::{Fact, get_string};
+use crate::stress::history::Fact;
 use crate::stress::text::format_video_id;
 use crate::stress::{OWNER, Stress};
 
 const BEHAVIORS: &str =
     "inflate-reports,spam,discard-custody,withhold,fill-slots,invalid-signatures,rotate-identities";
-/// 5,000 edits a minute.
-const SPAM_INTERVAL: Duration = Duration::from_millis(12);
 /// An honest peer that takes longer to become ready counts as locked out.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const RING_UPLOAD_BYTES: u64 = 100_000_000;
@@ -28,67 +24,16 @@ impl Stress {
     pub(super) async fn run_ring(&self) -> Result<()> {
         self.import_catalog(&self.generate_rows(0..VIDEO_COUNT))
             .await?;
-        let sybils = self.list_peers().end..self.cluster.get_specs().len();
-        let addresses = self.cluster.get_emulator().get_addresses();
-        let identities = sybils.clone().map(|peer| {
-            json!({"peer": peer, "listen": addresses.get_listen_address(peer), "advertise": addresses.get_advertised_address(peer)})
-        });
-        let configuration = json!({
-            "ticket": self.cluster.fetch_guest_ticket().await,
-            "peer_ids": self.list_peers().map(|peer| self.cluster.get_peer_id(peer)).collect::<Vec<_>>(),
-            "identities": identities.collect::<Vec<_>>(),
-        });
-        let program = self.binary.with_file_name("bifrost-hostile");
-        let log =
-            std::fs::File::create(self.cluster.get_work_directory().join("logs/hostile.log"))?;
-        let mut ring = tokio::process::Command::from(self.cluster.build_command(&program))
-            .args(["--behaviors", BEHAVIORS, "--rotation-interval-s", "120"])
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(log)
-            .kill_on_drop(true)
-            .spawn()?;
-        let mut input = ring.stdin.take().context("stdin is piped")?;
-        let mut lines = BufReader::new(ring.stdout.take().context("stdout is piped")?).lines();
-        input
-            .write_all(format!("{configuration}\n").as_bytes())
-            .await?;
-        let mut ring_ids = Vec::new();
-        for _ in sybils.clone() {
-            let line = lines.next_line().await?.with_context(|| {
-                format!("{} ended early; see logs/hostile.log", program.display())
-            })?;
-            ring_ids.push(get_string(
-                &serde_json::from_str::<Value>(&line)?,
-                "peer_id",
-            ));
-        }
-        tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
+        let ticket = self.cluster.fetch_guest_ticket().await;
+        let arguments = ["--behaviors", BEHAVIORS, "--rotation-interval-s", "120"];
+        let mut ring = self.start_ring(&ticket, &arguments).await?;
         let owner = self.cluster.get_client(OWNER)?;
         owner
-            .post_transfers(&[(&ring_ids[0], 0, RING_UPLOAD_BYTES)])
+            .post_transfers(&[(&ring.peer_ids[0], 0, RING_UPLOAD_BYTES)])
             .await?;
 
         let duration = self.scale_duration(180);
         let end = Instant::now() + duration;
-        let send_spam = async {
-            let (mut interval, mut request) = (tokio::time::interval(SPAM_INTERVAL), 0);
-            while interval.tick().await < end.into() {
-                let (peer, video) = (
-                    self.draw_number(sybils.clone()),
-                    format_video_id(self.draw_number(0..VIDEO_COUNT)),
-                );
-                let description = self.generate_description();
-                self.record_submission(peer, &video, &description);
-                let event = json!({
-                    "request": request, "t_ms": 0, "op": "edit", "peer": peer, "video": video,
-                    "title": description.title, "tags": description.tags, "synopsis": description.synopsis,
-                });
-                input.write_all(format!("{event}\n").as_bytes()).await?;
-                request += 1;
-            }
-            anyhow::Ok(())
-        };
         let faults = self.list_peers().skip(1).map(async |peer| {
             if peer >= FIRST_PAUSED_PEER {
                 self.sleep_randomly(0..8000).await;
@@ -97,6 +42,10 @@ impl Stress {
             self.inject_faults(peer, end, Some(READY_TIMEOUT)).await
         });
         let workload = self.run_workload(0..VIDEO_COUNT, 5, duration);
+        let send_spam = self.send_spam_during(&mut ring, 0..VIDEO_COUNT, async {
+            tokio::time::sleep_until(end.into()).await;
+            Ok(())
+        });
         let (spam_result, fault_result, ()) =
             tokio::join!(send_spam, try_join_all(faults), workload);
         spam_result.and(fault_result)?;
@@ -107,7 +56,7 @@ impl Stress {
         self.require_convergence().await;
         for peer in self.list_peers() {
             let (client, mut credit_bytes) = (self.cluster.get_client(peer)?, 0);
-            for ring_id in &ring_ids {
+            for ring_id in &ring.peer_ids {
                 credit_bytes += client.get_credit_bytes(ring_id).await?;
             }
             let subject = format!("credit_bytes {credit_bytes}");
@@ -134,14 +83,7 @@ impl Stress {
         self.require_saved_edits().await;
         self.require_convergence().await;
         self.compare_custodian_roles();
-        self.record_comparison(
-            OWNER,
-            "crash",
-            "the ring has ended",
-            false,
-            ring.try_wait()?.is_some(),
-        );
-        Ok(())
+        self.check_ring_process(&mut ring)
     }
 
     /// Edits while `peer` has lost all its links, and the ring competes with members to replace them.
