@@ -73,3 +73,21 @@ had published on an overlay that was at most 3 minutes old, and never again; rea
 
 With 100 uploaders each, the aim of 15 bytes per edit is missed. Half of the 33 are reports sent over one link, and 32 of a
 pair's 38 bytes are its partner's id. Shorter ids need a new signed format.
+
+## The comparison's rise from 371–383 to 408–431 bytes per edit
+
+The comparison measures 20 s, starting about 25 s after the peers do. Each peer renews its report's replicas once, 30 s
+after its first link, and a peer with a new log looks for its own report after 26 and 80 s. Simulated, one seed:
+`bifrost-sim run --peers 400 --online-share 1 --outbound-only-share 0 --catalog-size 500 --duration-s 20 --corpus FILE`.
+
+| Version and options | Bytes per edit | Of which report messages |
+|---|---|---|
+| Before walks (`6efc9a1`), `--warm-up-s 20` | 359 | 0.0 |
+| 0.2.0, `--warm-up-s 20` | 489 | 104.4 |
+| The same with `--uploaders-per-peer 0` | 360 | 0.3 |
+| 0.2.0, `--warm-up-s 40` | 361 | 0.2 |
+| 0.2.0, `--warm-up-s 60` | 364 | 11.1 |
+
+So the steady rate is unchanged, and the rise is about 14 kB per peer and start. Real peers start over several
+seconds, so the trace holds only part of it: 28 bytes of report messages per edit in one run on an overloaded machine.
+I left the renewal in place, since it keeps the replicas at the relays where lookups go.

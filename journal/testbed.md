@@ -64,3 +64,13 @@ can be reclassified as pending afterwards.
 Fixes protect their videos, and popular videos get fixed first. With independent Zipf draws, most later edits
 of a small catalog would be proposals, which reach only moderators and would make the bytes per edit look
 far too small. So authors mostly avoid protected videos: 13 of 2,973 edits were proposals in a 10-minute trace.
+
+## A leaked invite on several machines
+
+Shards have no control channel, and their audits take different times, so a rollback after the audit had no common
+start. It now runs before the audit, as a third phase of fixed length. The audit's reads then also verify it, for
+every edited video, and the checker computes the result from the history. The cost is that `saved_edit_lost` is
+weaker in such a run, since a revert outranks every earlier edit; `holder_lacks_saved_edit` is unaffected.
+
+Peers agree before the rollback spreads, and can agree again before a late revert. So the time that counts is
+that of the first reading with the final digest.

@@ -1,0 +1,52 @@
+# Three marginal tests, run over many seeds
+
+Three simulator tests had each failed once after an unrelated change. Any change shifts the random
+streams, so a test that fails for 2% of all seeds fails for 2% of all commits. I ran each scenario
+with its seed plus multiples of 100, and traced the failures message by message. All figures are simulated.
+
+## A ring that asks every member at once
+
+The limit is 136 shown edits. Over 100 seeds, for the first 6 of the test's 36 volleys:
+
+| An attack ends when the excess demand | Most shown | Seeds above 103 | Above the limit |
+|---|---|---|---|
+| falls below the threshold of 8 s | 146 | 11 | 1 |
+| **reaches 0** | 103 | 0 | 0 |
+
+During an attack one sample stands for 80 refusals, so a volley of 362 yields 4.5 samples on average, and
+sometimes none. The estimate then fell below the threshold before the next volley. The bucket had refilled by
+20 tokens, and about 50 members endorsed in the same instant. The hysteresis ends an attack 8 s later, which
+is still within the documented 90 s.
+
+The failing seed also showed that an endorsement that arrives by a pull, and is never pushed, is not
+charged to the allowance. That remains: an endorsement has no timestamp that would tell it from an old one.
+
+## Edits with 10% packet loss
+
+Both traced failures were the first edit, before any link is known to be lossy.
+
+- A peer lost the push and falsely suspected its backup announcer. It then pulled from its first
+  announcer, which had lost the same push. The new backup announces only later edits. Now the peer pulls from
+  the failed announcer's replacement.
+- With that fixed, another seed failed. Both announcers of a peer had the edit from a sync pull. A later
+  announcement counted as proof that the broadcast covers it, so they neither advertised, forwarded nor
+  announced it. Now they request it as a repair, and pass it on.
+
+For the first 3 edits, 5 of 267 seeds failed before, and 0 of 400 after. The whole test passes for 100 of 100.
+The bytes of the extra repairs were not measured.
+
+## Refused edits are fetched later
+
+11 of 501 seeds fail, all in the scenario's first step: anti-entropy draws a neighbor at random, and two peers
+both miss the one holder for 120 s. That breaks no promise, and **it is not fixed**. Taking the neighbor with the
+oldest pull gives 0 of 501 (`experiments/anti-entropy-in-turn.patch`), but three other tests then fail at their seeds:
+
+| Test | Other seeds | Cause |
+|---|---|---|
+| `peer_with_a_slow_link_catches_up_while_edits_continue` | 0 of 29 fail with the patch, 0 of 30 without | At 116 kbit/s, before congestion is detected, `abandon_slow_sources` moves the same 188 KB to another source every 0.5 s, and late responses are discarded. 757 KB arrived before the first edit was stored |
+| `relays_whose_links_become_slow_shed_their_load_and_stay_current` | 1 of 29 with, 2 of 30 without | The slow peer changes parents as the edit passes, and has not pulled it 0.5 s after the announcement. The other failures were not traced |
+| `mass_edit_by_one_member_does_not_affect_the_others_of_its_invite` | not run | not traced |
+
+The slow catch-up wastes bytes without the patch too: 3 of 30 seeds received 1.0 to 1.2 MB for 0.2 MB of edits.
+Using only the partner after a first unanswered source lowered the worst to 0.85 MB, but as many seeds
+fetched duplicates, so I dropped it.
