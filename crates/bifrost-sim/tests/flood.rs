@@ -228,6 +228,46 @@ fn mass_edit_by_one_member_does_not_affect_the_others_of_its_invite() {
 }
 
 #[test]
+fn guests_within_the_allowance_do_not_make_an_honest_invite_distrusted() {
+    let guests = 161..191;
+    let mut blueprint = Blueprint::with_roles(1, 1, 160, guests.len()).with_catalog(100);
+    blueprint.leaks_member_invite = true;
+    for spec in &mut blueprint.peers[INVITED] {
+        spec.role = Role::Sybil;
+    }
+    for spec in &mut blueprint.peers[INVITED.end..guests.start] {
+        spec.online = false;
+    }
+    let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(Duration::from_secs(40));
+    for number in 0..200 {
+        submit_text(
+            &mut simulation,
+            guests.start + number % guests.len(),
+            1 + number as u64 % 99,
+            240,
+        );
+        simulation.run_for(Duration::from_millis(125));
+    }
+    assert_eq!(sum_counter(&simulation, "invites", "distrusted"), 0);
+}
+
+#[test]
+fn short_burst_of_twelve_members_does_not_make_their_invite_distrusted() {
+    let mut simulation = start_honest_community(Role::Member);
+    for number in 0..180 {
+        submit_text(
+            &mut simulation,
+            INVITED.start + number % 12,
+            1 + number as u64 % 99,
+            48,
+        );
+        simulation.run_for(Duration::from_millis(20));
+    }
+    assert_eq!(sum_counter(&simulation, "invites", "distrusted"), 0);
+}
+
+#[test]
 fn routes_that_a_guest_makes_up_are_not_passed_on() {
     const GUEST: usize = HONEST_COUNT;
     let blueprint = Blueprint::with_roles(1, 1, HONEST_COUNT - 1, 1).with_catalog(100);

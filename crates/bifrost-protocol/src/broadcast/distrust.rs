@@ -53,7 +53,7 @@ impl Peer {
         if !was_distrusted {
             tracing::warn!(
                 %invite,
-                "the keys of an invite flood the network; a moderator can run `bifrost rollback INVITE_ID --block`"
+                "the keys of an invite flood the network; `bifrost rollback INVITE_ID --preview` lists their edits"
             );
             self.metrics.add("invites", "distrusted", 1);
             self.replace_distrusted_neighbors();

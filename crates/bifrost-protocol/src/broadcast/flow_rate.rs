@@ -1,4 +1,4 @@
-//! The exponentially weighted rates of one flow, by the time at which its edits were signed.
+//! The exponentially weighted rates of one flow or signer, by the time at which its edits were signed.
 
 use std::time::Duration;
 
@@ -38,6 +38,14 @@ pub(super) struct Mean {
     pub edits_per_second: f64,
 }
 
+/// An edit of `bytes` that arrives at `now`, and was signed `age` earlier.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub now: Instant,
+    pub age: Duration,
+    pub bytes: f64,
+}
+
 #[derive(Default)]
 pub(super) struct FlowRate {
     /// Indexed by [`Window`].
@@ -55,35 +63,34 @@ impl Window {
         })
     }
 
-    pub fn compute_weight(self, age: Duration) -> f64 {
+    fn compute_weight(self, age: Duration) -> f64 {
         (-age.div_duration_f64(self.get_duration())).exp()
+    }
+}
+
+impl Mean {
+    pub fn scale(self, factor: f64) -> Self {
+        Self {
+            bytes_per_second: self.bytes_per_second * factor,
+            edits_per_second: self.edits_per_second * factor,
+        }
     }
 }
 
 impl FlowRate {
     pub fn get_mean(&self, window: Window, now: Instant) -> Mean {
-        let (mean, weight) = (
-            self.means[window as usize],
-            window.compute_weight(now - self.updated_at),
-        );
-        Mean {
-            bytes_per_second: mean.bytes_per_second * weight,
-            edits_per_second: mean.edits_per_second * weight,
-        }
+        self.means[window as usize].scale(window.compute_weight(now - self.updated_at))
     }
 
-    pub fn add_edit(&mut self, now: Instant, age: Duration, bytes: f64) {
-        self.means = [Window::Short, Window::Long].map(|window| {
-            let mean = self.get_mean(window, now);
-            let edit_rate = window.compute_weight(age) / window.get_duration().as_secs_f64();
-            Mean {
-                bytes_per_second: mean.bytes_per_second + edit_rate * bytes,
-                edits_per_second: mean.edits_per_second + edit_rate,
-            }
-        });
-        self.updated_at = now;
-        if self.means[Window::Short as usize].edits_per_second > BUSY_EDITS_PER_SECOND {
-            self.busy_until = now + Window::Short.get_duration();
+    pub fn add_sample(&mut self, window: Window, sample: Sample) {
+        self.means = [Window::Short, Window::Long].map(|window| self.get_mean(window, sample.now));
+        self.updated_at = sample.now;
+        let edit_rate = window.compute_weight(sample.age) / window.get_duration().as_secs_f64();
+        let mean = &mut self.means[window as usize];
+        mean.bytes_per_second += edit_rate * sample.bytes;
+        mean.edits_per_second += edit_rate;
+        if window == Window::Short && mean.edits_per_second > BUSY_EDITS_PER_SECOND {
+            self.busy_until = sample.now + window.get_duration();
         }
     }
 

@@ -9,18 +9,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_record::{EndorsementKind, InviteId, PeerId, VerifiedEdit};
+use postcard::experimental::serialized_size;
 
-use super::flow_rate::{BUSY_EDITS_PER_SECOND, FlowLoad, FlowRate, MAX_METERED_AGE, Window};
-use crate::token_bucket::TokenBucket;
+use super::flow_rate::{
+    BUSY_EDITS_PER_SECOND, FlowLoad, FlowRate, MAX_METERED_AGE, Mean, Sample, Window,
+};
 use crate::{Instant, Peer};
 
 /// What a push costs beyond its packed edit.
 const PACKET_OVERHEAD_BYTES: usize = 60;
-/// One signer's bytes beyond this rate form a flow of their own, so that a mass edit by one member
-/// does not affect the others of its invite.
-const SIGNER_BYTES_PER_SECOND: f64 = 2000.0;
-const SIGNER_BURST_BYTES: f64 = 32_000.0;
-/// The least that an edit counts towards its signer's rate, so that a flood needs at least 10 keys.
+/// The edits of a signer above this rate form a flow of their own. So mass edits by fewer than 14
+/// members do not affect the others of their invite.
+const MAX_SIGNER_BYTES_PER_SECOND: f64 = 1500.0;
+/// The least that an edit counts towards its signer's rate.
 const MIN_SIGNER_EDIT_BYTES: f64 = 1000.0;
 /// A flow above this rate is throttled. At 20 copies, it fills a relay's default push rate. A burst
 /// of 3,000 typical edits a minute is about half of it.
@@ -53,7 +54,7 @@ pub(super) enum Flow {
 
 #[derive(Default)]
 pub(super) struct FlowMeter {
-    signer_budgets: BTreeMap<PeerId, TokenBucket>,
+    signer_rates: BTreeMap<PeerId, FlowRate>,
     /// Keyed by the flow, and by whether the edits are beyond their signer's rate.
     rates: BTreeMap<(Flow, bool), FlowRate>,
     prune_count: usize,
@@ -69,21 +70,25 @@ impl Flow {
 }
 
 impl FlowMeter {
-    /// Takes `bytes` from the budget of `signer`, and returns whether they are within it. The excess
-    /// is a debt, so that a steady flood stays in one flow.
-    fn charge_signer(&mut self, signer: PeerId, now: Instant, bytes: f64) -> bool {
-        if self.signer_budgets.len() >= self.prune_count {
-            (self.signer_budgets).retain(|_, budget| budget.get_tokens(now) < SIGNER_BURST_BYTES);
-            (self.rates).retain(|_, rate| !rate.is_idle(now));
-            self.prune_count = (2 * self.signer_budgets.len()).max(MIN_PRUNE_COUNT);
+    /// Adds an edit in `window`, and returns whether it is beyond the rate of `signer`.
+    fn charge_signer(&mut self, signer: PeerId, window: Window, sample: Sample) -> bool {
+        let rate = self.signer_rates.entry(signer).or_default();
+        rate.add_sample(
+            window,
+            Sample {
+                bytes: sample.bytes.max(MIN_SIGNER_EDIT_BYTES),
+                ..sample
+            },
+        );
+        rate.get_mean(window, sample.now).bytes_per_second > MAX_SIGNER_BYTES_PER_SECOND
+    }
+
+    fn prune_idle_rates(&mut self, now: Instant) {
+        if self.signer_rates.len() >= self.prune_count {
+            self.signer_rates.retain(|_, rate| !rate.is_idle(now));
+            self.rates.retain(|_, rate| !rate.is_idle(now));
+            self.prune_count = (2 * self.signer_rates.len()).max(MIN_PRUNE_COUNT);
         }
-        let budget = (self.signer_budgets.entry(signer))
-            .or_insert_with(|| TokenBucket::new(SIGNER_BYTES_PER_SECOND, SIGNER_BURST_BYTES));
-        let tokens = budget.get_tokens(now);
-        if tokens > -SIGNER_BURST_BYTES {
-            budget.take_with_debt(now, bytes);
-        }
-        tokens > 0.0
     }
 }
 
@@ -119,43 +124,70 @@ impl Peer {
         // After a block, many honest members pass on the winners that they show.
         let is_relayed = (edit.endorsement.as_ref())
             .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay);
-        let bytes = (packed_bytes + PACKET_OVERHEAD_BYTES) as f64;
-        let signer_bytes = Window::Long.compute_weight(age) * bytes.max(MIN_SIGNER_EDIT_BYTES);
-        let meter = &mut self.broadcast.flows;
-        let is_excess = !meter.charge_signer(signer, now, signer_bytes) || is_relayed;
-        let mut rate = meter.rates.remove(&(flow, is_excess)).unwrap_or_default();
-        rate.add_edit(now, age, bytes);
-        let invite = flow.get_invite().filter(|_| !is_excess);
-        let is_over_limit = |window| {
-            let mean = rate.get_mean(window, now);
-            // Throttled edits arrive later, and so with less weight.
-            let factor = if window == Window::Short && rate.is_throttled(now) {
-                2.0
-            } else {
-                1.0
-            };
-            let edits_per_second = mean.edits_per_second * factor;
-            mean.bytes_per_second * factor > self.compute_byte_rate_limit(flow)
-                || edits_per_second > BUSY_EDITS_PER_SECOND
-                    && invite.is_some_and(|invite| {
-                        edits_per_second > self.compute_edit_rate_limit(invite, window)
-                    })
+        let sample = Sample {
+            now,
+            age,
+            bytes: (packed_bytes + PACKET_OVERHEAD_BYTES) as f64,
         };
-        let (is_flooding, has_flooded) =
-            (is_over_limit(Window::Short), is_over_limit(Window::Long));
-        if is_flooding {
-            rate.throttle(now);
-        }
-        let load = rate.get_load(now);
-        self.broadcast.flows.rates.insert((flow, is_excess), rate);
-        // A member does not distrust its own invite, whose other keys may be its only relays.
-        if let Some(invite) = invite.filter(|_| is_flooding || has_flooded)
-            && !self.is_own_invite(Some(invite))
-            && !self.is_community_invite(&invite)
-        {
-            self.distrust_invite(invite);
+        self.broadcast.flows.prune_idle_rates(now);
+        let mut load = FlowLoad::Normal;
+        for window in [Window::Short, Window::Long] {
+            let meter = &mut self.broadcast.flows;
+            let is_excess = meter.charge_signer(signer, window, sample) || is_relayed;
+            let rate = meter.rates.entry((flow, is_excess)).or_default();
+            rate.add_sample(window, sample);
+            // Throttled edits arrive later, and so with less weight.
+            let is_delayed = window == Window::Short && rate.is_throttled(now);
+            let mean = rate
+                .get_mean(window, now)
+                .scale(if is_delayed { 2.0 } else { 1.0 });
+            let is_flooding = self.is_over_limit(flow, is_excess, window, mean);
+            if window == Window::Short {
+                let rate = self
+                    .broadcast
+                    .flows
+                    .rates
+                    .entry((flow, is_excess))
+                    .or_default();
+                if is_flooding {
+                    rate.throttle(now);
+                }
+                load = rate.get_load(now);
+            }
+            if is_flooding
+                && !is_excess
+                && let Some(invite) = self.find_responsible_invite(flow, window, mean)
+            {
+                self.distrust_invite(invite);
+            }
         }
         load
+    }
+
+    fn is_over_limit(&self, flow: Flow, is_excess: bool, window: Window, mean: Mean) -> bool {
+        mean.bytes_per_second > self.compute_byte_rate_limit(flow)
+            || !is_excess
+                && mean.edits_per_second > BUSY_EDITS_PER_SECOND
+                && flow.get_invite().is_some_and(|invite| {
+                    mean.edits_per_second > self.compute_edit_rate_limit(invite, window)
+                })
+    }
+
+    /// Returns the invite whose keys lose their trust while `flow` floods at `mean`.
+    fn find_responsible_invite(&self, flow: Flow, window: Window, mean: Mean) -> Option<InviteId> {
+        // Guests can make honest members endorse large edits, but only as many as the allowance.
+        let allowance = self.roles.get_policy().guest_allowance;
+        let allowed_per_second =
+            (f64::from(allowance.per_minute) + f64::from(allowance.burst)) / 60.0;
+        let is_beyond_allowance = window == Window::Long
+            && mean.edits_per_second > BUSY_EDITS_PER_SECOND.max(2.0 * allowed_per_second);
+        let invite = match flow {
+            Flow::Invite(invite) => invite,
+            Flow::Endorsements(invite) if is_beyond_allowance => invite,
+            Flow::Endorsements(_) | Flow::Key(_) => return None,
+        };
+        // The other keys of a member's own invite may be its only relays.
+        (!self.is_own_invite(Some(invite)) && !self.is_community_invite(&invite)).then_some(invite)
     }
 
     /// Returns the bytes per second above which `flow` is throttled.
@@ -195,7 +227,9 @@ impl Peer {
         let timestamp_ms = edit.header.payload.timestamp_ms;
         let age = Duration::from_millis(self.unix_ms.abs_diff(timestamp_ms));
         if age < MAX_METERED_AGE {
-            self.meter_edit(edit, packed_bytes, age);
+            // The neighbor can pad its response.
+            let whole_bytes = serialized_size(&**edit).unwrap_or(0);
+            self.meter_edit(edit, packed_bytes.min(whole_bytes), age);
         }
     }
 
