@@ -19,20 +19,33 @@ const SPAM_INTERVAL: Duration = Duration::from_millis(12);
 /// The running process, which is killed on drop.
 pub(super) struct HostileRing {
     pub peer_ids: Vec<String>,
+    sybils: Range<usize>,
     process: Child,
     input: ChildStdin,
     request_count: usize,
 }
 
+impl HostileRing {
+    /// Returns once the identities' addresses are free.
+    pub async fn kill_process(mut self) -> Result<()> {
+        Ok(self.process.kill().await?)
+    }
+}
+
 impl Stress {
-    fn list_sybils(&self) -> Range<usize> {
+    pub(super) fn list_sybils(&self) -> Range<usize> {
         self.list_peers().end..self.cluster.get_specs().len()
     }
 
-    /// Starts the process with `arguments`. Its identities join with `ticket`.
-    pub(super) async fn start_ring(&self, ticket: &str, arguments: &[&str]) -> Result<HostileRing> {
+    /// Starts the process with `arguments`. Its identities, `sybils`, join with `ticket`.
+    pub(super) async fn start_ring(
+        &self,
+        sybils: Range<usize>,
+        ticket: &str,
+        arguments: &[&str],
+    ) -> Result<HostileRing> {
         let addresses = self.cluster.get_emulator().get_addresses();
-        let identities = self.list_sybils().map(|peer| {
+        let identities = sybils.clone().map(|peer| {
             json!({"peer": peer, "listen": addresses.get_listen_address(peer), "advertise": addresses.get_advertised_address(peer)})
         });
         let configuration = json!({
@@ -56,7 +69,7 @@ impl Stress {
             .write_all(format!("{configuration}\n").as_bytes())
             .await?;
         let mut peer_ids = Vec::new();
-        for _ in self.list_sybils() {
+        for _ in sybils.clone() {
             let line = lines.next_line().await?.with_context(|| {
                 format!("{} ended early; see logs/hostile.log", program.display())
             })?;
@@ -68,6 +81,7 @@ impl Stress {
         tokio::spawn(async move { while let Ok(Some(_)) = lines.next_line().await {} });
         Ok(HostileRing {
             peer_ids,
+            sybils,
             process,
             input,
             request_count: 0,
@@ -87,7 +101,7 @@ impl Stress {
             while !is_finished.get() {
                 interval.tick().await;
                 let (peer, video) = (
-                    self.draw_number(self.list_sybils()),
+                    self.draw_number(ring.sybils.clone()),
                     format_video_id(self.draw_number(videos.clone())),
                 );
                 let description = self.generate_description();

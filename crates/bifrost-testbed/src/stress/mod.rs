@@ -55,6 +55,10 @@ pub enum Scenario {
     Ring,
     /// A ring floods through a leaked member invite, which a failing moderator rolls back
     LeakedInvite,
+    /// Most peers return at once, and one of them alone reaches a current peer
+    MassReturn,
+    /// Honest newcomers start on addresses that a ring has made suspects
+    Suspects,
     /// Disk and download caps that are too small
     Caps,
     /// Searches, edits and kills while the search index is built
@@ -100,6 +104,8 @@ pub async fn run_stress(
         Scenario::BadLinks => (17, 6, 0),
         Scenario::Ring => (9, 6, 200),
         Scenario::LeakedInvite => (20, 8, 150),
+        Scenario::MassReturn => (15, 4, 0),
+        Scenario::Suspects => (7, 0, 100),
         Scenario::Upgrade | Scenario::Caps => (6, 1, 0),
         Scenario::FirstDownload | Scenario::Rollback | Scenario::Search => (4, 1, 0),
     };

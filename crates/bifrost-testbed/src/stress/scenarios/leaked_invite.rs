@@ -53,7 +53,11 @@ impl Stress {
         }
         let behaviors = ["spam", "spam,discard-custody,withhold"][self.options.seed as usize % 2];
         let mut ring = self
-            .start_ring(&invite.ticket, &["--behaviors", behaviors])
+            .start_ring(
+                self.list_sybils(),
+                &invite.ticket,
+                &["--behaviors", behaviors],
+            )
             .await?;
         self.require_success(OWNER, "invite_not_redeemed", || async {
             for peer_id in &ring.peer_ids {

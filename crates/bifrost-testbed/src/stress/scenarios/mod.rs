@@ -4,9 +4,11 @@ mod bad_links;
 mod caps;
 mod first_download;
 mod leaked_invite;
+mod mass_return;
 mod ring;
 mod rollback;
 mod search;
+mod suspects;
 mod upgrade;
 
 use anyhow::Result;
@@ -23,6 +25,8 @@ impl Stress {
             Scenario::Rollback => self.run_rollback().await,
             Scenario::Ring => self.run_ring().await,
             Scenario::LeakedInvite => self.run_leaked_invite().await,
+            Scenario::MassReturn => self.run_mass_return().await,
+            Scenario::Suspects => self.run_suspects().await,
             Scenario::Caps => self.run_caps().await,
             Scenario::Search => self.run_search().await,
         }?;

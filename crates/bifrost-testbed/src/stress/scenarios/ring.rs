@@ -26,7 +26,9 @@ impl Stress {
             .await?;
         let ticket = self.cluster.fetch_guest_ticket().await;
         let arguments = ["--behaviors", BEHAVIORS, "--rotation-interval-s", "120"];
-        let mut ring = self.start_ring(&ticket, &arguments).await?;
+        let mut ring = self
+            .start_ring(self.list_sybils(), &ticket, &arguments)
+            .await?;
         let owner = self.cluster.get_client(OWNER)?;
         owner
             .post_transfers(&[(&ring.peer_ids[0], 0, RING_UPLOAD_BYTES)])
