@@ -153,19 +153,20 @@ pub trait StoreReader: Send + Sync {
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError>;
 
     /// Visits the winner, then the history from the most recently stored, until `visit` breaks. It
-    /// decompresses no body. A version can be visited twice.
+    /// decompresses no body. A version can be visited twice, and `visit` may read the store.
     fn visit_versions(
         &self,
         key: VideoKey,
         visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
     ) -> Result<(), StoreError>;
 
-    /// Returns the keys of `changes`, in order, without winners that are known to fail `is_match`.
-    /// `changes` are consecutive, so a store can read their headers sequentially.
+    /// Returns the keys of `changes`, in order, without winners that are known to fail `is_match`,
+    /// which takes the signers and the parent. `changes` are consecutive, so a store can read their
+    /// headers sequentially.
     fn filter_winners(
         &self,
         changes: &[Change],
-        _is_match: &dyn Fn(Signers) -> bool,
+        _is_match: &dyn Fn(Signers, Option<EditId>) -> bool,
     ) -> Vec<VideoKey> {
         changes.iter().map(|change| change.winner.key).collect()
     }

@@ -164,6 +164,10 @@ impl PackedEdit {
         self.header.payload.video.compute_key()
     }
 
+    pub fn get_parent(&self) -> Option<EditId> {
+        self.header.payload.parent
+    }
+
     pub fn get_signers(&self) -> Signers {
         Signers::new(&self.header.payload, self.endorsement.as_deref())
     }

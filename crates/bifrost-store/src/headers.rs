@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use bifrost_protocol::store::{Change, Signers, StoreError, VersionSummary};
-use bifrost_record::VideoKey;
+use bifrost_record::{EditId, VideoKey};
 
 use crate::database::{Database, report_wrong_frame};
 use crate::frame::{Frame, WinnerEntry};
@@ -60,7 +60,7 @@ impl Database {
     pub fn filter_winners(
         &self,
         changes: &[Change],
-        is_match: &dyn Fn(Signers) -> bool,
+        is_match: &dyn Fn(Signers, Option<EditId>) -> bool,
     ) -> Vec<VideoKey> {
         let mut scanner = None;
         let mut read_signers = |change: &Change| {
@@ -77,7 +77,9 @@ impl Database {
             })
         };
         (changes.iter())
-            .filter(|change| read_signers(change).is_none_or(is_match))
+            .filter(|change| {
+                read_signers(change).is_none_or(|(signers, parent)| is_match(signers, parent))
+            })
             .map(|change| change.winner.key)
             .collect()
     }
@@ -99,13 +101,13 @@ impl Database {
     }
 }
 
-/// Returns the signers of the winner that was stored at `winner_position`, if its frame is near.
-fn find_signers(scanner: &mut Scanner, winner_position: u64) -> Option<Signers> {
+/// Returns the signers and the parent of the winner at `winner_position`, if its frame is near.
+fn find_signers(scanner: &mut Scanner, winner_position: u64) -> Option<(Signers, Option<EditId>)> {
     for _ in 0..=MAX_SKIPPED_FRAME_COUNT {
         if let Frame::Winner { edit, position, .. } = scanner.read_adjacent_frame()?
             && position >= winner_position
         {
-            return (position == winner_position).then(|| edit.get_signers());
+            return (position == winner_position).then(|| (edit.get_signers(), edit.get_parent()));
         }
     }
     None

@@ -86,7 +86,7 @@ impl StoreReader for Shared {
     fn filter_winners(
         &self,
         changes: &[Change],
-        is_match: &dyn Fn(Signers) -> bool,
+        is_match: &dyn Fn(Signers, Option<EditId>) -> bool,
     ) -> Vec<VideoKey> {
         self.database.filter_winners(changes, is_match)
     }

@@ -17,6 +17,7 @@ mod decision;
 mod log;
 mod rate;
 mod repair;
+mod republication;
 mod review;
 mod rollback;
 mod rollback_history;

@@ -10,7 +10,7 @@
 //! | a guest | reports it to a member, later to a moderator | reports it to a moderator |
 //!
 //! A report has no body. Its receiver publishes its own text one version higher, so a false report
-//! brings no text into the catalog.
+//! brings no text into the catalog. The summary names who signed that text, for a rollback.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,6 +21,7 @@ use bifrost_record::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::republication::{format_republication_summary, is_republication};
 use super::{ModerationMessage, ModerationTimer};
 use crate::message::Violation;
 use crate::peer::Timer;
@@ -29,8 +30,6 @@ use crate::store::Write;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, Peer};
 
-/// The summary of a republished description. Every peer counts these against one shared limit.
-const REPUBLICATION_SUMMARY: &str = "Republished to supersede a version that lost its authority";
 /// The republications of the whole community, which false reports cannot exceed.
 const REPUBLICATIONS_PER_SECOND: f64 = 2.0;
 const REPUBLICATION_BURST: f64 = 600.0;
@@ -111,7 +110,7 @@ impl Peer {
     /// token at once, so the overshoot is a debt, of at most one burst.
     pub(super) fn record_republication(&mut self, edit: &VerifiedEdit) {
         let bucket = &mut self.moderation.repair.republications;
-        if edit.body.summary == REPUBLICATION_SUMMARY
+        if is_republication(edit)
             && edit.endorsement.is_none()
             && bucket.get_tokens(self.now) > -REPUBLICATION_BURST
         {
@@ -392,13 +391,15 @@ impl Peer {
             return;
         }
         // With no history at all, this peer's own winner is the only text that it knows.
-        let body = source.as_ref().or(winner).map_or(
+        let source = source.as_ref().or(winner);
+        let mut body = source.map_or(
             Body {
                 deleted: true,
                 ..Body::default()
             },
             |edit| edit.body.clone(),
         );
+        body.summary = format_republication_summary(source);
         match self.sign_republication(video, superseded, winner, kind, body) {
             Ok(edit) => {
                 self.metrics.add("winners", "republished", 1);
@@ -416,9 +417,8 @@ impl Peer {
         superseded: &Version,
         winner: Option<&VerifiedEdit>,
         kind: EditKind,
-        mut body: Body,
+        body: Body,
     ) -> Result<VerifiedEdit, RecordError> {
-        body.summary = REPUBLICATION_SUMMARY.to_owned();
         let header = EditHeader {
             video,
             author: self.peer_id(),

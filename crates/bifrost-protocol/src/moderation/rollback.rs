@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::absence::Absence;
 use super::decision::check_reason;
 use super::rollback_history::VersionFilter;
-use super::rollback_lookup::MAX_LOOKUP_LENGTH;
+use super::rollback_lookup::{MAX_BLOCKING_UNTRUSTED_COUNT, MAX_LOOKUP_LENGTH};
 use super::rollback_plan::{Candidate, Cursor, PlannedRevert, Planner};
 use super::rollback_publish::PushBudget;
 use super::rollback_retry::RetryState;
@@ -421,9 +421,12 @@ impl Peer {
             |peer, (reverts, planner, candidates)| match reverts {
                 Ok(reverts) if !reverts.is_empty() => {
                     let rollback = planner.rollback.clone();
-                    peer.complete_reverts(planner, reverts, |peer, reverts| {
-                        peer.publish_revert_batch(rollback, reverts, candidates)
-                    });
+                    peer.complete_reverts(
+                        planner,
+                        reverts,
+                        MAX_BLOCKING_UNTRUSTED_COUNT,
+                        |peer, reverts| peer.publish_revert_batch(rollback, reverts, candidates),
+                    );
                 }
                 Ok(_) => peer.finish_revert_batch(candidates, Ok(0)),
                 Err(error) => peer.finish_revert_batch(candidates, Err(error.into())),

@@ -9,6 +9,7 @@ use bifrost_record::{
     BlockTarget, EditId, EndorsementKind, PeerId, Role, RoleTable, VerifiedEdit, Version, VideoKey,
 };
 
+use super::republication::get_original_signers;
 use crate::store::{Signers, StoreError, StoreReader, VersionSummary};
 
 /// The targets and the period of a rollback, under one role table.
@@ -30,6 +31,44 @@ pub(super) struct HistorySearch {
 }
 
 impl VersionFilter {
+    /// Returns the signers that decide about `edit`: for a republication, those of its text.
+    pub fn resolve_signers(&self, edit: &VerifiedEdit) -> Signers {
+        let signers = Signers::from_edit(edit);
+        // A vandal must not escape by naming other signers.
+        let original_signers = get_original_signers(edit).filter(|original_signers| {
+            self.can_be_republication(signers, edit.parent())
+                && (!self.is_suspect(signers) || self.has_match(*original_signers))
+        });
+        original_signers.unwrap_or(signers)
+    }
+
+    /// Returns `summary` with the result of [`Self::resolve_signers`]. It reads the body only if
+    /// the header does not decide.
+    pub fn resolve_summary(
+        &self,
+        reader: &dyn StoreReader,
+        mut summary: VersionSummary,
+    ) -> Result<VersionSummary, StoreError> {
+        if self.can_be_republication(summary.signers, summary.parent)
+            && let Some(edit) = reader.get_edit(&summary.version.id)?
+            && get_original_signers(&edit).is_some()
+        {
+            summary.signers = self.resolve_signers(&edit);
+        }
+        Ok(summary)
+    }
+
+    /// Returns whether a version can be a republication, and no target signed it.
+    pub fn can_be_republication(&self, signers: Signers, parent: Option<EditId>) -> bool {
+        let is_member_key =
+            |key: &PeerId| self.roles.is_member(key) || self.roles.was_ever_member(key);
+        parent.is_some() && is_member_key(&signers.author) && !self.has_match(signers)
+    }
+
+    fn has_match(&self, signers: Signers) -> bool {
+        self.list_matches(signers).next().is_some()
+    }
+
     /// Lists the targets that wrote or endorsed a version.
     pub fn list_matches(&self, signers: Signers) -> impl Iterator<Item = BlockTarget> {
         let is_allowance = matches!(signers.endorsement, Some((_, EndorsementKind::Allowance)));
@@ -53,7 +92,7 @@ impl VersionFilter {
         let is_blocked = |key: PeerId| self.roles.get_role(&key) == Role::Blocked;
         is_blocked(signers.author)
             || signers.endorsement.is_some_and(|(key, _)| is_blocked(key))
-            || self.list_matches(signers).next().is_some()
+            || self.has_match(signers)
     }
 
     /// Returns whether a version can have been valid before the period. The dates of grants are a
@@ -96,19 +135,28 @@ fn get_admitting_endorser(signers: Signers) -> Option<PeerId> {
 }
 
 /// Finds the highest stored version of `key` below `winner` for which `is_restorable` holds. It
-/// reads no body, and no further back than that version.
+/// reads no further back than that version. All summaries have their resolved signers.
 pub(super) fn search_history(
     reader: &dyn StoreReader,
+    filter: &VersionFilter,
     key: VideoKey,
     winner: &Version,
     is_restorable: impl Fn(&VersionSummary) -> bool,
 ) -> Result<HistorySearch, StoreError> {
     let (mut restored, mut reverted) = (None::<VersionSummary>, Vec::new());
     let mut stored_ids = BTreeSet::new();
+    let mut read_error = None;
     reader.visit_versions(key, &mut |summary| {
         stored_ids.insert(summary.version.id);
         let floor = restored.map(|restored| restored.version);
         if summary.version <= *winner && Some(summary.version) > floor {
+            let summary = match filter.resolve_summary(reader, summary) {
+                Ok(summary) => summary,
+                Err(error) => {
+                    read_error = Some(error);
+                    return ControlFlow::Break(());
+                }
+            };
             match summary.version < *winner && is_restorable(&summary) {
                 true => restored = Some(summary),
                 false => reverted.push(summary),
@@ -121,6 +169,7 @@ pub(super) fn search_history(
             _ => ControlFlow::Continue(()),
         }
     })?;
+    read_error.map_or(Ok(()), Err)?;
     reverted.retain(|summary| Some(summary.version) > restored.map(|restored| restored.version));
     reverted.sort_by_key(|summary| std::cmp::Reverse(summary.version));
     let is_missing = |id: EditId| {

@@ -19,7 +19,9 @@ use crate::{LinkId, Peer};
 /// Limit on the videos in one request.
 pub(super) const MAX_LOOKUP_LENGTH: usize = 128;
 /// Limit on the neighbors that are asked for one video.
-const MAX_SOURCE_COUNT: usize = 12;
+pub(super) const MAX_SOURCE_COUNT: usize = 12;
+/// Limit on the untrusted ones among them while a batch of reverts waits. Each can take a timeout.
+pub(super) const MAX_BLOCKING_UNTRUSTED_COUNT: usize = 2;
 
 /// A moderator's question: which versions would a rollback of `targets` restore?
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,7 +40,8 @@ struct HistoryItem {
     uses_timestamps: bool,
 }
 
-/// The answer to one [`HistoryItem`]. A response covers a non-empty initial part of the items.
+/// The answer to one [`HistoryItem`]. A response covers all items, or the initial ones that
+/// fill `RESPONSE_TARGET_BYTES`.
 #[derive(Serialize, Deserialize)]
 struct HistoryAnswer {
     restored: Option<Edit>,
@@ -56,6 +59,8 @@ struct HistoryLookup {
     sources: Vec<LinkId>,
     /// The indexes in `reverts` that the current neighbor has yet to answer.
     open_indexes: Vec<usize>,
+    /// For each of `reverts`, whether a trusted neighbor has answered.
+    has_trusted_answer: Vec<bool>,
     finish: Callback,
 }
 
@@ -82,7 +87,7 @@ impl HistoryRequest {
                 restored: None,
                 is_complete: false,
             });
-            byte_count += serialized_size(&answer).unwrap_or(0);
+            byte_count += answer.count_bytes();
             answers.push(answer);
             if byte_count >= RESPONSE_TARGET_BYTES {
                 break;
@@ -98,7 +103,7 @@ impl HistoryItem {
         reader: &dyn StoreReader,
         filter: &VersionFilter,
     ) -> Result<HistoryAnswer, StoreError> {
-        let search = search_history(reader, self.key, &self.winner, |summary| {
+        let search = search_history(reader, filter, self.key, &self.winner, |summary| {
             Some(summary.version) <= self.restored
                 || filter.is_restorable(summary, self.uses_timestamps)
         })?;
@@ -113,6 +118,27 @@ impl HistoryItem {
             restored: restored.as_deref().cloned(),
             is_complete: has_winner && search.orphan.is_none(),
         })
+    }
+}
+
+/// Refuses a response that ends early, with which a neighbor could take one timeout per item.
+fn check_answer_count(answers: &[HistoryAnswer], item_count: usize) -> Result<(), Violation> {
+    let answer_count = answers.len();
+    let byte_count: usize = answers.iter().map(HistoryAnswer::count_bytes).sum();
+    if answer_count == item_count
+        || answer_count < item_count && byte_count >= RESPONSE_TARGET_BYTES
+    {
+        return Ok(());
+    }
+    Err(Violation(format!(
+        "a history response has {answer_count} answers in {byte_count} bytes; expected \
+         {item_count}, or fewer in at least {RESPONSE_TARGET_BYTES} bytes"
+    )))
+}
+
+impl HistoryAnswer {
+    fn count_bytes(&self) -> usize {
+        serialized_size(self).unwrap_or(0)
     }
 }
 
@@ -137,15 +163,12 @@ impl HistoryLookup {
     /// Only a trusted neighbor's word ends the search for a video.
     fn apply_response(&mut self, payload: &[u8], is_trusted: bool) -> Result<(), Violation> {
         let mut answers: Vec<HistoryAnswer> = decompress_page(payload)?;
-        let (answer_count, item_count) = (answers.len(), self.open_indexes.len());
-        if !(1..=item_count).contains(&answer_count) {
-            return Err(Violation(format!(
-                "a history response has {answer_count} answers; expected 1 to {item_count}"
-            )));
-        }
+        check_answer_count(&answers, self.open_indexes.len())?;
+        let answer_count = answers.len();
         let (mut indexes, mut edits) = (Vec::new(), Vec::new());
         let mut is_complete = vec![false; self.reverts.len()];
         for (index, answer) in self.open_indexes.drain(..answer_count).zip(&mut answers) {
+            self.has_trusted_answer[index] |= is_trusted;
             is_complete[index] = answer.is_complete && is_trusted;
             if let Some(edit) = answer.restored.take() {
                 indexes.push(index);
@@ -163,22 +186,26 @@ impl HistoryLookup {
         Ok(())
     }
 
-    /// Goes on to the next neighbor, with the videos whose history is still incomplete.
+    /// Goes on to the next neighbor, with the videos that lack a parent or a trusted answer.
     fn advance_source(&mut self) {
         self.sources.pop();
         self.open_indexes = (0..self.reverts.len())
-            .filter(|index| self.reverts[*index].missing_parent.is_some())
+            .filter(|index| {
+                !self.has_trusted_answer[*index] || self.reverts[*index].missing_parent.is_some()
+            })
             .collect();
     }
 }
 
 impl Peer {
-    /// Improves `reverts` with the histories of neighbors. One is asked for every video, because a
-    /// vandal can hide a version by citing an older parent. `finish` may run within this call.
+    /// Improves `reverts` with the histories of neighbors. Each video is asked about until a trusted
+    /// one answers, because a vandal can hide a version by citing an older parent. `finish` may run
+    /// within this call.
     pub(super) fn complete_reverts(
         &mut self,
         planner: Arc<Planner>,
         reverts: Vec<PlannedRevert>,
+        max_untrusted_count: usize,
         finish: impl FnOnce(&mut Self, Vec<PlannedRevert>) + Send + 'static,
     ) {
         let mut sources = self.list_version_sources();
@@ -189,11 +216,13 @@ impl Peer {
                 endorsement: None,
             })
         });
-        sources.truncate(MAX_SOURCE_COUNT);
+        let trusted_count = sources.partition_point(|link| self.links[link].is_trusted);
+        sources.truncate(MAX_SOURCE_COUNT.min(trusted_count + max_untrusted_count));
         sources.reverse();
         self.advance_history_lookup(HistoryLookup {
             planner,
             open_indexes: (0..reverts.len()).collect(),
+            has_trusted_answer: vec![false; reverts.len()],
             reverts,
             sources,
             finish: Box::new(finish),
@@ -211,7 +240,7 @@ impl Peer {
         let is_trusted = self.links.get(&link).is_some_and(|state| state.is_trusted);
         self.request_history(link, lookup.make_request(), move |peer, payload| {
             let Some(payload) = payload else {
-                lookup.sources.pop();
+                lookup.advance_source();
                 return peer.advance_history_lookup(lookup);
             };
             peer.run_job(
@@ -225,5 +254,28 @@ impl Peer {
                 },
             );
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn response_may_end_early_only_at_the_target_size() {
+        let make_answers = |count| {
+            let make_answer = |_| HistoryAnswer {
+                restored: None,
+                is_complete: true,
+            };
+            Vec::from_iter((0..count).map(make_answer))
+        };
+        assert!(check_answer_count(&make_answers(128), 128).is_ok());
+        for answer_count in [0, 1, 127, 129] {
+            assert!(check_answer_count(&make_answers(answer_count), 128).is_err());
+        }
+        let full_count = RESPONSE_TARGET_BYTES / make_answers(1)[0].count_bytes();
+        assert!(check_answer_count(&make_answers(full_count), full_count + 1).is_ok());
+        assert!(check_answer_count(&make_answers(full_count - 1), full_count + 1).is_err());
     }
 }

@@ -53,7 +53,7 @@ pub(super) struct Cursor {
     pub late_position: u64,
 }
 
-/// A video whose winner a target may have signed.
+/// A video whose winner, or its republished text, a target may have signed.
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     key: VideoKey,
@@ -110,7 +110,9 @@ impl Planner {
             ((late_position, late_end), true),
         ] {
             self.visit_candidates(positions, is_late, |candidate| {
-                candidates.push(candidate);
+                if self.find_covered_winner(candidate)?.is_some() {
+                    candidates.push(candidate);
+                }
                 Ok(())
             })?;
         }
@@ -159,10 +161,13 @@ impl Planner {
     /// Makes `edit`, which came from the network, the version that `revert` restores, if it is a
     /// better one. Returns whether it is.
     pub fn add_candidate(&self, revert: &mut PlannedRevert, edit: VerifiedEdit) -> bool {
-        let summary = VersionSummary::from_edit(&edit, 0);
+        let summary = VersionSummary {
+            signers: self.filter.resolve_signers(&edit),
+            ..VersionSummary::from_edit(&edit, 0)
+        };
         let is_better = revert.is_between(&edit)
             && self.filter.is_restorable(&summary, revert.uses_timestamps)
-            && (self.filter.is_suspect(summary.signers)
+            && (self.filter.is_suspect(Signers::from_edit(&edit))
                 || self.filter.roles.check_edit(&edit) == Validity::Valid);
         if is_better {
             revert.restored = Some(edit);
@@ -173,7 +178,8 @@ impl Planner {
     /// Updates `revert` with its `missing_parent`.
     pub fn add_fetched_parent(&self, revert: &mut PlannedRevert, parent: VerifiedEdit) {
         let next_parent = parent.parent().filter(|_| {
-            revert.is_between(&parent) && self.filter.is_suspect(Signers::from_edit(&parent))
+            revert.is_between(&parent)
+                && self.filter.is_suspect(self.filter.resolve_signers(&parent))
         });
         let is_restored = self.add_candidate(revert, parent);
         revert.missing_parent = next_parent.filter(|_| !is_restored);
@@ -191,7 +197,10 @@ impl Planner {
             let mut changes = self.reader.list_changes(position, limit)?;
             position = changes.last().map_or(end, |change| change.position);
             changes.retain(|change| change.position <= end);
-            let is_candidate = |signers| self.is_covered(signers, is_late, 0);
+            let is_candidate = |signers, parent| {
+                self.is_covered(signers, is_late, 0)
+                    || self.filter.can_be_republication(signers, parent)
+            };
             let keys = self.reader.filter_winners(&changes, &is_candidate);
             keys.into_iter()
                 .try_for_each(|key| visit(Candidate { key, is_late }))?;
@@ -208,7 +217,8 @@ impl Planner {
             winner = Some(summary);
             ControlFlow::Break(())
         })?;
-        Ok(winner.filter(|winner| {
+        let winner = winner.map(|winner| self.filter.resolve_summary(&*self.reader, winner));
+        Ok(winner.transpose()?.filter(|winner| {
             self.is_covered(
                 winner.signers,
                 candidate.is_late,
@@ -222,7 +232,7 @@ impl Planner {
         key: VideoKey,
         winner: &Version,
     ) -> Result<HistorySearch, StoreError> {
-        search_history(&*self.reader, key, winner, |summary| {
+        search_history(&*self.reader, &self.filter, key, winner, |summary| {
             !self.filter.is_suspect(summary.signers) || !self.is_in_period(summary)
         })
     }

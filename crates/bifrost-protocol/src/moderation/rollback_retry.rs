@@ -12,7 +12,7 @@ use std::time::Duration;
 use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::rollback_lookup::MAX_LOOKUP_LENGTH;
+use super::rollback_lookup::{MAX_LOOKUP_LENGTH, MAX_SOURCE_COUNT};
 use super::rollback_plan::{PlannedRevert, Planner};
 use super::{ModerationTimer, PROVISIONAL_PREFIX, Rollback, make_key};
 use crate::Peer;
@@ -182,7 +182,7 @@ impl Peer {
                 (reverts.collect(), retries, planner)
             },
             move |peer, (reverts, retries, planner): (_, _, Arc<Planner>)| {
-                peer.complete_reverts(planner, reverts, move |peer, reverts| {
+                peer.complete_reverts(planner, reverts, MAX_SOURCE_COUNT, move |peer, reverts| {
                     peer.correct_reverts(retries.into_iter().zip(reverts).collect());
                     finish(peer);
                 })

@@ -76,7 +76,7 @@ impl Peer {
         self.find_highest_version(key, sources, None, Box::new(store_winner));
     }
 
-    /// Asks neighbors for the edit `id`, archive peers first, and then distant moderators. The result
+    /// Asks neighbors for the edit `id`, trusted peers first, and then distant moderators. The result
     /// is authentic, but not necessarily valid, and is not stored. `finish` may run within this call.
     pub fn fetch_version(
         &mut self,
@@ -139,13 +139,14 @@ impl Peer {
         });
     }
 
-    /// Lists the usable neighbors, the best source of old versions first.
+    /// Lists the usable neighbors, the best source of old versions first. Any neighbor can claim
+    /// to be an archive, so trust ranks higher.
     pub(crate) fn list_version_sources(&self) -> Vec<LinkId> {
         let mut sources = self.list_lookup_sources();
         sources.sort_by_key(|link| {
-            !self.links[link]
-                .status
-                .is_some_and(|status| status.is_archive)
+            let state = &self.links[link];
+            let is_archive = state.status.is_some_and(|status| status.is_archive);
+            Reverse((state.is_trusted, is_archive))
         });
         sources
     }

@@ -161,7 +161,7 @@ fn new_peer_gets_the_earlier_winners_of_a_blocked_member() {
 
 /// Cuts `isolated_peers` off, runs `edit_videos` among them while the owner gives peer 1 `role`,
 /// then stops peer 1 and heals.
-fn diverge_from_role_change(
+pub(crate) fn diverge_from_role_change(
     simulation: &mut Simulation,
     isolated_peers: &[usize],
     role: Role,

@@ -9,6 +9,7 @@ use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::blocks::diverge_from_role_change;
 use crate::invites::{create_invite, join_with_ticket, start_without_newcomers};
 use crate::*;
 
@@ -460,4 +461,92 @@ fn pulled_reverts_carry_their_text_only_to_a_peer_that_lacks_it() {
         (SYNOPSIS_BYTES / 2..SYNOPSIS_BYTES).contains(&without_history),
         "{without_history} bytes"
     );
+}
+
+/// Lets guests 8 and 9 alone show a version of video 0 by peer 1, which is then blocked, so that a
+/// member republishes its winner. Returns that republication.
+fn cause_republication(simulation: &mut Simulation) -> VerifiedEdit {
+    let expected_title = get_title(simulation, 0, 0);
+    diverge_from_role_change(simulation, &[1, 8, 9], Role::Blocked, |simulation| {
+        submit_edit(simulation, 1, 0, "Defaced");
+    });
+    wait_until_converged(simulation);
+    let winner = simulation.get_shown(8, make_video(0)).unwrap();
+    assert!(winner.body.summary.starts_with("Republished"), "{winner:?}");
+    assert_eq!(winner.body.title, expected_title);
+    winner
+}
+
+/// Rolls back the key of peer `target`, and returns the title of video 0 after convergence.
+fn roll_back_key(simulation: &mut Simulation, target: usize) -> String {
+    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(target)), true);
+    start_rollback(simulation, &request).unwrap();
+    simulation.run_for(seconds(30));
+    wait_until_converged(simulation);
+    assert_no_version_decreased(simulation);
+    get_title(simulation, 8, 0)
+}
+
+#[test]
+fn republished_text_of_a_target_is_reverted() {
+    // Peer 1 is blocked before the republication, and peer 2 after it.
+    for vandal in [1, 2] {
+        let mut simulation = start_community(Blueprint::with_roles(21, 1, 7, 2).with_catalog(1));
+        submit_chain(&mut simulation, 0, &[(3, "Improved"), (vandal, "Spam")]);
+        cause_republication(&mut simulation);
+        assert_eq!(roll_back_key(&mut simulation, vandal), "Improved");
+    }
+}
+
+#[test]
+fn republished_text_of_a_target_is_not_restored() {
+    let mut simulation = start_community(Blueprint::with_roles(22, 1, 7, 2).with_catalog(1));
+    submit_chain(&mut simulation, 0, &[(3, "Improved"), (1, "Spam")]);
+    let republisher = cause_republication(&mut simulation).author();
+    let vandal = 2 + usize::from(simulation.get_peer_id(2) == republisher) * 2;
+    submit_chain(&mut simulation, 0, &[(vandal, "More spam")]);
+    assert_eq!(roll_back_key(&mut simulation, vandal), "Improved");
+}
+
+#[test]
+fn republished_text_of_another_member_is_not_reverted() {
+    let mut simulation = start_community(Blueprint::with_roles(23, 1, 7, 2).with_catalog(1));
+    submit_chain(&mut simulation, 0, &[(1, "Spam"), (3, "Improved")]);
+    let republication = cause_republication(&mut simulation);
+    assert_eq!(roll_back_key(&mut simulation, 1), "Improved");
+    simulation.wait_until_shown(seconds(0), &republication);
+}
+
+#[test]
+fn guest_that_claims_to_be_an_archive_does_not_hide_an_honest_version() {
+    let mut simulation = start_community(Blueprint::with_roles(24, 1, 5, 1).with_catalog(1));
+    let (vandal, guest) = (2, 6);
+    simulation.stop(0);
+    simulation.stop(guest);
+    submit_chain(&mut simulation, 0, &[(1, "Improved")]);
+    // Without a parent, the version shows no gap in a history that lacks the honest one.
+    let basis = Basis::Ordinary {
+        anchor: None,
+        edit_number: 9,
+    };
+    let spam = sign_with_basis(&simulation, vandal, 0, basis, None, "Spam");
+    simulation
+        .call(vandal, |peer| peer.submit_foreign_edit(spam))
+        .unwrap();
+    simulation.run_for(seconds(300));
+    let addresses = vec![simulation.get_address(0)];
+    simulation.configure(guest, |config, ticket| {
+        config.archive = Some(true);
+        ticket.addresses = addresses;
+    });
+    // Custodians would hand the honest version to both archives.
+    simulation.set_filter(|_, message| message.get_kind() != "custody");
+    simulation.start(0);
+    simulation.start(guest);
+    simulation.run_for(seconds(60));
+    assert!(simulation.list_neighbors(0).contains(&guest));
+    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(vandal)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(5));
+    assert_eq!(get_title(&simulation, 4, 0), "Improved");
 }

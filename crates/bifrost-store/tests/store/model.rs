@@ -155,7 +155,7 @@ impl Model {
         let changes = reader.list_changes(0, usize::MAX).unwrap();
         let keys = changes.iter().map(|change| change.winner.key);
         assert_eq!(
-            reader.filter_winners(&changes, &|signers| signers.author == author),
+            reader.filter_winners(&changes, &|signers, _| signers.author == author),
             Vec::from_iter(keys.filter(|key| self.winners[key].1.author() == author))
         );
         let short_ids =
