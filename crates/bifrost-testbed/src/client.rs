@@ -57,6 +57,16 @@ pub struct EditStatus {
     pub state: String,
     pub acknowledged_by: Vec<String>,
     pub visibility: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorser: Option<String>,
+}
+
+/// The version that deletes a description.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Deletion {
+    pub version: String,
+    pub author: String,
+    pub fix: bool,
 }
 
 impl EditStatus {
@@ -213,6 +223,20 @@ impl ApiClient {
     /// `GET /v1/videos/{video_id}`; `None` for 404.
     pub async fn get_video(&self, video_id: &str) -> Result<Option<Winner>> {
         self.get_json(&format!("/v1/videos/{video_id}")).await
+    }
+
+    /// Returns the winner of `video_id` if it is a deletion, which the 404 reply names.
+    pub async fn get_deletion(&self, video_id: &str) -> Result<Option<Deletion>> {
+        let request = self.build_request(Method::GET, &format!("/v1/videos/{video_id}"));
+        let problem: serde_json::Value = request.send().await?.json().await?;
+        let Some(edit_id) = problem["edit_id"]
+            .as_str()
+            .filter(|_| problem["status"] == 404)
+        else {
+            return Ok(None);
+        };
+        self.get_json(&format!("/v1/edits/{edit_id}?local=true"))
+            .await
     }
 
     /// `GET /v1/edits/{edit_id}?local=true`; `None` if this peer does not store the edit.

@@ -172,6 +172,14 @@ pub enum Record {
         purpose: ReadPurpose,
         result: Option<ReadResult>,
     },
+    /// The deleting version behind a 404 of the final audit.
+    Deletion {
+        peer: usize,
+        video: String,
+        version: String,
+        author: Option<usize>,
+        is_fix: bool,
+    },
     /// Whether the peer stores the edit at the end.
     Holding {
         peer: usize,

@@ -397,6 +397,50 @@ fn rollback_is_timed_until_the_final_digest() {
     assert_eq!(verdict.rollback, Some(expected));
 }
 
+/// Peer 1's saved edit creates the video, and the ring endorses it. Peer 0 rolls the ring back, and
+/// the audit finds its deleting fix at peers 0 and 3.
+fn add_deletion_by_rollback(entries: &mut Vec<Value>) {
+    add_rollback(entries);
+    entries.retain(|entry| entry["op"] != "seed" && entry["purpose"] != "sample");
+    find_entry(entries, "reply")["status"]["endorser"] = "p5".into();
+    for entry in entries
+        .iter_mut()
+        .filter(|entry| entry["purpose"] == "audit")
+    {
+        entry["result"] = Value::Null;
+    }
+    entries.extend([0, 3].map(|peer| {
+        let fields =
+            json!({"peer": peer, "video": "video", "version": "v4", "author": 0, "is_fix": true});
+        build_entry(71_999, "deletion", fields)
+    }));
+}
+
+#[test]
+fn saved_edit_may_be_deleted_only_by_the_rollback_of_its_endorser() {
+    assert_violations(&[], add_deletion_by_rollback);
+    let expected = [(Promise::Durability, "saved_edit_lost")];
+    for (field, value) in [
+        ("peer", json!(2)),
+        ("video", json!("other")),
+        ("version", json!("v1")),
+        ("author", json!(2)),
+        ("is_fix", json!(false)),
+        ("t_us", json!(71_000_000)),
+    ] {
+        assert_violations(&expected, |entries| {
+            add_deletion_by_rollback(entries);
+            find_entry(entries, "deletion")[field] = value;
+        });
+    }
+    for endorser in [json!("p2"), Value::Null] {
+        assert_violations(&expected, |entries| {
+            add_deletion_by_rollback(entries);
+            find_entry(entries, "reply")["status"]["endorser"] = endorser;
+        });
+    }
+}
+
 #[test]
 fn edit_of_the_ring_after_a_rollback_is_reported() {
     let expected = [

@@ -6,11 +6,14 @@ use super::{Index, Promise, Verdict};
 use crate::history::Record;
 
 const REQUIRED_ACKNOWLEDGEMENT_COUNT: usize = 3;
+/// The moderator that rolls back a leaked invite.
+const ROLLBACK_PEER: usize = 0;
 
 pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
     let history = index.history;
     let mut last_disk_loss_us = HashMap::new();
     let mut holdings = HashMap::new();
+    let mut rollback_deletions = HashMap::new();
     for entry in &history.entries {
         match entry.record {
             Record::DiskLoss { peer } => drop(last_disk_loss_us.insert(peer, entry.t_us)),
@@ -19,6 +22,15 @@ pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
                 ref edit_id,
                 is_stored,
             } => drop(holdings.insert((peer, edit_id.as_str()), is_stored)),
+            Record::Deletion {
+                peer,
+                ref video,
+                ref version,
+                author: Some(ROLLBACK_PEER),
+                is_fix: true,
+            } if index.is_after_rollback_start(entry.t_us) => {
+                rollback_deletions.insert((peer, video.as_str()), version);
+            }
             _ => {}
         }
     }
@@ -79,6 +91,20 @@ pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
 
         // A proposal or a pending edit is not a version, so no peer has to show it.
         let is_version = matches!(status.visibility.as_str(), "shown" | "superseded");
+        // A rollback reverts what the ring endorsed, which deletes a description that it created.
+        // The id of an external sybil is unknown outside its shard.
+        let is_endorsed_by_ring = (submission.statuses.iter())
+            .filter_map(|(_, status)| status.endorser.as_deref())
+            .any(|id| {
+                index
+                    .peers_by_id
+                    .get(id)
+                    .is_none_or(|&peer| !history.is_honest(peer))
+            });
+        let is_rolled_back = |peer| {
+            let deletion = rollback_deletions.get(&(peer, submission.video));
+            is_endorsed_by_ring && deletion.is_some_and(|&version| *version > status.version)
+        };
         let mut reads = index
             .audit_reads
             .get(submission.video)
@@ -86,9 +112,9 @@ pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
             .flatten();
         if is_version
             && !intact_holders.is_empty()
-            && let Some(read) = reads.find(|read| {
-                read.winner
-                    .is_none_or(|winner| winner.version < status.version)
+            && let Some(read) = reads.find(|read| match read.winner {
+                Some(winner) => winner.version < status.version,
+                None => !is_rolled_back(read.peer),
             })
         {
             let detail = format!(

@@ -279,6 +279,18 @@ impl Replay {
             fingerprint: compute_fingerprint(&winner.description),
             author: self.cluster.find_peer(&winner.author),
         });
+        if result.is_none()
+            && purpose == ReadPurpose::Audit
+            && let Some(deletion) = client.get_deletion(video).await?
+        {
+            self.record(Record::Deletion {
+                peer,
+                video: video.to_owned(),
+                version: deletion.version,
+                author: self.cluster.find_peer(&deletion.author),
+                is_fix: deletion.fix,
+            });
+        }
         self.record(Record::Read {
             peer,
             video: video.to_owned(),
