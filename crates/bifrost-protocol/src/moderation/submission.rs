@@ -50,6 +50,7 @@ struct Submission {
     has_member_author: bool,
     /// An own proposal is offered even once it is outranked, so that its author gets the decision.
     is_own_proposal: bool,
+    was_requested: bool,
 }
 
 impl Default for SubmissionState {
@@ -83,6 +84,7 @@ impl Peer {
             version: *edit.version(),
             has_member_author: self.roles.is_member(&edit.author()),
             is_own_proposal: validity == Validity::Proposal && edit.author() == self.peer_id(),
+            was_requested: false,
         };
         let key = make_key(PROPOSAL_PREFIX, &edit.id().0);
         if submission.is_own_proposal && self.reader.get_metadata(Table::Review, &key) == Ok(None) {
@@ -178,6 +180,14 @@ impl Peer {
         let state = &mut self.moderation.submissions;
         state.failure_count = 0;
         let submissions = state.submissions.iter();
+        // In a burst of members' edits, samples would miss a few until the interval is long.
+        let is_burst = (submissions.clone())
+            .any(|submission| submission.was_requested && submission.has_member_author);
+        let item_count = if is_burst {
+            MAX_SUBMISSION_COUNT
+        } else {
+            MAX_OFFER_COUNT
+        };
         let items = submissions.map(|submission| {
             (
                 shorten_id(&submission.version.id),
@@ -186,9 +196,11 @@ impl Peer {
         });
         let items = items
             .chain(self.moderation.queue.list_offers())
-            .sample(&mut self.rng, MAX_OFFER_COUNT);
+            .sample(&mut self.rng, item_count);
         if let Some(route) = self.find_route(moderator).filter(|_| !items.is_empty()) {
-            self.send_moderation_message(&route, ModerationMessage::Offer(items));
+            for chunk in items.chunks(MAX_OFFER_COUNT) {
+                self.send_moderation_message(&route, ModerationMessage::Offer(chunk.to_vec()));
+            }
         }
     }
 
@@ -200,10 +212,22 @@ impl Peer {
             }
             let submission = state
                 .submissions
-                .iter()
+                .iter_mut()
                 .find(|submission| shorten_id(&submission.version.id) == *id);
             let edit = match submission {
-                Some(submission) => self.reader.get_edit(&submission.version.id),
+                Some(submission) => {
+                    let is_first_request = !std::mem::replace(&mut submission.was_requested, true);
+                    let edit = self.reader.get_edit(&submission.version.id);
+                    // The moderator may have left other edits for later. Repeated requests, as for
+                    // an author whose share of the queue is full, do not stop the backoff.
+                    if is_first_request
+                        && submission.has_member_author
+                        && state.submissions.len() > 1
+                    {
+                        self.restart_offer_rounds(MIN_ROUND_INTERVAL);
+                    }
+                    edit
+                }
                 None => self.read_queued_edit(id),
             };
             if let Ok(Some(edit)) = edit {

@@ -213,3 +213,22 @@ fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
     let items = list_queue(&simulation, 0);
     assert_eq!((items.len(), items[0].edit.id()), (2000, proposal.id()));
 }
+
+#[test]
+fn burst_of_proposals_is_queued_at_the_moderators_request_rate() {
+    let mut simulation = start_community(Blueprint::with_roles(20, 1, 18, 0).with_catalog(1));
+    let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
+    simulation.wait_until_shown(seconds(2), &fix);
+    for number in 0..1800 {
+        submit_edit(
+            &mut simulation,
+            1 + number % 18,
+            0,
+            &format!("Proposal {number}"),
+        );
+        simulation.run_for(Duration::from_millis(2));
+    }
+    // The moderator requests 200 at once and 10 a second, which takes 160 s.
+    simulation.run_for(seconds(240));
+    assert_eq!(list_queue(&simulation, 0).len(), 1800);
+}
