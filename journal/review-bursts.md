@@ -1,0 +1,13 @@
+# A burst of proposals
+
+Of 1,800 proposals sent at once, a moderator's queue had 1,073 after 240 s. Its request rate allows all of
+them in 160 s. Holders tripled the interval between offers whether or not the moderator still took edits.
+
+| Design | Queued after 240 s (simulated, 18 members, one seed) |
+|---|---|
+| Backoff regardless of progress | 1,242 |
+| The first request for a member's edit restarts the intervals | 1,799 |
+| **Also offer all 256 held edits, not a sample of 64, once one was requested** | 1,800 |
+
+Only a first request counts. A moderator requests, and then drops, the edits of an author whose share is full at every offer,
+which would otherwise never back off. Guests' edits keep their backoff, which bounds the cost of an attack.
