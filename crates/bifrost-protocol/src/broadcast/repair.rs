@@ -29,6 +29,8 @@ const MIN_RELIABLE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PULL_DELAY: Duration = Duration::from_secs(2);
 /// A parent that needed a repair itself still passes the edit on within this time.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replaced announcer still sends the tags that it had queued, within this time.
+const FORMER_ANNOUNCER_DURATION: Duration = Duration::from_secs(3);
 /// After frequent repairs, announcements stay quick for this long.
 const LOSSY_MODE_DURATION: Duration = Duration::from_secs(20);
 
@@ -57,6 +59,8 @@ struct MissingEdit {
 pub(super) struct RepairState {
     /// The first and the second neighbor that announce to this peer.
     announcers: [Option<LinkId>; 2],
+    /// Until when each replaced announcer is accepted. Its replacement announces only later edits.
+    former_announcers: BTreeMap<LinkId, Instant>,
     missing: BTreeMap<Tag, MissingEdit>,
     /// For each repaired edit, the parent that should have delivered it, and the time of the repair.
     undelivered: BTreeMap<Tag, (LinkId, Instant)>,
@@ -71,6 +75,7 @@ impl Default for RepairState {
     fn default() -> Self {
         Self {
             announcers: [None; 2],
+            former_announcers: BTreeMap::new(),
             missing: BTreeMap::new(),
             undelivered: BTreeMap::new(),
             pull_delay: Duration::ZERO,
@@ -140,11 +145,14 @@ impl Peer {
                 self.request_pull(link);
             }
         }
+        (self.broadcast.repair.former_announcers).retain(|_, expires_at| self.now < *expires_at);
         for link in previous
             .into_iter()
             .flatten()
             .filter(|link| !announcers.contains(&Some(*link)))
         {
+            let expires_at = self.now + FORMER_ANNOUNCER_DURATION;
+            (self.broadcast.repair.former_announcers).insert(link, expires_at);
             self.request_announcements(link, 0);
         }
         for (link, interval_ms) in announcers.into_iter().flatten().zip(intervals_ms) {
@@ -214,7 +222,10 @@ impl Peer {
     }
 
     pub(super) fn handle_announcement(&mut self, link: LinkId, tags: Vec<Tag>) {
-        if !self.broadcast.repair.announcers.contains(&Some(link)) {
+        let repair = &self.broadcast.repair;
+        let is_former_announcer =
+            (repair.former_announcers.get(&link)).is_some_and(|expires_at| self.now < *expires_at);
+        if !repair.announcers.contains(&Some(link)) && !is_former_announcer {
             return;
         }
         for tag in tags.into_iter().take(MAX_TAGS_PER_ANNOUNCEMENT) {
