@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bifrost_record::{Validity, VerifiedEdit};
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 
 use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
@@ -14,7 +13,7 @@ use super::{REQUIRED_PARTNER_COUNT, SyncLink, SyncTimer, Timer};
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, LinkId, Peer};
 
-/// Mean time between pulls from a random neighbor, which repair what the push missed.
+/// Mean time between the pulls that repair what the push missed. Neighbors are used round robin.
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
 /// Limit on the pulls that run without a stall: one more than readiness needs.
 const MAX_ACTIVE_PULLS: usize = REQUIRED_PARTNER_COUNT + 1;
@@ -57,6 +56,8 @@ pub(super) struct LinkSchedule {
     /// The earliest time for the next descent. The catalogs are known to differ in edits that this
     /// peer does not take, so pulls follow `cursor` until then.
     descent_not_before: Instant,
+    /// The end of the last pull that was to cover the neighbor's catalog.
+    last_pull_at: Instant,
     /// Consecutive pulls that failed or were wasteful.
     pub failure_count: u32,
     pub deferral_count: u32,
@@ -73,6 +74,7 @@ impl LinkSchedule {
             cursor: None,
             not_before: Instant::default(),
             descent_not_before,
+            last_pull_at: Instant::default(),
             failure_count: 0,
             deferral_count: 0,
             empty_pulls: TokenBucket::new(EMPTY_PULLS_PER_SECOND, EMPTY_PULL_BURST),
@@ -100,6 +102,9 @@ impl LinkSchedule {
         result: &Result<(), PullError>,
         is_ready: bool,
     ) {
+        if !matches!(pull.scope, Scope::Advertised(_)) {
+            self.last_pull_at = now;
+        }
         let tolerated_bytes = match pull.scope {
             Scope::Catalog => TOLERATED_DESCENT_BYTES,
             _ => TOLERATED_STREAM_BYTES,
@@ -322,7 +327,8 @@ impl Peer {
         let candidates = self.sync.links.iter().filter(|(link, state)| {
             !state.schedule.is_pull_due && self.links.get(link).is_some_and(|link| link.is_ready())
         });
-        if let Some(link) = candidates.map(|(link, _)| *link).choose(&mut self.rng) {
+        // A random choice could miss the only neighbor with a winner for arbitrarily long.
+        if let Some((&link, _)) = candidates.min_by_key(|(_, state)| state.schedule.last_pull_at) {
             self.request_pull(link);
         }
     }

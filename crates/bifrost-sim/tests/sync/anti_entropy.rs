@@ -1,5 +1,8 @@
 //! How ready peers converge.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
 use bifrost_protocol::Channel;
 use bifrost_record::{Role, VideoKey};
 
@@ -151,4 +154,23 @@ fn malformed_request_closes_the_link() {
     simulation.wait_until(seconds(1), "the disconnection", |simulation| {
         simulation.list_neighbors(0).is_empty()
     });
+}
+
+#[test]
+fn ready_peer_pulls_from_each_neighbor_in_turn() {
+    let mut simulation = start_community(Blueprint::with_members(10, 7));
+    let partners = Arc::new(Mutex::new(Vec::new()));
+    let recorded_partners = partners.clone();
+    simulation.set_filter(move |envelope, message| {
+        if envelope.source == 1 && matches!(message, Message::Sync(SyncMessage::Request { .. })) {
+            recorded_partners.lock().unwrap().push(envelope.destination);
+        }
+        true
+    });
+    simulation.run_for(seconds(400));
+    let partners = partners.lock().unwrap();
+    assert!(partners.len() >= 12, "{partners:?}");
+    for window in partners.windows(6) {
+        assert_eq!(BTreeSet::from_iter(window).len(), 6, "{partners:?}");
+    }
 }
