@@ -19,6 +19,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
 const MAX_LOSSLESS_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const LOSS_MEMORY: Duration = Duration::from_secs(10);
 const SUSPICION_INTERVAL: Duration = Duration::from_secs(1);
+/// An unanswered first request leaves the test open for this long, so that the next one follows it.
+const UNANSWERED_TEST_DURATION: Duration = Duration::from_millis(1500);
 const ROUND_LINK_COUNT: usize = 5;
 /// The time for the replies of a first round, and of each further one.
 const FIRST_ROUND_DURATION: Duration = Duration::from_millis(700);
@@ -32,6 +34,8 @@ const CONGESTION_MEMORY: Duration = Duration::from_secs(30);
 pub(super) struct CongestionState {
     pub is_congested: bool,
     suspicion_allowed_at: Instant,
+    /// In the future while the first request of a test has no reply.
+    unanswered_until: Instant,
     /// Late replies minus timely ones, while a round is open.
     round_balance: Option<i32>,
     clear_round_count: u8,
@@ -42,6 +46,12 @@ pub(super) struct CongestionState {
 impl Peer {
     pub(crate) fn was_recently_congested(&self) -> bool {
         self.now < self.overlay.congestion.remembered_until
+    }
+
+    /// Returns whether a test for congestion has started and has no result yet.
+    pub(crate) fn is_congestion_test_open(&self) -> bool {
+        let state = &self.overlay.congestion;
+        self.now < state.unanswered_until || state.round_balance.is_some()
     }
 
     /// A full queue drops packets, so a loss may mean congestion.
@@ -55,6 +65,7 @@ impl Peer {
         let state = &mut self.overlay.congestion;
         if self.now >= state.suspicion_allowed_at && state.round_balance.is_none() {
             state.suspicion_allowed_at = self.now + SUSPICION_INTERVAL;
+            state.unanswered_until = self.now + UNANSWERED_TEST_DURATION;
             self.send_queue_tests(1);
         }
     }
@@ -68,6 +79,7 @@ impl Peer {
             } else {
                 MAX_LOSSLESS_QUEUE_DELAY
             };
+        self.overlay.congestion.unanswered_until = self.now;
         match &mut self.overlay.congestion.round_balance {
             Some(balance) => *balance += if is_late { 1 } else { -1 },
             None if is_late => self.start_congestion_round(1, FIRST_ROUND_DURATION),

@@ -258,11 +258,13 @@ impl Peer {
         handler: impl FnOnce(&mut Self, Bytes) -> Result<(), PullError> + Send + 'static,
     ) {
         self.begin_step(id);
+        let sent_at = self.now;
         self.send_sync_request(id.link, request, move |peer, response| {
             peer.finish_step(id, |peer| {
                 let payload = response.map_err(PullError::Request)?;
                 if let Some(pull) = peer.sync.pulls.get_mut(&id) {
                     pull.received_bytes += payload.len() + EXCHANGE_OVERHEAD_BYTES;
+                    pull.sources.raise_latency(peer.now - sent_at);
                 }
                 handler(peer, payload)
             });

@@ -23,6 +23,8 @@ const MAX_GRACE_PERIOD: Duration = Duration::from_secs(15);
 /// How long a ready, trusted neighbor that makes no progress can delay readiness, if no other such
 /// neighbor has been reconciled with.
 const SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same if it reports a slow or congested access link, on which one response can take minutes.
+pub(super) const SLOW_SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The same for any other neighbor.
 const PARTNER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a further ready, trusted neighbor whose catalog differs widely can delay readiness
@@ -265,6 +267,8 @@ impl Peer {
                 partner.is_none()
                     && (is_preferred || !has_enough)
                     && idle_duration < PARTNER_TIMEOUT
+            } else if is_preferred && link.get_capacity().get_cost_ms() > 0 {
+                idle_duration < SLOW_SOLE_SOURCE_TIMEOUT
             } else if is_preferred {
                 // It may have fetched more between the earlier pull and becoming ready.
                 idle_duration < SOLE_SOURCE_TIMEOUT

@@ -6,6 +6,7 @@ use bifrost_record::encode;
 use bytes::Bytes;
 
 use super::message::{Request, SyncMessage};
+use super::readiness::SLOW_SOLE_SOURCE_TIMEOUT;
 use super::{SyncTimer, Timer};
 use crate::message::Message;
 use crate::{Channel, LinkId, Peer};
@@ -15,7 +16,7 @@ use crate::{Channel, LinkId, Peer};
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a request keeps the overlay from replacing its link.
-const PIN_DURATION: Duration = Duration::from_secs(2);
+pub(super) const PIN_DURATION: Duration = Duration::from_secs(2);
 
 /// The reason why a request has no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,8 +89,19 @@ impl Peer {
         (request.handler)(self, payload.ok_or(RequestError::Busy));
     }
 
+    /// Returns the response timeout on `link`. A syncing peer's only ready, trusted neighbor may be
+    /// serving many others, and a repeated request would wait behind the first.
+    fn get_response_timeout(&self, link: LinkId) -> Duration {
+        let is_source = |link: &&LinkId| self.rank_partner(**link) == (true, true);
+        if !self.is_ready() && self.sync.links.keys().filter(is_source).eq([&link]) {
+            SLOW_SOLE_SOURCE_TIMEOUT
+        } else {
+            RESPONSE_TIMEOUT * self.get_timeout_factor()
+        }
+    }
+
     pub(super) fn handle_response_timeout(&mut self, link: LinkId) {
-        let timeout = RESPONSE_TIMEOUT * self.get_timeout_factor();
+        let timeout = self.get_response_timeout(link);
         let Some(state) = self.sync.links.get_mut(&link) else {
             return;
         };

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use super::requests::PIN_DURATION;
+use super::{SyncTimer, Timer};
 use crate::{Instant, LinkId, Peer};
 
 const MAX_TIMEOUT_FACTOR: u32 = 8;
@@ -14,6 +16,8 @@ const TIMEOUT_MEMORY: Duration = Duration::from_secs(300);
 const MIN_TIMEOUT_INTERVAL: Duration = Duration::from_secs(3);
 /// A pull that waits this long causes a test of the access link.
 const TEST_DELAY: Duration = Duration::from_millis(400);
+/// How often a deferred takeover checks for the result of that test.
+const TEST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The recent timeouts of trusted neighbors that were otherwise responsive.
 #[derive(Default)]
@@ -55,11 +59,39 @@ impl Peer {
 
     /// Finds out whether a late response is waiting in this peer's own queue.
     pub(super) fn test_access_link_if_stalled(&mut self) {
-        let mut links = self.sync.links.values();
-        if links
-            .any(|state| !state.requests.is_empty() && self.now - state.waiting_since >= TEST_DELAY)
-        {
+        if !self.list_stalled_links().is_empty() {
             self.suspect_congestion();
         }
+    }
+
+    /// Keeps the overlay from replacing links whose responses wait in this peer's own queue.
+    pub(super) fn pin_stalled_links(&mut self) {
+        if self.get_timeout_factor() > 1 {
+            for link in self.list_stalled_links() {
+                self.pin_link(link, PIN_DURATION);
+            }
+        }
+    }
+
+    /// Returns whether the takeover of a late neighbor's work must wait for the test of the access
+    /// link, and if so resumes the pulls later. The response timeout limits the wait.
+    pub(super) fn defer_takeover(&mut self) -> bool {
+        if self.was_recently_congested() || self.list_stalled_links().is_empty() {
+            return false;
+        }
+        self.suspect_congestion();
+        let is_deferred = self.is_congestion_test_open();
+        if is_deferred {
+            self.advance_timer(Timer::Sync(SyncTimer::Resume), TEST_POLL_INTERVAL);
+        }
+        is_deferred
+    }
+
+    /// Lists the links whose oldest request has waited for at least `TEST_DELAY`.
+    fn list_stalled_links(&self) -> Vec<LinkId> {
+        let stalled_links = self.sync.links.iter().filter(|(_, state)| {
+            !state.requests.is_empty() && self.now - state.waiting_since >= TEST_DELAY
+        });
+        stalled_links.map(|(link, _)| *link).collect()
     }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use super::message::Request;
 use super::prefix::Reference;
-use super::pull::{PullError, PullId, Scope};
+use super::pull::{PullId, Scope};
 use super::{SyncTimer, Timer};
 use crate::{Instant, LinkId, Peer};
 
@@ -52,8 +52,10 @@ pub(super) enum Work {
 /// A pull's transfers in progress.
 pub(super) struct Sources {
     window: usize,
-    /// The latency of the latest response.
+    /// The latency of the latest transfer, or a higher one of a later response.
     latency: Duration,
+    /// Whether slow sources were abandoned, and no other source has answered since.
+    is_reassigned_work_unanswered: bool,
     transfer_count: u64,
     /// Finished rounds in which secondary sources were used.
     parallel_round_count: u32,
@@ -72,6 +74,7 @@ impl Default for Sources {
         Self {
             window: INITIAL_WINDOW,
             latency: Duration::ZERO,
+            is_reassigned_work_unanswered: false,
             transfer_count: 0,
             parallel_round_count: 0,
             previous_transfer_count: 0,
@@ -99,6 +102,11 @@ impl Sources {
         full_count / divisor.min(MAX_REQUEST_DIVISOR)
     }
 
+    /// Records the `latency` of any response, so that a slow listing makes the first transfers small.
+    pub fn raise_latency(&mut self, latency: Duration) {
+        self.latency = self.latency.max(latency);
+    }
+
     /// Sends no further request to the secondary source `link`.
     pub fn exclude_source(&mut self, link: LinkId) {
         self.excluded.insert(link);
@@ -112,6 +120,7 @@ impl Sources {
 
     fn record_latency(&mut self, latency: Duration) {
         self.latency = latency;
+        self.is_reassigned_work_unanswered = false;
         if latency < TARGET_LATENCY {
             self.window = (self.window + 1).min(MAX_WINDOW);
         } else if latency > 2 * TARGET_LATENCY {
@@ -122,7 +131,8 @@ impl Sources {
 
 impl Peer {
     /// Returns the least loaded neighbor for the next transfer. Secondary sources serve only a
-    /// catch-up, and only if `is_bulk`.
+    /// catch-up, and only if `is_bulk`. Abandoned work goes to the partner, so that a full access
+    /// link does not make every source in turn send it.
     pub(super) fn choose_source(&self, id: PullId, is_bulk: bool) -> LinkId {
         let Some(pull) = self.sync.pulls.get(&id) else {
             return id.link;
@@ -131,6 +141,7 @@ impl Peer {
         let is_parallel = is_bulk
             && pull.is_catch_up
             && pull.scope == Scope::Catalog
+            && !sources.is_reassigned_work_unanswered
             && sources.parallel_round_count < MAX_PARALLEL_ROUND_COUNT;
         let active_count = 1 + sources.used.difference(&sources.excluded).count();
         let is_secondary = |link: LinkId| {
@@ -161,7 +172,7 @@ impl Peer {
     }
 
     /// Sends `request`, which asks for `work`, to `source`. If a secondary source gives no answer,
-    /// `work` is queued again and `handler` is not called.
+    /// `work` is queued again; `handler` is then called only for a response that is late but first.
     pub(super) fn send_transfer_request(
         &mut self,
         id: PullId,
@@ -171,13 +182,12 @@ impl Peer {
         handler: impl FnOnce(&mut Self, Bytes) + Send + 'static,
     ) {
         let sent_at = self.now;
-        let handler = move |peer: &mut Self, payload| {
-            peer.record_transfer_latency(id, sent_at);
-            handler(peer, payload);
-            Ok::<_, PullError>(())
-        };
         if source == id.link {
-            return self.send_pull_request(id, request, handler);
+            return self.send_pull_request(id, request, move |peer, payload| {
+                peer.record_transfer_latency(id, sent_at);
+                handler(peer, payload);
+                Ok(())
+            });
         }
         let Some(pull) = self.sync.pulls.get_mut(&id) else {
             return;
@@ -192,14 +202,23 @@ impl Peer {
         self.send_sync_request(source, request, move |peer, response| {
             let pull = peer.sync.pulls.get_mut(&id);
             let transfer = pull.and_then(|pull| pull.sources.secondary_transfers.remove(&number));
-            let Some((_, work)) = transfer else { return };
-            peer.finish_step(id, |peer| match response {
-                Ok(payload) => handler(peer, payload),
-                Err(_) => {
+            match (transfer, response) {
+                (Some(_), Ok(payload)) => peer.finish_step(id, |peer| {
+                    peer.record_transfer_latency(id, sent_at);
+                    handler(peer, payload);
+                    Ok(())
+                }),
+                (Some((_, work)), Err(_)) => peer.finish_step(id, |peer| {
                     peer.reassign_work(id, source, work);
                     Ok(())
+                }),
+                // Discarding it would make no progress on a link where every response is late.
+                (None, Ok(payload)) if peer.is_reassigned_work_unanswered(id) => {
+                    handler(peer, payload);
+                    peer.advance_pull(id);
                 }
-            });
+                (None, _) => {}
+            }
         });
     }
 
@@ -219,6 +238,13 @@ impl Peer {
             self.advance_timer(Timer::Sync(SyncTimer::Resume), deadline - self.now);
             return false;
         }
+        if self.defer_takeover() {
+            return false;
+        }
+        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            return false;
+        };
+        pull.sources.is_reassigned_work_unanswered = true;
         pull.step_count = 0;
         pull.progress_at = self.now;
         for (source, work) in std::mem::take(&mut pull.sources.secondary_transfers).into_values() {
@@ -230,6 +256,8 @@ impl Peer {
     /// Excludes the secondary source `source`, and queues its `work` again.
     pub(super) fn reassign_work(&mut self, id: PullId, source: LinkId, work: Work) {
         self.metrics.add("pull_transfers", "reassigned", 1);
+        // The partner is not at fault, and another pull would request `work` a third time.
+        self.renew_turn(id);
         if let Some(pull) = self.sync.pulls.get_mut(&id) {
             pull.sources.exclude_source(source);
             match work {
@@ -237,6 +265,10 @@ impl Peer {
                 Work::Range(keys) => pull.ranges.push_front(keys),
             }
         }
+    }
+
+    fn is_reassigned_work_unanswered(&self, id: PullId) -> bool {
+        (self.sync.pulls.get(&id)).is_some_and(|pull| pull.sources.is_reassigned_work_unanswered)
     }
 
     fn record_transfer_latency(&mut self, id: PullId, sent_at: Instant) {

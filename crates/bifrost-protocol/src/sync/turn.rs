@@ -34,15 +34,17 @@ impl Peer {
             return true;
         };
         let expires_at = turn.expires_at + INITIAL_DURATION * 3 * (self.get_timeout_factor() - 1);
-        let is_available = expires_at <= self.now
-            || self.rank_partner(id.link) > self.rank_partner(turn.holder.link);
-        if !is_available {
+        if self.rank_partner(id.link) > self.rank_partner(turn.holder.link) {
+            return true;
+        }
+        if self.now < expires_at {
             self.advance_timer(
                 Timer::Sync(SyncTimer::Resume),
                 (expires_at - self.now).min(INITIAL_DURATION),
             );
+            return false;
         }
-        is_available
+        !self.defer_takeover()
     }
 
     /// Gives the turn to the pull `id` if it is available, and returns whether `id` holds it.
@@ -78,7 +80,7 @@ impl Peer {
         }
     }
 
-    /// Keeps the turn of the pull `id` from expiring while this peer's own store is the delay.
+    /// Keeps the turn of the pull `id` from expiring after a delay that its partner did not cause.
     pub(super) fn renew_turn(&mut self, id: PullId) {
         if let Some(turn) = self.sync.turn.as_mut().filter(|turn| turn.holder == id) {
             turn.expires_at = turn.expires_at.max(self.now + INITIAL_DURATION);

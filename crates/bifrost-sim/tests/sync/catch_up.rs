@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 
 use bifrost_protocol::sync::prefix::ShortKey;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
 
 use super::*;
 
@@ -237,6 +239,44 @@ fn download_on_a_slow_link_fetches_little_twice() {
     simulation.start(5);
     simulation.wait_until(seconds(180), "convergence", Simulation::is_converged);
     assert!(simulation.get_counter(5, "pulled_edits", "duplicate") < 2000);
+}
+
+#[test]
+fn peers_that_share_one_slow_source_are_current_when_ready() {
+    let mut simulation = start_community(Blueprint::with_members(14, 16).with_catalog(3000));
+    (1..16).for_each(|index| simulation.stop(index));
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let (community, identity) = (simulation.get_community(), simulation.get_identity(0));
+    let sign_large_edit = |number| {
+        let (video, kind) = (make_video(number), EditKind::Ordinary);
+        let mut body = make_body("A rewritten description");
+        let parent = simulation.get_store(0).get_winner(video.compute_key());
+        let parent = parent.unwrap();
+        body.synopsis = Alphanumeric.sample_string(&mut rng, 600);
+        let edit = identity.sign_edit(
+            &community,
+            video,
+            parent.as_ref(),
+            kind,
+            body,
+            START_UNIX_MS,
+        );
+        edit.unwrap()
+    };
+    let edits: Vec<_> = (0..1000).map(sign_large_edit).collect();
+    write_winners(&simulation, 0, &edits);
+    // One full response to each of the 15 peers takes about 40 s.
+    simulation.set_bandwidth(0, 350_000);
+    (1..16).for_each(|index| simulation.start(index));
+    simulation.wait_until(seconds(600), "readiness", |simulation| {
+        for index in (1..16).filter(|index| simulation.is_ready(*index)) {
+            assert_eq!(
+                simulation.get_store(index).get_fingerprint(0, 0),
+                simulation.get_store(0).get_fingerprint(0, 0)
+            );
+        }
+        (1..16).all(|index| simulation.is_ready(index))
+    });
 }
 
 #[test]
