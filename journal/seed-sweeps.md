@@ -38,15 +38,5 @@ The bytes of the extra repairs were not measured.
 ## Refused edits are fetched later
 
 11 of 501 seeds fail, all in the scenario's first step: anti-entropy draws a neighbor at random, and two peers
-both miss the one holder for 120 s. That breaks no promise, and **it is not fixed**. Taking the neighbor with the
-oldest pull gives 0 of 501 (`experiments/anti-entropy-in-turn.patch`), but three other tests then fail at their seeds:
-
-| Test | Other seeds | Cause |
-|---|---|---|
-| `peer_with_a_slow_link_catches_up_while_edits_continue` | 0 of 29 fail with the patch, 0 of 30 without | At 116 kbit/s, before congestion is detected, `abandon_slow_sources` moves the same 188 KB to another source every 0.5 s, and late responses are discarded. 757 KB arrived before the first edit was stored |
-| `relays_whose_links_become_slow_shed_their_load_and_stay_current` | 1 of 29 with, 2 of 30 without | The slow peer changes parents as the edit passes, and has not pulled it 0.5 s after the announcement. The other failures were not traced |
-| `mass_edit_by_one_member_does_not_affect_the_others_of_its_invite` | not run | not traced |
-
-The slow catch-up wastes bytes without the patch too: 3 of 30 seeds received 1.0 to 1.2 MB for 0.2 MB of edits.
-Using only the partner after a first unanswered source lowered the worst to 0.85 MB, but as many seeds
-fetched duplicates, so I dropped it.
+both miss the one holder for 120 s. Taking the neighbor with the oldest pull gives 0 of 501, and is now the rule.
+Its shifted random streams first exposed two older faults on slow links; see [slow catch-up](slow-catch-up.md).
