@@ -96,6 +96,7 @@ interface Status {
   video_count: number;
   catalog_digest: string;
   has_queued_edits: boolean;
+  flooding_invites: string[];
   has_unredeemed_invite: boolean;
   invite_refusal: string | null;
   write_error: string | null;
