@@ -68,8 +68,12 @@ pub(super) fn check_rollback(entries: &[Entry], report: &mut StressReport) {
             require_text_of("older_text_restored", edit);
         }
     }
+    // A revert is a fix, so it outranks an edit that is concurrent with it.
+    let earlier_entries = entries
+        .iter()
+        .filter(|entry| entry.received_us < started_us);
     let mut original_videos = HashMap::new();
-    for version in entries.iter().flat_map(list_shown_versions) {
+    for version in earlier_entries.flat_map(list_shown_versions) {
         let submitter = version.text_hash.and_then(|hash| submitters.get(&hash));
         if submitter.is_some_and(|peer| members.contains(peer)) {
             original_videos.entry(&version.video).or_insert(version);
