@@ -11,3 +11,7 @@ them in 160 s. Holders tripled the interval between offers whether or not the mo
 
 Only a first request counts. A moderator requests, and then drops, the edits of an author whose share is full at every offer,
 which would otherwise never back off. Guests' edits keep their backoff, which bounds the cost of an attack.
+
+That was not enough. After an unrelated change shifted the random numbers, the same test queued 1,713: a holder whose offers met the
+exhausted request rate four times in a row had backed off to 243 s. It cannot tell that silence from a moderator that has every edit. A
+holder of 16 edits or more now keeps an interval of at most 27 s for 10 minutes, while it reaches a moderator.

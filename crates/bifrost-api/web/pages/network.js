@@ -64,10 +64,7 @@ function renderSummary(status, disk) {
           status.invite_refusal ??
             (status.has_unredeemed_invite && "You are a guest until the inviter's peer is online."),
         ],
-        [
-          "Flooding invites",
-          status.flooding_invites.length > 0 && h("code", {}, status.flooding_invites.join(", ")),
-        ],
+        ["Flooding invites", status.flooding_invites.length > 0 && h("code", {}, status.flooding_invites.join(", "))],
         ["Own edits", status.has_queued_edits ? "Some wait for acknowledgements" : "All saved"],
         ["Disk", renderDiskUsage(disk)],
         ["Peer id", h("code", {}, status.peer_id)],

@@ -14,12 +14,12 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{MAX_OFFER_COUNT, ModerationMessage, ModerationTimer, PROPOSAL_PREFIX, make_key};
-use crate::Peer;
 use crate::authority::{ShortId, shorten_id, visit_metadata};
 use crate::peer::Timer;
 use crate::routing::{Route, push_bounded};
 use crate::store::{StoreError, Table};
 use crate::token_bucket::TokenBucket;
+use crate::{Instant, Peer};
 
 /// Limit on the offered edits. Older ones stay saved, and are offered again after a restart.
 const MAX_SUBMISSION_COUNT: usize = 256;
@@ -33,6 +33,12 @@ const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(600);
 /// The rounds after which the interval is at its maximum.
 const BACKOFF_ROUND_COUNT: u32 = 5;
+/// A holder of this many edits, after one by a member, is in a burst. A moderator that has used up
+/// its request rate is as silent as one that has every edit, so silence must not lengthen the interval.
+const MIN_BURST_COUNT: usize = 16;
+const BURST_DURATION: Duration = Duration::from_secs(600);
+/// Limits the interval in a burst to 27 s, while a moderator is reachable.
+const MAX_BURST_ROUND_COUNT: u32 = 2;
 /// The offered edits that this peer sends per second, whoever asks for them.
 const SENT_EDITS_PER_SECOND: f64 = 2.0;
 
@@ -41,6 +47,7 @@ pub(super) struct SubmissionState {
     round_count: u32,
     /// The consecutive rounds that reached no moderator.
     failure_count: u32,
+    burst_ends_at: Instant,
     sent_edits: TokenBucket,
 }
 
@@ -59,6 +66,7 @@ impl Default for SubmissionState {
             submissions: VecDeque::new(),
             round_count: 0,
             failure_count: 0,
+            burst_ends_at: Instant(0),
             sent_edits: TokenBucket::new(SENT_EDITS_PER_SECOND, MAX_SUBMISSION_COUNT as f64),
         }
     }
@@ -93,11 +101,11 @@ impl Peer {
         // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
         let is_urgent =
             submission.has_member_author || self.moderation.submissions.submissions.is_empty();
-        push_bounded(
-            &mut self.moderation.submissions.submissions,
-            submission,
-            MAX_SUBMISSION_COUNT,
-        );
+        let state = &mut self.moderation.submissions;
+        if submission.has_member_author && state.submissions.len() >= MIN_BURST_COUNT {
+            state.burst_ends_at = self.now + BURST_DURATION;
+        }
+        push_bounded(&mut state.submissions, submission, MAX_SUBMISSION_COUNT);
         if is_urgent {
             self.restart_offer_rounds(if validity == Validity::Proposal {
                 PROPOSAL_DELAY
@@ -165,6 +173,9 @@ impl Peer {
             state.round_count = BACKOFF_ROUND_COUNT;
             let delay = MAX_ROUND_INTERVAL.mul_f64(self.rng.random());
             return self.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+        }
+        if self.now < state.burst_ends_at && state.failure_count == 0 && !is_throttled {
+            state.round_count = state.round_count.min(MAX_BURST_ROUND_COUNT);
         }
         let interval = (MIN_ROUND_INTERVAL * 3u32.pow(state.round_count.min(BACKOFF_ROUND_COUNT)))
             .min(MAX_ROUND_INTERVAL);
