@@ -15,3 +15,4 @@ which would otherwise never back off. Guests' edits keep their backoff, which bo
 That was not enough. After an unrelated change shifted the random numbers, the same test queued 1,713: a holder whose offers met the
 exhausted request rate four times in a row had backed off to 243 s. It cannot tell that silence from a moderator that has every edit. A
 holder of 16 edits or more now keeps an interval of at most 27 s for 10 minutes, while it reaches a moderator.
+On 24 other seeds, all 1,800 are then queued within 240 s.
