@@ -27,6 +27,24 @@ could find a direct path with no delay and no byte counting.
 - I expected small payloads to shrink the libraries' bytes in proportion, about 7 times. They shrank 2.3 to 3.4
   times: 4,600 B remain for gossipsub and 1,800 B for iroh-gossip. Payload size hardly changed their latency.
 
+## Release 0.3.0 against 0.2.0
+
+The releases ran alternately on the manual's machine, once per seed, each with its own testbed. The lines of 0.2.0 are in
+`benchmarks/results/400-online-release-0.2.0.jsonl`. A catch-up run followed each:
+`cargo bench -p bifrost --bench catch_up -- --videos 200000 --corpus FILE --scenarios 1@20,0@0 --runs 1`.
+
+| Figure, in run order | 0.2.0 (`6bc65c6`) | 0.3.0 (`74038d9`) |
+|---|---|---|
+| p50, ms | 67.6, 68.1, 67.6 | 67.6, 67.6, 68.6 |
+| p99, ms | 94.7, 93.7, 87.0 | 106.5, 87.6, 89.1 |
+| Bytes per edit | 441, 428, 444 | 481, 478, 496 |
+| Catch-up after an hour at 20 Mbit/s, s | 2.10, 2.21, 2.39 | 2.16, 2.04, 2.15 |
+| Catch-up from an empty disk without a cap, s | 7.34, 7.59, 7.07 | 7.35, 7.38, 7.57 |
+
+0.3.0 receives 9 to 12% more bytes per edit on every seed. These runs do not count bytes by message type, so they show
+neither the cause nor whether the steady rate rose. Its p99 of 106.5 ms misses the goals of 0.85 of gossipsub's and 0.15 of
+iroh-gossip's. The emulator's lag in that run was 0.7 ms, as in the others, and the run was not repeated.
+
 ## Not measured
 
 Churn works in the driver, but was run only with 20 and 100 nodes on a busy machine. Both payloads share one
