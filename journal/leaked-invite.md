@@ -83,3 +83,8 @@ With a ring that also withholds, members' p99 was 2.1 s, nearly all from the fir
 - **Holding spam for a second** would show every honest edit before it is superseded. That helps the measure and no reader.
 - **Gossiping the verdict** lets the ring, which has the majority, accuse the honest invite.
 - **Signed root claims** would limit a member to one stripe. They do not stop 500 members, so distrust is needed anyway.
+
+## At full size
+
+Two runs of 20 minutes with 404 honest peers online gave members a p99 of 106 ms before the long window and the audit's fixes, and
+101 ms after them; the quiet figure is 93 to 95. A ring that sends small edits is caught by the activity rule: 90 ms, with 60 online.
