@@ -88,3 +88,7 @@ With a ring that also withholds, members' p99 was 2.1 s, nearly all from the fir
 
 Two runs of 20 minutes with 404 honest peers online gave members a p99 of 106 ms before the long window and the audit's fixes, and
 101 ms after them; the quiet figure is 93 to 95. A ring that sends small edits is caught by the activity rule: 90 ms, with 60 online.
+
+The budget for the invite's keys has a cost that I did not foresee. An honest member of the same invite that restarts needs three complete
+pulls, and the ring uses up the shared 16 kB/s at every honest neighbor. It waited up to 570 s. Serving one such link at a time until its
+pull ends, in order of arrival, would keep the bound and let each finish. I have not built it.
