@@ -45,6 +45,9 @@ The releases ran alternately on the manual's machine, once per seed, each with i
 neither the cause nor whether the steady rate rose. Its p99 of 106.5 ms misses the goals of 0.85 of gossipsub's and 0.15 of
 iroh-gossip's. The emulator's lag in that run was 0.7 ms, as in the others, and the run was not repeated.
 
+The extra bytes are start-up traffic. The same three traces with `replay --warm-up-s 50` gave 373, 368 and 383 bytes, on a busy machine
+(p99 108 to 146 ms). The simulator gives both releases 489 bytes after a warm-up of 20 s, and 361 and 360 after 40 s.
+
 ## Not measured
 
 Churn works in the driver, but was run only with 20 and 100 nodes on a busy machine. Both payloads share one
