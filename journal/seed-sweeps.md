@@ -40,3 +40,10 @@ The bytes of the extra repairs were not measured.
 11 of 501 seeds fail, all in the scenario's first step: anti-entropy draws a neighbor at random, and two peers
 both miss the one holder for 120 s. Taking the neighbor with the oldest pull gives 0 of 501, and is now the rule.
 Its shifted random streams first exposed two older faults on slow links; see [slow catch-up](slow-catch-up.md).
+
+## An open failure on real processes
+
+`second_hand_credit_follows_updates_and_survives_a_kill_and_a_wipe` failed once in a full run: after the reporter's kill, the late
+viewer had not found its report in 120 s. Run 32 at a time with a limit of 45 s, 6 of 160 runs do not finish, and 7 of 160 with the
+binary of 0.2.0, so the fault is not new. Those runs do not show which step waits. My guess, not traced: the reporter is killed
+before its report has reached the members that keep it.
