@@ -22,7 +22,7 @@ USAGE
 root=$(cd "$(dirname "$0")/.." && pwd)
 systems=bifrost,gossipsub,iroh-gossip payloads=description,260
 online_count=400 duration_s=30 run_count=3 first_seed=1 time_scale=1
-has_churn=false should_build=true binary=$root/target/release/bifrost
+has_churn=false should_build=true binary=$root/target/dist/bifrost
 while [ $# -gt 0 ]; do
     case $1 in
         --systems) systems=$2; shift ;;
@@ -43,10 +43,10 @@ while [ $# -gt 0 ]; do
 done
 
 if $should_build; then
-    cargo build --locked --release --manifest-path "$root/Cargo.toml" -p bifrost -p bifrost-testbed
+    cargo build --locked --profile dist --manifest-path "$root/Cargo.toml" -p bifrost -p bifrost-testbed
     cargo build --locked --release --manifest-path "$root/benchmarks/Cargo.toml"
 fi
-testbed=$root/target/release/bifrost-testbed
+testbed=$root/target/dist/bifrost-testbed
 driver=$root/benchmarks/target/release/compare-driver
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT

@@ -11,9 +11,9 @@ output_directory=$(cd "${1:-$target_directory/dist}" && pwd)
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-cargo build --release --locked --package bifrost --manifest-path "$repository/Cargo.toml" \
+cargo build --profile dist --locked --package bifrost --manifest-path "$repository/Cargo.toml" \
     --target-dir "$target_directory"
-binary=$target_directory/release/bifrost
+binary=$target_directory/dist/bifrost
 name=bifrost-$("$binary" --version | cut -d' ' -f2)-$(rustc -vV | sed -n 's/^host: //p')
 
 contents=$work_directory/staging/$name

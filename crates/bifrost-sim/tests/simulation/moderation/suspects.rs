@@ -11,8 +11,8 @@ use bifrost_protocol::packing::AddressedEdit;
 use bifrost_protocol::{Channel, Input, Output};
 use bifrost_record::{decode, encode};
 
-use crate::allowance::{PRICE_BYTES, count_shown, record_upload, submit_steadily};
-use crate::*;
+use super::allowance::{PRICE_BYTES, count_shown, record_upload, submit_steadily};
+use super::*;
 
 const MEMBER_COUNT: usize = 20;
 

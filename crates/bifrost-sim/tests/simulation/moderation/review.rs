@@ -5,7 +5,7 @@ use bifrost_protocol::moderation::{ReviewFilter, ReviewItem};
 use bifrost_record::BlockTarget;
 use bifrost_sim::{Blueprint, Simulation};
 
-use crate::*;
+use super::*;
 
 fn list_queue(simulation: &Simulation, index: usize) -> Vec<ReviewItem> {
     simulation

@@ -9,9 +9,9 @@ use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::blocks::diverge_from_role_change;
-use crate::invites::{create_invite, join_with_ticket, start_without_newcomers};
-use crate::*;
+use super::blocks::diverge_from_role_change;
+use super::invites::{create_invite, join_with_ticket, start_without_newcomers};
+use super::*;
 
 type StopPeer = fn(&mut Simulation, usize);
 

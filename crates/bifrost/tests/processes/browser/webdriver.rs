@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::TIMEOUT;
+use super::TIMEOUT;
 
 /// The WebDriver code of the Enter key.
 pub const ENTER_KEY: &str = "\u{e007}";

@@ -5,7 +5,7 @@ use bifrost_protocol::message::Message;
 use bifrost_record::{BlockTarget, Role, Ticket, encode};
 use bifrost_sim::{Blueprint, Simulation};
 
-use crate::*;
+use super::*;
 
 /// Starts `member_count` members besides the owner. The `newcomer_count` guests stay offline.
 pub fn start_without_newcomers(

@@ -5,7 +5,7 @@ use bifrost_protocol::moderation::RollbackRequest;
 use bifrost_record::{Basis, BlockTarget, EndorsementKind, RecordError, Role, Validity};
 use bifrost_sim::{Blueprint, Simulation};
 
-use crate::*;
+use super::*;
 
 fn submit_record(
     simulation: &mut Simulation,

@@ -8,7 +8,7 @@ use bifrost_record::{AuthorityRecord, Record, Ticket, decode};
 use bifrost_store::StoreOptions;
 use serde_json::Value;
 
-use crate::TestPeer;
+use super::TestPeer;
 
 const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 

@@ -15,11 +15,11 @@ use serde_json::{Value, json};
 use sha1::{Digest, Sha1};
 use tokio::runtime::Runtime;
 
-use crate::webdriver::{Browser, ENTER_KEY, retry_until_ok};
+use self::webdriver::{Browser, ENTER_KEY, retry_until_ok};
 
 /// Generous, because the tests share a few cores. None of them measures speed.
 const TIMEOUT: Duration = Duration::from_secs(120);
-const SAMPLE_DESCRIPTIONS: &str = include_str!("../../samples/descriptions.jsonl");
+const SAMPLE_DESCRIPTIONS: &str = include_str!("../../../samples/descriptions.jsonl");
 const MARKUP: &str = "<img src=x onerror=alert(1)><script>alert(2)</script>";
 const FIXED_TITLE: &str = "The Lighthouse Keeper's Last Winter (1968)";
 

@@ -6,7 +6,7 @@ use bifrost_protocol::message::Message;
 use bifrost_record::{AuthorityRecord, Grant, PeerId, Policy, Role};
 use bifrost_sim::{Blueprint, Simulation};
 
-use crate::*;
+use super::*;
 
 fn make_key(number: u32) -> PeerId {
     PeerId(blake3::hash(&number.to_be_bytes()).into())

@@ -8,7 +8,7 @@ use bifrost_record::{
 };
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation};
 
-use crate::*;
+use super::*;
 
 /// Returns the permutation of 0 to 3 with the given `rank`.
 fn get_permutation(mut rank: usize) -> Vec<usize> {

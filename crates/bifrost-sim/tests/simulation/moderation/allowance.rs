@@ -11,7 +11,7 @@ use bifrost_record::{Basis, EndorsementKind};
 use bifrost_reputation::Transfer;
 use bifrost_sim::{Blueprint, Simulation};
 
-use crate::*;
+use super::*;
 
 pub const PRICE_BYTES: u64 = 50_000_000;
 

@@ -1,0 +1,14 @@
+//! Tests of the protocol on the simulator.
+
+mod broadcast;
+mod custody;
+mod flood;
+mod hole_punching;
+mod moderation;
+mod overload;
+mod repair;
+mod scenarios;
+mod search;
+mod simulator;
+mod sync;
+mod transfers;
