@@ -14,7 +14,7 @@ use crate::sync::SyncMessage;
 use crate::transfers::TransfersMessage;
 
 /// The version of the wire format. The transport's handshake requires equal versions.
-pub const WIRE_FORMAT_VERSION: u8 = 3;
+pub const WIRE_FORMAT_VERSION: u8 = 4;
 /// Limit on a payload on [`crate::Channel::Datagram`].
 pub const MAX_DATAGRAM_BYTES: usize = 1350;
 /// Limit on a payload on a reliable channel.
