@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Builds bifrost-VERSION-TARGET.tar.gz and its checksum for this machine's platform, and checks
 # that the binary in the archive runs a cluster outside the checkout.
-# Usage: packaging/build-release.sh [OUTPUT_DIRECTORY]   (default: target/dist)
+# Usage: packaging/build-release.sh [OUTPUT_DIRECTORY]   (default: target/archives)
 set -euo pipefail
 
 repository=$(cd "$(dirname "$0")/.." && pwd)
 target_directory=${CARGO_TARGET_DIR:-$repository/target}
-mkdir -p "${1:-$target_directory/dist}"
-output_directory=$(cd "${1:-$target_directory/dist}" && pwd)
+mkdir -p "${1:-$target_directory/archives}"
+output_directory=$(cd "${1:-$target_directory/archives}" && pwd)
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 

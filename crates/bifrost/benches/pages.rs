@@ -2,7 +2,7 @@
 //! route until the page is laid out with its data.
 
 #[allow(dead_code)] // The browser test uses the rest.
-#[path = "../tests/browser/webdriver.rs"]
+#[path = "../tests/processes/browser/webdriver.rs"]
 mod webdriver;
 
 use std::path::PathBuf;
