@@ -70,7 +70,7 @@ impl From<&VerifiedEdit> for VersionDocument {
             synopsis: edit.body.synopsis.clone(),
             edit_id: edit.id(),
             author: edit.author(),
-            version: edit.version().to_string(),
+            version: edit.rank().to_string(),
             protected: edit.is_protected(),
             fix: edit.is_fix(),
             deleted: edit.body.deleted,

@@ -34,7 +34,7 @@ impl Peer {
         }
         // The index decides the usual case, which saves reading and decompressing the winner.
         if let Ok(version) = self.reader.get_winner_version(edit.key())
-            && version < Some(truncate_version(edit.version()))
+            && version < Some(truncate_version(edit.rank()))
         {
             self.stage_winner(edit);
             return Acceptance::Won;
@@ -43,7 +43,7 @@ impl Peer {
             Err(error @ StoreError::Corrupt(_)) => self.replace_corrupt_winner(edit, error),
             Err(error) => Acceptance::StoreFailed(error),
             Ok(Some(winner)) if winner.id() == edit.id() => Acceptance::AlreadyWinner,
-            Ok(Some(winner)) if winner.version() > edit.version() => {
+            Ok(Some(winner)) if winner.rank() > edit.rank() => {
                 if self.reader.get_edit(&edit.id()) == Ok(None) {
                     self.write(Write::History {
                         edit: edit.clone(),

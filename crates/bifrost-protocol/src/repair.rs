@@ -38,7 +38,7 @@ impl Peer {
         error: StoreError,
     ) -> Acceptance {
         match self.reader.get_winner_version(edit.key()) {
-            Ok(Some(version)) if truncate_version(edit.version()) >= version => {
+            Ok(Some(version)) if truncate_version(edit.rank()) >= version => {
                 self.metrics.add("winners", "repaired", 1);
                 self.stage_winner(edit);
                 Acceptance::Won

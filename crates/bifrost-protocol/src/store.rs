@@ -10,8 +10,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bifrost_record::{
-    EditHeader, EditId, Endorsement, EndorsementKind, PeerId, Signed, VerifiedEdit, Version,
-    VideoKey,
+    EditHeader, EditId, Endorsement, EndorsementKind, PeerId, Rank, Signed, VerifiedEdit, VideoKey,
 };
 
 pub use crate::checksum::CatalogChecksum;
@@ -105,7 +104,7 @@ pub struct Signers {
 /// A stored version, without its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VersionSummary {
-    pub version: Version,
+    pub version: Rank,
     pub parent: Option<EditId>,
     pub signers: Signers,
     /// The `unix_ms` with which it was written.
@@ -135,9 +134,9 @@ pub trait StoreReader: Send + Sync {
     fn prefetch_winners(&self, _keys: &[VideoKey]) {}
 
     /// Returns [`truncate_version`] of a winner's version, even if its record is corrupt.
-    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Version>, StoreError> {
+    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Rank>, StoreError> {
         let winner = self.get_winner(key)?;
-        Ok(winner.map(|winner| truncate_version(winner.version())))
+        Ok(winner.map(|winner| truncate_version(winner.rank())))
     }
 
     /// Lists a bounded number of the winners that a read found corrupt, and that have not been
@@ -224,7 +223,7 @@ pub trait Store: Send {
 }
 
 /// Returns `version` with the last 16 bytes of its ids set to zero, which keeps the order.
-pub fn truncate_version(version: &Version) -> Version {
+pub fn truncate_version(version: &Rank) -> Rank {
     let mut version = *version;
     version.id.0[16..].fill(0);
     if let Some(anchor) = &mut version.anchor {
@@ -252,7 +251,7 @@ impl VersionSummary {
     /// Returns the summary of `edit`.
     pub fn from_edit(edit: &VerifiedEdit, stored_at_ms: u64) -> Self {
         Self {
-            version: *edit.version(),
+            version: *edit.rank(),
             parent: edit.parent(),
             signers: Signers::from_edit(edit),
             stored_at_ms,

@@ -1,25 +1,31 @@
 //! The records that found a community and assign its roles.
 
-use std::ops::Deref;
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 
-use crate::batch::{KeyCache, are_all_valid};
 use crate::error::check_size;
+use crate::legacy::{MAX_MODERATOR_COUNT, MAX_SURVIVORS_PER_LIST};
 use crate::{
-    CommunityId, Identity, InviteId, Payload, PeerId, RecordError, RecordId, RecordKind, Signed,
-    Verified,
+    CommunityId, IdPrefix128, Identity, InviteId, LegacyBlock, Payload, PeerId, RecordError,
+    RecordKind, Reinstatement, Roster, Signed, SurvivorList, Verified, Withdrawal,
 };
 
 /// Limit on the UTF-8 length of a community's name.
 const MAX_NAME_BYTES: usize = 100;
 /// Limit on the UTF-8 length of a moderator's stated reason.
 pub const MAX_REASON_BYTES: usize = 500;
-/// Limit on the moderators in one roster; keeps the record within `MAX_RECORD_BYTES`.
-pub const MAX_MODERATOR_COUNT: usize = 500;
-/// Limit on the ids in one survivor list; keeps the record within `MAX_RECORD_BYTES`.
-pub const MAX_SURVIVORS_PER_LIST: usize = 1000;
+
+/// The record that another record is signed under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Authority {
+    /// None: an edit needs an endorsement.
+    Guest,
+    /// The signer is the owner.
+    Charter,
+    Appointment(IdPrefix128),
+    Grant(IdPrefix128),
+    /// A record of format 1, which may use any authority of that format that its signer has.
+    Unnamed,
+}
 
 /// The founding record. Its id is the community id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +42,7 @@ pub struct Rate {
     pub burst: u32,
 }
 
-/// The community's settings, signed by the owner as part of the roster.
+/// The community's settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
     /// Bytes that a guest must have uploaded to a member for each paid endorsement.
@@ -47,74 +53,143 @@ pub struct Policy {
     pub member_rate: Rate,
 }
 
-/// The moderators and the policy. The roster with the highest `(term, id)` is current.
+/// The fields of a [`Policy`] that one change sets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyFields {
+    pub endorsement_price_bytes: Option<u64>,
+    pub guest_allowance: Option<Rate>,
+    pub member_rate: Option<Rate>,
+}
+
+/// Changes the policy. For each field, the change with the highest `(timestamp_ms, id)` applies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct PolicyChange {
     pub owner: PeerId,
-    pub term: u64,
-    /// The moderators besides the owner, who always is one.
-    pub moderators: Vec<PeerId>,
-    pub policy: Policy,
-    pub timestamp_ms: u64,
-}
-
-/// Records of a removed moderator that stay in force. All lists apply, in every later term.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SurvivorList {
-    pub owner: PeerId,
-    pub records: Vec<RecordId>,
-}
-
-/// Makes a key a member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    pub issuer: PeerId,
-    pub member: PeerId,
-    pub invite: Option<InviteId>,
-    pub rate: Rate,
-    pub timestamp_ms: u64,
-}
-
-/// Withdraws all authority from its target, whatever grants exist. Moderators are exempt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Block {
-    pub issuer: PeerId,
-    pub target: BlockTarget,
+    pub fields: PolicyFields,
     pub reason: String,
     pub timestamp_ms: u64,
 }
 
-/// What a [`Block`] applies to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum BlockTarget {
-    Key(PeerId),
-    /// Every key that was granted membership through this invite.
-    Invite(InviteId),
-    /// The guest allowance: members issue no unpaid endorsements while this block is in force.
-    GuestAllowance,
-}
-
-/// Lifts one block, or withdraws one grant.
+/// Makes a key a moderator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub issuer: PeerId,
-    pub record: RecordId,
+pub struct Appointment {
+    pub owner: PeerId,
+    pub moderator: PeerId,
+    pub reason: String,
     pub timestamp_ms: u64,
 }
 
-/// Any record that affects roles. Its signature has not been checked.
+/// Makes a key a member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AuthorityRecord {
-    Roster(Signed<Roster>),
-    SurvivorList(Signed<SurvivorList>),
-    Grant(Signed<Grant>),
-    Block(Signed<Block>),
-    Revocation(Signed<Revocation>),
+#[serde(from = "EncodedGrant", into = "EncodedGrant")]
+pub struct Grant {
+    pub issuer: PeerId,
+    pub authority: Authority,
+    pub member: PeerId,
+    pub invite: Option<InviteId>,
+    pub rate: Rate,
+    /// Empty in format 1.
+    pub reason: String,
+    pub timestamp_ms: u64,
 }
 
-/// An [`AuthorityRecord`] with a correct signature. Cloning shares the data.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VerifiedAuthority(Arc<(RecordId, AuthorityRecord)>);
+#[derive(Serialize, Deserialize)]
+struct EncodedGrant(PeerId, PeerId, GrantFormatFields, Rate, u64);
+
+/// The first two variants are the encoding of format 1, so stored bytes need no conversion.
+#[derive(Serialize, Deserialize)]
+enum GrantFormatFields {
+    NoInvite,
+    Invite(InviteId),
+    Format2(Option<InviteId>, Authority, String),
+}
+
+impl From<Grant> for EncodedGrant {
+    fn from(grant: Grant) -> Self {
+        let fields = match grant.invite {
+            invite if grant.authority != Authority::Unnamed || !grant.reason.is_empty() => {
+                GrantFormatFields::Format2(invite, grant.authority, grant.reason)
+            }
+            None => GrantFormatFields::NoInvite,
+            Some(invite) => GrantFormatFields::Invite(invite),
+        };
+        Self(
+            grant.issuer,
+            grant.member,
+            fields,
+            grant.rate,
+            grant.timestamp_ms,
+        )
+    }
+}
+
+impl From<EncodedGrant> for Grant {
+    fn from(EncodedGrant(issuer, member, fields, rate, timestamp_ms): EncodedGrant) -> Self {
+        let (invite, authority, reason) = match fields {
+            GrantFormatFields::NoInvite => (None, Authority::Unnamed, String::new()),
+            GrantFormatFields::Invite(invite) => (Some(invite), Authority::Unnamed, String::new()),
+            GrantFormatFields::Format2(invite, authority, reason) => (invite, authority, reason),
+        };
+        Self {
+            issuer,
+            authority,
+            member,
+            invite,
+            rate,
+            reason,
+            timestamp_ms,
+        }
+    }
+}
+
+impl Payload for Grant {
+    const KIND: RecordKind = RecordKind::Grant;
+    const NAME: &'static str = "grant";
+
+    fn get_signer(&self) -> PeerId {
+        self.issuer
+    }
+
+    fn get_format(&self) -> u8 {
+        self.authority.get_format()
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        check_size("reason", self.reason.len(), MAX_REASON_BYTES)
+    }
+}
+
+impl Authority {
+    /// Returns the record format of an edit, an endorsement or a grant with this authority.
+    pub(crate) fn get_format(self) -> u8 {
+        match self {
+            Self::Unnamed => 1,
+            _ => 2,
+        }
+    }
+}
+
+impl PolicyFields {
+    /// Returns `policy` with these fields replaced.
+    pub fn apply_to(self, policy: Policy) -> Policy {
+        Policy {
+            endorsement_price_bytes: (self.endorsement_price_bytes)
+                .unwrap_or(policy.endorsement_price_bytes),
+            guest_allowance: self.guest_allowance.unwrap_or(policy.guest_allowance),
+            member_rate: self.member_rate.unwrap_or(policy.member_rate),
+        }
+    }
+}
+
+impl From<Policy> for PolicyFields {
+    fn from(policy: Policy) -> Self {
+        Self {
+            endorsement_price_bytes: Some(policy.endorsement_price_bytes),
+            guest_allowance: Some(policy.guest_allowance),
+            member_rate: Some(policy.member_rate),
+        }
+    }
+}
 
 impl Default for Policy {
     fn default() -> Self {
@@ -192,106 +267,23 @@ implement_payload!(
     owner,
     records <= MAX_SURVIVORS_PER_LIST
 );
-implement_payload!(Grant, "grant", issuer);
-implement_payload!(Block, "block", issuer, reason <= MAX_REASON_BYTES);
-implement_payload!(Revocation, "revocation", issuer);
-
-macro_rules! implement_conversions {
-    ($($variant:ident),*) => {$(
-        impl From<Verified<$variant>> for VerifiedAuthority {
-            fn from(record: Verified<$variant>) -> Self {
-                Self(Arc::new((record.id(), AuthorityRecord::$variant(record.into_signed()))))
-            }
-        }
-    )*};
-}
-
-implement_conversions!(Roster, SurvivorList, Grant, Block, Revocation);
-
-macro_rules! match_any_variant {
-    ($record:expr, $signed:ident => $result:expr) => {
-        match $record {
-            AuthorityRecord::Roster($signed) => $result,
-            AuthorityRecord::SurvivorList($signed) => $result,
-            AuthorityRecord::Grant($signed) => $result,
-            AuthorityRecord::Block($signed) => $result,
-            AuthorityRecord::Revocation($signed) => $result,
-        }
-    };
-}
-
-impl AuthorityRecord {
-    /// Checks the limits and the signature, but not the signer's role.
-    pub fn verify(self, community: &CommunityId) -> Result<VerifiedAuthority, RecordError> {
-        match_any_variant!(self, signed => signed.verify(community).map(Into::into))
-    }
-
-    /// See [`Signed::restore_from_storage`].
-    pub fn restore_from_storage(self, community: &CommunityId) -> VerifiedAuthority {
-        match_any_variant!(self, signed => signed.restore_from_storage(community).into())
-    }
-
-    /// Returns the id that this record has if it is authentic.
-    pub fn compute_id(&self, community: &CommunityId) -> RecordId {
-        match_any_variant!(self, signed => signed.payload.compute_id(community))
-    }
-
-    /// Returns whether this is a roster or a survivor list, which only the owner may sign.
-    pub fn is_reserved_to_owner(&self) -> bool {
-        matches!(self, Self::Roster(_) | Self::SurvivorList(_))
-    }
-
-    /// Returns the signer's clock. A survivor list has none.
-    pub fn get_timestamp_ms(&self) -> Option<u64> {
-        match self {
-            Self::Roster(signed) => Some(signed.payload.timestamp_ms),
-            Self::SurvivorList(_) => None,
-            Self::Grant(signed) => Some(signed.payload.timestamp_ms),
-            Self::Block(signed) => Some(signed.payload.timestamp_ms),
-            Self::Revocation(signed) => Some(signed.payload.timestamp_ms),
-        }
-    }
-
-    /// Returns the key that must have signed this record.
-    pub fn get_signer(&self) -> PeerId {
-        match_any_variant!(self, signed => signed.payload.get_signer())
-    }
-}
-
-/// Does what [`AuthorityRecord::verify`] does for all `records`, using batch verification.
-/// Fails with the error of the first invalid record.
-pub fn verify_authority_records(
-    community: &CommunityId,
-    records: Vec<AuthorityRecord>,
-) -> Result<Vec<VerifiedAuthority>, RecordError> {
-    let mut claims = Vec::with_capacity(records.len());
-    for record in &records {
-        match_any_variant!(record, signed => {
-            signed.payload.check_structure()?;
-            claims.push(signed.make_claim(community));
-        });
-    }
-    let records = records.into_iter();
-    if claims.len() < 2 || !are_all_valid(&claims, &KeyCache::default()) {
-        return records.map(|record| record.verify(community)).collect();
-    }
-    Ok(records
-        .zip(claims)
-        .map(|(record, claim)| VerifiedAuthority(Arc::new((claim.id, record))))
-        .collect())
-}
-
-impl VerifiedAuthority {
-    /// Returns the record's id.
-    pub fn id(&self) -> RecordId {
-        self.0.0
-    }
-}
-
-impl Deref for VerifiedAuthority {
-    type Target = AuthorityRecord;
-
-    fn deref(&self) -> &AuthorityRecord {
-        &self.0.1
-    }
-}
+implement_payload!(LegacyBlock, "block", issuer, reason <= MAX_REASON_BYTES);
+implement_payload!(Withdrawal, "withdrawal", issuer);
+implement_payload!(
+    Appointment,
+    "appointment",
+    owner,
+    reason <= MAX_REASON_BYTES
+);
+implement_payload!(
+    PolicyChange,
+    "policy change",
+    owner,
+    reason <= MAX_REASON_BYTES
+);
+implement_payload!(
+    Reinstatement,
+    "reinstatement",
+    issuer,
+    reason <= MAX_REASON_BYTES
+);

@@ -1,4 +1,4 @@
-//! Edits, fixes and endorsements, and the checks that need no role table.
+//! Edits, and the checks that need no role table.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -8,72 +8,19 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{KeyCache, are_all_valid};
 use crate::identity::SignatureClaim;
 use crate::{
-    AnchorRank, Body, BodyHash, CommunityId, EditId, Identity, Payload, PeerId, RecordError,
-    RecordKind, Signed, Verified, Version, VideoId, VideoKey,
+    Body, CarriedHeader, CommunityId, EditHeader, EditHeaders, EditId, Endorsement, Payload,
+    PeerId, Rank, RecordError, RecordId, Signed, Verified, VideoId, VideoKey,
+    compute_restoration_id,
 };
-
-/// The signed part of an edit. Its hash is the edit's id.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EditHeader {
-    pub video: VideoId,
-    pub author: PeerId,
-    /// The version that the author changed. It has no effect on the order.
-    pub parent: Option<EditId>,
-    pub basis: Basis,
-    /// The author's clock, in Unix milliseconds. It only breaks ties.
-    pub timestamp_ms: u64,
-    pub body_hash: BodyHash,
-}
-
-/// The counters of an edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Basis {
-    Ordinary {
-        anchor: Option<EditId>,
-        edit_number: u64,
-    },
-    Fix {
-        term: u64,
-        fix_number: u64,
-        protected: bool,
-    },
-}
-
-/// What an author intends to publish.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EditKind {
-    Ordinary,
-    Fix { term: u64, protected: bool },
-}
-
-/// A member's countersignature, which makes the edit of a non-member valid.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Endorsement {
-    pub endorser: PeerId,
-    pub edit: EditId,
-    pub kind: EndorsementKind,
-}
-
-/// The ground on which a member endorsed an edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EndorsementKind {
-    /// Paid from bytes that the endorser received from the author.
-    Paid,
-    /// Taken from the community's guest allowance.
-    Allowance,
-    /// Accepted from the review queue.
-    Review,
-    /// The endorser showed this winner before its signer lost its role.
-    Relay,
-}
 
 /// An edit with all that is needed to verify it. Nothing in it has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edit {
     pub header: Signed<EditHeader>,
     pub body: Body,
-    /// The header of the fix that an ordinary edit cites.
-    pub anchor: Option<Signed<EditHeader>>,
+    /// The headers of the fixes that the edit cites, the last one first. A reapplication adds
+    /// those of its parent and its original.
+    pub carried: Vec<CarriedHeader>,
     pub endorsement: Option<Signed<Endorsement>>,
 }
 
@@ -86,146 +33,9 @@ pub struct VerifiedEdit(Arc<RankedEdit>);
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct RankedEdit {
     edit: Edit,
-    version: Version,
+    community: CommunityId,
+    rank: Rank,
     key: VideoKey,
-}
-
-impl Payload for EditHeader {
-    const KIND: RecordKind = RecordKind::Edit;
-    const NAME: &'static str = "edit";
-
-    fn get_signer(&self) -> PeerId {
-        self.author
-    }
-
-    fn check_structure(&self) -> Result<(), RecordError> {
-        match self.basis {
-            Basis::Ordinary { edit_number: 0, .. } => {
-                Err(RecordError::Inconsistent("edit_number is 0"))
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-impl Payload for Endorsement {
-    const KIND: RecordKind = RecordKind::Endorsement;
-    const NAME: &'static str = "endorsement";
-
-    fn get_signer(&self) -> PeerId {
-        self.endorser
-    }
-}
-
-impl Basis {
-    /// Raises the `edit_number` of an ordinary edit by `count`, as far as it fits.
-    pub fn skip_edit_numbers(mut self, count: u64) -> Self {
-        if let Self::Ordinary { edit_number, .. } = &mut self {
-            *edit_number = edit_number.saturating_add(count);
-        }
-        self
-    }
-
-    /// Returns the counters of the version after `parent`.
-    pub fn compute_successor(
-        parent: Option<&Version>,
-        kind: EditKind,
-    ) -> Result<Self, RecordError> {
-        let anchor = parent.and_then(|version| version.anchor);
-        match kind {
-            EditKind::Ordinary => {
-                let edit_number = parent
-                    .map_or(0, |version| version.edit_number)
-                    .checked_add(1);
-                Ok(Self::Ordinary {
-                    anchor: anchor.map(|rank| rank.id),
-                    edit_number: edit_number.ok_or(RecordError::CounterExhausted("edit_number"))?,
-                })
-            }
-            EditKind::Fix { term, protected } => {
-                let same_term_anchor = anchor.filter(|rank| rank.term >= term);
-                let fix_number = same_term_anchor
-                    .map_or(0, |rank| rank.fix_number)
-                    .checked_add(1);
-                let fix_number = fix_number.ok_or(RecordError::CounterExhausted("fix_number"))?;
-                Ok(Self::Fix {
-                    term,
-                    fix_number,
-                    protected,
-                })
-            }
-        }
-    }
-}
-
-impl EditHeader {
-    fn get_fix_rank(&self, id: EditId) -> Option<AnchorRank> {
-        let Basis::Fix {
-            term,
-            fix_number,
-            protected,
-        } = self.basis
-        else {
-            return None;
-        };
-        Some(AnchorRank {
-            term,
-            fix_number,
-            protected,
-            timestamp_ms: self.timestamp_ms,
-            id,
-        })
-    }
-
-    /// Returns the version of this header, given the header of the fix that it cites.
-    /// Checks no signature.
-    pub fn compute_version(
-        &self,
-        community: &CommunityId,
-        anchor: Option<&Self>,
-    ) -> Result<Version, RecordError> {
-        self.check_structure()?;
-        let id = self.compute_id(community);
-        let (anchor, edit_number) = match (self.basis, anchor) {
-            (Basis::Fix { .. }, None) => (self.get_fix_rank(id), 0),
-            (
-                Basis::Ordinary {
-                    anchor: None,
-                    edit_number,
-                },
-                None,
-            ) => (None, edit_number),
-            (
-                Basis::Ordinary {
-                    anchor: Some(cited_id),
-                    edit_number,
-                },
-                Some(fix),
-            ) if fix.compute_id(community) == cited_id => {
-                if fix.video != self.video {
-                    return Err(RecordError::Inconsistent(
-                        "the anchor belongs to another video",
-                    ));
-                }
-                let rank = fix.get_fix_rank(cited_id);
-                (
-                    Some(rank.ok_or(RecordError::Inconsistent("the anchor is not a fix"))?),
-                    edit_number,
-                )
-            }
-            _ => {
-                return Err(RecordError::Inconsistent(
-                    "the attached anchor is not the cited one",
-                ));
-            }
-        };
-        Ok(Version {
-            anchor,
-            edit_number,
-            timestamp_ms: self.timestamp_ms,
-            id,
-        })
-    }
 }
 
 impl Edit {
@@ -245,40 +55,42 @@ impl Edit {
         Ok(VerifiedEdit(Arc::new(self.check_and_rank(community)?)))
     }
 
-    /// Returns the version that this edit has if it is authentic. Checks no signature.
-    pub fn compute_version(&self, community: &CommunityId) -> Result<Version, RecordError> {
-        let anchor = self.anchor.as_ref().map(|anchor| &anchor.payload);
-        self.header.payload.compute_version(community, anchor)
+    /// Returns this edit without its body.
+    pub fn to_headers<'a>(&'a self, community: &'a CommunityId) -> EditHeaders<'a> {
+        EditHeaders {
+            community,
+            header: &self.header.payload,
+            carried: &self.carried,
+            endorsement: self.endorsement.as_ref().map(|signed| &signed.payload),
+        }
     }
 
-    /// Returns the signed header of the fix that this edit is or cites.
+    /// Returns the rank that this edit has if it is authentic. Checks no signature.
+    pub fn compute_rank(&self, community: &CommunityId) -> Result<Rank, RecordError> {
+        self.to_headers(community).compute_rank()
+    }
+
+    /// Returns the signed header of the last fix that this edit is or cites.
     pub fn get_fix_header(&self) -> Option<&Signed<EditHeader>> {
-        match self.header.payload.basis {
-            Basis::Fix { .. } => Some(&self.header),
-            Basis::Ordinary { .. } => self.anchor.as_ref(),
+        if self.header.payload.is_fix() {
+            return Some(&self.header);
         }
+        let anchor = self.header.payload.basis.get_anchor();
+        anchor.and(self.carried.first()).map(|fix| &fix.header)
     }
 
     fn check_and_rank(self, community: &CommunityId) -> Result<RankedEdit, RecordError> {
         self.body.check_limits()?;
-        let version = self.compute_version(community)?;
+        let rank = self.compute_rank(community)?;
         if self.body.compute_hash() != self.header.payload.body_hash {
             return Err(RecordError::BodyHashMismatch);
         }
-        if self
-            .endorsement
-            .as_ref()
-            .is_some_and(|signed| signed.payload.edit != version.id)
-        {
-            return Err(RecordError::Inconsistent(
-                "the endorsement names another edit",
-            ));
-        }
-        let key = self.header.payload.video.compute_key();
+        self.to_headers(community).check_endorsement(&rank.id)?;
         Ok(RankedEdit {
+            key: self.header.payload.video.compute_key(),
             edit: self,
-            version,
-            key,
+            community: *community,
+            rank,
         })
     }
 }
@@ -288,28 +100,20 @@ impl RankedEdit {
         &self,
         community: &CommunityId,
     ) -> impl Iterator<Item = (&'static str, SignatureClaim)> {
-        let Edit {
-            header,
-            anchor,
-            endorsement,
-            ..
-        } = &self.edit;
         let header_claim = SignatureClaim {
-            signer: header.payload.author,
-            id: self.version.id,
-            signature: header.signature,
+            signer: self.edit.header.payload.author,
+            id: self.rank.id,
+            signature: self.edit.header.signature,
         };
-        [
-            Some((EditHeader::NAME, header_claim)),
-            anchor
-                .as_ref()
-                .map(|signed| ("anchor", signed.make_claim(community))),
-            endorsement
-                .as_ref()
-                .map(|signed| (Endorsement::NAME, signed.make_claim(community))),
-        ]
-        .into_iter()
-        .flatten()
+        let carried = self.edit.carried.iter();
+        let carried_claims = (carried.clone())
+            .map(|carried| ("carried header", carried.header.make_claim(community)));
+        let endorsement_claims = (carried.flat_map(|carried| &carried.endorsement))
+            .chain(&self.edit.endorsement)
+            .map(|signed| (Endorsement::NAME, signed.make_claim(community)));
+        std::iter::once((EditHeader::NAME, header_claim))
+            .chain(carried_claims)
+            .chain(endorsement_claims)
     }
 
     fn check_signatures(&self, community: &CommunityId) -> Result<(), RecordError> {
@@ -358,84 +162,38 @@ pub fn verify_edits_with_cache(
     ranked.into_iter().map(finish).collect()
 }
 
-impl Identity {
-    /// Normalizes `body` and signs it as the version of `video` after `parent`.
-    pub fn sign_edit(
-        &self,
-        community: &CommunityId,
-        video: VideoId,
-        parent: Option<&VerifiedEdit>,
-        kind: EditKind,
-        body: Body,
-        timestamp_ms: u64,
-    ) -> Result<VerifiedEdit, RecordError> {
-        let basis = Basis::compute_successor(parent.map(VerifiedEdit::version), kind)?;
-        self.sign_edit_with_basis(community, video, parent, basis, body, timestamp_ms)
-    }
-
-    /// Like [`Self::sign_edit`], with given counters. An ordinary `basis` must cite the anchor of `parent`.
-    pub fn sign_edit_with_basis(
-        &self,
-        community: &CommunityId,
-        video: VideoId,
-        parent: Option<&VerifiedEdit>,
-        basis: Basis,
-        mut body: Body,
-        timestamp_ms: u64,
-    ) -> Result<VerifiedEdit, RecordError> {
-        if parent.is_some_and(|parent| parent.video() != video) {
-            return Err(RecordError::Inconsistent(
-                "the parent belongs to another video",
-            ));
-        }
-        body.normalize();
-        let header = EditHeader {
-            video,
-            author: self.peer_id(),
-            parent: parent.map(VerifiedEdit::id),
-            basis,
-            timestamp_ms,
-            body_hash: body.compute_hash(),
-        };
-        let anchor = parent
-            .filter(|_| matches!(basis, Basis::Ordinary { .. }))
-            .and_then(|parent| parent.get_fix_header());
-        let edit = Edit {
-            header: self.sign(community, header)?.into_signed(),
-            body,
-            anchor: anchor.cloned(),
-            endorsement: None,
-        };
-        Ok(VerifiedEdit(Arc::new(edit.check_and_rank(community)?)))
-    }
-
-    /// Returns `edit` with this identity's endorsement in place of any earlier one.
-    pub fn endorse_edit(
-        &self,
-        community: &CommunityId,
-        edit: &VerifiedEdit,
-        kind: EndorsementKind,
-    ) -> VerifiedEdit {
-        let endorsement = Endorsement {
-            endorser: self.peer_id(),
-            edit: edit.id(),
-            kind,
-        };
-        self.sign(community, endorsement)
-            .and_then(|endorsement| edit.attach_endorsement(endorsement))
-            .expect("the endorsement names this identity and this edit")
-    }
-}
-
 impl VerifiedEdit {
     /// Returns the edit id, which an endorsement does not change.
     pub fn id(&self) -> EditId {
-        self.0.version.id
+        self.0.rank.id
     }
 
-    /// Returns the rank among the versions of the same video.
-    pub fn version(&self) -> &Version {
-        &self.0.version
+    /// Returns the rank among the edits of the same video.
+    pub fn rank(&self) -> &Rank {
+        &self.0.rank
+    }
+
+    /// Returns the generation that the edit signs.
+    pub fn generation(&self) -> u64 {
+        self.header.payload.generation
+    }
+
+    /// Returns the edit that this one reapplies.
+    pub fn original(&self) -> Option<EditId> {
+        Some(self.header.payload.reapplication?.original)
+    }
+
+    /// Returns the id of the version that shows this edit under `generation`.
+    pub fn compute_version_id(&self, generation: u64) -> RecordId {
+        match generation == self.generation() {
+            true => self.id(),
+            false => compute_restoration_id(generation, &self.id()),
+        }
+    }
+
+    /// Returns this edit without its body.
+    pub fn get_headers(&self) -> EditHeaders<'_> {
+        self.to_headers(&self.0.community)
     }
 
     /// Returns the video that is described.
@@ -458,21 +216,14 @@ impl VerifiedEdit {
         self.header.payload.parent
     }
 
-    /// Returns the key on whose authority the edit spreads: the endorser, or else the author.
-    pub fn sponsor(&self) -> PeerId {
-        self.endorsement
-            .as_ref()
-            .map_or(self.author(), |signed| signed.payload.endorser)
-    }
-
     /// Returns whether the header is that of a fix.
     pub fn is_fix(&self) -> bool {
-        matches!(self.header.payload.basis, Basis::Fix { .. })
+        self.header.payload.is_fix()
     }
 
     /// Returns whether the edit is a protected fix, or cites one.
     pub fn is_protected(&self) -> bool {
-        self.0.version.anchor.is_some_and(|rank| rank.protected)
+        self.get_headers().is_protected()
     }
 
     /// Returns this edit with `endorsement` in place of any earlier one.

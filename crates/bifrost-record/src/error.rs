@@ -23,7 +23,9 @@ pub enum RecordError {
     BodyHashMismatch,
     #[error("the record is inconsistent: {0}")]
     Inconsistent(&'static str),
-    #[error("{0} is at its maximum; a moderator must publish a fix, or the owner a new roster")]
+    #[error(
+        "{0} is at its maximum; a moderator must publish a protected fix, or roll back the edit that set it"
+    )]
     CounterExhausted(&'static str),
     #[error("invalid {name}: expected {expected}")]
     InvalidId {

@@ -79,6 +79,24 @@ define_id!(
     InviteId, 16, "invite id", "32 hex digits"
 );
 
+define_id!(
+    /// The first 16 bytes of a [`RecordId`], by which records name each other where size matters.
+    IdPrefix128, 16, "id prefix", "32 hex digits"
+);
+
+impl From<RecordId> for IdPrefix128 {
+    fn from(id: RecordId) -> Self {
+        Self(std::array::from_fn(|index| id.0[index]))
+    }
+}
+
+/// Returns the id of the appointment that a roster of format 1 gives to a key.
+impl From<PeerId> for IdPrefix128 {
+    fn from(key: PeerId) -> Self {
+        RecordId(key.0).into()
+    }
+}
+
 /// The [`RecordId`] of an edit's header.
 pub type EditId = RecordId;
 

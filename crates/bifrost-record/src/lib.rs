@@ -4,14 +4,21 @@
 //! or a clock, so all peers that hold the same records reach the same conclusions.
 
 mod authority;
+mod authority_record;
 mod batch;
 mod body;
+mod carried;
+mod draft;
 mod edit;
 mod encoding;
+mod endorsement;
 mod error;
+mod header;
 mod id;
 mod identity;
+mod legacy;
 mod record;
+mod revocation;
 mod roles;
 mod signature_cache;
 mod signed;
@@ -19,26 +26,38 @@ mod ticket;
 mod version;
 
 pub use authority::{
-    AuthorityRecord, Block, BlockTarget, Charter, Grant, MAX_MODERATOR_COUNT, MAX_REASON_BYTES,
-    MAX_SURVIVORS_PER_LIST, Policy, Rate, Revocation, Roster, SurvivorList, VerifiedAuthority,
-    verify_authority_records,
+    Appointment, Authority, Charter, Grant, MAX_REASON_BYTES, Policy, PolicyChange, PolicyFields,
+    Rate,
 };
+pub use authority_record::{AuthorityRecord, VerifiedAuthority, verify_authority_records};
 pub use batch::KeyCache;
 pub use body::{
     Body, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES, MAX_TAG_BYTES,
     MAX_TAG_COUNT, MAX_TITLE_BYTES,
 };
-pub use edit::{
-    Basis, Edit, EditHeader, EditKind, Endorsement, EndorsementKind, VerifiedEdit, verify_edits,
-    verify_edits_with_cache,
+pub use carried::{
+    CarriedHeader, EditHeaders, MAX_CARRIED_HEADER_COUNT, PartKind, SignedPart,
+    hash_carried_headers,
 };
+pub use draft::{EditDraft, SigningContext};
+pub use edit::{Edit, VerifiedEdit, verify_edits, verify_edits_with_cache};
 pub use encoding::{decode, encode};
+pub use endorsement::{Endorsement, EndorsementKind};
 pub use error::RecordError;
-pub use id::{BodyHash, CommunityId, EditId, InviteId, PeerId, RecordId, VideoId, VideoKey};
+pub use header::{Basis, EditHeader, EditKind, Reapplication};
+pub use id::{
+    BodyHash, CommunityId, EditId, IdPrefix128, InviteId, PeerId, RecordId, VideoId, VideoKey,
+};
 pub use identity::{Identity, Signature};
+pub use legacy::{LegacyBlock, Roster, SurvivorList, Withdrawal};
 pub use record::{MAX_RECORD_BYTES, RECORD_FORMAT_VERSION, Record};
-pub use roles::{Insertion, Role, RoleTable, Validity, hash_record_ids};
+pub use revocation::{
+    IdPage, MAX_IDS_PER_PAGE, Reinstatement, Revocation, RevocationCommand, Target, UNBOUNDED_MS,
+};
+pub use roles::{
+    Insertion, Provenance, RevocationStatus, Role, RoleChange, RoleTable, Validity, hash_record_ids,
+};
 pub use signature_cache::enable_signature_cache;
 pub use signed::{Payload, RecordKind, Signed, Verified};
 pub use ticket::{Invite, MAX_TICKET_ADDRESSES, Ticket};
-pub use version::{AnchorRank, Version};
+pub use version::{AnchorRank, FixRank, Rank, Version, compute_restoration_id};

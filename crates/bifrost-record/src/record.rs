@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_size;
-use crate::{AuthorityRecord, Edit, RecordError, decode, encode};
+use crate::{AuthorityRecord, Edit, Payload, RecordError, decode, encode};
 
-/// The version of the record encoding. Every signature covers it.
-pub const RECORD_FORMAT_VERSION: u8 = 1;
+/// The latest record format. Its encoding is a superset of that of format 1.
+pub const RECORD_FORMAT_VERSION: u8 = 2;
 /// Limit on an encoded record of any kind.
 pub const MAX_RECORD_BYTES: usize = 32 * 1024;
 
@@ -22,14 +22,38 @@ pub enum Record {
 impl Record {
     /// Returns the magic bytes, the format version and the canonical encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [MAGIC, &[RECORD_FORMAT_VERSION], &encode(self)].concat()
+        [MAGIC, &[self.get_format()], &encode(self)].concat()
+    }
+
+    /// Returns the lowest format that can encode this record.
+    fn get_format(&self) -> u8 {
+        match self {
+            Self::Authority(record) => record.get_format(),
+            Self::Edit(edit) => {
+                let headers = edit.carried.iter().map(|carried| &carried.header);
+                (headers
+                    .chain([&edit.header])
+                    .map(|signed| signed.payload.get_format()))
+                .chain(
+                    edit.endorsement
+                        .iter()
+                        .map(|signed| signed.payload.get_format()),
+                )
+                .fold(1, u8::max)
+            }
+        }
     }
 
     /// Parses the output of [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RecordError> {
         check_size("the record", bytes.len(), MAX_RECORD_BYTES)?;
         match bytes.strip_prefix(MAGIC) {
-            Some([RECORD_FORMAT_VERSION, encoded @ ..]) => decode(encoded),
+            Some([format @ 1..=RECORD_FORMAT_VERSION, encoded @ ..]) => {
+                let record: Self = decode(encoded)?;
+                (record.get_format() == *format)
+                    .then_some(record)
+                    .ok_or(RecordError::NotCanonical)
+            }
             Some([found, ..]) => Err(RecordError::UnsupportedVersion {
                 found: *found,
                 supported: RECORD_FORMAT_VERSION,

@@ -5,9 +5,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::SignatureClaim;
-use crate::{
-    CommunityId, Identity, PeerId, RECORD_FORMAT_VERSION, RecordError, RecordId, Signature, encode,
-};
+use crate::{CommunityId, Identity, PeerId, RecordError, RecordId, Signature, encode};
 
 /// The domain of a signature. The numbers are part of the record format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +15,8 @@ pub enum RecordKind {
     Roster = 1,
     SurvivorList = 2,
     Grant = 3,
-    Block = 4,
-    Revocation = 5,
+    LegacyBlock = 4,
+    Withdrawal = 5,
     Edit = 6,
     Endorsement = 7,
     Acknowledgement = 8,
@@ -29,7 +27,15 @@ pub enum RecordKind {
     Presence = 13,
     InviteProof = 14,
     AddressProof = 15,
+    Appointment = 64,
+    PolicyChange = 65,
+    Revocation = 66,
+    Reinstatement = 67,
+    Voucher = 68,
 }
+
+/// The number of the first [`RecordKind`] that record format 2 introduced.
+const FIRST_FORMAT_2_KIND: u8 = RecordKind::Appointment as u8;
 
 /// A value that can be signed.
 pub trait Payload: Serialize {
@@ -41,6 +47,15 @@ pub trait Payload: Serialize {
     /// Returns the key that must have signed this payload.
     fn get_signer(&self) -> PeerId;
 
+    /// Returns the record format that introduced this payload's encoding. The id covers it, so a
+    /// new format changes no existing id.
+    fn get_format(&self) -> u8 {
+        match Self::KIND as u8 {
+            ..FIRST_FORMAT_2_KIND => 1,
+            _ => 2,
+        }
+    }
+
     /// Checks the limits and invariants that do not depend on any other record.
     fn check_structure(&self) -> Result<(), RecordError> {
         Ok(())
@@ -50,7 +65,7 @@ pub trait Payload: Serialize {
     fn compute_id(&self, community: &CommunityId) -> RecordId {
         let mut hasher = blake3::Hasher::new();
         hasher.update(b"bifrost");
-        hasher.update(&[RECORD_FORMAT_VERSION, Self::KIND as u8]);
+        hasher.update(&[self.get_format(), Self::KIND as u8]);
         hasher.update(&community.0);
         hasher.update(&encode(self));
         RecordId(hasher.finalize().into())

@@ -132,7 +132,7 @@ fn decide_frame(
         Frame::History { .. } => false,
         Frame::Pin { id, .. } => is_indexed(Key::Retained(*id))?,
         Frame::Retained { edit, .. } => {
-            is_indexed(Key::Retained(edit.compute_version(community)?.id))?
+            is_indexed(Key::Retained(edit.compute_rank(community)?.id))?
         }
         Frame::Metadata { table, key, .. } => is_indexed(Key::Metadata(*table, key))?,
         // A rebuild needs the deletion as long as another segment may hold an older value.
@@ -196,7 +196,7 @@ fn apply_decision(
         Decision::Evict { edit, position } => {
             let transaction = &mut batch.transaction;
             transaction.delete_entry(Key::History(edit.compute_key(), position));
-            let id = edit.compute_version(community)?.id;
+            let id = edit.compute_rank(community)?.id;
             if transaction.get_entry(Key::Edit(id))? == Some(location) {
                 if transaction
                     .get_entry::<Location>(Key::Retained(id))?

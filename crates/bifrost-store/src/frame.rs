@@ -4,8 +4,8 @@
 
 use bifrost_protocol::store::{Signers, StoreError, VersionSummary, Write};
 use bifrost_record::{
-    AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, RecordId, Signed, VerifiedEdit,
-    Version, VideoKey, encode,
+    AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, Rank, RecordId, Signed,
+    VerifiedEdit, VideoKey, encode,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -76,7 +76,7 @@ pub(crate) struct WinnerEntry {
     pub version: ShortVersion,
 }
 
-/// A [`Version`] with short ids. The derived order is the version order.
+/// A [`Rank`] with short ids. The derived order is the version order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ShortVersion {
     /// The term, fix number, protection, timestamp and id.
@@ -187,13 +187,13 @@ impl PackedEdit {
         })
     }
 
-    fn compute_full_version(&self, community: &CommunityId) -> Result<Version, StoreError> {
+    fn compute_full_version(&self, community: &CommunityId) -> Result<Rank, StoreError> {
         let anchor = self.anchor.as_ref().map(|anchor| &anchor.payload);
-        let version = self.header.payload.compute_version(community, anchor);
+        let version = self.header.payload.compute_rank(community, anchor);
         version.map_err(convert_decode_error)
     }
 
-    pub fn compute_version(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
+    pub fn compute_rank(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
         let version = self.compute_full_version(community)?;
         Ok(ShortVersion {
             anchor: version.anchor.map(|fix| {
@@ -222,7 +222,7 @@ impl WinnerEntry {
 
 impl ShortVersion {
     /// Returns the version with its ids padded with zeros.
-    pub fn to_version(self) -> Version {
+    pub fn to_version(self) -> Rank {
         let pad_id =
             |id: ShortId| RecordId(std::array::from_fn(|index| *id.get(index).unwrap_or(&0)));
         let convert_anchor = |(term, fix_number, protected, timestamp_ms, id)| AnchorRank {
@@ -232,7 +232,7 @@ impl ShortVersion {
             timestamp_ms,
             id: pad_id(id),
         };
-        Version {
+        Rank {
             anchor: self.anchor.map(convert_anchor),
             edit_number: self.edit_number,
             timestamp_ms: self.timestamp_ms,

@@ -10,7 +10,7 @@ use bifrost_protocol::store::{
     CatalogChecksum, Change, Fingerprint, MetadataEntry, Signers, StoreError, StoreReader, Table,
     VersionSummary, WinnerSummary, Write, truncate_version,
 };
-use bifrost_record::{EditId, VerifiedEdit, Version, VideoKey};
+use bifrost_record::{EditId, Rank, VerifiedEdit, VideoKey};
 
 use crate::staging::Shared;
 
@@ -26,9 +26,9 @@ impl StoreReader for Shared {
         self.database.prefetch_winners(keys);
     }
 
-    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Version>, StoreError> {
+    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Rank>, StoreError> {
         if let Some((_, edit)) = self.state.lock().winners.get(&key) {
-            return Ok(Some(truncate_version(edit.version())));
+            return Ok(Some(truncate_version(edit.rank())));
         }
         let entry = self.database.get_winner_entry(key)?;
         Ok(entry.map(|entry| entry.version.to_version()))

@@ -71,7 +71,7 @@ impl<'a> Transaction<'a> {
             Frame::History { .. } => {}
             Frame::Pin { id, previous } => *previous = self.get_entry(Key::Retained(*id))?,
             Frame::Retained { edit, previous } => {
-                let id = edit.compute_version(&self.community)?.id;
+                let id = edit.compute_rank(&self.community)?.id;
                 *previous = self.get_entry(Key::Retained(id))?;
             }
             Frame::Metadata {
@@ -106,7 +106,7 @@ impl<'a> Transaction<'a> {
                     location,
                     position: *position,
                     is_deleted: edit.is_deleted,
-                    version: edit.compute_version(&self.community)?,
+                    version: edit.compute_rank(&self.community)?,
                 };
                 self.replace_winner(edit.compute_key(), *previous, entry, *stored_at_ms);
                 None
@@ -117,14 +117,14 @@ impl<'a> Transaction<'a> {
                 epoch,
                 ..
             } => {
-                let id = edit.compute_version(&self.community)?.id;
+                let id = edit.compute_rank(&self.community)?.id;
                 self.put_entry(Key::Edit(id), &location);
                 self.add_history(edit.compute_key(), *position, location, *epoch);
                 self.totals.last_position = self.totals.last_position.max(*position);
                 None
             }
             Frame::Retained { edit, previous } => {
-                let id = edit.compute_version(&self.community)?.id;
+                let id = edit.compute_rank(&self.community)?.id;
                 self.put_entry(Key::Retained(id), &location);
                 *previous
             }

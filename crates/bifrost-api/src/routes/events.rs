@@ -41,7 +41,7 @@ fn convert_event(event: &Event) -> sse::Event {
             json!({
                 "video_id": edit.video().to_string(),
                 "edit_id": edit.id(),
-                "version": edit.version().to_string(),
+                "version": edit.rank().to_string(),
                 "author": edit.author(),
                 "title": edit.body.title,
                 "protected": edit.is_protected(),

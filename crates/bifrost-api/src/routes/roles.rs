@@ -9,7 +9,7 @@ use axum::routing::{get, put};
 use axum::{Json, Router};
 use bifrost_protocol::Peer;
 use bifrost_protocol::authority::CommandError;
-use bifrost_record::{AuthorityRecord, BlockTarget, InviteId, PeerId, Rate, Role, RoleTable};
+use bifrost_record::{AuthorityRecord, InviteId, PeerId, Rate, Role, RoleTable, Target};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Value, json};
 
@@ -30,9 +30,9 @@ pub(super) fn create_router() -> Router<ApiState> {
         .route("/v1/policy", get(get_policy).patch(change_policy))
 }
 
-/// A [`BlockTarget`] as text: a peer id, an invite id, or `allowance`.
+/// A [`Target`] as text: a peer id, an invite id, or `allowance`.
 #[derive(Clone, Copy, Debug)]
-pub struct Target(pub BlockTarget);
+pub struct Target(pub Target);
 
 /// An offset and a limit in a list.
 #[derive(Clone, Copy, Deserialize)]
@@ -84,10 +84,10 @@ impl FromStr for Target {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let allowance = text
             .eq_ignore_ascii_case("allowance")
-            .then_some(BlockTarget::GuestAllowance);
+            .then_some(Target::GuestAllowance);
         let target = allowance
-            .or_else(|| text.parse().ok().map(BlockTarget::Key))
-            .or_else(|| text.parse().ok().map(BlockTarget::Invite));
+            .or_else(|| text.parse().ok().map(Target::Key))
+            .or_else(|| text.parse().ok().map(Target::Invite));
         target.map(Self).ok_or("invalid target: expected a peer id (64 hex digits), an invite id (32) or \"allowance\"")
     }
 }
@@ -95,9 +95,9 @@ impl FromStr for Target {
 impl fmt::Display for Target {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
-            BlockTarget::Key(key) => key.fmt(formatter),
-            BlockTarget::Invite(invite) => invite.fmt(formatter),
-            BlockTarget::GuestAllowance => formatter.write_str("allowance"),
+            Target::Key(key) => key.fmt(formatter),
+            Target::Invite(invite) => invite.fmt(formatter),
+            Target::GuestAllowance => formatter.write_str("allowance"),
         }
     }
 }
@@ -189,7 +189,7 @@ async fn list_roles(
         let get_subject = |record: &AuthorityRecord| match record {
             AuthorityRecord::Grant(grant) => Some(grant.payload.member),
             AuthorityRecord::Block(block) => match block.payload.target {
-                BlockTarget::Key(key) => Some(key),
+                Target::Key(key) => Some(key),
                 _ => None,
             },
             _ => None,
@@ -284,7 +284,7 @@ async fn list_invites(
                 "timestamp_ms": time_ms,
                 "use_count": roles.count_invite_uses(id),
                 "max_uses": max_uses,
-                "blocked": roles.is_blocked(BlockTarget::Invite(*id)),
+                "blocked": roles.is_blocked(Target::Invite(*id)),
             })
         };
         json!({ "total_count": invites.len(), "invites": page.select(&invites).map(describe).collect::<Vec<_>>() })

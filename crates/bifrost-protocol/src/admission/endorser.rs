@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use bifrost_record::{BlockTarget, EndorsementKind, PeerId, Role, Validity, VerifiedEdit, Version};
+use bifrost_record::{EndorsementKind, PeerId, Rank, Role, Target, Validity, VerifiedEdit};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -82,7 +82,7 @@ struct GuestLink {
 impl Peer {
     /// Returns this peer's estimate of the guest allowance.
     pub fn get_allowance_status(&mut self) -> AllowanceStatus {
-        let is_closed = self.roles.is_blocked(BlockTarget::GuestAllowance);
+        let is_closed = self.roles.is_blocked(Target::GuestAllowance);
         let meter = self.get_allowance_meter();
         AllowanceStatus {
             is_closed,
@@ -245,7 +245,7 @@ impl Peer {
                     Answer::AlreadyEndorsed(Box::new(signed))
                 });
         }
-        if !is_plausible_successor(edit.version(), winner.as_ref().map(VerifiedEdit::version)) {
+        if !is_plausible_successor(edit.rank(), winner.as_ref().map(VerifiedEdit::rank)) {
             self.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;
         }
@@ -349,7 +349,7 @@ impl Peer {
         let mut wait = self
             .get_allowance_meter()
             .compute_wait(applicant, lottery_value);
-        if self.roles.is_blocked(BlockTarget::GuestAllowance) || self.is_suspect_link(link) {
+        if self.roles.is_blocked(Target::GuestAllowance) || self.is_suspect_link(link) {
             wait = MAX_WAIT;
         }
         let requests = &self.get_guest_link(link).requests;
@@ -546,7 +546,7 @@ fn is_paid_by_allowance(edit: &VerifiedEdit) -> bool {
 }
 
 /// Returns whether `version` outranks `winner` without a jump in `edit_number`.
-pub(crate) fn is_plausible_successor(version: &Version, winner: Option<&Version>) -> bool {
+pub(crate) fn is_plausible_successor(version: &Rank, winner: Option<&Rank>) -> bool {
     let same_anchor_winner = winner.filter(|winner| winner.anchor == version.anchor);
     let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
     Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)

@@ -4,8 +4,8 @@
 //! to [`Peer::run_when_durable`] runs; only then are the records pushed.
 
 use bifrost_record::{
-    AuthorityRecord, Block, BlockTarget, Grant, InviteId, MAX_SURVIVORS_PER_LIST, Payload, PeerId,
-    Policy, Rate, RecordError, RecordId, Revocation, Role, Roster, SurvivorList, Verified,
+    AuthorityRecord, Block, Grant, InviteId, MAX_SURVIVORS_PER_LIST, Payload, PeerId, Policy, Rate,
+    RecordError, RecordId, Revocation, Role, Roster, SurvivorList, Target, Verified,
     VerifiedAuthority,
 };
 
@@ -101,7 +101,7 @@ impl Peer {
             }
             records.push(self.sign_roster(moderators, self.roles.get_policy())?);
         }
-        let target = BlockTarget::Key(peer);
+        let target = Target::Key(peer);
         match role {
             Role::Blocked if !self.roles.is_blocked(target) => {
                 records.insert(0, self.sign_block(target, reason)?)
@@ -129,9 +129,9 @@ impl Peer {
     }
 
     /// Blocks a key or an invite, or closes the guest allowance. Does nothing if it is blocked.
-    pub fn block_target(&mut self, target: BlockTarget, reason: &str) -> Result<(), CommandError> {
+    pub fn block_target(&mut self, target: Target, reason: &str) -> Result<(), CommandError> {
         self.check_moderator()?;
-        if matches!(target, BlockTarget::Key(key) if self.roles.is_moderator(&key)) {
+        if matches!(target, Target::Key(key) if self.roles.is_moderator(&key)) {
             return Err(CommandError::Conflict(
                 "a block has no effect on a moderator; the owner must change its role".into(),
             ));
@@ -144,14 +144,14 @@ impl Peer {
     }
 
     /// Lifts every block of `target`.
-    pub fn unblock_target(&mut self, target: BlockTarget) -> Result<(), CommandError> {
+    pub fn unblock_target(&mut self, target: Target) -> Result<(), CommandError> {
         self.check_moderator()?;
-        if let BlockTarget::Key(key) = target
+        if let Target::Key(key) = target
             && let Some(invite) = (self
                 .roles
                 .list_grants(&key)
                 .filter_map(|(_, grant)| grant.invite))
-            .find(|invite| self.roles.is_blocked(BlockTarget::Invite(*invite)))
+            .find(|invite| self.roles.is_blocked(Target::Invite(*invite)))
         {
             return Err(CommandError::Conflict(format!(
                 "the key is blocked through invite {invite}; unblock that, or set the key's role to member"
@@ -245,7 +245,7 @@ impl Peer {
         let is_invite_blocked = |grant: &Grant| {
             grant
                 .invite
-                .is_some_and(|id| self.roles.is_blocked(BlockTarget::Invite(id)))
+                .is_some_and(|id| self.roles.is_blocked(Target::Invite(id)))
         };
         let (kept_grants, revoked_grants): (Vec<_>, Vec<_>) = self
             .roles
@@ -257,18 +257,12 @@ impl Peer {
         }
         let revoked_ids = revoked_grants.into_iter().map(|(id, _)| id);
         records.extend(
-            self.sign_revocations(
-                revoked_ids.chain(self.roles.list_blocks(BlockTarget::Key(peer))),
-            )?,
+            self.sign_revocations(revoked_ids.chain(self.roles.list_blocks(Target::Key(peer))))?,
         );
         Ok(records)
     }
 
-    fn sign_block(
-        &self,
-        target: BlockTarget,
-        reason: &str,
-    ) -> Result<VerifiedAuthority, CommandError> {
+    fn sign_block(&self, target: Target, reason: &str) -> Result<VerifiedAuthority, CommandError> {
         let issuer = self.peer_id();
         self.sign_unique(self.unix_ms, |timestamp_ms| Block {
             issuer,

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use bifrost_record::{
-    BlockTarget, Identity, Invite, InviteId, Payload, PeerId, RecordKind, Role, Signed, Ticket,
-    decode, encode,
+    Identity, Invite, InviteId, Payload, PeerId, RecordKind, Role, Signed, Target, Ticket, decode,
+    encode,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -267,8 +267,8 @@ impl Peer {
 
     fn check_invite(&self, info: Option<InviteInfo>, member: PeerId) -> Result<(), InviteRefusal> {
         let info = info.ok_or(InviteRefusal::Unknown)?;
-        if self.roles.is_blocked(BlockTarget::Invite(info.id))
-            || self.roles.is_blocked(BlockTarget::Key(member))
+        if self.roles.is_blocked(Target::Invite(info.id))
+            || self.roles.is_blocked(Target::Key(member))
         {
             Err(InviteRefusal::Blocked)
         } else if self.roles.count_invite_uses(&info.id) >= info.max_uses {

@@ -49,7 +49,7 @@ impl SurvivorScan {
                     .get_fix_header()
                     .is_some_and(|fix| fix.payload.author == self.moderator)
                 {
-                    self.ids.extend(winner.version().anchor.map(|rank| rank.id));
+                    self.ids.extend(winner.rank().anchor.map(|rank| rank.id));
                 }
                 if !winner.is_fix()
                     && winner.sponsor() == self.moderator

@@ -126,7 +126,7 @@ impl Peer {
         let mut accepted_ids = Vec::new();
         for edit in page.iter().filter_map(|(_, edit)| edit.as_ref()) {
             let winner = self.reader.get_winner(edit.key()).ok().flatten();
-            let is_outranked = winner.is_some_and(|winner| winner.version() >= edit.version());
+            let is_outranked = winner.is_some_and(|winner| winner.rank() >= edit.rank());
             let is_valid = self.roles.check_edit(edit) == Validity::Valid;
             if is_valid && is_in_catalog(&self.publish_edit(edit)) {
                 accepted_ids.push(edit.id());

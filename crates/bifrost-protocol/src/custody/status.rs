@@ -51,7 +51,7 @@ impl Visibility {
         match winner {
             Some(winner) if winner.id() == edit.id() => Self::Shown,
             _ if roles.check_edit(edit) == Validity::Proposal => Self::Proposal,
-            Some(winner) if winner.version() > edit.version() => Self::Superseded,
+            Some(winner) if winner.rank() > edit.rank() => Self::Superseded,
             _ => Self::Pending,
         }
     }

@@ -93,7 +93,7 @@ fn describe_validity(validity: Validity) -> &'static str {
         Validity::Valid => "no rule refuses it",
         Validity::Pending => "no current member has signed or endorsed it",
         Validity::Proposal => "it is an ordinary edit of a protected description",
-        Validity::UnauthorizedAnchor => "the fix that it is or cites has no moderator's authority",
+        Validity::Unauthorized => "the fix that it is or cites has no moderator's authority",
     }
 }
 
@@ -182,7 +182,7 @@ impl Peer {
             return Err(SubmitError::StoreBusy);
         }
         let timestamp_ms = self.take_edit_timestamp();
-        let basis = Basis::compute_successor(winner.as_ref().map(VerifiedEdit::version), kind)?
+        let basis = Basis::compute_successor(winner.as_ref().map(VerifiedEdit::rank), kind)?
             .skip_edit_numbers(self.get_counter_step() - 1);
         let edit = self.identity.sign_edit_with_basis(
             &self.community,

@@ -143,7 +143,7 @@ impl Peer {
             matches!(
                 self.roles.check_edit(edit),
                 Validity::Pending | Validity::Valid
-            ) && is_plausible_successor(edit.version(), winner.as_ref().map(VerifiedEdit::version));
+            ) && is_plausible_successor(edit.rank(), winner.as_ref().map(VerifiedEdit::rank));
         if is_endorsable {
             let edit = self
                 .identity

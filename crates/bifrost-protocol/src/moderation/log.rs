@@ -1,7 +1,7 @@
 //! This peer's record of review decisions and rollbacks. Changes of roles need no entry, because
 //! the role table holds them as signed records.
 
-use bifrost_record::{BlockTarget, PeerId, VideoId, decode, encode};
+use bifrost_record::{PeerId, Target, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{DECISION_PREFIX, LOG_PREFIX, ReviewDecision, make_key};
@@ -28,7 +28,7 @@ pub enum LogAction {
         decision: ReviewDecision,
     },
     Rollback {
-        targets: Vec<BlockTarget>,
+        targets: Vec<Target>,
         since_ms: u64,
         reason: String,
     },

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{BlockTarget, EndorsementKind, PeerId, Rate, VerifiedEdit};
+use bifrost_record::{EndorsementKind, PeerId, Rate, Target, VerifiedEdit};
 
 use crate::{Instant, Peer};
 
@@ -56,10 +56,7 @@ impl Peer {
                 "exceeded its rate of {} a minute by over {overrun_count} records",
                 rate.per_minute
             );
-            if self
-                .block_target(BlockTarget::Key(sponsor), &reason)
-                .is_ok()
-            {
+            if self.block_target(Target::Key(sponsor), &reason).is_ok() {
                 self.moderation.rates.paid_until.remove(&sponsor);
             }
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bifrost_record::{
     Basis, Body, Edit, EditHeader, EditId, EditKind, Endorsement, EndorsementKind, Grant, PeerId,
-    RecordError, Signed, Validity, VerifiedEdit, Version, VideoId, VideoKey,
+    Rank, RecordError, Signed, Validity, VerifiedEdit, VideoId, VideoKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -162,7 +162,7 @@ impl Peer {
             .reports
             .insert(key, (attempt_count.saturating_add(1), next_time));
         if self.roles.is_moderator(&self.peer_id()) {
-            return self.republish_winner(winner.video(), winner.version(), Some(&winner));
+            return self.republish_winner(winner.video(), winner.rank(), Some(&winner));
         }
         let report = WinnerReport {
             header: winner.header.clone(),
@@ -181,7 +181,7 @@ impl Peer {
             .filter(|_| validity == Validity::Pending)
         {
             let anchor_id = winner
-                .version()
+                .rank()
                 .anchor
                 .filter(|_| attempt_count > 0)
                 .map(|rank| rank.id);
@@ -214,15 +214,12 @@ impl Peer {
         let version = report
             .header
             .payload
-            .compute_version(&self.community, anchor)?;
+            .compute_rank(&self.community, anchor)?;
         let winner = match self.reader.get_winner(video.compute_key()) {
             Ok(winner) if self.is_ready() && self.roles.is_member(&self.peer_id()) => winner,
             _ => return Ok(()),
         };
-        if let Some(winner) = winner
-            .as_ref()
-            .filter(|winner| *winner.version() >= version)
-        {
+        if let Some(winner) = winner.as_ref().filter(|winner| *winner.rank() >= version) {
             let endorsed_winner = self
                 .repair_winner(winner)
                 .filter(|winner| winner.id() == version.id);
@@ -246,7 +243,7 @@ impl Peer {
     fn check_report(
         &mut self,
         report: WinnerReport,
-        version: &Version,
+        version: &Rank,
         winner: Option<&VerifiedEdit>,
     ) -> Result<bool, RecordError> {
         let WinnerReport {
@@ -280,8 +277,7 @@ impl Peer {
             .is_some_and(|rank| rank.protected && rank.id != version.id);
         let is_moderator = roles.is_moderator(&self.peer_id());
         let missing_anchor = version.anchor.filter(|rank| {
-            lost_anchor.is_none()
-                && Some(*rank) != winner.and_then(|winner| winner.version().anchor)
+            lost_anchor.is_none() && Some(*rank) != winner.and_then(|winner| winner.rank().anchor)
         });
         let is_repairable = match lost_anchor {
             Some(rank) => {
@@ -330,11 +326,11 @@ impl Peer {
     }
 
     pub(super) fn handle_reported_anchor(&mut self, fix: Edit) -> Result<(), Violation> {
-        let version = fix.compute_version(&self.community)?;
+        let version = fix.compute_rank(&self.community)?;
         let winner = self
             .reader
             .get_winner(fix.header.payload.video.compute_key());
-        if winner.is_ok_and(|winner| winner.is_none_or(|winner| *winner.version() < version))
+        if winner.is_ok_and(|winner| winner.is_none_or(|winner| *winner.rank() < version))
             && version.edit_number == 0
         {
             let fix = fix.verify(&self.community)?;
@@ -347,16 +343,16 @@ impl Peer {
     fn republish_winner(
         &mut self,
         video: VideoId,
-        superseded: &Version,
+        superseded: &Rank,
         winner: Option<&VerifiedEdit>,
     ) {
         let has_lost_anchor =
-            |edit: &VerifiedEdit| self.roles.check_edit(edit) == Validity::UnauthorizedAnchor;
-        let is_anchor_kept = superseded.anchor == winner.and_then(|winner| winner.version().anchor)
+            |edit: &VerifiedEdit| self.roles.check_edit(edit) == Validity::Unauthorized;
+        let is_anchor_kept = superseded.anchor == winner.and_then(|winner| winner.rank().anchor)
             && !winner.is_some_and(has_lost_anchor);
         let jump = superseded
             .edit_number
-            .saturating_sub(winner.map_or(0, |winner| winner.version().edit_number));
+            .saturating_sub(winner.map_or(0, |winner| winner.rank().edit_number));
         // The text of a removed moderator's unlisted fix is not republished.
         let source = match winner {
             Some(winner) if has_lost_anchor(winner) => {
@@ -367,7 +363,7 @@ impl Peer {
                 versions
                     .into_iter()
                     .filter(|edit| !has_lost_anchor(edit))
-                    .max_by_key(|edit| *edit.version())
+                    .max_by_key(|edit| *edit.rank())
             }
             winner => winner.cloned(),
         };
@@ -414,7 +410,7 @@ impl Peer {
     fn sign_republication(
         &self,
         video: VideoId,
-        superseded: &Version,
+        superseded: &Rank,
         winner: Option<&VerifiedEdit>,
         kind: EditKind,
         body: Body,

@@ -230,7 +230,7 @@ impl Peer {
     }
 
     pub(super) fn handle_review_submission(&mut self, edit: Edit) -> Result<(), Violation> {
-        let id = edit.compute_version(&self.community)?.id;
+        let id = edit.compute_rank(&self.community)?.id;
         let author = edit.header.payload.author;
         let limit_index = usize::from(self.classify_author(&author) > AuthorClass::Guest);
         if self.roles.is_moderator(&self.peer_id())
@@ -253,7 +253,7 @@ impl Peer {
             && self.get_review_decision(&id) == Ok(None)
             && self.reader.get_winner(edit.key()).is_ok_and(|winner| {
                 // An outranked pending edit may have been endorsed. A proposal cannot have been.
-                winner.is_none_or(|winner| winner.version() < edit.version() || edit.is_protected())
+                winner.is_none_or(|winner| winner.rank() < edit.rank() || edit.is_protected())
             });
         if !is_new {
             return;

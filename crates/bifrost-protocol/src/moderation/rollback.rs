@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bifrost_record::{BlockTarget, decode, encode};
+use bifrost_record::{Target, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::absence::Absence;
@@ -39,8 +39,8 @@ const MAX_BATCH_COUNT: usize = 6;
 /// What a moderator asks to roll back.
 #[derive(Clone, Debug)]
 pub struct RollbackRequest {
-    /// [`BlockTarget::GuestAllowance`] covers the edits that the allowance admitted.
-    pub targets: Vec<BlockTarget>,
+    /// [`Target::GuestAllowance`] covers the edits that the allowance admitted.
+    pub targets: Vec<Target>,
     /// Covers the winners that were published at or after this Unix time.
     pub since_ms: u64,
     pub reason: String,
@@ -54,7 +54,7 @@ pub struct RollbackRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rollback {
     pub id: u64,
-    pub targets: Vec<BlockTarget>,
+    pub targets: Vec<Target>,
     pub since_ms: u64,
     pub reason: String,
     pub created_at_ms: u64,
@@ -228,7 +228,7 @@ impl Peer {
         if request
             .targets
             .iter()
-            .any(|target| matches!(target, BlockTarget::Key(key) if self.roles.is_moderator(key)))
+            .any(|target| matches!(target, Target::Key(key) if self.roles.is_moderator(key)))
         {
             return Err(CommandError::Conflict(
                 "a moderator's edits cannot be rolled back; the owner must first change its role"

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bifrost_record::{
-    BlockTarget, EditId, EndorsementKind, PeerId, Role, RoleTable, VerifiedEdit, Version, VideoKey,
+    EditId, EndorsementKind, PeerId, Rank, Role, RoleTable, Target, VerifiedEdit, VideoKey,
 };
 
 use super::republication::get_original_signers;
@@ -16,7 +16,7 @@ use crate::store::{Signers, StoreError, StoreReader, VersionSummary};
 #[derive(Clone)]
 pub(super) struct VersionFilter {
     pub roles: Arc<RoleTable>,
-    pub targets: BTreeSet<BlockTarget>,
+    pub targets: BTreeSet<Target>,
     pub since_ms: u64,
 }
 
@@ -70,18 +70,16 @@ impl VersionFilter {
     }
 
     /// Lists the targets that wrote or endorsed a version.
-    pub fn list_matches(&self, signers: Signers) -> impl Iterator<Item = BlockTarget> {
+    pub fn list_matches(&self, signers: Signers) -> impl Iterator<Item = Target> {
         let is_allowance = matches!(signers.endorsement, Some((_, EndorsementKind::Allowance)));
         let keys = [Some(signers.author), get_admitting_endorser(signers)];
         (keys.into_iter().flatten())
             .filter(|key| !self.roles.is_moderator(key))
             .flat_map(|key| {
                 let invites = (self.roles.list_grants(&key)).filter_map(|(_, grant)| grant.invite);
-                invites
-                    .map(BlockTarget::Invite)
-                    .chain([BlockTarget::Key(key)])
+                invites.map(Target::Invite).chain([Target::Key(key)])
             })
-            .chain(is_allowance.then_some(BlockTarget::GuestAllowance))
+            .chain(is_allowance.then_some(Target::GuestAllowance))
             .filter(move |target| {
                 self.targets.contains(target) && !self.roles.is_moderator(&signers.author)
             })
@@ -140,7 +138,7 @@ pub(super) fn search_history(
     reader: &dyn StoreReader,
     filter: &VersionFilter,
     key: VideoKey,
-    winner: &Version,
+    winner: &Rank,
     is_restorable: impl Fn(&VersionSummary) -> bool,
 ) -> Result<HistorySearch, StoreError> {
     let (mut restored, mut reverted) = (None::<VersionSummary>, Vec::new());
@@ -174,7 +172,7 @@ pub(super) fn search_history(
     reverted.sort_by_key(|summary| std::cmp::Reverse(summary.version));
     let is_missing = |id: EditId| {
         let is_version =
-            |edit: VerifiedEdit| Some(*edit.version()) <= restored.map(|restored| restored.version);
+            |edit: VerifiedEdit| Some(*edit.rank()) <= restored.map(|restored| restored.version);
         // The visit stops above lower versions. A higher one that it skipped is only retained.
         !stored_ids.contains(&id) && !reader.get_edit(&id).ok().flatten().is_some_and(is_version)
     };

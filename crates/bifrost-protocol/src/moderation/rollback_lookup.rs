@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bifrost_record::{BlockTarget, Edit, RoleTable, Version, VideoKey, verify_edits};
+use bifrost_record::{Edit, Rank, RoleTable, Target, VideoKey, verify_edits};
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub(super) const MAX_BLOCKING_UNTRUSTED_COUNT: usize = 2;
 /// A moderator's question: which versions would a rollback of `targets` restore?
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HistoryRequest {
-    targets: Vec<BlockTarget>,
+    targets: Vec<Target>,
     since_ms: u64,
     items: Vec<HistoryItem>,
 }
@@ -34,9 +34,9 @@ pub struct HistoryRequest {
 #[derive(Debug, Serialize, Deserialize)]
 struct HistoryItem {
     key: VideoKey,
-    winner: Version,
+    winner: Rank,
     /// The moderator's own choice. Only a higher version is sent.
-    restored: Option<Version>,
+    restored: Option<Rank>,
     uses_timestamps: bool,
 }
 
@@ -148,8 +148,8 @@ impl HistoryLookup {
             let revert = &self.reverts[*index];
             HistoryItem {
                 key: revert.winner.key(),
-                winner: *revert.winner.version(),
-                restored: revert.restored.as_ref().map(|edit| *edit.version()),
+                winner: *revert.winner.rank(),
+                restored: revert.restored.as_ref().map(|edit| *edit.rank()),
                 uses_timestamps: revert.uses_timestamps,
             }
         };

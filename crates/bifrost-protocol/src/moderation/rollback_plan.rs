@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bifrost_record::{
-    BlockTarget, CommunityId, EditId, EndorsementKind, Validity, VerifiedEdit, Version, VideoKey,
+    CommunityId, EditId, EndorsementKind, Rank, Target, Validity, VerifiedEdit, VideoKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -140,7 +140,7 @@ impl Planner {
 
     /// Plans the revert of `winner`, which may have been superseded since.
     pub fn plan_revert(&self, winner: VerifiedEdit) -> Result<PlannedRevert, StoreError> {
-        let search = self.search_own_history(winner.key(), winner.version())?;
+        let search = self.search_own_history(winner.key(), winner.rank())?;
         let restored = match search.restored {
             Some(summary) => Some(self.reader.get_edit(&summary.version.id)?.ok_or_else(|| {
                 StoreError::Io(format!("version {} was evicted", summary.version.id))
@@ -230,7 +230,7 @@ impl Planner {
     fn search_own_history(
         &self,
         key: VideoKey,
-        winner: &Version,
+        winner: &Rank,
     ) -> Result<HistorySearch, StoreError> {
         search_history(&*self.reader, &self.filter, key, winner, |summary| {
             !self.filter.is_suspect(summary.signers) || !self.is_in_period(summary)
@@ -280,9 +280,8 @@ impl Planner {
         let is_relayed_guest = || {
             matches!(signers.endorsement, Some((_, EndorsementKind::Relay)))
                 && !roles.was_ever_member(&signers.author)
-                && (targets.iter()).any(|target| {
-                    *target != BlockTarget::GuestAllowance && roles.is_blocked(*target)
-                })
+                && (targets.iter())
+                    .any(|target| *target != Target::GuestAllowance && roles.is_blocked(*target))
         };
         matches.any(|target| !is_exempt || roles.is_blocked(target))
             || is_late && is_relayed_guest()
@@ -293,7 +292,7 @@ impl PlannedRevert {
     /// A vandal chooses its parent freely, and can serve it too.
     fn is_between(&self, edit: &VerifiedEdit) -> bool {
         edit.key() == self.winner.key()
-            && edit.version() < self.winner.version()
-            && Some(edit.version()) > self.restored.as_ref().map(VerifiedEdit::version)
+            && edit.rank() < self.winner.rank()
+            && Some(edit.rank()) > self.restored.as_ref().map(VerifiedEdit::rank)
     }
 }

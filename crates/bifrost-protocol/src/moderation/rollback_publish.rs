@@ -124,7 +124,7 @@ impl Peer {
     /// Returns whether `edit` is its video's winner.
     pub(super) fn is_winner(&self, edit: &VerifiedEdit) -> Result<bool, CommandError> {
         let version = self.reader.get_winner_version(edit.key())?;
-        Ok(version == Some(truncate_version(edit.version())))
+        Ok(version == Some(truncate_version(edit.rank())))
     }
 
     fn stage_reverts(
@@ -148,7 +148,7 @@ impl Peer {
         } in reverts
         {
             // A fix of this term does not outrank one that claims a later term.
-            if self.is_winner(&parent)? && fix.version() > parent.version() {
+            if self.is_winner(&parent)? && fix.rank() > parent.rank() {
                 // Only a peer that holds the restored version serves the revert without its text.
                 if let Some(edit) = fetched {
                     self.write(Write::Retain { edit });

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bifrost_record::{
-    Edit, EditId, PeerId, RecordId, Validity, VerifiedEdit, Version, VideoKey, decode, encode,
+    Edit, EditId, PeerId, Rank, RecordId, Validity, VerifiedEdit, VideoKey, decode, encode,
 };
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -53,7 +53,7 @@ pub(super) struct SubmissionState {
 
 struct Submission {
     key: VideoKey,
-    version: Version,
+    version: Rank,
     has_member_author: bool,
     /// An own proposal is offered even once it is outranked, so that its author gets the decision.
     is_own_proposal: bool,
@@ -89,7 +89,7 @@ impl Peer {
         }
         let submission = Submission {
             key: edit.key(),
-            version: *edit.version(),
+            version: *edit.rank(),
             has_member_author: self.roles.is_member(&edit.author()),
             is_own_proposal: validity == Validity::Proposal && edit.author() == self.peer_id(),
             was_requested: false,
@@ -163,7 +163,7 @@ impl Peer {
         state.submissions.retain(|submission| {
             let winner = self.reader.get_winner(submission.key).ok().flatten();
             submission.is_own_proposal
-                || winner.is_none_or(|winner| *winner.version() < submission.version)
+                || winner.is_none_or(|winner| *winner.rank() < submission.version)
         });
         if state.submissions.is_empty() && self.moderation.queue.is_empty() {
             return;

@@ -105,7 +105,7 @@ impl Peer {
                 }
             }
             ArchiveMessage::Response(edit) => {
-                let id = edit.compute_version(&self.community)?.id;
+                let id = edit.compute_rank(&self.community)?.id;
                 if self.sync.archives.lookups.contains_key(&id) {
                     let edit = edit.verify(&self.community)?;
                     self.finish_archive_lookup(id, Some(edit));

@@ -102,7 +102,7 @@ impl Peer {
         lookups.versions.insert(number, (sources.len(), finish));
         // In parallel, so that the timeouts of silent neighbors do not add up.
         for link in sources {
-            self.send_sync_request(link, Request::Version(id), move |peer, response| {
+            self.send_sync_request(link, Request::Rank(id), move |peer, response| {
                 let edit = response.map(|payload| Ok(decode(&payload)?));
                 let edit = peer.verify_lookup(link, edit, |edit| edit.id() == id);
                 peer.handle_version_answer(number, id, edit.flatten());
@@ -181,7 +181,7 @@ impl Peer {
             };
             let edit = edit.filter(|edit| peer.roles.check_edit(edit) == Validity::Valid);
             let candidates = highest.into_iter().chain(edit);
-            let highest = candidates.max_by_key(|edit| *edit.version());
+            let highest = candidates.max_by_key(|edit| *edit.rank());
             peer.find_highest_version(key, sources, highest, finish);
         });
     }

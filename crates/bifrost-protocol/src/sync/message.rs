@@ -69,7 +69,7 @@ pub enum Request {
     /// Answered by [`RangePage`].
     Range(RangeInclusive<VideoKey>),
     /// Answered by `Option<Edit>`.
-    Version(EditId),
+    Rank(EditId),
     /// Answered by [`ChangePage`], which is empty if the whole catalog has the hash `catalog`.
     Changes {
         salt: Salt,
@@ -179,7 +179,7 @@ impl Request {
             Self::Edits { items, .. } => items.len() <= MAX_EDITS_PER_REQUEST,
             Self::History(request) => request.is_well_formed(),
             Self::Range(keys) => !keys.is_empty(),
-            Self::Version(_) | Self::Changes { .. } => true,
+            Self::Rank(_) | Self::Changes { .. } => true,
         }
     }
 
@@ -190,7 +190,7 @@ impl Request {
             Self::References { .. } => "references",
             Self::Edits { .. } => "edits",
             Self::Range(_) => "range",
-            Self::Version(_) => "version",
+            Self::Rank(_) => "version",
             Self::Changes { .. } => "changes",
             Self::History(_) => "history",
         }
@@ -227,7 +227,7 @@ pub(crate) fn decompress_page<T: Serialize + DeserializeOwned>(
 impl HeldVersion {
     /// Describes `edit`.
     pub fn from_edit(salt: Salt, edit: &VerifiedEdit) -> Self {
-        let version = edit.version();
+        let version = edit.rank();
         Self {
             anchor: version.anchor.map(|rank| HeldAnchor {
                 term: rank.term,

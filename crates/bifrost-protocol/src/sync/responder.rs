@@ -51,7 +51,7 @@ impl Responder {
             }
             Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
-            Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
+            Request::Rank(id) => encode(&self.reader.get_edit(id)?.as_deref()),
             Request::History(request) => request.compute_response(&*self.reader, &self.roles),
             Request::Changes {
                 salt,

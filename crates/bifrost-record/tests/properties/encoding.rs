@@ -71,8 +71,8 @@ fn generate_authority_record() -> impl Strategy<Value = AuthorityRecord> {
             member,
             invite.map(InviteId)
         )),
-        any::<u8>().prop_map(|key| sign_block(1, BlockTarget::Key(make_key(key)))),
-        Just(sign_block(1, BlockTarget::GuestAllowance)),
+        any::<u8>().prop_map(|key| sign_block(1, Target::Key(make_key(key)))),
+        Just(sign_block(1, Target::GuestAllowance)),
         any::<[u8; 32]>().prop_map(|id| sign_revocation(1, RecordId(id))),
         any::<[u8; 32]>().prop_map(|id| sign_survivor_list(OWNER, vec![RecordId(id)])),
     ]

@@ -5,9 +5,8 @@ mod order;
 mod roles;
 
 use bifrost_record::{
-    AuthorityRecord, Basis, Block, BlockTarget, Body, CommunityId, Edit, EditHeader, Grant,
-    Identity, InviteId, Payload, PeerId, Policy, RecordId, Revocation, Roster, Signed,
-    SurvivorList, VideoId,
+    AuthorityRecord, Basis, Block, Body, CommunityId, Edit, EditHeader, Grant, Identity, InviteId,
+    Payload, PeerId, Policy, RecordId, Revocation, Roster, Signed, SurvivorList, Target, VideoId,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -62,7 +61,7 @@ fn sign_grant(issuer: u8, member: u8, invite: Option<InviteId>) -> AuthorityReco
     AuthorityRecord::Grant(sign_payload(issuer, grant))
 }
 
-fn sign_block(issuer: u8, target: BlockTarget) -> AuthorityRecord {
+fn sign_block(issuer: u8, target: Target) -> AuthorityRecord {
     let block = Block {
         issuer: make_key(issuer),
         target,

@@ -1,7 +1,7 @@
 //! The version order, and the protection of fixes.
 
 use bifrost_record::{
-    AnchorRank, EditKind, EndorsementKind, RoleTable, Validity, VerifiedEdit, Version,
+    AnchorRank, EditKind, EndorsementKind, Rank, RoleTable, Validity, VerifiedEdit,
 };
 
 use crate::*;
@@ -26,7 +26,7 @@ fn make_roles() -> RoleTable {
     )
 }
 
-fn generate_version() -> impl Strategy<Value = Version> {
+fn generate_version() -> impl Strategy<Value = Rank> {
     let id = || prop_oneof![Just([0; 32]), any::<[u8; 32]>()].prop_map(RecordId);
     let anchor = (
         generate_counter(),
@@ -50,7 +50,7 @@ fn generate_version() -> impl Strategy<Value = Version> {
         generate_counter(),
         id(),
     )
-        .prop_map(|(anchor, edit_number, timestamp_ms, id)| Version {
+        .prop_map(|(anchor, edit_number, timestamp_ms, id)| Rank {
             anchor,
             edit_number,
             timestamp_ms,
@@ -141,7 +141,7 @@ fn list_shown_versions(edits: &[Edit]) -> Vec<VerifiedEdit> {
         .iter()
         .filter_map(|edit| edit.clone().verify(&COMMUNITY).ok())
     {
-        let is_higher = Some(edit.version()) > shown_versions.last().map(VerifiedEdit::version);
+        let is_higher = Some(edit.rank()) > shown_versions.last().map(VerifiedEdit::rank);
         if edit.video() == VIDEOS[0] && roles.check_edit(&edit) == Validity::Valid && is_higher {
             shown_versions.push(edit);
         }
@@ -194,7 +194,7 @@ proptest! {
             term += term_step;
             let kind = protection.map_or(EditKind::Ordinary, |protected| EditKind::Fix { term, protected });
             let edit = make_identity(MODERATOR).sign_edit(&COMMUNITY, VIDEOS[0], parent.as_ref(), kind, Body::default(), timestamp_ms).unwrap();
-            prop_assert!(Some(edit.version()) > parent.as_ref().map(VerifiedEdit::version));
+            prop_assert!(Some(edit.rank()) > parent.as_ref().map(VerifiedEdit::rank));
             parent = Some(edit);
         }
     }
@@ -239,6 +239,6 @@ fn exhausted_counters_give_an_error_and_are_reset_from_above() {
             .verify(&COMMUNITY)
             .unwrap();
         assert!(sign_successor(&parent, exhausted_kind).is_err());
-        assert!(sign_successor(&parent, resetting_kind).unwrap().version() > parent.version());
+        assert!(sign_successor(&parent, resetting_kind).unwrap().rank() > parent.rank());
     }
 }

@@ -27,8 +27,8 @@ fn generate_records() -> impl Strategy<Value = Vec<VerifiedAuthority>> {
             let record = match kind {
                 0 => sign_roster(signer / 2, number, &[1 + subject % 2]),
                 1 => sign_survivor_list(signer / 2, vec![earlier_id]),
-                2 => sign_block(signer, BlockTarget::Key(make_key(subject))),
-                3 => sign_block(signer, BlockTarget::Invite(INVITES[number as usize % 2])),
+                2 => sign_block(signer, Target::Key(make_key(subject))),
+                3 => sign_block(signer, Target::Invite(INVITES[number as usize % 2])),
                 4 => sign_revocation(signer, earlier_id),
                 _ => sign_grant(signer, subject, INVITES.get(number as usize).copied()),
             };
@@ -74,8 +74,8 @@ fn compute_expected_role(records: &[VerifiedAuthority], key: PeerId) -> Role {
     let mut own_targets = invites
         .iter()
         .flatten()
-        .map(|invite| BlockTarget::Invite(*invite))
-        .chain([BlockTarget::Key(key)]);
+        .map(|invite| Target::Invite(*invite))
+        .chain([Target::Key(key)]);
     match () {
         () if key == owner => Role::Owner,
         () if moderators.contains(&key) => Role::Moderator,

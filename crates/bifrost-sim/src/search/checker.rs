@@ -170,7 +170,7 @@ impl Checker {
                 .filter(|other| *other != index)
                 .all(|other| {
                     let winner = simulation.get_store(other).get_durable_winner(edit.key());
-                    winner.is_some_and(|winner| winner.version() >= edit.version())
+                    winner.is_some_and(|winner| winner.rank() >= edit.rank())
                 })
         };
         let peer = &mut self.peers[index];
@@ -281,7 +281,7 @@ impl Checker {
         require!(is_valid, ShownIsValid, "{}", describe());
         let peer = &mut self.peers[index];
         if let Some(previous) = peer.shown.insert(edit.video(), edit.clone()) {
-            let is_monotonic = previous.version() <= edit.version();
+            let is_monotonic = previous.rank() <= edit.rank();
             require!(
                 is_monotonic,
                 NoRegression,
@@ -291,7 +291,7 @@ impl Checker {
             );
         }
         let highest = peer.ever_shown.entry(edit.video()).or_insert(edit.clone());
-        if highest.version() < edit.version() {
+        if highest.rank() < edit.rank() {
             *highest = edit;
         }
         Ok(())
@@ -301,8 +301,7 @@ impl Checker {
     fn check_catch_up(&mut self, simulation: &Simulation, index: usize) -> CheckResult {
         let store = simulation.get_store(index);
         let is_regression = |edit: &VerifiedEdit| {
-            (store.get_durable_winner(edit.key()))
-                .is_none_or(|winner| winner.version() < edit.version())
+            (store.get_durable_winner(edit.key())).is_none_or(|winner| winner.rank() < edit.rank())
         };
         for edit in self.peers[index].shown.values() {
             let edit_text = || format_edit(simulation, edit);
@@ -422,7 +421,7 @@ impl Checker {
                 !is_valid
                     || winner
                         .as_ref()
-                        .is_some_and(|winner| winner.version() >= edit.version()),
+                        .is_some_and(|winner| winner.rank() >= edit.rank()),
                 SavedIsNeverLost,
                 "peer {holder} holds the saved {}, but all show {:?}",
                 edit_text(),
@@ -470,7 +469,7 @@ impl Checker {
 
 pub(super) fn format_edit(simulation: &Simulation, edit: &VerifiedEdit) -> String {
     let find_index = |key: PeerId| simulation.find_index(&key).map_or(-1, |index| index as i64);
-    let version = edit.version();
+    let version = edit.rank();
     let anchor = version
         .anchor
         .zip(edit.get_fix_header())

@@ -1,7 +1,7 @@
 //! The moderators' commands in a random scenario.
 
 use bifrost_protocol::moderation::{ReviewFilter, RollbackRequest};
-use bifrost_record::{BlockTarget, Role};
+use bifrost_record::{Role, Target};
 use rand::seq::IteratorRandom;
 
 use super::scenario::Scenario;
@@ -43,7 +43,7 @@ impl Scenario {
         let Some(issuer) = self.choose_moderator() else {
             return;
         };
-        let target = BlockTarget::GuestAllowance;
+        let target = Target::GuestAllowance;
         let result =
             self.simulation
                 .call(issuer, |peer| match peer.get_roles().is_blocked(target) {
@@ -83,8 +83,8 @@ impl Scenario {
         let key = self.simulation.get_peer_id(target);
         let request = RollbackRequest {
             targets: vec![match variant {
-                0 => BlockTarget::GuestAllowance,
-                _ => BlockTarget::Key(key),
+                0 => Target::GuestAllowance,
+                _ => Target::Key(key),
             }],
             since_ms: START_UNIX_MS,
             reason: "vandalism".to_owned(),

@@ -106,7 +106,7 @@ fn twenty_peers_converge_after_a_partition_that_outlasts_every_timeout() {
 
         simulation.heal();
         simulation.wait_until(RECOVERY_TIMEOUT, "convergence", Simulation::is_converged);
-        let winner = rivals.iter().max_by_key(|edit| edit.version());
+        let winner = rivals.iter().max_by_key(|edit| edit.rank());
         for edit in own_edits.iter().chain(winner) {
             assert!((0..20).all(|index| simulation.is_showing(index, edit)));
         }

@@ -69,7 +69,7 @@ fn corrupt_winner_is_reported_keeps_its_version_and_can_be_written_again() {
     assert_eq!(reader.list_corrupt_winners(), [edit.key()]);
     assert_eq!(
         reader.get_winner_version(edit.key()),
-        Ok(Some(truncate_version(edit.version())))
+        Ok(Some(truncate_version(edit.rank())))
     );
 
     // Custody must not rest on the corrupt copy.

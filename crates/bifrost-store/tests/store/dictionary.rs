@@ -113,7 +113,7 @@ fn one_intact_copy_of_the_dictionary_suffices_and_none_is_an_error() {
 fn version_2_store_is_upgraded_when_it_trains_a_dictionary() {
     let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(3, 300));
     drop(open_training_store(directory.path()));
-    // Version 2 differs in its number, and in having no dictionary file.
+    // Rank 2 differs in its number, and in having no dictionary file.
     let format = fs::read(directory.path().join("format")).unwrap();
     let content = [&[2], &format[1..format.len() / 2 - 4]].concat();
     let copy = [&content[..], &crc32fast::hash(&content).to_le_bytes()].concat();

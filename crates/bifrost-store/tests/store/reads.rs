@@ -67,7 +67,7 @@ fn versions_and_recent_changes_are_listed_newest_first() {
             );
             assert_eq!(
                 reader.get_winner_version(*key),
-                Ok(Some(truncate_version(winner.version())))
+                Ok(Some(truncate_version(winner.rank())))
             );
         }
         for second in [0, 450, 480, 499, 501] {
@@ -143,7 +143,7 @@ fn concurrent_reader_never_fails_or_goes_back_while_the_log_is_cleaned() {
             while !is_finished.load(Ordering::Relaxed) {
                 for (_, edit) in shown.values_mut() {
                     let winner = reader.get_winner(&edit.video()).unwrap().unwrap().edit;
-                    assert!(winner.version() >= edit.version());
+                    assert!(winner.rank() >= edit.rank());
                     *edit = winner;
                 }
             }

@@ -259,7 +259,7 @@ fn uploads_pay_once_even_at_a_distant_member_and_across_restarts() {
     record_upload(&mut simulation, guest, member, PRICE_BYTES * 5 / 2);
     simulation
         .call(0, |peer| {
-            peer.block_target(bifrost_record::BlockTarget::GuestAllowance, "")
+            peer.block_target(bifrost_record::Target::GuestAllowance, "")
         })
         .unwrap();
     simulation.run_for(seconds(2));

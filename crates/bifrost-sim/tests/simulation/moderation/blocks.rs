@@ -3,9 +3,7 @@
 use bifrost_protocol::Channel;
 use bifrost_protocol::moderation::{ModerationMessage, WinnerReport};
 use bifrost_protocol::routing::{RoutedContent, RoutingMessage};
-use bifrost_record::{
-    AuthorityRecord, Basis, Block, BlockTarget, EditKind, Grant, Policy, Rate, Role,
-};
+use bifrost_record::{AuthorityRecord, Basis, Block, EditKind, Grant, Policy, Rate, Role, Target};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation};
 
 use super::*;
@@ -47,7 +45,7 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
     };
     let block = Block {
         issuer,
-        target: BlockTarget::Key(member),
+        target: Target::Key(member),
         reason: String::new(),
         timestamp_ms,
     };

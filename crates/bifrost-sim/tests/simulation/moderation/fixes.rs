@@ -2,7 +2,7 @@
 
 use bifrost_protocol::custody::{SubmitError, Visibility};
 use bifrost_protocol::moderation::RollbackRequest;
-use bifrost_record::{Basis, BlockTarget, EndorsementKind, RecordError, Role, Validity};
+use bifrost_record::{Basis, EndorsementKind, RecordError, Role, Target, Validity};
 use bifrost_sim::{Blueprint, Simulation};
 
 use super::*;
@@ -37,7 +37,7 @@ fn fix_and_rollback_outrank_the_largest_counters() {
     simulation.wait_until_shown(seconds(2), &fix);
     let request = RollbackRequest {
         trusts_timestamps: false,
-        targets: vec![BlockTarget::Key(simulation.get_peer_id(5))],
+        targets: vec![Target::Key(simulation.get_peer_id(5))],
         since_ms: 0,
         reason: String::new(),
         is_blocking: true,
@@ -130,7 +130,7 @@ fn removed_moderator_keeps_its_earlier_records_and_signs_no_new_fix() {
     for edit in [Edit::clone(&late_fix), by_member, Edit::clone(&by_guest)] {
         assert_eq!(
             submit_record(&mut simulation, 4, edit),
-            Err(SubmitError::Invalid(Validity::UnauthorizedAnchor))
+            Err(SubmitError::Invalid(Validity::Unauthorized))
         );
     }
 

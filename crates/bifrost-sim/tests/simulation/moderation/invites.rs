@@ -2,7 +2,7 @@
 
 use bifrost_protocol::authority::InviteRefusal;
 use bifrost_protocol::message::Message;
-use bifrost_record::{BlockTarget, Role, Ticket, encode};
+use bifrost_record::{Role, Target, Ticket, encode};
 use bifrost_sim::{Blueprint, Simulation};
 
 use super::*;
@@ -136,7 +136,7 @@ fn blocked_invite_admits_nobody_and_one_key_can_be_readmitted() {
         join_with_ticket(&mut simulation, index, &ticket);
         wait_until_role(&mut simulation, seconds(2), index, Role::Member);
     }
-    let target = BlockTarget::Invite(ticket.invite.as_ref().unwrap().compute_id());
+    let target = Target::Invite(ticket.invite.as_ref().unwrap().compute_id());
     simulation
         .call(1, |peer| peer.block_target(target, "leaked"))
         .unwrap();

@@ -164,17 +164,15 @@ fn list_shown(simulation: &Simulation) -> impl Iterator<Item = (usize, &Verified
 fn assert_no_version_decreased(simulation: &Simulation) {
     let mut highest_versions = BTreeMap::new();
     for (index, edit) in list_shown(simulation) {
-        let previous = highest_versions.insert((index, edit.video()), *edit.version());
+        let previous = highest_versions.insert((index, edit.video()), *edit.rank());
         assert!(
-            previous <= Some(*edit.version()),
+            previous <= Some(*edit.rank()),
             "peer {index} went back to {edit:?}"
         );
     }
     for ((index, video), version) in highest_versions {
         if simulation.is_ready(index) {
-            let shown = simulation
-                .get_shown(index, video)
-                .map(|edit| *edit.version());
+            let shown = simulation.get_shown(index, video).map(|edit| *edit.rank());
             assert!(shown >= Some(version), "peer {index} went back on {video}");
         }
     }

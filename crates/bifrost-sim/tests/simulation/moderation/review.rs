@@ -2,7 +2,7 @@
 
 use bifrost_protocol::custody::{Change, EditRequest};
 use bifrost_protocol::moderation::{ReviewFilter, ReviewItem};
-use bifrost_record::BlockTarget;
+use bifrost_record::Target;
 use bifrost_sim::{Blueprint, Simulation};
 
 use super::*;
@@ -146,7 +146,7 @@ fn accepted_proposals_merge_and_keep_the_protection() {
 fn pending_edit_waits_for_a_moderator_that_was_offline() {
     let mut simulation = start_with_protected_video(3);
     simulation
-        .call(0, |peer| peer.block_target(BlockTarget::GuestAllowance, ""))
+        .call(0, |peer| peer.block_target(Target::GuestAllowance, ""))
         .unwrap();
     simulation.run_for(seconds(2));
     for index in 0..3 {

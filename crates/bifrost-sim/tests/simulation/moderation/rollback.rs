@@ -4,7 +4,7 @@ use std::sync::mpsc;
 
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::moderation::{RollbackPreview, RollbackRequest};
-use bifrost_record::{BlockTarget, Role};
+use bifrost_record::{Role, Target};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,7 +15,7 @@ use super::*;
 
 type StopPeer = fn(&mut Simulation, usize);
 
-fn make_rollback(target: BlockTarget, is_blocking: bool) -> RollbackRequest {
+fn make_rollback(target: Target, is_blocking: bool) -> RollbackRequest {
     RollbackRequest {
         targets: vec![target],
         since_ms: 0,
@@ -119,10 +119,7 @@ fn one_command_blocks_a_leaked_invite_and_restores_every_description() {
         );
     }
 
-    let request = make_rollback(
-        BlockTarget::Invite(ticket.invite.unwrap().compute_id()),
-        true,
-    );
+    let request = make_rollback(Target::Invite(ticket.invite.unwrap().compute_id()), true);
     let preview = get_preview(&mut simulation, &request).unwrap();
     assert_eq!((preview.total_count, preview.reverts.len()), (280, 10));
     assert_eq!(get_title(&simulation, 0, 0), "Spam");
@@ -159,7 +156,7 @@ fn rollback_fetches_the_versions_that_the_moderator_skipped() {
     simulation.set_filter(|_, message| message.get_kind() != "custody");
     simulation.start(0);
     wait_until_converged(&mut simulation);
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
     simulation
         .call(0, |peer| peer.start_rollback(&request))
         .unwrap();
@@ -179,7 +176,7 @@ fn roll_back_without_history() -> Simulation {
     simulation.start(0);
     wait_until_converged(&mut simulation);
     simulation.partition(&[vec![0], (1..8).collect()]);
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
     simulation
         .call(0, |peer| peer.start_rollback(&request))
         .unwrap();
@@ -219,7 +216,7 @@ fn rollback_without_a_block_spares_earlier_and_later_edits() {
     simulation.run_for(seconds(5));
     let request = RollbackRequest {
         since_ms,
-        ..make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), false)
+        ..make_rollback(Target::Key(simulation.get_peer_id(2)), false)
     };
     simulation
         .call(0, |peer| peer.start_rollback(&request))
@@ -244,7 +241,7 @@ fn closing_the_allowance_reverts_what_it_admitted() {
     let member_edit = submit_edit(&mut simulation, 2, 3, "By a member");
     simulation
         .call(0, |peer| {
-            peer.start_rollback(&make_rollback(BlockTarget::GuestAllowance, true))
+            peer.start_rollback(&make_rollback(Target::GuestAllowance, true))
         })
         .unwrap();
     wait_until_restored(&mut simulation, 0..3);
@@ -252,7 +249,7 @@ fn closing_the_allowance_reverts_what_it_admitted() {
     simulation.run_for(seconds(60));
     assert_eq!(get_title(&simulation, 6, 0), "Video 0");
     simulation
-        .call(0, |peer| peer.unblock_target(BlockTarget::GuestAllowance))
+        .call(0, |peer| peer.unblock_target(Target::GuestAllowance))
         .unwrap();
     simulation.wait_until_shown(seconds(60), &edit);
     simulation.wait_until_shown(seconds(0), &member_edit);
@@ -269,7 +266,7 @@ fn miss_start_of_period(stop_moderator: StopPeer) -> (Simulation, RollbackReques
     simulation.run_for(seconds(60));
     let request = RollbackRequest {
         since_ms: get_unix_ms(&simulation),
-        ..make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true)
+        ..make_rollback(Target::Key(simulation.get_peer_id(2)), true)
     };
     submit_chain(&mut simulation, 1, &[(2, "Spam"), (2, "More spam")]);
     submit_chain(&mut simulation, 2, &[(2, "Spam")]);
@@ -319,7 +316,7 @@ fn backdating_does_not_help_if_the_moderator_was_current_when_the_period_began()
     simulation.run_for(seconds(60));
     let request = RollbackRequest {
         since_ms: get_unix_ms(&simulation),
-        ..make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true)
+        ..make_rollback(Target::Key(simulation.get_peer_id(2)), true)
     };
     submit_edit(&mut simulation, 3, 100, "New video");
     simulation.run_for(seconds(60));
@@ -352,10 +349,7 @@ fn backdating_does_not_help_a_key_that_joined_within_the_period() {
     start_moderator(&mut simulation);
     let request = RollbackRequest {
         since_ms,
-        ..make_rollback(
-            BlockTarget::Invite(ticket.invite.unwrap().compute_id()),
-            true,
-        )
+        ..make_rollback(Target::Invite(ticket.invite.unwrap().compute_id()), true)
     };
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(5));
@@ -378,7 +372,7 @@ fn long_chain_of_spam_is_reverted_in_one_step_with_or_without_its_history() {
             start_moderator(&mut simulation);
         }
         wait_until_converged(&mut simulation);
-        let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+        let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
         start_rollback(&mut simulation, &request).unwrap();
         simulation.run_for(seconds(3));
         assert_eq!(get_title(&simulation, 4, 0), "Improved");
@@ -394,7 +388,7 @@ fn honest_edit_that_the_moderator_missed_between_spam_versions_is_restored() {
     simulation.stop(0);
     submit_chain(&mut simulation, 0, &[(1, "Improved"), (2, "More spam")]);
     start_moderator(&mut simulation);
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(5));
     assert_eq!(get_title(&simulation, 4, 0), "Improved");
@@ -410,7 +404,7 @@ fn many_descriptions_that_an_isolated_moderator_deleted_are_restored_together() 
     }
     start_moderator(&mut simulation);
     simulation.partition(&[vec![0], (1..6).collect()]);
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(60));
     assert_eq!(simulation.get_counter(0, "winners", "rolled_back"), 300);
@@ -451,7 +445,7 @@ fn pulled_reverts_carry_their_text_only_to_a_peer_that_lacks_it() {
         [4, 5].map(|index| simulation.get_counter(index, "sync_response_bytes", "edits"))
     };
     let initial_bytes = count_bytes(&simulation);
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(2)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
     start_rollback(&mut simulation, &request).unwrap();
     wait_until_restored(&mut simulation, 0..VIDEO_COUNT);
     let [with_history, without_history] =
@@ -479,7 +473,7 @@ fn cause_republication(simulation: &mut Simulation) -> VerifiedEdit {
 
 /// Rolls back the key of peer `target`, and returns the title of video 0 after convergence.
 fn roll_back_key(simulation: &mut Simulation, target: usize) -> String {
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(target)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(target)), true);
     start_rollback(simulation, &request).unwrap();
     simulation.run_for(seconds(30));
     wait_until_converged(simulation);
@@ -545,7 +539,7 @@ fn guest_that_claims_to_be_an_archive_does_not_hide_an_honest_version() {
     simulation.start(guest);
     simulation.run_for(seconds(60));
     assert!(simulation.list_neighbors(0).contains(&guest));
-    let request = make_rollback(BlockTarget::Key(simulation.get_peer_id(vandal)), true);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(vandal)), true);
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(5));
     assert_eq!(get_title(&simulation, 4, 0), "Improved");

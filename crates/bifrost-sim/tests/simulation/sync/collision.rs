@@ -90,7 +90,7 @@ fn catalogs_with_equal_fingerprints_converge() {
     assert_eq!((first, first.count), (second, 1 << TREE_HEIGHT));
     simulation.wait_until(seconds(600), "equal winners", |simulation| {
         pairs.iter().all(|(first, second)| {
-            let winner = std::cmp::max_by_key(first, second, |edit| *edit.version());
+            let winner = std::cmp::max_by_key(first, second, |edit| *edit.rank());
             simulation.is_showing(0, winner) && simulation.is_showing(1, winner)
         })
     });

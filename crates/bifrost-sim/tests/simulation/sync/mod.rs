@@ -37,7 +37,7 @@ fn sign_successors(
         let video = make_video(number);
         let parent = simulation.get_store(holder).get_winner(video.compute_key());
         let parent = parent.unwrap();
-        let edit_number = parent.as_ref().map_or(0, |edit| edit.version().edit_number);
+        let edit_number = parent.as_ref().map_or(0, |edit| edit.rank().edit_number);
         let body = make_body(&format!("Video {number}, revision {edit_number}"));
         let (community, kind) = (simulation.get_community(), EditKind::Ordinary);
         let identity = simulation.get_identity(author);

@@ -70,7 +70,7 @@ fn only_an_authentic_valid_record_is_taken() {
     assert_eq!(peer.get_digest(), digest);
     let edit_path = format!(
         "/v1/edits/{}/record",
-        edit.compute_version(&community).unwrap().id
+        edit.compute_rank(&community).unwrap().id
     );
     assert_eq!(peer.send("GET", &edit_path, b"").status, 404);
 

@@ -125,11 +125,7 @@ fn released_ticket_and_records_verify_and_encode_to_the_same_bytes() {
             };
             let edit = edit.verify(&ticket.charter.community_id()).unwrap();
             let expected_reply = &replies[format!("/v1/edits/{}?local=true", edit.id())];
-            assert_eq!(
-                expected_reply["version"],
-                edit.version().to_string(),
-                "{name}"
-            );
+            assert_eq!(expected_reply["version"], edit.rank().to_string(), "{name}");
             assert_eq!(expected_reply["title"], edit.body.title, "{name}");
         }
     }

@@ -1,0 +1,174 @@
+//! Signing edits and endorsements.
+
+use crate::{
+    Authority, Basis, Body, CarriedHeader, CommunityId, Edit, EditHeader, EditKind, Endorsement,
+    EndorsementKind, Identity, Payload, Reapplication, RecordError, VerifiedEdit, VideoId,
+    hash_carried_headers,
+};
+
+/// The authority and the date of a new record. See [`crate::RoleTable::get_signing_context`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SigningContext {
+    pub authority: Authority,
+    pub timestamp_ms: u64,
+}
+
+/// An edit that is not signed yet.
+#[derive(Clone, Debug)]
+pub struct EditDraft<'a> {
+    pub video: VideoId,
+    pub parent: Option<&'a VerifiedEdit>,
+    /// The fix that it cites must be `parent`, or one that `parent` cites.
+    pub basis: Basis,
+    /// The generation of the version that the author changed.
+    pub generation: u64,
+    /// The author's earlier edit that this one reapplies.
+    pub original: Option<&'a VerifiedEdit>,
+    pub body: Body,
+}
+
+impl SigningContext {
+    /// Returns a context with these fields.
+    pub fn new(authority: Authority, timestamp_ms: u64) -> Self {
+        Self {
+            authority,
+            timestamp_ms,
+        }
+    }
+}
+
+impl<'a> EditDraft<'a> {
+    /// Returns the successor of `parent`, with the generation that `parent` signs.
+    pub fn new(
+        video: VideoId,
+        parent: Option<&'a VerifiedEdit>,
+        kind: EditKind,
+        body: Body,
+        timestamp_ms: u64,
+    ) -> Result<Self, RecordError> {
+        Ok(Self {
+            video,
+            parent,
+            basis: Basis::compute_successor(parent.map(VerifiedEdit::rank), kind, timestamp_ms)?,
+            generation: parent.map_or(0, VerifiedEdit::generation),
+            original: None,
+            body,
+        })
+    }
+}
+
+impl VerifiedEdit {
+    /// Returns the form in which another edit carries this one.
+    pub fn to_carried_header(&self) -> CarriedHeader {
+        let has_endorsement = self.get_headers().get_endorsement_part().is_some();
+        CarriedHeader {
+            header: self.header.clone(),
+            endorsement: self.endorsement.clone().filter(|_| has_endorsement),
+        }
+    }
+
+    /// Lists the headers that a successor with `basis` carries. A reapplication has an `original`.
+    pub fn list_inherited_headers(
+        &self,
+        basis: &Basis,
+        original: Option<CarriedHeader>,
+    ) -> Vec<CarriedHeader> {
+        let community = self.get_headers().community;
+        let list_candidates = || {
+            std::iter::once_with(|| self.to_carried_header()).chain(self.carried.iter().cloned())
+        };
+        let mut headers = Vec::new();
+        let mut cited_id = basis.get_anchor();
+        while let Some(id) = cited_id
+            && let Some(fix) =
+                list_candidates().find(|fix| fix.header.payload.compute_id(community) == id)
+        {
+            cited_id = fix.header.payload.basis.get_anchor();
+            headers.push(fix);
+        }
+        if let Some(original) = original {
+            for candidate in list_candidates().chain([original]) {
+                if headers.iter().all(|other| other.header != candidate.header) {
+                    headers.push(candidate);
+                }
+            }
+        }
+        headers
+    }
+}
+
+impl Identity {
+    /// Signs [`EditDraft::new`] of the arguments.
+    pub fn sign_edit(
+        &self,
+        community: &CommunityId,
+        video: VideoId,
+        parent: Option<&VerifiedEdit>,
+        kind: EditKind,
+        body: Body,
+        context: SigningContext,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let draft = EditDraft::new(video, parent, kind, body, context.timestamp_ms)?;
+        self.sign_draft(community, draft, context)
+    }
+
+    /// Normalizes the body of `draft`, and signs it. A reapplication that would carry more than
+    /// [`crate::MAX_CARRIED_HEADER_COUNT`] headers fails with [`RecordError::TooLarge`].
+    pub fn sign_draft(
+        &self,
+        community: &CommunityId,
+        mut draft: EditDraft<'_>,
+        context: SigningContext,
+    ) -> Result<VerifiedEdit, RecordError> {
+        if (draft.parent).is_some_and(|parent| parent.video() != draft.video) {
+            return Err(RecordError::Inconsistent(
+                "the parent belongs to another video",
+            ));
+        }
+        draft.body.normalize();
+        let original = draft.original.map(VerifiedEdit::to_carried_header);
+        let carried = (draft.parent).map_or_else(Vec::new, |parent| {
+            parent.list_inherited_headers(&draft.basis, original)
+        });
+        let header = EditHeader {
+            video: draft.video,
+            author: self.peer_id(),
+            authority: context.authority,
+            parent: draft.parent.map(VerifiedEdit::id),
+            basis: draft.basis,
+            generation: draft.generation,
+            reapplication: draft.original.map(|original| Reapplication {
+                original: original.id(),
+                carried_hash: hash_carried_headers(&carried),
+            }),
+            timestamp_ms: context.timestamp_ms,
+            body_hash: draft.body.compute_hash(),
+        };
+        let edit = Edit {
+            header: self.sign(community, header)?.into_signed(),
+            body: draft.body,
+            carried,
+            endorsement: None,
+        };
+        // Every signature in `edit` is new, or comes from a verified edit.
+        edit.restore_from_storage(community)
+    }
+
+    /// Returns `edit` with this identity's endorsement in place of any earlier one.
+    pub fn endorse_edit(
+        &self,
+        community: &CommunityId,
+        edit: &VerifiedEdit,
+        kind: EndorsementKind,
+        context: SigningContext,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let endorsement = Endorsement {
+            endorser: self.peer_id(),
+            authority: context.authority,
+            edit: edit.id(),
+            kind,
+            timestamp_ms: context.timestamp_ms,
+        };
+        edit.attach_endorsement(self.sign(community, endorsement)?)
+    }
+}

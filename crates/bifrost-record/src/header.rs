@@ -1,0 +1,253 @@
+//! The signed header of an edit, in both record formats.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Authority, BodyHash, EditId, IdPrefix128, Payload, PeerId, Rank, RecordError, RecordKind,
+    VideoId,
+};
+
+/// The signed part of an edit. Its hash is the edit's id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedHeader", into = "EncodedHeader")]
+pub struct EditHeader {
+    pub video: VideoId,
+    pub author: PeerId,
+    pub authority: Authority,
+    /// The edit that the author changed. It has no effect on the order.
+    pub parent: Option<EditId>,
+    pub basis: Basis,
+    /// The generation of the version that the author changed.
+    pub generation: u64,
+    pub reapplication: Option<Reapplication>,
+    /// The author's clock, in Unix milliseconds.
+    pub timestamp_ms: u64,
+    pub body_hash: BodyHash,
+}
+
+/// The counters of an edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Basis {
+    Ordinary {
+        /// The last fix that the edit builds on.
+        anchor: Option<EditId>,
+        edit_number: u64,
+    },
+    /// An unprotected fix, or with `protected` the reapplication of a protected one.
+    Fix {
+        /// The fix of [`Rank::anchor`].
+        anchor: Option<EditId>,
+        fix_number: u64,
+        protected: bool,
+    },
+    ProtectedFix {
+        fix_time: u64,
+    },
+    /// A fix of record format 1.
+    LegacyFix {
+        term: u64,
+        fix_number: u64,
+        protected: bool,
+    },
+}
+
+/// Marks an edit that repeats the change of an earlier edit by the same author.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reapplication {
+    pub original: EditId,
+    /// The hash of the carried headers with their endorsements, so that no relay can change them.
+    pub carried_hash: IdPrefix128,
+}
+
+/// What an author intends to publish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EditKind {
+    Ordinary,
+    Fix {
+        protected: bool,
+    },
+    /// The reapplication of a protected fix onto a protected winner.
+    ReappliedFix,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedHeader {
+    video: VideoId,
+    author: PeerId,
+    parent: Option<EditId>,
+    fields: FormatFields,
+    timestamp_ms: u64,
+    body_hash: BodyHash,
+}
+
+/// The first two variants are the encoding of format 1, so stored bytes need no conversion.
+#[derive(Serialize, Deserialize)]
+enum FormatFields {
+    Format1Ordinary(Option<EditId>, u64),
+    Format1Fix(u64, u64, bool),
+    Format2(Basis, Authority, u64, Option<Reapplication>),
+}
+
+impl From<EditHeader> for EncodedHeader {
+    fn from(header: EditHeader) -> Self {
+        let (authority, generation) = (header.authority, header.generation);
+        let fields = match header.basis {
+            Basis::Ordinary {
+                anchor,
+                edit_number,
+            } if header.fits_format_1() => FormatFields::Format1Ordinary(anchor, edit_number),
+            Basis::LegacyFix {
+                term,
+                fix_number,
+                protected,
+            } if header.fits_format_1() => FormatFields::Format1Fix(term, fix_number, protected),
+            basis => FormatFields::Format2(basis, authority, generation, header.reapplication),
+        };
+        Self {
+            video: header.video,
+            author: header.author,
+            parent: header.parent,
+            fields,
+            timestamp_ms: header.timestamp_ms,
+            body_hash: header.body_hash,
+        }
+    }
+}
+
+impl From<EncodedHeader> for EditHeader {
+    fn from(encoded: EncodedHeader) -> Self {
+        let add_defaults = |basis| (basis, Authority::Unnamed, 0, None);
+        let (basis, authority, generation, reapplication) = match encoded.fields {
+            FormatFields::Format1Ordinary(anchor, edit_number) => add_defaults(Basis::Ordinary {
+                anchor,
+                edit_number,
+            }),
+            FormatFields::Format1Fix(term, fix_number, protected) => {
+                add_defaults(Basis::LegacyFix {
+                    term,
+                    fix_number,
+                    protected,
+                })
+            }
+            FormatFields::Format2(basis, authority, generation, reapplication) => {
+                (basis, authority, generation, reapplication)
+            }
+        };
+        Self {
+            video: encoded.video,
+            author: encoded.author,
+            authority,
+            parent: encoded.parent,
+            basis,
+            generation,
+            reapplication,
+            timestamp_ms: encoded.timestamp_ms,
+            body_hash: encoded.body_hash,
+        }
+    }
+}
+
+impl Payload for EditHeader {
+    const KIND: RecordKind = RecordKind::Edit;
+    const NAME: &'static str = "edit";
+
+    fn get_signer(&self) -> PeerId {
+        self.author
+    }
+
+    fn get_format(&self) -> u8 {
+        self.authority.get_format()
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        let is_format_1 = self.authority == Authority::Unnamed;
+        let is_reapplication = self.reapplication.is_some();
+        let reason = match self.basis {
+            Basis::Ordinary { edit_number: 0, .. } => "edit_number is 0",
+            _ if is_format_1 && !self.fits_format_1() => "a header of format 2 has no authority",
+            Basis::LegacyFix { .. } if !is_format_1 => "a header of format 2 has a term",
+            Basis::Fix { protected, .. } if protected && !is_reapplication => {
+                "a protected fix with a fix_number names no original"
+            }
+            Basis::ProtectedFix { .. } if is_reapplication => "a reapplied fix has a fix_time",
+            _ if is_reapplication && self.parent.is_none() => "a reapplication has no parent",
+            _ => return Ok(()),
+        };
+        Err(RecordError::Inconsistent(reason))
+    }
+}
+
+impl EditHeader {
+    /// Returns whether only a moderator may sign this header.
+    pub fn is_fix(&self) -> bool {
+        !matches!(self.basis, Basis::Ordinary { .. })
+    }
+
+    fn fits_format_1(&self) -> bool {
+        matches!(self.basis, Basis::Ordinary { .. } | Basis::LegacyFix { .. })
+            && (self.authority, self.generation, self.reapplication)
+                == (Authority::Unnamed, 0, None)
+    }
+}
+
+impl Basis {
+    /// Raises the `edit_number` of an ordinary edit by `count`, as far as it fits.
+    pub fn skip_edit_numbers(mut self, count: u64) -> Self {
+        if let Self::Ordinary { edit_number, .. } = &mut self {
+            *edit_number = edit_number.saturating_add(count);
+        }
+        self
+    }
+
+    /// Returns the counters of the edit after `parent` that is signed at `timestamp_ms`.
+    pub fn compute_successor(
+        parent: Option<&Rank>,
+        kind: EditKind,
+        timestamp_ms: u64,
+    ) -> Result<Self, RecordError> {
+        let increment = |counter: Option<u64>, name| {
+            (counter.unwrap_or(0).checked_add(1)).ok_or(RecordError::CounterExhausted(name))
+        };
+        let anchor = parent.and_then(|rank| rank.anchor);
+        Ok(match kind {
+            EditKind::Ordinary => Self::Ordinary {
+                anchor: parent.and_then(Rank::get_last_fix_id),
+                edit_number: increment(parent.map(|rank| rank.edit_number), "edit_number")?,
+            },
+            EditKind::Fix { protected: true } => {
+                let parent_fix_time = match anchor {
+                    Some(crate::AnchorRank::Protected { fix_time, .. }) => Some(fix_time),
+                    _ => None,
+                };
+                Self::ProtectedFix {
+                    fix_time: increment(parent_fix_time, "fix_time")?.max(timestamp_ms),
+                }
+            }
+            EditKind::Fix { protected: false } | EditKind::ReappliedFix => {
+                let parent_fix = parent.and_then(|rank| rank.fix);
+                Self::Fix {
+                    anchor: anchor.map(|anchor| anchor.id()),
+                    fix_number: increment(parent_fix.map(|fix| fix.fix_number), "fix_number")?,
+                    protected: kind == EditKind::ReappliedFix,
+                }
+            }
+        })
+    }
+
+    /// Returns the id of the fix that these counters cite.
+    pub fn get_anchor(&self) -> Option<EditId> {
+        match self {
+            Self::Ordinary { anchor, .. } | Self::Fix { anchor, .. } => *anchor,
+            Self::ProtectedFix { .. } | Self::LegacyFix { .. } => None,
+        }
+    }
+
+    /// Returns whether these are the counters of a fix that protects its description.
+    pub fn is_protected(&self) -> bool {
+        match self {
+            Self::Ordinary { .. } => false,
+            Self::Fix { protected, .. } | Self::LegacyFix { protected, .. } => *protected,
+            Self::ProtectedFix { .. } => true,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The records that invalidate other records, and those that undo them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::check_size;
+use crate::{
+    Authority, IdPrefix128, InviteId, MAX_REASON_BYTES, Payload, PeerId, RecordError, RecordId,
+    RecordKind, encode,
+};
+
+/// Limit on the ids in one page; keeps the record within `MAX_RECORD_BYTES`.
+pub const MAX_IDS_PER_PAGE: usize = 2000;
+/// Limit on the pages that one revocation names; keeps the record within `MAX_RECORD_BYTES`.
+const MAX_PAGE_COUNT: usize = 1950;
+/// The `until_ms` of an interval without an end.
+pub const UNBOUNDED_MS: u64 = u64::MAX;
+
+/// The records that a [`Revocation`] applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Target {
+    /// All that this key signs.
+    Key(PeerId),
+    /// All that is signed under a grant that came from this invite.
+    Invite(InviteId),
+    /// The endorsements that are taken from the guest allowance.
+    GuestAllowance,
+    /// All that is signed under this grant.
+    Grant(IdPrefix128),
+    /// All that is signed under this appointment.
+    Appointment(IdPrefix128),
+    /// No record. The invite's issuer admits no further key with it.
+    Redemption(InviteId),
+}
+
+/// Invalidates records that are signed by or under `target`: those in the revoked list, and those
+/// dated in `from_ms..until_ms` that are not in the kept list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub issuer: PeerId,
+    pub authority: Authority,
+    pub target: Target,
+    pub from_ms: u64,
+    pub until_ms: u64,
+    /// The ids of the [`IdPage`]s of the kept list, in the order of their contents.
+    pub kept_pages: Vec<IdPrefix128>,
+    /// The same for the revoked list.
+    pub revoked_pages: Vec<IdPrefix128>,
+    pub command: RevocationCommand,
+    pub reason: String,
+    pub timestamp_ms: u64,
+}
+
+/// What the issuer of a [`Revocation`] ordered. It is for the log, and has no effect on validity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RevocationCommand {
+    Block,
+    Demotion,
+    Rollback {
+        since_ms: u64,
+        /// The descriptions that it changed at the issuer's peer.
+        video_count: u64,
+    },
+    /// Adds a kept list to a block or a demotion of record format 1.
+    Upgrade,
+}
+
+/// Shortens or cancels one [`Revocation`], or cancels a block of format 1.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reinstatement {
+    pub issuer: PeerId,
+    pub authority: Authority,
+    pub revocation: RecordId,
+    /// The new end of the interval; the lowest one applies. `None` cancels the whole revocation.
+    pub until_ms: Option<u64>,
+    pub reason: String,
+    pub timestamp_ms: u64,
+}
+
+/// A part of a revocation's list, in ascending order. The revocation signs its hash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdPage(pub Vec<IdPrefix128>);
+
+impl Revocation {
+    /// Lists the ids of the pages of both lists.
+    pub fn list_page_ids(&self) -> impl Iterator<Item = IdPrefix128> {
+        self.kept_pages.iter().chain(&self.revoked_pages).copied()
+    }
+}
+
+impl Payload for Revocation {
+    const KIND: RecordKind = RecordKind::Revocation;
+    const NAME: &'static str = "revocation";
+
+    fn get_signer(&self) -> PeerId {
+        self.issuer
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        let page_count = self.list_page_ids().count();
+        check_size("the list of pages", page_count, MAX_PAGE_COUNT)?;
+        check_size("reason", self.reason.len(), MAX_REASON_BYTES)
+    }
+}
+
+impl IdPage {
+    /// Sorts `ids`, removes duplicates, and splits them into pages.
+    pub fn split_ids(mut ids: Vec<IdPrefix128>) -> Vec<Self> {
+        ids.sort_unstable();
+        ids.dedup();
+        let chunks = ids.chunks(MAX_IDS_PER_PAGE);
+        chunks.map(|chunk| Self(chunk.to_vec())).collect()
+    }
+
+    /// Returns the hash by which a revocation names this page.
+    pub fn compute_id(&self) -> RecordId {
+        RecordId(blake3::derive_key("bifrost id page", &encode(self)))
+    }
+
+    pub(crate) fn check_structure(&self) -> Result<(), RecordError> {
+        check_size("a page of ids", self.0.len(), MAX_IDS_PER_PAGE)?;
+        if self.0.is_empty() || !self.0.is_sorted_by(|first, second| first < second) {
+            return Err(RecordError::Inconsistent(
+                "a page of ids is empty or not in ascending order",
+            ));
+        }
+        Ok(())
+    }
+}

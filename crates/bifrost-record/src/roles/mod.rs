@@ -1,0 +1,335 @@
+//! The role table: a function of the set of authority records.
+//!
+//! It has three strata, so validity has no cycle. The owner's records are always in force. They
+//! decide which of the moderators' records are in force (`update`), and both decide which edits are
+//! valid (`validity`).
+
+mod record_set;
+mod revocations;
+mod update;
+mod validity;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use serde::{Deserialize, Serialize};
+
+pub use record_set::hash_record_ids;
+use record_set::{Index, RecordSet};
+pub use revocations::RevocationStatus;
+pub use update::{Insertion, RoleChange};
+pub use validity::{Provenance, Validity};
+
+use crate::{
+    Authority, AuthorityRecord, Grant, IdPrefix128, InviteId, PeerId, Policy, RecordId, Roster,
+    Target, VerifiedAuthority,
+};
+
+/// What a key may do, in ascending order of authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Blocked,
+    Guest,
+    Member,
+    Moderator,
+    Owner,
+}
+
+/// The roles of all keys. Tables with equal digests give equal answers.
+#[derive(Clone, Debug, Default)]
+pub struct RoleTable {
+    owner: PeerId,
+    /// The authorized records: the set that peers replicate.
+    records: RecordSet,
+    /// Records that lost their authority. A later record of the owner can return it.
+    suspended: RecordSet,
+    /// The records of each signer but the owner, suspended ones included.
+    moderator_records: Index<PeerId>,
+    /// The owner's records that decide which records of moderators are authorized.
+    governing_ids: BTreeSet<RecordId>,
+    /// The moderator that each appointment names, including those of any roster.
+    appointees: BTreeMap<IdPrefix128, PeerId>,
+    appointments: Index<PeerId>,
+    /// The policy changes by timestamp.
+    policy_changes: BTreeSet<(u64, RecordId)>,
+    policy: Policy,
+    grants: Index<PeerId>,
+    invite_grants: Index<InviteId>,
+    revocations: Index<Target>,
+    /// The revocations whose pages are all stored.
+    complete_revocations: BTreeSet<RecordId>,
+    /// The revocations that name each page.
+    page_references: Index<IdPrefix128>,
+    missing_pages: BTreeSet<IdPrefix128>,
+    /// The reinstatements that name each record.
+    reinstatements: Index<RecordId>,
+    epoch: u64,
+    legacy: LegacyIndexes,
+    /// The result of `compute_role` for every key that a record names. Peers look up a role for
+    /// nearly every message. Nothing iterates over it, so its order has no effect.
+    role_cache: HashMap<PeerId, Role>,
+}
+
+/// The indexes of the records that exist only in format 1.
+#[derive(Clone, Debug, Default)]
+struct LegacyIndexes {
+    roster: Option<(RecordId, Roster)>,
+    survivors: BTreeSet<RecordId>,
+    blocks: Index<Target>,
+    /// The withdrawals that name each record.
+    withdrawals: Index<RecordId>,
+}
+
+impl RoleTable {
+    /// Returns the table of a new community, whose only moderator is `owner`.
+    pub fn new(owner: PeerId) -> Self {
+        Self {
+            owner,
+            role_cache: HashMap::from([(owner, Role::Owner)]),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the role of `peer`. An unknown key is a guest.
+    pub fn get_role(&self, peer: &PeerId) -> Role {
+        let role = self.role_cache.get(peer).copied().unwrap_or(Role::Guest);
+        debug_assert_eq!(role, self.compute_role(peer));
+        role
+    }
+
+    /// Returns whether `peer` is a member, a moderator or the owner.
+    pub fn is_member(&self, peer: &PeerId) -> bool {
+        self.get_role(peer) >= Role::Member
+    }
+
+    /// Returns whether `peer` is a moderator or the owner.
+    pub fn is_moderator(&self, peer: &PeerId) -> bool {
+        self.get_role(peer) >= Role::Moderator
+    }
+
+    /// Returns the community's owner.
+    pub fn get_owner(&self) -> PeerId {
+        self.owner
+    }
+
+    /// Lists the moderators besides the owner, in key order.
+    pub fn list_moderators(&self) -> Vec<PeerId> {
+        let appointees: BTreeSet<_> = self.appointees.values().copied().collect();
+        let is_moderator = |key: &PeerId| self.get_role(key) == Role::Moderator;
+        appointees.into_iter().filter(is_moderator).collect()
+    }
+
+    /// Lists every key whose role is not guest, in key order.
+    pub fn list_roles(&self) -> BTreeMap<PeerId, Role> {
+        let roles = self.role_cache.iter().map(|(key, role)| (*key, *role));
+        roles.filter(|(_, role)| *role != Role::Guest).collect()
+    }
+
+    /// Returns the latest value of each field of the policy.
+    pub fn get_policy(&self) -> Policy {
+        self.policy
+    }
+
+    /// Returns the timestamp of the latest policy change.
+    pub fn get_policy_timestamp_ms(&self) -> Option<u64> {
+        let latest_change = self.policy_changes.last();
+        latest_change.map(|(timestamp_ms, _)| *timestamp_ms)
+    }
+
+    /// Returns the highest generation that peers accept. It rises with every record that can
+    /// invalidate an edit, and never falls.
+    pub fn get_epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Returns the highest authority under which `peer` can sign new records.
+    pub fn get_authority(&self, peer: &PeerId) -> Authority {
+        if *peer == self.owner {
+            Authority::Charter
+        } else if let Some(id) = self.list_appointments(peer).max() {
+            Authority::Appointment(id)
+        } else if let Some((id, _)) = self.find_usable_grant(peer) {
+            Authority::Grant(id.into())
+        } else {
+            Authority::Guest
+        }
+    }
+
+    /// Lists the appointments of `peer` that the owner has not ended.
+    pub fn list_appointments(&self, peer: &PeerId) -> impl Iterator<Item = IdPrefix128> + use<'_> {
+        let roster_id = self.is_in_roster(peer).then(|| (*peer).into());
+        (self.appointments.list_ids(*peer).map(IdPrefix128::from))
+            .chain(roster_id)
+            .filter(|id| !self.is_ended_by_owner(Target::Appointment(*id)))
+    }
+
+    /// Returns the grant that `peer` signs under, or else its newest grant of a blocked invite.
+    pub fn get_grant(&self, peer: &PeerId) -> Option<&Grant> {
+        let grant = self.find_usable_grant(peer);
+        let grant = grant.or_else(|| find_newest_grant(self.list_grants(peer)));
+        grant.map(|(_, grant)| grant)
+    }
+
+    /// Lists the grants of `peer` that no demotion has ended, including those of blocked invites.
+    pub fn list_grants(&self, peer: &PeerId) -> impl Iterator<Item = (RecordId, &Grant)> + use<'_> {
+        self.list_all_grants(peer).filter(|(id, grant)| {
+            !self.is_withdrawn(id, grant) && !self.is_blocked(Target::Grant((*id).into()))
+        })
+    }
+
+    /// Lists all grants of `peer`, ended ones included.
+    pub fn list_all_grants(
+        &self,
+        peer: &PeerId,
+    ) -> impl Iterator<Item = (RecordId, &Grant)> + use<'_> {
+        (self.grants.list_ids(*peer))
+            .filter_map(|id| Some((id, self.get_records().get(&id)?.as_grant()?)))
+    }
+
+    /// Lists the keys that sign by or under `target`. Any member can sign for the allowance, for
+    /// which this lists none.
+    pub fn list_target_keys(&self, target: Target) -> BTreeSet<PeerId> {
+        match target {
+            Target::Key(key) => BTreeSet::from([key]),
+            Target::Invite(invite) => (self.invite_grants.list_ids(invite))
+                .filter_map(|id| Some(self.find_grant(id.into())?.1.member))
+                .collect(),
+            Target::Grant(id) => (self.find_grant(id).iter())
+                .map(|(_, grant)| grant.member)
+                .collect(),
+            Target::Appointment(id) => self.appointees.get(&id).into_iter().copied().collect(),
+            Target::GuestAllowance | Target::Redemption(_) => BTreeSet::new(),
+        }
+    }
+
+    /// Lists the records in force that `moderator` signed. It lists none for the owner.
+    pub fn list_moderator_records(
+        &self,
+        moderator: PeerId,
+    ) -> impl Iterator<Item = &VerifiedAuthority> {
+        (self.moderator_records.list_ids(moderator)).filter_map(|id| self.get_records().get(&id))
+    }
+
+    /// Returns the only owner, appointee or grantee whose key starts with `prefix`.
+    pub fn find_key_by_prefix(&self, prefix: &[u8]) -> Option<PeerId> {
+        let first = PeerId(std::array::from_fn(|index| {
+            prefix.get(index).copied().unwrap_or(0)
+        }));
+        let has_prefix = |key: &&PeerId| key.0.starts_with(prefix);
+        let mut keys = (self.appointees.values().chain([&self.owner]))
+            .filter(has_prefix)
+            .chain(self.grants.list_keys_from(first).take_while(has_prefix));
+        let key = keys.next()?;
+        keys.all(|other| other == key).then_some(*key)
+    }
+
+    /// Returns the replicated records by id.
+    pub fn get_records(&self) -> &BTreeMap<RecordId, VerifiedAuthority> {
+        self.records.as_map()
+    }
+
+    /// Returns the replicated record whose id starts with `prefix`.
+    pub fn find_record(&self, prefix: IdPrefix128) -> Option<&VerifiedAuthority> {
+        self.records.find_by_prefix(prefix)
+    }
+
+    /// Returns a collision-resistant hash of the ids of [`Self::get_records`].
+    pub fn get_digest(&self) -> u128 {
+        self.records.get_digest()
+    }
+
+    /// Returns the ids of the owner's records that decide which other records are authorized.
+    pub fn get_governing_ids(&self) -> &BTreeSet<RecordId> {
+        &self.governing_ids
+    }
+
+    /// Returns the number of grants, ended ones included.
+    pub fn get_grant_count(&self) -> usize {
+        self.grants.count_entries()
+    }
+
+    /// Returns the number of keys that have a grant of `invite`, ended ones included.
+    pub fn count_invite_uses(&self, invite: &InviteId) -> u32 {
+        self.list_target_keys(Target::Invite(*invite)).len() as u32
+    }
+
+    /// Returns a grant of `peer` that lost its force when its issuer was removed.
+    pub fn find_suspended_grant(&self, peer: &PeerId) -> Option<&Grant> {
+        let records = self.suspended.as_map().values();
+        (records.filter_map(|record| record.as_grant())).find(|grant| grant.member == *peer)
+    }
+
+    /// Returns whether a grant or an appointment, ended or not, names `peer`.
+    pub fn was_ever_member(&self, peer: &PeerId) -> bool {
+        *peer == self.owner
+            || self.was_in_roster(peer)
+            || self.appointments.contains_key(*peer)
+            || self.grants.contains_key(*peer)
+    }
+
+    fn compute_role(&self, peer: &PeerId) -> Role {
+        let target = Target::Key(*peer);
+        match self.get_authority(peer) {
+            Authority::Charter => Role::Owner,
+            Authority::Appointment(_) if !self.is_ended_by_owner(target) => Role::Moderator,
+            _ if self.is_blocked(target) => Role::Blocked,
+            Authority::Grant(_) => Role::Member,
+            _ if self.list_grants(peer).next().is_some() => Role::Blocked,
+            _ => Role::Guest,
+        }
+    }
+
+    fn compute_policy(&self) -> Policy {
+        let roster = self.legacy.roster.as_ref();
+        let mut policy = roster.map_or_else(Policy::default, |(_, roster)| roster.policy);
+        for (_, id) in &self.policy_changes {
+            if let AuthorityRecord::PolicyChange(change) = &*self.get_records()[id] {
+                policy = change.payload.fields.apply_to(policy);
+            }
+        }
+        policy
+    }
+
+    fn find_grant(&self, id: IdPrefix128) -> Option<(RecordId, &Grant)> {
+        let record = self.find_record(id)?;
+        Some((record.id(), record.as_grant()?))
+    }
+
+    fn find_usable_grant(&self, peer: &PeerId) -> Option<(RecordId, &Grant)> {
+        find_newest_grant(self.list_grants(peer).filter(|(_, grant)| {
+            let is_blocked = |invite| self.is_blocked(Target::Invite(invite));
+            !grant.invite.is_some_and(is_blocked) && !self.has_legacy_invite_block(grant)
+        }))
+    }
+
+    fn is_withdrawn(&self, id: &RecordId, grant: &Grant) -> bool {
+        grant.authority == Authority::Unnamed && self.legacy.withdrawals.contains_key(*id)
+    }
+
+    /// In format 1, the block of an invite also applied to the other grants of its members.
+    fn has_legacy_invite_block(&self, grant: &Grant) -> bool {
+        let is_blocked = |grant: &Grant| {
+            (grant.invite).is_some_and(|invite| self.has_legacy_block(Target::Invite(invite)))
+        };
+        is_blocked(grant)
+            || grant.authority == Authority::Unnamed
+                && (self.list_all_grants(&grant.member))
+                    .any(|(id, other)| is_blocked(other) && !self.is_withdrawn(&id, other))
+    }
+
+    fn was_in_roster(&self, peer: &PeerId) -> bool {
+        self.appointees.get(&(*peer).into()) == Some(peer)
+    }
+
+    fn is_in_roster(&self, peer: &PeerId) -> bool {
+        let roster = self.legacy.roster.as_ref();
+        self.was_in_roster(peer)
+            && roster.is_some_and(|(_, roster)| roster.moderators.contains(peer))
+    }
+}
+
+fn find_newest_grant<'a>(
+    grants: impl Iterator<Item = (RecordId, &'a Grant)>,
+) -> Option<(RecordId, &'a Grant)> {
+    grants.max_by_key(|(id, grant)| (grant.timestamp_ms, *id))
+}

@@ -1,0 +1,200 @@
+//! What is left of each revocation after its reinstatements, and which records it covers.
+
+use std::collections::BTreeSet;
+
+use super::RoleTable;
+use crate::{
+    AuthorityRecord, IdPrefix128, RecordId, Reinstatement, Revocation, SignedPart, Target,
+    UNBOUNDED_MS,
+};
+
+/// A revocation in the table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RevocationStatus<'a> {
+    pub id: RecordId,
+    pub revocation: &'a Revocation,
+    /// The end of its interval after all reinstatements. `None` if it is cancelled.
+    pub until_ms: Option<u64>,
+    /// Whether all its pages are stored.
+    pub is_complete: bool,
+}
+
+/// What one revocation says of one record of its target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Coverage {
+    Covered,
+    /// The record is dated in the interval, and a page is missing.
+    Undecided,
+    Kept,
+    Unaffected,
+}
+
+impl RevocationStatus<'_> {
+    /// Returns whether `timestamp_ms` is in what is left of the interval.
+    pub fn contains_timestamp(&self, timestamp_ms: u64) -> bool {
+        let interval = self.revocation.from_ms..self.until_ms.unwrap_or(0);
+        interval.contains(&timestamp_ms.min(UNBOUNDED_MS - 1))
+    }
+}
+
+impl RoleTable {
+    /// Returns the revocation with this id, if it is authorized.
+    pub fn get_revocation(&self, id: &RecordId) -> Option<RevocationStatus<'_>> {
+        self.get_revocation_status(*id, false)
+    }
+
+    /// Lists all authorized revocations, cancelled ones included, in the order of their targets.
+    pub fn list_revocations(&self) -> impl Iterator<Item = RevocationStatus<'_>> {
+        (self.revocations.list_entries()).filter_map(|(_, id)| self.get_revocation(&id))
+    }
+
+    /// Returns whether [`Self::list_blocks`] lists any record.
+    pub fn is_blocked(&self, target: Target) -> bool {
+        self.list_blocks(target).next().is_some()
+    }
+
+    /// Lists the revocations of `target` that have no end, and its blocks of format 1.
+    pub fn list_blocks(&self, target: Target) -> impl Iterator<Item = RecordId> {
+        (self.list_target_revocations(target, false))
+            .filter(|status| status.until_ms == Some(UNBOUNDED_MS))
+            .map(|status| status.id)
+            .chain(self.list_legacy_blocks(target))
+    }
+
+    /// Lists the targets for which [`Self::is_blocked`] holds.
+    pub fn list_blocked_targets(&self) -> BTreeSet<Target> {
+        let entries = (self.revocations.list_entries()).chain(self.legacy.blocks.list_entries());
+        let targets = entries.map(|(target, _)| target);
+        targets.filter(|target| self.is_blocked(*target)).collect()
+    }
+
+    /// Lists the targets of blocks and demotions of format 1 that have no kept list yet. Their
+    /// stored edits are [`crate::Validity::Withheld`], so they reach no new peer.
+    pub fn list_targets_to_upgrade(&self) -> BTreeSet<Target> {
+        let blocked_targets = (self.legacy.blocks.list_entries())
+            .map(|(target, _)| target)
+            .filter(|target| match target {
+                Target::Key(key) => !self.is_moderator(key) && self.has_legacy_block(*target),
+                Target::Invite(_) => self.has_legacy_block(*target),
+                _ => false,
+            });
+        let withdrawn_grants = (self.legacy.withdrawals.list_entries())
+            .filter_map(|(id, _)| self.find_grant(id.into()))
+            .filter(|(id, grant)| self.is_withdrawn(id, grant))
+            .map(|(id, _)| Target::Grant(id.into()));
+        let ended_appointments = (self.appointees.iter())
+            .filter(|(id, key)| **id == (**key).into() && !self.is_in_roster(key))
+            .map(|(id, _)| Target::Appointment(*id));
+        let has_kept_list = |target| {
+            (self.list_target_revocations(target, false))
+                .any(|status| status.revocation.until_ms == UNBOUNDED_MS)
+        };
+        (blocked_targets.chain(withdrawn_grants))
+            .chain(ended_appointments)
+            .filter(|target| !has_kept_list(*target))
+            .collect()
+    }
+
+    /// Returns the pages that a revocation names and the table lacks.
+    pub fn get_missing_pages(&self) -> &BTreeSet<IdPrefix128> {
+        &self.missing_pages
+    }
+
+    /// With `is_owner_only`, other moderators' revocations and reinstatements are left out.
+    pub(super) fn list_target_revocations(
+        &self,
+        target: Target,
+        is_owner_only: bool,
+    ) -> impl Iterator<Item = RevocationStatus<'_>> {
+        let needs_owner = is_owner_only || target == Target::Key(self.owner);
+        (self.revocations.list_ids(target))
+            .filter_map(move |id| self.get_revocation_status(id, is_owner_only))
+            .filter(move |status| !needs_owner || status.revocation.issuer == self.owner)
+    }
+
+    pub(super) fn is_ended_by_owner(&self, target: Target) -> bool {
+        (self.list_target_revocations(target, true))
+            .any(|status| status.until_ms == Some(UNBOUNDED_MS))
+    }
+
+    pub(super) fn has_legacy_block(&self, target: Target) -> bool {
+        self.list_legacy_blocks(target).next().is_some()
+    }
+
+    pub(super) fn get_coverage(
+        &self,
+        status: &RevocationStatus<'_>,
+        part: &SignedPart<'_>,
+        id: IdPrefix128,
+    ) -> Coverage {
+        let is_in_interval = status.contains_timestamp(part.timestamp_ms);
+        if status.until_ms.is_none() || !status.is_complete && !is_in_interval {
+            Coverage::Unaffected
+        } else if !status.is_complete {
+            Coverage::Undecided
+        } else if self.is_listed(&status.revocation.revoked_pages, id) {
+            Coverage::Covered
+        } else if self.is_listed(&status.revocation.kept_pages, id) {
+            Coverage::Kept
+        } else if is_in_interval {
+            Coverage::Covered
+        } else {
+            Coverage::Unaffected
+        }
+    }
+
+    /// Returns whether all of `page_ids` are stored, and their contents ascend across pages.
+    pub(super) fn is_list_complete(&self, page_ids: &[IdPrefix128]) -> bool {
+        page_ids.iter().all(|id| !self.missing_pages.contains(id))
+            && (page_ids.iter().map(|id| self.get_page(*id)))
+                .try_fold(None, |last_id, page| {
+                    (last_id < page.first()).then_some(page.last())
+                })
+                .is_some()
+    }
+
+    fn is_listed(&self, page_ids: &[IdPrefix128], id: IdPrefix128) -> bool {
+        let index = page_ids.partition_point(|page| self.get_page(*page).last() < Some(&id));
+        (page_ids.get(index)).is_some_and(|page| self.get_page(*page).binary_search(&id).is_ok())
+    }
+
+    /// Returns no ids if the page is not stored.
+    fn get_page(&self, id: IdPrefix128) -> &[IdPrefix128] {
+        match self.find_record(id).map(|record| &**record) {
+            Some(AuthorityRecord::IdPage(page)) => &page.0,
+            _ => &[],
+        }
+    }
+
+    fn get_revocation_status(
+        &self,
+        id: RecordId,
+        is_owner_only: bool,
+    ) -> Option<RevocationStatus<'_>> {
+        let revocation = self.get_records().get(&id)?.as_revocation()?;
+        let until_ms = (self.list_reinstatements(id))
+            .filter(|reinstatement| !is_owner_only || reinstatement.issuer == self.owner)
+            .map(|reinstatement| reinstatement.until_ms)
+            .fold(Some(revocation.until_ms), Option::min);
+        Some(RevocationStatus {
+            id,
+            revocation,
+            until_ms,
+            is_complete: self.complete_revocations.contains(&id),
+        })
+    }
+
+    fn list_reinstatements(&self, id: RecordId) -> impl Iterator<Item = &Reinstatement> {
+        let ids = self.reinstatements.list_ids(id);
+        ids.filter_map(|id| match &**self.get_records().get(&id)? {
+            AuthorityRecord::Reinstatement(signed) => Some(&signed.payload),
+            _ => None,
+        })
+    }
+
+    fn list_legacy_blocks(&self, target: Target) -> impl Iterator<Item = RecordId> {
+        self.legacy.blocks.list_ids(target).filter(|id| {
+            !self.legacy.withdrawals.contains_key(*id) && !self.reinstatements.contains_key(*id)
+        })
+    }
+}
