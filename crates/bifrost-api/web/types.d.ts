@@ -204,3 +204,5 @@ interface LogEntry {
   author?: string;
   reason?: string;
 }
+
+type IdKind = "key" | "invite" | "edit" | "video";

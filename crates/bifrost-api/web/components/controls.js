@@ -58,6 +58,14 @@ export function renderField(label, control, hint) {
   return h("label", { class: "field" }, h("span", {}, label), control, hint ? h("small", {}, hint) : null);
 }
 
+/**
+ * An input for ids, which are separated by spaces or commas.
+ * @param {string} name @param {IdKind[]} kinds @param {Attributes} attributes
+ */
+export function renderIdInput(name, kinds, attributes = {}) {
+  return h("input", { name, "data-id-kinds": kinds.join(), autocomplete: "off", spellcheck: "false", ...attributes });
+}
+
 /** @param {HTMLInputElement} checkbox @param {string} label */
 export function renderCheckbox(checkbox, label) {
   return h("label", { class: "checkbox" }, checkbox, label);
