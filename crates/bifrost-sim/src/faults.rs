@@ -102,11 +102,15 @@ impl Simulation {
         self.scheduler.environment.max_jitter = max_jitter;
     }
 
-    /// Caps the peer's access link in each direction; 0 removes the cap.
+    /// Caps the peer's access link in each direction; 0 restores the rates of the network model.
     pub fn set_bandwidth(&mut self, index: usize, bits_per_second: u64) {
+        let host = &self.scheduler.environment.network.get_hosts()[index];
+        let rates = match bits_per_second {
+            0 => (host.uplink_bits_per_second, host.downlink_bits_per_second),
+            _ => (bits_per_second, bits_per_second),
+        };
         self.change_node(index, |node| {
-            node.uplink.bits_per_second = bits_per_second;
-            node.downlink.bits_per_second = bits_per_second;
+            (node.uplink.bits_per_second, node.downlink.bits_per_second) = rates;
         });
     }
 

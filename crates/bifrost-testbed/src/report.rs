@@ -7,6 +7,7 @@ use bifrost_trace::measure::{
     Arrival, Distribution, EditClass, LatencySummary, Measurements, Meter, SaveOverhead,
     SaveOverheadSummary,
 };
+use bifrost_trace::network::get_one_way_delay_us;
 use serde::Serialize;
 
 use crate::check::{Index, Verdict, check_history};
@@ -112,8 +113,9 @@ pub fn build_report(history: &History) -> Report {
                     .filter_map(|id| index.peers_by_id.get(id.as_str()));
                 save_overhead.record_edit(
                     latency_us,
-                    get_site(&submission.author),
-                    custodians.map(get_site),
+                    custodians.map(|peer| {
+                        get_one_way_delay_us(get_site(&submission.author), get_site(peer))
+                    }),
                 );
             }
             Some(_) => time_until_saved.record_miss(),

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Distribution, LatencySummary};
-use crate::network::get_round_trip_ms;
 
 /// The number of acknowledgements that save an edit.
 const CUSTODIAN_COUNT: usize = 3;
@@ -29,17 +28,12 @@ pub struct SaveOverheadSummary {
 
 impl SaveOverhead {
     /// Adds an edit that was saved after `latency_us`, unless it has fewer than 3 custodians.
-    pub fn record_edit(
-        &mut self,
-        latency_us: u64,
-        author_site: usize,
-        custodian_sites: impl Iterator<Item = usize>,
-    ) {
-        let round_trips_ms = custodian_sites.map(|site| get_round_trip_ms(author_site, site));
-        let mut round_trips_ms: Vec<_> = round_trips_ms.collect();
-        round_trips_ms.sort_unstable();
-        if let Some(round_trip_ms) = round_trips_ms.get(CUSTODIAN_COUNT - 1) {
-            let overhead_us = latency_us.saturating_sub(round_trip_ms * 1000);
+    /// `custodian_delays_us` are the one-way delays from its author.
+    pub fn record_edit(&mut self, latency_us: u64, custodian_delays_us: impl Iterator<Item = u64>) {
+        let mut delays_us: Vec<_> = custodian_delays_us.collect();
+        delays_us.sort_unstable();
+        if let Some(delay_us) = delays_us.get(CUSTODIAN_COUNT - 1) {
+            let overhead_us = latency_us.saturating_sub(2 * delay_us);
             self.distribution.record_latency(overhead_us);
             self.late_count += u64::from(overhead_us > MAX_OVERHEAD_US);
         }
@@ -61,9 +55,8 @@ mod tests {
     #[test]
     fn overhead_is_relative_to_the_third_nearest_custodian() {
         let mut overhead = SaveOverhead::default();
-        // The round trips from site 0 are 120, 20, 60 and 20 ms.
         for latency_us in [65_000, 80_000, 81_000] {
-            overhead.record_edit(latency_us, 0, [4, 0, 1, 0].into_iter());
+            overhead.record_edit(latency_us, [60_000, 10_000, 30_000, 10_000].into_iter());
         }
         let summary = overhead.summarize();
         assert_eq!(

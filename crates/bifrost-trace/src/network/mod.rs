@@ -1,5 +1,9 @@
 //! The network model: delays between sites, partitions and header overhead.
 
+mod model;
+
+pub use model::{Host, NetworkKind, NetworkModel};
+
 /// Number of sites, arranged on a ring. Larger site numbers wrap around.
 pub const SITE_COUNT: usize = 8;
 
