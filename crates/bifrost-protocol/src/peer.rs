@@ -386,6 +386,7 @@ impl Peer {
         self.update_sync_link(link);
         self.update_custody_link(link);
         self.update_admission_link(link);
+        self.update_transfers_link(link);
     }
 
     /// `link` is no longer in `self.links`.

@@ -10,9 +10,10 @@
 //! The IP bytes of phase 4 are the difference from a run without any transfers, plus the message
 //! bytes of that run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bifrost_protocol::store::{Store, Table};
 use bifrost_reputation::{ReportVersion, Transfer};
 use bifrost_sim::{Blueprint, Simulation};
 use bifrost_trace::Role;
@@ -216,6 +217,39 @@ impl Run {
         }
     }
 
+    /// Prints the failed lookups of `pairs` by the number of online copies, up to 10.
+    fn print_miss_causes(&self, pairs: &BTreeSet<Pair>) {
+        let simulation = &self.simulation;
+        let mut holders = BTreeMap::<Vec<u8>, Vec<usize>>::new();
+        for index in 0..simulation.count_peers() {
+            let reader = simulation.get_store(index).get_reader();
+            let entries = reader.list_metadata(Table::TransferReports, &[], usize::MAX);
+            for (reporter, _) in entries.expect("the simulated disk works") {
+                holders.entry(reporter).or_default().push(index);
+            }
+        }
+        // By the number of online replicas: the lookups, the misses, and all their replicas.
+        let mut rows = BTreeMap::<usize, [usize; 3]>::new();
+        for &(uploader, downloader) in pairs {
+            let reporter = simulation.get_peer_id(uploader);
+            let replicas = (holders.get(&reporter.0[..]).into_iter().flatten())
+                .filter(|&&holder| holder != uploader);
+            let online_replicas =
+                (replicas.clone()).filter(|&&holder| simulation.is_running(holder));
+            let reputation = simulation.get_peer(downloader).get_reputation();
+            let row = rows.entry(online_replicas.count().min(10)).or_default();
+            row[0] += 1;
+            row[1] += usize::from(reputation.get_report_version(&reporter).is_none());
+            row[2] += replicas.count();
+        }
+        for (online_count, [lookup_count, miss_count, copy_count]) in rows {
+            println!(
+                "  {online_count} of {} copies online: {miss_count} of {lookup_count} lookups failed",
+                copy_count / lookup_count
+            );
+        }
+    }
+
     fn log_history(&mut self, uploader_count: usize) -> BTreeSet<Pair> {
         let peers = 0..self.simulation.count_peers();
         let downloaders =
@@ -296,6 +330,7 @@ fn measure_run(options: Options) -> Option<Totals> {
         run.advance_time(seconds);
         run.print_coverage(&format!("offline reporters, after {label}"), &late_pairs);
     }
+    run.print_miss_causes(&late_pairs);
     run.print_coverage("history, after phase 3", &history);
     if options.uploaders > 0 {
         let kilobytes = run.sum_totals()[0] / options.peers as f64 / 1e3;

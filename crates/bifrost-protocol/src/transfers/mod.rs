@@ -72,6 +72,7 @@ pub(crate) struct TransfersState {
     lookup: lookup::LookupState,
     relays: relays::RelayState,
     subscriptions: walk::SubscriptionTable,
+    unconfirmed_steps: walk::UnconfirmedSteps,
     fetch: fetch::FetchState,
     polls: poll::PollTable,
     relay_budget: TrustBudget,
@@ -92,6 +93,7 @@ impl Default for TransfersState {
             lookup: lookup::LookupState::default(),
             relays: relays::RelayState::default(),
             subscriptions: walk::SubscriptionTable::default(),
+            unconfirmed_steps: walk::UnconfirmedSteps::default(),
             fetch: fetch::FetchState::default(),
             polls: poll::PollTable::default(),
             relay_budget: TrustBudget::for_relaying(),
@@ -170,7 +172,14 @@ impl Peer {
         }
     }
 
+    pub(crate) fn update_transfers_link(&mut self, link: LinkId) {
+        if (self.links.get(&link)).is_some_and(|state| !state.is_responsive) {
+            self.reroute_walks(link);
+        }
+    }
+
     pub(crate) fn remove_transfers_link(&mut self, link: LinkId) {
+        self.reroute_walks(link);
         self.remove_relay_link(link);
     }
 

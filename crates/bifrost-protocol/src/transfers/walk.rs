@@ -1,6 +1,6 @@
 //! Walks towards a reporter's key, and the subscriptions that they leave at their targets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bifrost_reputation::ReportVersion;
@@ -8,6 +8,7 @@ use bifrost_reputation::ReportVersion;
 use super::route::{MAX_ROUTE_LENGTH, Route, check_route_length};
 use super::{KeyPrefix, ReportMessage, ReporterKey, TransfersMessage, Walk, WalkPurpose};
 use crate::message::Violation;
+use crate::routing::push_bounded;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// How long the target of a lookup offers new versions along its path.
@@ -24,6 +25,22 @@ const CONFIRMATION_TARGET_COUNT: u8 = 3;
 
 /// A replication with more failed targets is not confirmed, so the reporter repeats it.
 const MAX_REPLICA_FAILURE_COUNT: u8 = 2;
+
+/// Limit on the steps that are kept for rerouting. The oldest is dropped first.
+const MAX_UNCONFIRMED_STEP_COUNT: usize = 128;
+
+/// A step to a neighbor that may have failed before it arrived.
+struct UnconfirmedStep {
+    link: LinkId,
+    /// A packet that arrives on `link` after this time shows that the neighbor outlived the step.
+    confirmable_at: Instant,
+    walk: Walk,
+}
+
+/// A failure is detected only at the next heartbeat. Keeping the recent steps until then needs no
+/// acknowledgement, and so no bytes.
+#[derive(Default)]
+pub(super) struct UnconfirmedSteps(VecDeque<UnconfirmedStep>);
 
 struct Subscription {
     route: Route,
@@ -127,7 +144,7 @@ impl Peer {
             self.forward_walk(walk);
         } else if let Some(link) = self.choose_random_step() {
             walk.visited.push((&self.peer_id()).into());
-            self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
+            self.send_step(link, walk);
         }
     }
 
@@ -143,12 +160,49 @@ impl Peer {
         {
             walk.unreachable.push(relay);
         }
+        self.take_next_step(walk)
+    }
+
+    /// Returns false if every usable neighbor is in `walk.visited`.
+    fn take_next_step(&mut self, mut walk: Walk) -> bool {
         let Some((link, next_relay)) = self.choose_next_step(&walk) else {
             return false;
         };
         walk.next_relay = next_relay;
-        self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
+        self.send_step(link, walk);
         true
+    }
+
+    fn send_step(&mut self, link: LinkId, walk: Walk) {
+        self.remove_confirmed_steps();
+        let step = UnconfirmedStep {
+            link,
+            confirmable_at: self.now + self.get_reply_timeout(&self.links[&link]),
+            walk: walk.clone(),
+        };
+        let steps = &mut self.transfers.unconfirmed_steps.0;
+        push_bounded(steps, step, MAX_UNCONFIRMED_STEP_COUNT);
+        self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
+    }
+
+    fn remove_confirmed_steps(&mut self) {
+        let max_silence = Duration::from_millis(self.config.overlay.heartbeat_interval_ms);
+        (self.transfers.unconfirmed_steps.0).retain(|step| match self.links.get(&step.link) {
+            Some(link) => link.received_at <= step.confirmable_at,
+            None => self.now <= step.confirmable_at + max_silence,
+        });
+    }
+
+    /// Sends the walks that the failed neighbor on `link` may have lost to other neighbors.
+    pub(super) fn reroute_walks(&mut self, link: LinkId) {
+        self.remove_confirmed_steps();
+        let steps = &mut self.transfers.unconfirmed_steps.0;
+        let (lost_steps, other_steps) = steps.drain(..).partition(|step| step.link == link);
+        *steps = other_steps;
+        for step in lost_steps {
+            self.metrics.add("report_walks", "rerouted", 1);
+            self.take_next_step(step.walk);
+        }
     }
 
     /// Offers the stored `version` of `key` to the subscribers that lack it.

@@ -136,6 +136,27 @@ fn report_reaches_the_viewer_after_its_reporter_has_left() {
 }
 
 #[test]
+fn lookups_are_rerouted_around_a_reporter_that_has_just_failed_silently() {
+    const REPORTER: usize = 2;
+    const GUESTS: std::ops::Range<usize> = 3..15;
+    for seed in SEEDS {
+        let mut simulation = Simulation::new(Blueprint::with_roles(seed, 1, 2, GUESTS.len()));
+        simulation.wait_until_ready();
+        record_download(&mut simulation, REPORTER, SOURCE, GIGABYTE);
+        simulation.run_for(Duration::from_secs(20));
+        let others = (0..GUESTS.end).filter(|&index| index != REPORTER);
+        simulation.partition(&[vec![REPORTER], others.collect()]);
+        let reporter_id = simulation.get_peer_id(REPORTER);
+        for guest in GUESTS {
+            record_download(&mut simulation, guest, reporter_id, 2 * GIGABYTE);
+        }
+        simulation.wait_until(DELIVERY_TIMEOUT, "every guest's credit", |simulation| {
+            (GUESTS.into_iter()).all(|guest| get_credit(simulation, guest, &SOURCE) == GIGABYTE)
+        });
+    }
+}
+
+#[test]
 fn returning_viewer_keeps_its_view_and_gets_the_version_that_it_missed() {
     for seed in SEEDS {
         let mut simulation = start_cluster(seed, 50);
