@@ -2,7 +2,8 @@
 //!
 //! A packet is two zero bits, the low 14 bits of a counter, the ciphertext and an 8-byte tag. The
 //! cipher is `AEAD_AES_128_CCM_8` (RFC 6655): unlike GCM, CCM stays sound with a short tag. Each
-//! direction has its own key from the link's TLS exporter, and the full counter is the nonce.
+//! direction has its own secret from the link's TLS exporter, from which it derives a new key for
+//! every [`PACKETS_PER_KEY`] packets. The full counter is the nonce.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -27,7 +28,38 @@ const COUNTER_RANGE: u64 = 1 << 14;
 const FINGERPRINT_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_FINGERPRINT_COUNT: usize = 16;
 
+/// Below the confidentiality limit of AES-CCM, which is 2^21.5 packets (RFC 9001, section 6.6).
+const PACKETS_PER_KEY: u64 = 1 << 20;
+/// Each forged packet passes with probability 2^-64, so a link accepts one with at most 2^-44.
+const MAX_FAILED_TAG_COUNT: u32 = 1 << 20;
+
 type Cipher = Ccm<Aes128, U8, U12>;
+
+/// The keys of one direction.
+struct KeySchedule {
+    secret: [u8; 32],
+    key_index: u64,
+    cipher: Cipher,
+}
+
+impl KeySchedule {
+    fn new(secret: [u8; 32], key_index: u64) -> Self {
+        let hash = blake3::keyed_hash(&secret, &key_index.to_be_bytes());
+        let key: [u8; 16] = std::array::from_fn(|index| hash.as_bytes()[index]);
+        Self {
+            secret,
+            key_index,
+            cipher: Cipher::new(&key.into()),
+        }
+    }
+
+    fn select_cipher(&mut self, counter: u64) -> &Cipher {
+        if self.key_index != counter / PACKETS_PER_KEY {
+            *self = Self::new(self.secret, counter / PACKETS_PER_KEY);
+        }
+        &self.cipher
+    }
+}
 
 /// Why a packet was not delivered.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,12 +68,15 @@ pub(crate) enum OpenError {
     NotAuthentic,
     /// The packet is a duplicate, or too old to tell.
     Replayed,
+    /// [`MAX_FAILED_TAG_COUNT`] packets were not authentic, so the link must close.
+    IntegrityLimit,
 }
 
 /// Both directions of one link's datagram channel.
 pub(crate) struct DatagramChannel {
-    send_cipher: Cipher,
-    receive_cipher: Cipher,
+    send_keys: KeySchedule,
+    receive_keys: KeySchedule,
+    failed_tag_count: u32,
     send_counter: u64,
     /// One more than the highest authenticated counter.
     expected_counter: u64,
@@ -56,21 +91,26 @@ pub(crate) struct DatagramChannel {
 impl DatagramChannel {
     /// Derives the keys from a completed handshake.
     pub fn from_connection(connection: &Connection) -> Option<Self> {
-        let mut keys = [[0; 16]; 2];
+        let mut secrets = [[0; 32]; 2];
         connection
             .crypto_session()
-            .export_keying_material(keys.as_flattened_mut(), b"EXPORTER-bifrost-datagram", b"")
+            .export_keying_material(
+                secrets.as_flattened_mut(),
+                b"EXPORTER-bifrost-datagram",
+                b"",
+            )
             .ok()?;
         if connection.side().is_server() {
-            keys.reverse();
+            secrets.reverse();
         }
-        Some(Self::new(keys[0], keys[1]))
+        Some(Self::new(secrets[0], secrets[1]))
     }
 
-    fn new(send_key: [u8; 16], receive_key: [u8; 16]) -> Self {
+    fn new(send_secret: [u8; 32], receive_secret: [u8; 32]) -> Self {
         Self {
-            send_cipher: Cipher::new(&send_key.into()),
-            receive_cipher: Cipher::new(&receive_key.into()),
+            send_keys: KeySchedule::new(send_secret, 0),
+            receive_keys: KeySchedule::new(receive_secret, 0),
+            failed_tag_count: 0,
             send_counter: 0,
             expected_counter: 0,
             received_bitmap: 0,
@@ -87,7 +127,8 @@ impl DatagramChannel {
         packet.extend_from_slice(payload);
         let nonce = build_nonce(self.send_counter).into();
         let tag = self
-            .send_cipher
+            .send_keys
+            .select_cipher(self.send_counter)
             .encrypt_inout_detached(&nonce, &[], (&mut packet[HEADER_BYTES..]).into())
             .expect("CCM with a 12-byte nonce takes 16 MiB, more than MAX_DATAGRAM_BYTES");
         packet.extend_from_slice(&tag);
@@ -105,6 +146,9 @@ impl DatagramChannel {
 
     /// Returns the payload of `packet`. State changes only on success.
     pub fn open(&mut self, packet: &[u8]) -> Result<Vec<u8>, OpenError> {
+        if self.failed_tag_count >= MAX_FAILED_TAG_COUNT {
+            return Err(OpenError::IntegrityLimit);
+        }
         let (header, rest) = packet.split_first_chunk().ok_or(OpenError::NotAuthentic)?;
         let (ciphertext, tag) = rest
             .split_last_chunk::<TAG_BYTES>()
@@ -113,14 +157,18 @@ impl DatagramChannel {
             .expand_counter(u16::from_be_bytes(*header))
             .ok_or(OpenError::NotAuthentic)?;
         let mut payload = ciphertext.to_vec();
-        self.receive_cipher
+        self.receive_keys
+            .select_cipher(counter)
             .decrypt_inout_detached(
                 &build_nonce(counter).into(),
                 &[],
                 payload.as_mut_slice().into(),
                 &(*tag).into(),
             )
-            .map_err(|_| OpenError::NotAuthentic)?;
+            .map_err(|_| {
+                self.failed_tag_count += 1;
+                OpenError::NotAuthentic
+            })?;
 
         if counter >= self.expected_counter {
             let distance = (counter + 1 - self.expected_counter) as u32;
@@ -167,8 +215,8 @@ mod tests {
 
     fn create_pair() -> (DatagramChannel, DatagramChannel) {
         (
-            DatagramChannel::new([1; 16], [2; 16]),
-            DatagramChannel::new([2; 16], [1; 16]),
+            DatagramChannel::new([1; 32], [2; 32]),
+            DatagramChannel::new([2; 32], [1; 32]),
         )
     }
 
@@ -211,6 +259,26 @@ mod tests {
             assert_eq!(receiver.open(packet), expected);
             assert_eq!(receiver.open(packet), Err(OpenError::Replayed));
         }
+    }
+
+    #[test]
+    fn key_changes_at_the_packet_limit_despite_reordering() {
+        let (mut sender, mut receiver) = create_pair();
+        sender.send_counter = PACKETS_PER_KEY - 1;
+        receiver.expected_counter = PACKETS_PER_KEY - 1;
+        let packets = [b"old", b"new"].map(|payload| seal_packet(&mut sender, payload));
+        assert_eq!(sender.send_keys.key_index, 1);
+        assert_eq!(receiver.open(&packets[1]).unwrap(), b"new");
+        assert_eq!(receiver.open(&packets[0]).unwrap(), b"old");
+    }
+
+    #[test]
+    fn no_packet_is_opened_after_the_limit_of_failed_tags() {
+        let (mut sender, mut receiver) = create_pair();
+        receiver.failed_tag_count = MAX_FAILED_TAG_COUNT - 1;
+        assert_eq!(receiver.open(&[0; 20]), Err(OpenError::NotAuthentic));
+        let packet = seal_packet(&mut sender, b"payload");
+        assert_eq!(receiver.open(&packet), Err(OpenError::IntegrityLimit));
     }
 
     #[test]

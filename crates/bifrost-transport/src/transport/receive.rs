@@ -126,6 +126,9 @@ impl Transport {
                     return;
                 }
                 Some(Err(OpenError::Replayed)) => may_belong_to_link = true,
+                Some(Err(OpenError::IntegrityLimit)) => {
+                    return self.abort_link(now, *id, CloseReason::Violation);
+                }
                 Some(Err(OpenError::NotAuthentic)) | None => {}
             }
         }
