@@ -13,6 +13,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::io::Continuation;
 use crate::link::Link;
 use crate::message::{Message, Violation};
+use crate::scheduler::Scheduler;
 use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
 use crate::time::TimerTable;
 use crate::{Clock, Config, Event, Input, Instant, Job, JobResult, LinkId, Metrics, Output};
@@ -53,6 +54,7 @@ pub struct Peer {
     pub(crate) links_to_flush: Vec<LinkId>,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) metrics: Metrics,
+    pub(crate) scheduler: Scheduler,
     timers: TimerTable<Timer>,
     /// The last value of [`Write::SetArchive`].
     is_store_archive: bool,
@@ -74,6 +76,7 @@ pub struct Peer {
 /// A timer of one of the modules.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
+    Scheduler,
     Overlay(overlay::OverlayTimer),
     Broadcast(broadcast::BroadcastTimer),
     Sync(sync::SyncTimer),
@@ -128,6 +131,7 @@ impl Peer {
             links_to_flush: Vec::new(),
             outputs: VecDeque::new(),
             metrics: Metrics::default(),
+            scheduler: Scheduler::new(),
             timers: TimerTable::new(),
             is_store_archive: false,
             staged_sequence: WriteSequence(0),
@@ -166,11 +170,7 @@ impl Peer {
             }
             Input::DialFailed { address } => self.handle_dial_failure(address),
             Input::LinkClosed { link } => self.remove_link(link),
-            Input::Received { link, payload } => {
-                if let Err(violation) = self.handle_payload(link, &payload) {
-                    self.ban_neighbor(link, &violation);
-                }
-            }
+            Input::Received { link, payload } => self.receive_payload(link, payload),
             Input::DatagramLost { link } => self.handle_datagram_loss(link),
             Input::ProbeReceived { address, payload } => self.handle_probe(address, &payload),
             Input::Durable(sequence) => self.durable_sequence = self.durable_sequence.max(sequence),
@@ -183,6 +183,7 @@ impl Peer {
     pub fn handle_timeouts(&mut self) {
         while let Some(timer) = self.timers.pop_expired(self.now) {
             match timer {
+                Timer::Scheduler => self.handle_waiting_payloads(),
                 Timer::Overlay(timer) => self.handle_overlay_timer(timer),
                 Timer::Broadcast(timer) => self.handle_broadcast_timer(timer),
                 Timer::Sync(timer) => self.handle_sync_timer(timer),
@@ -345,31 +346,21 @@ impl Peer {
 
 /// Notifications from one module to the others.
 impl Peer {
-    fn handle_payload(&mut self, link: LinkId, mut payload: &[u8]) -> Result<(), Violation> {
-        self.record_activity(link);
-        if self.links.get(&link).is_some_and(|state| state.is_trusted) {
-            self.record_bulk_frame(payload.len());
+    pub(crate) fn handle_message(
+        &mut self,
+        link: LinkId,
+        message: Message,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Overlay(message) => self.handle_overlay_message(link, message),
+            Message::Broadcast(message) => self.handle_broadcast_message(link, message),
+            Message::Sync(message) => self.handle_sync_message(link, message),
+            Message::Custody(message) => self.handle_custody_message(link, message),
+            Message::Authority(message) => self.handle_authority_message(link, message),
+            Message::Admission(message) => self.handle_admission_message(link, message),
+            Message::Transfers(message) => self.handle_transfers_message(link, message),
+            Message::Routing(message) => self.handle_routing_message(link, message),
         }
-        while !payload.is_empty() && self.links.contains_key(&link) {
-            let length_before = payload.len();
-            let message = Message::take_from(&mut payload)?;
-            self.metrics.add(
-                "received_message_bytes",
-                message.get_kind(),
-                length_before - payload.len(),
-            );
-            match message {
-                Message::Overlay(message) => self.handle_overlay_message(link, message),
-                Message::Broadcast(message) => self.handle_broadcast_message(link, message),
-                Message::Sync(message) => self.handle_sync_message(link, message),
-                Message::Custody(message) => self.handle_custody_message(link, message),
-                Message::Authority(message) => self.handle_authority_message(link, message),
-                Message::Admission(message) => self.handle_admission_message(link, message),
-                Message::Transfers(message) => self.handle_transfers_message(link, message),
-                Message::Routing(message) => self.handle_routing_message(link, message),
-            }?;
-        }
-        Ok(())
     }
 
     /// `link` is now in `self.links`. Its status is still unknown.
@@ -391,6 +382,7 @@ impl Peer {
 
     /// `link` is no longer in `self.links`.
     pub(crate) fn on_link_closed(&mut self, link: LinkId) {
+        self.scheduler.remove_link(link);
         self.remove_broadcast_link(link);
         self.remove_authority_link(link);
         self.remove_sync_link(link);

@@ -125,6 +125,9 @@ impl Peer {
         peer: PeerId,
         round_trip: Duration,
     ) {
+        // A key proves one address, so a neighbor that names many displaces only its own.
+        (self.overlay.book.entries)
+            .retain(|other, entry| *other == address || entry.peer != Some(peer));
         let is_book_small = self.overlay.book.count_proven() < MIN_PROVEN_COUNT;
         let was_proven = self
             .overlay

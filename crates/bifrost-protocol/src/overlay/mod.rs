@@ -98,7 +98,7 @@ impl Default for OverlayConfig {
 }
 
 /// What a peer says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub is_ready: bool,
     pub accepts_inbound: bool,
@@ -195,7 +195,8 @@ impl Peer {
         match self.roles.get_role(peer) {
             Role::Blocked => false,
             Role::Guest => {
-                self.get_credit(peer) >= self.roles.get_policy().endorsement_price_bytes.max(1) / 2
+                self.get_credit(peer)
+                    >= (self.roles.get_policy().endorsement_price_bytes / 2).max(1)
             }
             Role::Member => !self.is_from_flooding_invite(peer),
             Role::Moderator | Role::Owner => true,

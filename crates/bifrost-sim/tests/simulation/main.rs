@@ -4,6 +4,7 @@ mod broadcast;
 mod custody;
 mod flood;
 mod hole_punching;
+mod hostile_neighbor;
 mod moderation;
 mod overload;
 mod repair;
