@@ -399,7 +399,7 @@ impl Peer {
         self.refresh_broadcast();
         self.resume_custody();
         self.resume_admission();
-        self.resume_moderation();
+        self.upgrade_next_target();
     }
 
     /// The role table changed.

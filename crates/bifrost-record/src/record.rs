@@ -14,6 +14,7 @@ const MAGIC: &[u8] = b"BFR";
 
 /// A record that has not been verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "one exists per API call")]
 pub enum Record {
     Edit(Box<Edit>),
     Authority(AuthorityRecord),

@@ -1,5 +1,8 @@
 //! The records that invalidate other records, and those that undo them.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::error::check_size;
@@ -15,7 +18,8 @@ const MAX_PAGE_COUNT: usize = 1950;
 /// The `until_ms` of an interval without an end.
 pub const UNBOUNDED_MS: u64 = u64::MAX;
 
-/// The records that a [`Revocation`] applies to.
+/// The records that a [`Revocation`] applies to. The serde form is binary; use `Display` and
+/// `FromStr` for text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Target {
     /// All that this key signs.
@@ -79,6 +83,37 @@ pub struct Reinstatement {
 /// A part of a revocation's list, in ascending order. The revocation signs its hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdPage(pub Vec<IdPrefix128>);
+
+impl fmt::Display for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Key(key) => key.fmt(formatter),
+            Self::Invite(invite) => invite.fmt(formatter),
+            Self::GuestAllowance => formatter.write_str("allowance"),
+            Self::Grant(id) => write!(formatter, "grant:{id}"),
+            Self::Appointment(id) => write!(formatter, "appointment:{id}"),
+            Self::Redemption(invite) => write!(formatter, "redemption:{invite}"),
+        }
+    }
+}
+
+impl FromStr for Target {
+    type Err = RecordError;
+
+    /// Parses the targets that users name: all but [`Self::Redemption`].
+    fn from_str(text: &str) -> Result<Self, RecordError> {
+        let target = match text.to_ascii_lowercase().split_once(':') {
+            Some(("grant", id)) => id.parse().map(Self::Grant),
+            Some(("appointment", id)) => id.parse().map(Self::Appointment),
+            _ if text.eq_ignore_ascii_case("allowance") => Ok(Self::GuestAllowance),
+            _ => (text.parse().map(Self::Key)).or_else(|_| text.parse().map(Self::Invite)),
+        };
+        target.map_err(|_| RecordError::InvalidId {
+            name: "target",
+            expected: "a peer id (64 hex digits), an invite id (32), \"allowance\", \"appointment:ID\" or \"grant:ID\"",
+        })
+    }
+}
 
 impl Revocation {
     /// Lists the ids of the pages of both lists.

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::{EndorsementKind, PeerId, Rank, Role, Target, Validity, VerifiedEdit};
+use bifrost_record::{
+    EndorsementKind, PeerId, Rank, RecordError, Role, Target, Validity, VerifiedEdit,
+};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -100,7 +103,7 @@ impl Peer {
     /// Accounts for `edit`, which was just published here or pushed to here. Pulled edits can be
     /// hours old, so they do not count.
     pub(crate) fn record_allowance_use(&mut self, edit: &VerifiedEdit) {
-        if is_paid_by_allowance(edit) {
+        if self.is_paid_by_allowance(edit) {
             self.get_allowance_meter().record_endorsement();
             push_bounded(
                 &mut self.admission.endorser.recent_authors,
@@ -112,7 +115,9 @@ impl Peer {
 
     /// Accounts for the `packed_bytes` of `edit`, which this peer is about to forward.
     pub(crate) fn record_allowance_size(&mut self, edit: &VerifiedEdit, packed_bytes: usize) {
-        if is_paid_by_allowance(edit) && packed_bytes > MAX_ATTACK_EDIT_BYTES + ENDORSEMENT_BYTES {
+        if self.is_paid_by_allowance(edit)
+            && packed_bytes > MAX_ATTACK_EDIT_BYTES + ENDORSEMENT_BYTES
+        {
             self.get_allowance_meter().record_large_edit();
         }
     }
@@ -217,6 +222,42 @@ impl Peer {
         Ok(())
     }
 
+    fn is_paid_by_allowance(&self, edit: &VerifiedEdit) -> bool {
+        edit.endorsement.is_some()
+            && self.roles.get_provenance(edit).endorsement == Some(EndorsementKind::Allowance)
+    }
+
+    /// Returns `edit` with this peer's endorsement.
+    pub(crate) fn sign_endorsement(
+        &self,
+        edit: &VerifiedEdit,
+        kind: EndorsementKind,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let context = self
+            .roles
+            .get_endorsing_context(&self.peer_id(), self.unix_ms, kind);
+        self.identity
+            .endorse_edit(&self.community, edit, kind, context)
+    }
+
+    /// Returns whether the store has `edit` with a revoked endorsement, which only a moderator's
+    /// review may replace.
+    pub(super) fn has_revoked_copy(&self, edit: &VerifiedEdit) -> bool {
+        if self.reader.get_edit(&edit.id()) == Ok(None) {
+            return false;
+        }
+        let mut is_revoked = false;
+        let result = self.reader.visit_versions(edit.key(), &mut |version| {
+            is_revoked = version.rank.id == edit.id()
+                && self.roles.check_headers(version.get_headers()) == Validity::Revoked;
+            match is_revoked {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        });
+        is_revoked || result.is_err()
+    }
+
     fn can_endorse(&mut self) -> bool {
         let now = self.now;
         self.get_signing_bucket()
@@ -249,14 +290,12 @@ impl Peer {
             self.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;
         }
-        match (
-            self.roles.check_edit(edit),
-            self.roles.get_role(&edit.author()),
-        ) {
-            // The author does not yet know that it is a member.
-            (Validity::Valid, Role::Member) => return self.publish_for_author(edit),
-            (Validity::Pending, Role::Guest) => {}
-            _ => return Answer::Declined,
+        // An author that has become a member endorses its own edit once it learns of its grant.
+        if self.roles.check_edit(edit) != Validity::Pending
+            || self.roles.get_role(&edit.author()) != Role::Guest
+            || self.has_revoked_copy(edit)
+        {
+            return Answer::Declined;
         }
         let price_bytes = self.roles.get_policy().endorsement_price_bytes;
         let (kind, label) = match refusal {
@@ -278,18 +317,16 @@ impl Peer {
             return Answer::Declined;
         }
         self.metrics.add("endorsements", label, 1);
-        let edit = self.identity.endorse_edit(&self.community, edit, kind);
+        let Ok(edit) = self.sign_endorsement(edit, kind) else {
+            return Answer::Declined;
+        };
         if kind == EndorsementKind::Paid {
             // A crash must not forget the payment for an endorsement that has left this peer.
             self.run_when_durable(move |peer| drop(peer.publish_edit(&edit)));
             return Answer::Published;
         }
         self.record_allowance_use(&edit);
-        self.publish_for_author(&edit)
-    }
-
-    fn publish_for_author(&mut self, edit: &VerifiedEdit) -> Answer {
-        match self.publish_edit(edit) {
+        match self.publish_edit(&edit) {
             Acceptance::Won => Answer::Published,
             _ => Answer::Declined,
         }
@@ -540,14 +577,10 @@ impl Peer {
     }
 }
 
-fn is_paid_by_allowance(edit: &VerifiedEdit) -> bool {
-    (edit.endorsement.as_ref())
-        .is_some_and(|signed| signed.payload.kind == EndorsementKind::Allowance)
-}
-
 /// Returns whether `version` outranks `winner` without a jump in `edit_number`.
 pub(crate) fn is_plausible_successor(version: &Rank, winner: Option<&Rank>) -> bool {
-    let same_anchor_winner = winner.filter(|winner| winner.anchor == version.anchor);
+    let same_anchor_winner =
+        winner.filter(|winner| winner.get_last_fix_id() == version.get_last_fix_id());
     let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
     Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)
 }

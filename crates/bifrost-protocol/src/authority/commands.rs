@@ -4,12 +4,12 @@
 //! to [`Peer::run_when_durable`] runs; only then are the records pushed.
 
 use bifrost_record::{
-    AuthorityRecord, Block, Grant, InviteId, MAX_SURVIVORS_PER_LIST, Payload, PeerId, Policy, Rate,
-    RecordError, RecordId, Revocation, Role, Roster, SurvivorList, Target, Verified,
+    AuthorityRecord, PeerId, PolicyFields, Rate, RecordError, RecordId, Role, Target,
     VerifiedAuthority,
 };
 
-use super::survivors::SurvivorScan;
+use super::role_command::{check_member_rate, compute_block_scopes};
+use super::{RevocationScope, RoleCommand};
 use crate::Peer;
 use crate::store::StoreError;
 
@@ -20,8 +20,15 @@ pub enum CommandError {
     NotModerator,
     #[error("only the community's owner may appoint or remove moderators, or change the policy")]
     NotOwner,
-    #[error("the record's signer {0} lacks the role that this record requires")]
-    UnauthorizedSigner(PeerId),
+    #[error("the record's signer lacks the role that this record requires")]
+    UnauthorizedSigner,
+    #[error(
+        "the rollback changes {video_count} descriptions, and removes {removed_count} of them; repeat it with --yes (API: confirm) to proceed"
+    )]
+    ConfirmationRequired {
+        video_count: usize,
+        removed_count: usize,
+    },
     #[error("the peer is syncing; try again when it is ready")]
     Syncing,
     #[error("the store is not accepting writes; the disk may be full")]
@@ -39,140 +46,122 @@ pub enum CommandError {
 }
 
 impl Peer {
-    /// Gives `peer` the role `role`, and lifts the blocks that prevent it.
-    ///
-    /// Removing a moderator keeps its records and its fixes in force. That reads the whole catalog
-    /// within this call; [`Self::set_role_in_background`] reads it in a job.
-    pub fn set_role(&mut self, peer: PeerId, role: Role) -> Result<(), CommandError> {
-        self.apply_role(peer, role, "", SurvivorScan::new(peer, role))
-    }
-
-    /// Like [`Self::set_role`]. A block states `reason`. `finish` runs once the change is staged.
-    pub fn set_role_in_background(
+    /// Runs `command`, and lists the records to keep in a job. `finish` runs once the change is
+    /// staged, possibly within this call.
+    pub fn start_role_command(
         &mut self,
-        peer: PeerId,
-        role: Role,
+        command: RoleCommand,
         reason: String,
-        finish: impl FnOnce(Result<(), CommandError>) + Send + 'static,
+        finish: impl FnOnce(&mut Self, Result<(), CommandError>) + Send + 'static,
     ) {
-        let removes_moderator = role < Role::Moderator
-            && self.roles.get_moderators().contains(&peer)
-            && self.get_own_key_as_owner().is_ok();
-        let reader = self.reader.clone();
-        let scan_catalog = move || {
-            let mut scan = SurvivorScan::new(peer, role);
-            if removes_moderator {
-                scan.read_changes(&*reader)?;
-            }
-            Ok(scan)
-        };
-        self.run_job(scan_catalog, move |this, scan| {
-            finish(scan.and_then(|scan| this.apply_role(peer, role, &reason, scan)));
-        });
-    }
-
-    fn apply_role(
-        &mut self,
-        peer: PeerId,
-        role: Role,
-        reason: &str,
-        mut scan: SurvivorScan,
-    ) -> Result<(), CommandError> {
-        self.check_moderator()?;
-        if role == Role::Owner || peer == self.roles.get_owner() {
-            let is_unchanged = peer == self.roles.get_owner() && role >= Role::Moderator;
-            return is_unchanged.then_some(()).ok_or_else(|| {
-                CommandError::InvalidArgument(
-                    "the charter fixes the owner; that role cannot be given or taken".into(),
+        let targets = self.list_command_targets(command).unwrap_or_default();
+        if targets.is_empty() {
+            let result = self.run_role_command(command, &reason);
+            return finish(self, result);
+        }
+        let (reader, roles, unix_ms) = (self.reader.clone(), self.roles.clone(), self.unix_ms);
+        self.run_job(
+            move || {
+                (
+                    compute_block_scopes(&*reader, &roles, &targets, unix_ms),
+                    targets,
                 )
-            });
-        }
-        let mut records = Vec::new();
-        let mut moderators = self.roles.get_moderators().to_vec();
-        let was_moderator = moderators.contains(&peer);
-        if was_moderator != (role == Role::Moderator) {
-            moderators.retain(|moderator| *moderator != peer);
-            if was_moderator {
-                self.get_own_key_as_owner()?;
-                scan.read_changes(&*self.reader)?;
-                records.extend(self.sign_survivor_lists(&peer, scan.ids)?);
-            } else {
-                moderators.push(peer);
-            }
-            records.push(self.sign_roster(moderators, self.roles.get_policy())?);
-        }
-        let target = Target::Key(peer);
-        match role {
-            Role::Blocked if !self.roles.is_blocked(target) => {
-                records.insert(0, self.sign_block(target, reason)?)
-            }
-            Role::Member | Role::Guest => {
-                // The grant precedes the roster, so that a demoted moderator is never a guest.
-                records.splice(
-                    ..0,
-                    self.sign_membership_change(peer, role == Role::Member)?,
-                );
-            }
-            _ => {}
-        }
-        self.publish_authority_records(records);
-        Ok(())
+            },
+            move |peer, (scopes, targets)| {
+                if peer.list_command_targets(command) != Ok(targets) {
+                    return peer.start_role_command(command, reason, finish);
+                }
+                let result = (scopes.map_err(Into::into))
+                    .and_then(|scopes| peer.publish_role_command(command, &reason, scopes));
+                finish(peer, result);
+            },
+        );
     }
 
-    /// Makes `member` a member with its own `rate` of edits and endorsements, as for a bot.
-    pub fn set_member_rate(&mut self, member: PeerId, rate: Rate) -> Result<(), CommandError> {
-        self.check_moderator()?;
-        check_member_rate(rate)?;
-        let grant = self.sign_grant(member, None, rate)?;
-        self.publish_authority_records(vec![grant]);
-        Ok(())
+    /// Runs [`RoleCommand::SetRole`], and reads the records to keep within this call.
+    pub fn set_role(&mut self, key: PeerId, role: Role) -> Result<(), CommandError> {
+        let rate = None;
+        self.run_role_command(RoleCommand::SetRole { key, role, rate }, "")
     }
 
-    /// Blocks a key or an invite, or closes the guest allowance. Does nothing if it is blocked.
+    /// Makes `key` a member with its own `rate` of edits and endorsements, as for a bot.
+    pub fn set_member_rate(&mut self, key: PeerId, rate: Rate) -> Result<(), CommandError> {
+        let (role, rate) = (Role::Member, Some(rate));
+        self.run_role_command(RoleCommand::SetRole { key, role, rate }, "")
+    }
+
+    /// Runs [`RoleCommand::Block`], and reads the records to keep within this call.
     pub fn block_target(&mut self, target: Target, reason: &str) -> Result<(), CommandError> {
-        self.check_moderator()?;
-        if matches!(target, Target::Key(key) if self.roles.is_moderator(&key)) {
-            return Err(CommandError::Conflict(
-                "a block has no effect on a moderator; the owner must change its role".into(),
-            ));
-        }
-        if !self.roles.is_blocked(target) {
-            let block = self.sign_block(target, reason)?;
-            self.publish_authority_records(vec![block]);
-        }
-        Ok(())
+        self.run_role_command(RoleCommand::Block(target), reason)
     }
 
-    /// Lifts every block of `target`.
-    pub fn unblock_target(&mut self, target: Target) -> Result<(), CommandError> {
+    /// Lifts every block of `target` from now on. What it signed while blocked stays revoked.
+    pub fn unblock_target(&mut self, target: Target, reason: &str) -> Result<(), CommandError> {
         self.check_moderator()?;
+        let blocks = self.roles.list_blocks_to_lift(target, &self.peer_id());
         if let Target::Key(key) = target
-            && let Some(invite) = (self
+            && self.roles.get_authority(&key) == bifrost_record::Authority::Guest
+            && let Some(invite) = self
                 .roles
                 .list_grants(&key)
-                .filter_map(|(_, grant)| grant.invite))
-            .find(|invite| self.roles.is_blocked(Target::Invite(*invite)))
+                .find_map(|(_, grant)| grant.invite)
         {
             return Err(CommandError::Conflict(format!(
                 "the key is blocked through invite {invite}; unblock that, or set the key's role to member"
             )));
         }
-        let revocations = self.sign_revocations(self.roles.list_blocks(target))?;
-        self.publish_authority_records(revocations);
+        let mut signer = self.create_record_signer(reason);
+        for block in blocks {
+            signer.sign_unblock(block)?;
+        }
+        self.publish_authority_records(signer.records);
         Ok(())
     }
 
-    /// Starts a new term with `policy`. A new term also resets exhausted fix numbers.
-    pub fn set_policy(&mut self, policy: Policy) -> Result<(), CommandError> {
+    /// Cancels the revocation `id` and the others of its command, as if they had never been signed.
+    pub fn undo_revocation(&mut self, id: &RecordId, reason: &str) -> Result<(), CommandError> {
         self.check_moderator()?;
-        check_member_rate(policy.member_rate)?;
-        if policy.endorsement_price_bytes == 0 {
+        let (issuer, owner) = (self.peer_id(), self.roles.get_owner());
+        let statuses = self.roles.list_command_revocations(id);
+        if statuses.is_empty() {
+            return Err(CommandError::NotFound(format!(
+                "there is no revocation {id}"
+            )));
+        }
+        let mut signer = self.create_record_signer(reason);
+        for status in statuses {
+            let affects_moderator = match status.revocation.target {
+                Target::Key(key) => {
+                    key == owner || self.roles.list_appointments(&key).next().is_some()
+                }
+                target => matches!(target, Target::Appointment(_)),
+            };
+            if affects_moderator && status.revocation.issuer == owner && issuer != owner {
+                return Err(CommandError::NotOwner);
+            } else if !self.roles.is_cancelled_for(status.id, &issuer) {
+                signer.sign_reinstatement(status.id, None)?;
+            }
+        }
+        self.publish_authority_records(signer.records);
+        Ok(())
+    }
+
+    /// Changes the given `fields` of the policy.
+    pub fn set_policy(&mut self, fields: PolicyFields, reason: &str) -> Result<(), CommandError> {
+        self.check_moderator()?;
+        fields.member_rate.map_or(Ok(()), check_member_rate)?;
+        if fields.endorsement_price_bytes == Some(0) {
             return Err(CommandError::InvalidArgument(
                 "endorsement_price_bytes is 0, which would admit unlimited guest edits".into(),
             ));
+        } else if self.peer_id() != self.roles.get_owner() {
+            return Err(CommandError::NotOwner);
         }
-        let roster = self.sign_roster(self.roles.get_moderators().to_vec(), policy)?;
-        self.publish_authority_records(vec![roster]);
+        let mut signer = self.create_record_signer(reason);
+        if fields != PolicyFields::default() {
+            signer.sign_policy_change(fields)?;
+        }
+        self.publish_authority_records(signer.records);
         Ok(())
     }
 
@@ -184,7 +173,7 @@ impl Peer {
         let record = record.verify(&self.community)?;
         let id = record.id();
         if !self.roles.is_authorized(&record, &id) {
-            return Err(CommandError::UnauthorizedSigner(record.get_signer()));
+            return Err(CommandError::UnauthorizedSigner);
         }
         if !self.store.is_accepting_writes() {
             return Err(CommandError::StoreBusy);
@@ -207,170 +196,57 @@ impl Peer {
     }
 
     /// Applies `records` here, and pushes them once they are on disk.
-    pub(super) fn publish_authority_records(&mut self, mut records: Vec<VerifiedAuthority>) {
+    pub(crate) fn publish_authority_records(&mut self, mut records: Vec<VerifiedAuthority>) {
         records.retain(|record| self.stage_authority_record(record));
+        let is_own = |record: &&VerifiedAuthority| record.get_signer() == Some(self.peer_id());
+        if let Some(unix_ms) = records
+            .iter()
+            .rfind(is_own)
+            .and_then(|record| record.get_timestamp_ms())
+        {
+            self.authority.last_command_ms = unix_ms;
+        }
         if !records.is_empty() {
             self.run_when_durable(move |peer| peer.push_authority_records(None, &records));
             self.on_roles_changed();
         }
     }
 
-    pub(super) fn sign_grant(
-        &self,
-        member: PeerId,
-        invite: Option<InviteId>,
-        rate: Rate,
-    ) -> Result<VerifiedAuthority, CommandError> {
-        // The newest grant sets the rate, whatever the clock of the earlier issuer said.
-        let earliest_ms = self
-            .roles
-            .get_grant(&member)
-            .map_or(0, |grant| grant.timestamp_ms.saturating_add(1));
-        let issuer = self.peer_id();
-        self.sign_unique(self.unix_ms.max(earliest_ms), |timestamp_ms| Grant {
-            issuer,
-            member,
-            invite,
-            rate,
-            timestamp_ms,
-        })
-    }
-
-    /// Signs the records that leave `peer` unblocked, and with or without a grant.
-    fn sign_membership_change(
-        &self,
-        peer: PeerId,
-        is_member: bool,
-    ) -> Result<Vec<VerifiedAuthority>, CommandError> {
-        let is_invite_blocked = |grant: &Grant| {
-            grant
-                .invite
-                .is_some_and(|id| self.roles.is_blocked(Target::Invite(id)))
-        };
-        let (kept_grants, revoked_grants): (Vec<_>, Vec<_>) = self
-            .roles
-            .list_grants(&peer)
-            .partition(|(_, grant)| is_member && !is_invite_blocked(grant));
-        let mut records = Vec::new();
-        if is_member && kept_grants.is_empty() {
-            records.push(self.sign_grant(peer, None, self.roles.get_policy().member_rate)?);
-        }
-        let revoked_ids = revoked_grants.into_iter().map(|(id, _)| id);
-        records.extend(
-            self.sign_revocations(revoked_ids.chain(self.roles.list_blocks(Target::Key(peer))))?,
-        );
-        Ok(records)
-    }
-
-    fn sign_block(&self, target: Target, reason: &str) -> Result<VerifiedAuthority, CommandError> {
-        let issuer = self.peer_id();
-        self.sign_unique(self.unix_ms, |timestamp_ms| Block {
-            issuer,
-            target,
-            reason: reason.to_owned(),
-            timestamp_ms,
-        })
-    }
-
-    fn sign_revocations(
-        &self,
-        ids: impl Iterator<Item = RecordId>,
-    ) -> Result<Vec<VerifiedAuthority>, CommandError> {
-        let issuer = self.peer_id();
-        ids.map(|record| {
-            self.sign_unique(self.unix_ms, |timestamp_ms| Revocation {
-                issuer,
-                record,
-                timestamp_ms,
-            })
-        })
-        .collect()
-    }
-
-    fn sign_roster(
-        &self,
-        moderators: Vec<PeerId>,
-        policy: Policy,
-    ) -> Result<VerifiedAuthority, CommandError> {
-        let owner = self.get_own_key_as_owner()?;
-        let term = self
-            .roles
-            .get_term()
-            .checked_add(1)
-            .ok_or(RecordError::CounterExhausted("term"))?;
-        let roster = Roster {
-            owner,
-            term,
-            moderators,
-            policy,
-            timestamp_ms: self.unix_ms,
-        };
-        Ok(self.identity.sign(&self.community, roster)?.into())
-    }
-
-    /// Signs the lists that keep the edits `ids` and the authority records of `moderator` in force.
-    fn sign_survivor_lists(
-        &self,
-        moderator: &PeerId,
-        mut ids: Vec<RecordId>,
-    ) -> Result<Vec<VerifiedAuthority>, CommandError> {
-        let owner = self.get_own_key_as_owner()?;
-        let records = self.roles.get_records().values();
-        ids.extend(
-            records
-                .filter(|record| record.get_signer() == *moderator)
-                .map(VerifiedAuthority::id),
-        );
-        ids.retain(|id| !self.roles.is_survivor(id));
-        ids.sort_unstable();
-        ids.dedup();
-        let sign_list = |ids: &[RecordId]| {
-            let list = SurvivorList {
-                owner,
-                records: ids.to_vec(),
-            };
-            Ok(self.identity.sign(&self.community, list)?.into())
-        };
-        ids.chunks(MAX_SURVIVORS_PER_LIST).map(sign_list).collect()
-    }
-
-    /// Signs the payload with the first timestamp from `timestamp_ms` that gives a new id. A record
-    /// that equals a revoked one would have no effect.
-    fn sign_unique<T: Payload>(
-        &self,
-        mut timestamp_ms: u64,
-        make_payload: impl Fn(u64) -> T,
-    ) -> Result<VerifiedAuthority, CommandError>
-    where
-        VerifiedAuthority: From<Verified<T>>,
-    {
-        while self
-            .roles
-            .get_records()
-            .contains_key(&make_payload(timestamp_ms).compute_id(&self.community))
+    /// Refuses the id of a stored edit, which has the length of a key.
+    pub(crate) fn check_target_type(&self, target: Target) -> Result<(), CommandError> {
+        if let Target::Key(key) = target
+            && let Ok(Some(edit)) = self.reader.get_version(&RecordId(key.0))
         {
-            timestamp_ms = timestamp_ms.wrapping_add(1);
+            return Err(CommandError::InvalidArgument(format!(
+                "{key} is the id of an edit, not of a peer; the edit's author is {}",
+                edit.author()
+            )));
         }
-        Ok(self
-            .identity
-            .sign(&self.community, make_payload(timestamp_ms))?
-            .into())
+        Ok(())
     }
 
-    fn get_own_key_as_owner(&self) -> Result<PeerId, CommandError> {
-        let key = self.peer_id();
-        (key == self.roles.get_owner())
-            .then_some(key)
-            .ok_or(CommandError::NotOwner)
+    fn list_command_targets(&self, command: RoleCommand) -> Result<Vec<Target>, CommandError> {
+        self.check_moderator()?;
+        let targets = command.list_targets(&self.roles, self.peer_id())?;
+        (targets.iter()).try_for_each(|target| self.check_target_type(*target))?;
+        Ok(targets)
     }
-}
 
-fn check_member_rate(rate: Rate) -> Result<(), CommandError> {
-    if rate.per_minute == 0 || rate.burst == 0 {
-        return Err(CommandError::InvalidArgument(format!(
-            "a member's per_minute ({}) and burst ({}) must each be at least 1",
-            rate.per_minute, rate.burst
-        )));
+    fn run_role_command(&mut self, command: RoleCommand, reason: &str) -> Result<(), CommandError> {
+        let targets = self.list_command_targets(command)?;
+        let scopes = compute_block_scopes(&*self.reader, &self.roles, &targets, self.unix_ms)?;
+        self.publish_role_command(command, reason, scopes)
     }
-    Ok(())
+
+    fn publish_role_command(
+        &mut self,
+        command: RoleCommand,
+        reason: &str,
+        scopes: Vec<RevocationScope>,
+    ) -> Result<(), CommandError> {
+        let mut signer = self.create_record_signer(reason);
+        command.sign_records(&mut signer, &self.roles, scopes)?;
+        self.publish_authority_records(signer.records);
+        Ok(())
+    }
 }

@@ -57,6 +57,8 @@ pub enum InviteRefusal {
     Blocked,
     #[error("the issuer is no longer a moderator")]
     IssuerRemoved,
+    #[error("a moderator has closed the invite")]
+    Closed,
 }
 
 /// A member invite that this peer issued.
@@ -254,11 +256,10 @@ impl Peer {
         }
         proof.verify(&self.community)?;
         redemption.verify(&self.community)?;
-        if let Ok(grant) =
-            self.sign_grant(member, Some(invite), self.roles.get_policy().member_rate)
-        {
-            let message = AuthorityMessage::Records(vec![(*grant).clone()]);
-            self.publish_authority_records(vec![grant]);
+        let mut signer = self.create_record_signer("");
+        if (signer.sign_grant(member, Some(invite), self.roles.get_policy().member_rate)).is_ok() {
+            let message = AuthorityMessage::Records(vec![(*signer.records[0]).clone()]);
+            self.publish_authority_records(signer.records);
             let link = route.link;
             self.run_when_durable(move |peer| peer.send(link, Channel::Control, message));
         }
@@ -271,6 +272,8 @@ impl Peer {
             || self.roles.is_blocked(Target::Key(member))
         {
             Err(InviteRefusal::Blocked)
+        } else if self.roles.is_blocked(Target::Redemption(info.id)) {
+            Err(InviteRefusal::Closed)
         } else if self.roles.count_invite_uses(&info.id) >= info.max_uses {
             Err(InviteRefusal::Exhausted)
         } else {

@@ -7,20 +7,25 @@ mod commands;
 mod invite;
 mod push;
 mod reconciliation;
-mod survivors;
+mod role_command;
+mod scope;
+mod signer;
+mod upgrade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bifrost_record::{
-    AuthorityRecord, Charter, RecordId, RoleTable, Verified, VerifiedAuthority, decode, encode,
-    verify_authority_records,
+    AuthorityRecord, Charter, Insertion, RecordId, RoleTable, Verified, VerifiedAuthority, decode,
+    encode, verify_authority_records,
 };
 use serde::{Deserialize, Serialize};
 
 pub use commands::CommandError;
 pub use invite::{InviteInfo, InviteMessage, InviteProof, InviteRefusal, Redemption};
 pub use reconciliation::{IdRange, PullRequest, PullSalt, RangeDigest, Summary};
+pub use role_command::RoleCommand;
+pub(crate) use scope::{RevocationScope, list_target_principals, visit_target_parts};
 
 use crate::message::Violation;
 use crate::store::{MetadataEntry, StoreError, StoreReader, Table};
@@ -71,6 +76,10 @@ pub(crate) struct AuthorityState {
     pull_progress_at: crate::Instant,
     push: push::PushState,
     redemption: invite::RedemptionState,
+    /// The date of the last record that this peer signed.
+    last_command_ms: u64,
+    /// The targets of format 1 records for which this peer has yet to check for a kept list.
+    upgrade_targets: Vec<bifrost_record::Target>,
 }
 
 /// Builds the role table from the stored authority records.
@@ -133,6 +142,7 @@ impl Peer {
     pub(crate) fn start_authority(&mut self) -> Result<(), StoreError> {
         self.schedule_periodic_summary();
         self.start_redemption();
+        self.load_upgrade_targets();
         Ok(())
     }
 
@@ -201,33 +211,51 @@ impl Peer {
         records: Vec<AuthorityRecord>,
     ) -> Result<(Vec<VerifiedAuthority>, bool), Violation> {
         check_batch_count(records.len())?;
-        let (rosters, other_records) = records
-            .into_iter()
-            .partition(AuthorityRecord::is_reserved_to_owner);
+        // Each group authorizes the next. A page can belong to a revocation of either earlier group.
+        let owner = Some(self.roles.get_owner());
+        let (owner_records, records): (Vec<_>, Vec<_>) =
+            (records.into_iter()).partition(|record| record.get_signer() == owner);
+        let (mut pages, moderator_records): (Vec<_>, Vec<_>) =
+            (records.into_iter()).partition(|record| record.get_signer().is_none());
         let mut added_records = Vec::new();
         let mut has_unauthorized = false;
         let mut result = Ok(());
-        for mut records in [rosters, other_records] as [Vec<_>; 2] {
-            records.retain(|record| {
-                let id = record.compute_id(&self.community);
-                let is_authorized = self.roles.is_authorized(record, &id);
-                has_unauthorized |= !is_authorized;
-                is_authorized && !self.roles.get_records().contains_key(&id)
-            });
-            match verify_authority_records(&self.community, records) {
-                Ok(records) => added_records.extend(
-                    records
-                        .into_iter()
-                        .filter(|record| self.stage_authority_record(record)),
-                ),
-                Err(error) => result = Err(error),
+        for mut records in [owner_records, moderator_records] {
+            for group in [&mut records, &mut pages] {
+                match self.stage_authorized_records(group) {
+                    Ok(records) => added_records.extend(records),
+                    Err(error) => result = Err(error),
+                }
             }
+            has_unauthorized |= !records.is_empty();
         }
+        has_unauthorized |= !pages.is_empty();
         if !added_records.is_empty() {
             self.on_roles_changed();
         }
         result?;
         Ok((added_records, has_unauthorized))
+    }
+
+    /// Takes the authorized ones out of `records`, and returns those that were new.
+    fn stage_authorized_records(
+        &mut self,
+        records: &mut Vec<AuthorityRecord>,
+    ) -> Result<Vec<VerifiedAuthority>, bifrost_record::RecordError> {
+        let mut new_records = Vec::new();
+        for record in std::mem::take(records) {
+            let id = record.compute_id(&self.community);
+            if self.roles.get_records().contains_key(&id) {
+                continue;
+            }
+            match self.roles.is_authorized(&record, &id) {
+                true => new_records.push(record),
+                false => records.push(record),
+            }
+        }
+        let mut new_records = verify_authority_records(&self.community, new_records)?;
+        new_records.retain(|record| self.stage_authority_record(record));
+        Ok(new_records)
     }
 
     /// Adds `record` to the role table and the store if it is new and authorized.
@@ -237,7 +265,9 @@ impl Peer {
         if self.roles.get_records().contains_key(&id) || !self.roles.is_authorized(record, &id) {
             return false;
         }
-        Arc::make_mut(&mut self.roles).insert(record.clone());
+        if let Insertion::Added(change) = Arc::make_mut(&mut self.roles).insert(record.clone()) {
+            self.revalidate_catalog(&change);
+        }
         self.write_metadata(Table::Authority, &id.0, Some(encode(&**record)));
         self.metrics.add("authority_records", "added", 1);
         true

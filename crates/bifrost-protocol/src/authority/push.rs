@@ -178,7 +178,9 @@ impl Peer {
         let records = ids
             .iter()
             .filter_map(|id| IdRange::from_short_id(*id).list_records(&self.roles).next());
-        let records = records.cloned().collect();
+        let mut records: Vec<_> = records.cloned().collect();
+        // A page is accepted only after its revocation.
+        records.sort_by_key(|record| record.get_signer().is_none());
         self.serve_authority_records(link, records, AuthorityMessage::Records);
     }
 

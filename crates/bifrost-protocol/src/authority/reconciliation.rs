@@ -1,13 +1,15 @@
 //! The pull of the authority records that a neighbor has and this peer lacks.
 //!
-//! Equal tables cost one [`Summary`] each way. Otherwise each side pulls on its own: rosters and
-//! survivor lists first, since they authorize the rest. It splits the id ranges whose digests differ
-//! until they are small, then sends its own ids in them and receives the other records.
+//! Equal tables cost one [`Summary`] each way. Otherwise each side pulls on its own: the owner's
+//! governing records first, since they authorize the rest. It splits the id ranges whose digests
+//! differ until they are small, then sends its own ids in them and receives the other records. A page
+//! is accepted only after its revocation, so it is requested by id.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bifrost_record::{
-    AuthorityRecord, RecordId, RoleTable, VerifiedAuthority, encode, hash_record_ids,
+    AuthorityRecord, IdPrefix128, RecordId, RoleTable, VerifiedAuthority, encode, hash_record_ids,
 };
 use rand::RngExt;
 use rand::seq::IteratorRandom;
@@ -54,7 +56,7 @@ pub struct Summary {
     pub record_count: u32,
     pub hash: [u8; 16],
     /// Only the owner signs these records, so 64 bits suffice.
-    pub roster_hash: [u8; 8],
+    pub governing_hash: [u8; 8],
 }
 
 /// The digest of the records in a range.
@@ -70,8 +72,8 @@ pub struct RangeDigest {
 pub struct IdRange {
     pub prefix_bits: u8,
     pub prefix: u64,
-    /// Whether the range has only rosters and survivor lists.
-    pub is_rosters_only: bool,
+    /// Whether the range has only [`RoleTable::get_governing_records`].
+    pub is_governing_only: bool,
 }
 
 /// Random bytes that the requester draws for each pull, so no moderator can prepare a collision.
@@ -104,6 +106,7 @@ struct Pull {
     ranges: Vec<(IdRange, usize)>,
     /// The ranges whose split was requested in the current step.
     split_ranges: Vec<IdRange>,
+    requested_pages: BTreeSet<IdPrefix128>,
     answered_at: Instant,
     added_count: usize,
 }
@@ -127,7 +130,7 @@ impl Summary {
         Self {
             record_count: roles.get_records().len() as u32,
             hash: roles.get_digest().to_be_bytes(),
-            roster_hash: (roles.get_roster_digest() as u64).to_be_bytes(),
+            governing_hash: (roles.get_governing_digest() as u64).to_be_bytes(),
         }
     }
 }
@@ -137,7 +140,7 @@ impl IdRange {
         Self {
             prefix_bits: 64,
             prefix: u64::from_be_bytes(id),
-            is_rosters_only: false,
+            is_governing_only: false,
         }
     }
 
@@ -153,11 +156,13 @@ impl IdRange {
                 prefix.to_be_bytes().get(index).copied().unwrap_or(padding)
             }))
         };
-        roles
-            .get_records()
+        let records = match self.is_governing_only {
+            true => roles.get_governing_records(),
+            false => roles.get_records(),
+        };
+        records
             .range(make_id(first_prefix, 0)..=make_id(last_prefix, 0xff))
             .map(|(_, record)| record)
-            .filter(move |record| !self.is_rosters_only || record.is_reserved_to_owner())
     }
 
     fn list_parts(self) -> impl Iterator<Item = Self> {
@@ -257,7 +262,7 @@ impl Peer {
                 state.differing_summary.get_or_insert(Summary {
                     record_count: u32::MAX,
                     hash: [0; 16],
-                    roster_hash: [0; 8],
+                    governing_hash: [0; 8],
                 });
             }
         }
@@ -298,13 +303,13 @@ impl Peer {
         let all_records = IdRange {
             prefix_bits: 0,
             prefix: 0,
-            is_rosters_only: false,
+            is_governing_only: false,
         };
         let mut ranges = vec![(all_records, summary.record_count as usize)];
-        if summary.roster_hash != own_summary.roster_hash {
+        if summary.governing_hash != own_summary.governing_hash {
             ranges.push((
                 IdRange {
-                    is_rosters_only: true,
+                    is_governing_only: true,
                     ..all_records
                 },
                 0,
@@ -315,6 +320,7 @@ impl Peer {
             salt: PullSalt(self.rng.random()),
             ranges,
             split_ranges: Vec::new(),
+            requested_pages: BTreeSet::new(),
             answered_at: self.now,
             added_count: 0,
         });
@@ -328,17 +334,25 @@ impl Peer {
             return;
         };
         let Some(pull) = &mut state.pull else { return };
-        let is_roster_step = pull
+        let is_governing_step = pull
             .ranges
             .last()
-            .is_some_and(|(range, _)| range.is_rosters_only);
-        let mut requests = Vec::new();
+            .is_some_and(|(range, _)| range.is_governing_only);
+        let mut requests: Vec<_> = (self.roles.get_missing_pages().iter())
+            .filter(|id| pull.requested_pages.insert(**id))
+            .take(MAX_STEP_REQUEST_COUNT)
+            .map(|id| IdRange::from_short_id(std::array::from_fn(|index| id.0[index])))
+            .map(|range| PullRequest::Fetch(range, Vec::new()))
+            .collect();
+        // A page can authorize other records, so they wait for the next step.
+        let is_page_step = !requests.is_empty();
         let mut record_count = 0;
-        while requests.len() < MAX_STEP_REQUEST_COUNT
+        while !is_page_step
+            && requests.len() < MAX_STEP_REQUEST_COUNT
             && record_count < MAX_STEP_RECORD_COUNT
             && let Some((range, remote_count)) = pull
                 .ranges
-                .pop_if(|(range, _)| range.is_rosters_only == is_roster_step)
+                .pop_if(|(range, _)| range.is_governing_only == is_governing_step)
         {
             let own_ids = range.list_records(&self.roles).take(MAX_BATCH_COUNT);
             let own_ids: Vec<_> = own_ids.map(|record| record.id()).collect();
@@ -450,9 +464,10 @@ impl Peer {
                     check_batch_count(known_ids.len())?;
                     known_ids.sort_unstable();
                     let is_unknown = |record: &&VerifiedAuthority| {
-                        known_ids
-                            .binary_search(&salt.hash_ids([record.id()]))
-                            .is_err()
+                        (record.get_signer().is_some() || range.prefix_bits >= 64)
+                            && known_ids
+                                .binary_search(&salt.hash_ids([record.id()]))
+                                .is_err()
                     };
                     records.extend(range.list_records(&self.roles).filter(is_unknown).cloned());
                     if records.len() > 4 * MAX_STEP_RECORD_COUNT {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{EndorsementKind, InviteId, PeerId, VerifiedEdit};
+use bifrost_record::{InviteId, PeerId, Provenance, VerifiedEdit};
 use postcard::experimental::serialized_size;
 
 use super::flow_rate::{
@@ -100,10 +100,14 @@ impl Peer {
     }
 
     pub(super) fn classify_edit(&self, edit: &VerifiedEdit) -> Flow {
-        let signer = edit.sponsor();
-        match self.find_shared_invite(&signer) {
+        let Provenance {
+            signer,
+            invite,
+            endorsement,
+        } = self.roles.get_provenance(edit);
+        match invite.filter(|_| self.find_shared_invite(&signer).is_some()) {
             None => Flow::Key(signer),
-            Some(invite) if signer == edit.author() => Flow::Invite(invite),
+            Some(invite) if endorsement.is_none() => Flow::Invite(invite),
             Some(invite) => Flow::Endorsements(invite),
         }
     }
@@ -115,15 +119,12 @@ impl Peer {
         packed_bytes: usize,
         age: Duration,
     ) -> FlowLoad {
-        let (signer, now) = (edit.sponsor(), self.now);
+        let (signer, now) = (self.roles.get_provenance(edit).signer, self.now);
         let is_exempt = signer == self.peer_id() || self.roles.is_moderator(&signer);
         if is_exempt || !self.config.broadcast.throttle_floods {
             return FlowLoad::Normal;
         }
         let flow = self.classify_edit(edit);
-        // After a block, many honest members pass on the winners that they show.
-        let is_relayed = (edit.endorsement.as_ref())
-            .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay);
         let sample = Sample {
             now,
             age,
@@ -133,7 +134,7 @@ impl Peer {
         let mut load = FlowLoad::Normal;
         for window in [Window::Short, Window::Long] {
             let meter = &mut self.broadcast.flows;
-            let is_excess = meter.charge_signer(signer, window, sample) || is_relayed;
+            let is_excess = meter.charge_signer(signer, window, sample);
             let rate = meter.rates.entry((flow, is_excess)).or_default();
             rate.add_sample(window, sample);
             // Throttled edits arrive later, and so with less weight.
@@ -247,11 +248,11 @@ impl Peer {
     pub(crate) fn is_edit_spreading(&self, edit: &VerifiedEdit) -> bool {
         self.is_flood_spreading() && {
             // Other peers may not know the signer's credit.
-            let invite = (self.roles.get_grant(&edit.sponsor())).and_then(|grant| grant.invite);
+            let Provenance { signer, invite, .. } = self.roles.get_provenance(edit);
             (self.broadcast.flows.rates.iter()).any(|((flow, _), rate)| {
                 rate.is_spreading(self.now)
                     && match flow {
-                        Flow::Key(key) => *key == edit.sponsor(),
+                        Flow::Key(key) => *key == signer,
                         _ => flow.get_invite() == invite,
                     }
             })

@@ -114,7 +114,7 @@ impl PushQueue {
 impl Peer {
     /// Classifies `edit`, and counts it against its signer's rate.
     pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit, load: FlowLoad) -> Priority {
-        let signer = edit.sponsor();
+        let signer = self.roles.get_provenance(edit).signer;
         let credit_megabytes = self.get_credit(&signer) / 1_000_000;
         let flow = self.classify_edit(edit);
         let is_within_rate = self.charge_grant_rate(edit) && load == FlowLoad::Normal;

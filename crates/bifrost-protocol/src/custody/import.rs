@@ -41,7 +41,7 @@ struct RowSigner {
     identity: Identity,
     community: CommunityId,
     reader: Arc<dyn StoreReader>,
-    timestamp_ms: u64,
+    context: bifrost_record::SigningContext,
 }
 
 impl ImportRow {
@@ -120,7 +120,7 @@ impl RowSigner {
                 winner.as_ref(),
                 EditKind::Ordinary,
                 body,
-                self.timestamp_ms,
+                self.context,
             )
             .map_err(|error| ImportOutcome::Failed(error.to_string()))
     }
@@ -149,7 +149,7 @@ impl Peer {
             identity: self.identity.clone(),
             community: self.community,
             reader: self.reader.clone(),
-            timestamp_ms: self.unix_ms,
+            context: self.get_signing_context(),
         };
         self.run_job(
             move || signer.sign_rows(rows.get(first_index..).unwrap_or(&[]), max_edit_count),

@@ -133,6 +133,8 @@ impl Peer {
             } else if is_valid || !is_outranked {
                 if !is_valid && !self.custody.review.has_finished_pass {
                     self.request_admission(edit);
+                } else if !is_valid {
+                    self.endorse_own_edit(edit);
                 }
                 continue;
             }

@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{
-    Basis, Body, Edit, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit, VideoId,
-    VideoKey,
+    Body, Edit, EditDraft, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit,
+    VideoId, VideoKey,
 };
 
 use crate::store::StoreError;
@@ -93,7 +93,11 @@ fn describe_validity(validity: Validity) -> &'static str {
         Validity::Valid => "no rule refuses it",
         Validity::Pending => "no current member has signed or endorsed it",
         Validity::Proposal => "it is an ordinary edit of a protected description",
-        Validity::Unauthorized => "the fix that it is or cites has no moderator's authority",
+        Validity::Unauthorized => {
+            "it, or a header that it carries, lacks the authority that it names"
+        }
+        Validity::Revoked => "a moderator has revoked it, or a record that it depends on",
+        Validity::Withheld => "its signer is blocked, or has lost its role",
     }
 }
 
@@ -170,7 +174,6 @@ impl Peer {
             (false, Some(true), _) => return Err(SubmitError::NotModerator),
             (false, ..) | (true, None | Some(false), false) => EditKind::Ordinary,
             (true, protect, _) => EditKind::Fix {
-                term: self.roles.get_term(),
                 protected: protect.unwrap_or(true),
             },
         };
@@ -182,16 +185,18 @@ impl Peer {
             return Err(SubmitError::StoreBusy);
         }
         let timestamp_ms = self.take_edit_timestamp();
-        let basis = Basis::compute_successor(winner.as_ref().map(VerifiedEdit::rank), kind)?
-            .skip_edit_numbers(self.get_counter_step() - 1);
-        let edit = self.identity.sign_edit_with_basis(
-            &self.community,
+        let context = self
+            .roles
+            .get_signing_context(&self.peer_id(), timestamp_ms);
+        let mut draft = EditDraft::new(
             request.video,
             winner.as_ref(),
-            basis,
+            kind,
             body,
-            timestamp_ms,
+            context.timestamp_ms,
         )?;
+        draft.basis = draft.basis.skip_edit_numbers(self.get_counter_step() - 1);
+        let edit = self.identity.sign_draft(&self.community, draft, context)?;
         self.take_signing_tokens(1)
             .map_err(SubmitError::RateLimited)?;
         self.submit_signed_edit(&edit);

@@ -145,9 +145,7 @@ impl Peer {
                 Validity::Pending | Validity::Valid
             ) && is_plausible_successor(edit.rank(), winner.as_ref().map(VerifiedEdit::rank));
         if is_endorsable {
-            let edit = self
-                .identity
-                .endorse_edit(&self.community, edit, EndorsementKind::Review);
+            let edit = self.sign_endorsement(edit, EndorsementKind::Review)?;
             self.publish_edit(&edit);
             return Ok(edit.id());
         }
@@ -162,17 +160,14 @@ impl Peer {
         };
         body.summary = format!("Accepted edit {} by {}", edit.id(), edit.author());
         let protected = winner.as_ref().is_some_and(VerifiedEdit::is_protected);
-        let kind = EditKind::Fix {
-            term: self.roles.get_term(),
-            protected,
-        };
+        let kind = EditKind::Fix { protected };
         let fix = self.identity.sign_edit(
             &self.community,
             edit.video(),
             winner.as_ref(),
             kind,
             body,
-            self.unix_ms,
+            self.get_signing_context(),
         )?;
         self.submit_signed_edit(&fix);
         Ok(fix.id())

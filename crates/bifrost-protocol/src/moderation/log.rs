@@ -1,5 +1,5 @@
-//! This peer's record of review decisions and rollbacks. Changes of roles need no entry, because
-//! the role table holds them as signed records.
+//! This peer's record of review decisions. Role changes and rollbacks need no entry, because the
+//! role table holds them as signed records.
 
 use bifrost_record::{PeerId, Target, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ pub enum LogAction {
         author: PeerId,
         decision: ReviewDecision,
     },
+    /// A rollback by release 0.3.0 or earlier.
     Rollback {
         targets: Vec<Target>,
         since_ms: u64,

@@ -1,4 +1,4 @@
-//! What moderators do to descriptions, and what keeps the catalog convergent after a block.
+//! What moderators do to descriptions.
 //!
 //! All durable state is in [`Table::Review`](crate::store::Table::Review), under these prefixes:
 //!
@@ -7,36 +7,28 @@
 //! | `0`, edit id | an edit in the review queue, and the time of its arrival |
 //! | `1`, edit id | the signed decision on that edit |
 //! | `2`, sequence number | an entry of this peer's moderation log |
-//! | `3`, rollback id | a rollback and its progress |
+//! | `3` and `5` | unused; stores of release 0.3.0 can have rows there |
 //! | `4`, edit id | the time of an own proposal that has no decision |
-//! | `5`, video key | a revert whose text may improve once a missing parent arrives |
 //! | `6`, Unix time | the start of the absence that ended then |
 
 mod absence;
 mod decision;
 mod log;
 mod rate;
-mod repair;
-mod republication;
 mod review;
 mod rollback;
-mod rollback_history;
-mod rollback_lookup;
-mod rollback_plan;
-mod rollback_publish;
-mod rollback_retry;
+mod rollback_period;
+mod rollback_preview;
 mod submission;
 
-use bifrost_record::{Edit, Endorsement, Signed, VerifiedEdit, VideoKey};
+use bifrost_record::{Edit, Signed, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
 pub use decision::ReviewDecision;
 pub use log::{LogAction, LogEntry};
-pub use repair::WinnerReport;
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
-pub use rollback::{Rollback, RollbackRequest};
-pub use rollback_lookup::HistoryRequest;
-pub use rollback_plan::{PlannedRevert, RollbackPreview};
+pub use rollback::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
+pub use rollback_preview::{InheritedText, PlannedRevert, RollbackPreview};
 
 use crate::Peer;
 use crate::authority::ShortId;
@@ -47,9 +39,7 @@ use crate::store::StoreError;
 const QUEUE_PREFIX: u8 = 0;
 const DECISION_PREFIX: u8 = 1;
 const LOG_PREFIX: u8 = 2;
-const ROLLBACK_PREFIX: u8 = 3;
 const PROPOSAL_PREFIX: u8 = 4;
-const PROVISIONAL_PREFIX: u8 = 5;
 const ABSENCE_PREFIX: u8 = 6;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
@@ -63,31 +53,19 @@ pub enum ModerationMessage {
     Request(Vec<ShortId>),
     Submit(Box<Edit>),
     Decision(Box<Signed<ReviewDecision>>),
-    /// The sender shows a winner that it cannot pass on.
-    Report(Box<WinnerReport>),
-    /// The sender, a member, shows the reported winner too.
-    Confirmation(VideoKey, Box<Signed<Endorsement>>),
-    /// The valid fix that a reported winner cites, in case the receiver lacks it.
-    Anchor(Box<Edit>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ModerationTimer {
     OfferRound,
-    RollbackRetry,
-    Report,
-    Rollback,
-    RollbackHistory,
 }
 
 #[derive(Default)]
 pub(crate) struct ModerationState {
     rates: rate::RateState,
-    repair: repair::RepairState,
     queue: review::ReviewQueue,
     submissions: submission::SubmissionState,
     decisions: decision::DecisionState,
-    rollbacks: rollback::RollbackState,
 }
 
 fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
@@ -97,8 +75,7 @@ fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
 impl Peer {
     pub(crate) fn start_moderation(&mut self) -> Result<(), StoreError> {
         self.load_review_queue()?;
-        self.load_own_proposals()?;
-        self.load_rollbacks()
+        self.load_own_proposals()
     }
 
     pub(crate) fn handle_moderation_message(
@@ -121,35 +98,17 @@ impl Peer {
             }
             ModerationMessage::Submit(edit) => self.handle_review_submission(*edit),
             ModerationMessage::Decision(decision) => self.handle_review_decision(*decision),
-            ModerationMessage::Anchor(fix) => self.handle_reported_anchor(*fix),
-            ModerationMessage::Report(report) => self.handle_winner_report(route, *report),
-            ModerationMessage::Confirmation(key, endorsement) => {
-                self.handle_winner_confirmation(key, *endorsement)
-            }
         }
     }
 
     pub(crate) fn handle_moderation_timer(&mut self, timer: ModerationTimer) {
         match timer {
             ModerationTimer::OfferRound => self.run_offer_round(),
-            ModerationTimer::Report => self.send_winner_reports(),
-            ModerationTimer::RollbackRetry => self.retry_provisional_revert(),
-            ModerationTimer::Rollback => self.advance_rollbacks(),
-            ModerationTimer::RollbackHistory => self.retry_history_lookup(),
         }
-    }
-
-    pub(crate) fn resume_moderation(&mut self) {
-        if !self.moderation.rollbacks.rollbacks.is_empty() {
-            self.schedule_provisional_retry(std::time::Duration::ZERO);
-            self.restart_history_retries();
-        }
-        self.schedule_rollbacks();
     }
 
     pub(crate) fn handle_winner_for_moderation(&mut self, winner: &VerifiedEdit) {
         self.remove_from_review_queue(&winner.id());
-        self.schedule_rollbacks();
     }
 
     /// Sends what awaits `peer`, which just became reachable.
@@ -157,7 +116,6 @@ impl Peer {
         self.send_recent_decisions(peer);
         if self.roles.is_moderator(peer) {
             self.send_review_offer(peer);
-            self.send_escalated_reports(peer);
         }
     }
 
@@ -168,7 +126,7 @@ impl Peer {
     /// Calls [`Self::send_moderation_backlog`] for each moderator that is a neighbor, and for each
     /// that a new search finds.
     fn contact_moderators(&mut self, failure_count: u32) {
-        let mut moderators = self.roles.get_moderators().to_vec();
+        let mut moderators = self.roles.list_moderators();
         moderators.push(self.roles.get_owner());
         for moderator in moderators {
             self.remove_route(&moderator);

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{EndorsementKind, PeerId, Rate, Target, VerifiedEdit};
+use bifrost_record::{PeerId, Rate, Target, VerifiedEdit};
 
+use crate::authority::RoleCommand;
 use crate::{Instant, Peer};
 
 /// A moderator's peer blocks a signer whose backlog exceeds this multiple of its burst. An honest
@@ -29,36 +30,33 @@ fn compute_cost(rate: Rate, count: u32) -> Duration {
 
 impl Peer {
     /// Counts `edit`, a new winner that a neighbor pushed, against the guest allowance and the rate
-    /// of its sponsor. Returns false if the sponsor is over its rate, and should be served last.
+    /// of the key that answers for it. Returns false if that key is over its rate.
     pub(crate) fn charge_grant_rate(&mut self, edit: &VerifiedEdit) -> bool {
-        let sponsor = edit.sponsor();
-        if sponsor == self.peer_id() {
+        let signer = self.roles.get_provenance(edit).signer;
+        if signer == self.peer_id() {
             return true;
         }
         self.record_allowance_use(edit);
-        self.record_republication(edit);
-        if edit
-            .endorsement
-            .as_ref()
-            .is_some_and(|signed| signed.payload.kind == EndorsementKind::Relay)
-        {
-            return true;
-        }
-        let Some((rate, backlog)) = self.charge_rate(sponsor) else {
+        let Some((rate, backlog)) = self.charge_rate(signer) else {
             return true;
         };
         let overrun_count = rate
             .burst
             .saturating_mul(OVERRUN_FACTOR)
             .max(MIN_OVERRUN_COUNT);
-        if backlog > compute_cost(rate, overrun_count) && self.roles.is_moderator(&self.peer_id()) {
+        if backlog > compute_cost(rate, overrun_count)
+            && self.is_ready()
+            && self.check_moderator().is_ok()
+        {
             let reason = format!(
                 "exceeded its rate of {} a minute by over {overrun_count} records",
                 rate.per_minute
             );
-            if self.block_target(Target::Key(sponsor), &reason).is_ok() {
-                self.moderation.rates.paid_until.remove(&sponsor);
-            }
+            self.moderation.rates.paid_until.remove(&signer);
+            let command = RoleCommand::Block(Target::Key(signer));
+            self.start_role_command(command, reason, move |_, result| {
+        if let Err(error) = result { tracing::warn!(%error, key = %signer, "cannot block a key that exceeds its rate"); }
+    });
         }
         backlog <= compute_cost(rate, rate.burst)
     }

@@ -46,7 +46,7 @@ pub struct RoleTable {
     /// The records of each signer but the owner, suspended ones included.
     moderator_records: Index<PeerId>,
     /// The owner's records that decide which records of moderators are authorized.
-    governing_ids: BTreeSet<RecordId>,
+    governing_records: RecordSet,
     /// The moderator that each appointment names, including those of any roster.
     appointees: BTreeMap<IdPrefix128, PeerId>,
     appointments: Index<PeerId>,
@@ -55,6 +55,7 @@ pub struct RoleTable {
     policy: Policy,
     grants: Index<PeerId>,
     invite_grants: Index<InviteId>,
+    invite_use_counts: BTreeMap<InviteId, u32>,
     revocations: Index<Target>,
     /// The revocations whose pages are all stored.
     complete_revocations: BTreeSet<RecordId>,
@@ -238,9 +239,14 @@ impl RoleTable {
         self.records.get_digest()
     }
 
-    /// Returns the ids of the owner's records that decide which other records are authorized.
-    pub fn get_governing_ids(&self) -> &BTreeSet<RecordId> {
-        &self.governing_ids
+    /// Returns the owner's records that decide which other records are authorized.
+    pub fn get_governing_records(&self) -> &BTreeMap<RecordId, VerifiedAuthority> {
+        self.governing_records.as_map()
+    }
+
+    /// Like [`Self::get_digest`], for [`Self::get_governing_records`].
+    pub fn get_governing_digest(&self) -> u128 {
+        self.governing_records.get_digest()
     }
 
     /// Returns the number of grants, ended ones included.
@@ -248,9 +254,9 @@ impl RoleTable {
         self.grants.count_entries()
     }
 
-    /// Returns the number of keys that have a grant of `invite`, ended ones included.
+    /// Returns the number of grants that name `invite`, ended ones included.
     pub fn count_invite_uses(&self, invite: &InviteId) -> u32 {
-        self.list_target_keys(Target::Invite(*invite)).len() as u32
+        self.invite_use_counts.get(invite).copied().unwrap_or(0)
     }
 
     /// Returns a grant of `peer` that lost its force when its issuer was removed.
@@ -306,8 +312,9 @@ impl RoleTable {
         grant.authority == Authority::Unnamed && self.legacy.withdrawals.contains_key(*id)
     }
 
-    /// In format 1, the block of an invite also applied to the other grants of its members.
-    fn has_legacy_invite_block(&self, grant: &Grant) -> bool {
+    /// Returns whether a format 1 block of an invite applies to `grant`. Such a block also applies to
+    /// the other format 1 grants of the invite's members.
+    pub fn has_legacy_invite_block(&self, grant: &Grant) -> bool {
         let is_blocked = |grant: &Grant| {
             (grant.invite).is_some_and(|invite| self.has_legacy_block(Target::Invite(invite)))
         };

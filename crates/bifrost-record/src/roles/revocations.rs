@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::RoleTable;
 use crate::{
-    AuthorityRecord, IdPrefix128, RecordId, Reinstatement, Revocation, SignedPart, Target,
+    AuthorityRecord, IdPrefix128, PeerId, RecordId, Reinstatement, Revocation, SignedPart, Target,
     UNBOUNDED_MS,
 };
 
@@ -30,6 +30,11 @@ pub(super) enum Coverage {
 }
 
 impl RevocationStatus<'_> {
+    /// Returns the date and the issuer, which the revocations of one command share.
+    pub fn get_command_key(&self) -> (u64, PeerId) {
+        (self.revocation.timestamp_ms, self.revocation.issuer)
+    }
+
     /// Returns whether `timestamp_ms` is in what is left of the interval.
     pub fn contains_timestamp(&self, timestamp_ms: u64) -> bool {
         let interval = self.revocation.from_ms..self.until_ms.unwrap_or(0);
@@ -59,6 +64,34 @@ impl RoleTable {
             .filter(|status| status.until_ms == Some(UNBOUNDED_MS))
             .map(|status| status.id)
             .chain(self.list_legacy_blocks(target))
+    }
+
+    /// Like [`Self::list_blocks`]. For the owner as `issuer` it adds the owner's blocks that only
+    /// another moderator has lifted, which still cover fixes and role records.
+    pub fn list_blocks_to_lift(&self, target: Target, issuer: &PeerId) -> BTreeSet<RecordId> {
+        (self.list_target_revocations(target, *issuer == self.owner))
+            .filter(|status| status.until_ms == Some(UNBOUNDED_MS))
+            .map(|status| status.id)
+            .chain(self.list_blocks(target))
+            .collect()
+    }
+
+    /// Lists the revocations that one command signed together with the revocation `id`.
+    pub fn list_command_revocations(&self, id: &RecordId) -> Vec<RevocationStatus<'_>> {
+        let command = self
+            .get_revocation(id)
+            .map(|status| status.get_command_key());
+        (self.list_revocations())
+            .filter(|status| Some(status.get_command_key()) == command)
+            .collect()
+    }
+
+    /// Returns whether the revocation `id` is cancelled for all records that `issuer` can reinstate.
+    pub fn is_cancelled_for(&self, id: RecordId, issuer: &PeerId) -> bool {
+        let is_owner_only = *issuer == self.owner
+            && (self.get_revocation(&id)).is_some_and(|status| status.revocation.issuer == *issuer);
+        (self.get_revocation_status(id, is_owner_only))
+            .is_none_or(|status| status.until_ms.is_none())
     }
 
     /// Lists the targets for which [`Self::is_blocked`] holds.

@@ -57,7 +57,7 @@ impl RoleTable {
         let previous_owner_count = self.epoch / OWNER_EPOCH_WEIGHT;
         self.index_signer(&record);
         self.set_record_state(&record, true, &mut change);
-        if self.governing_ids.contains(&record.id())
+        if self.get_governing_records().contains_key(&record.id())
             || self.epoch / OWNER_EPOCH_WEIGHT > previous_owner_count
         {
             self.update_moderator_records(&mut change);
@@ -142,6 +142,8 @@ impl RoleTable {
                 self.grants.set_entry(member, id, is_in_force);
                 if let Some(invite) = grant.payload.invite {
                     self.invite_grants.set_entry(invite, id, is_in_force);
+                    let count = self.invite_use_counts.entry(invite).or_default();
+                    *count = count.saturating_add_signed(if is_in_force { 1 } else { -1 });
                 }
                 self.add_target(change, Target::Key(member), is_in_force, !is_in_force);
             }
@@ -155,14 +157,13 @@ impl RoleTable {
                 self.update_completeness(record, change);
                 self.add_target(change, target, !is_in_force, false);
             }
-            AuthorityRecord::IdPage(_) => {
-                if self.missing_pages.remove(&id.into()) {
-                    let revocations: Vec<_> = (self.page_references.list_ids(id.into()))
-                        .filter_map(|id| self.get_records().get(&id).cloned())
-                        .collect();
-                    for revocation in revocations {
-                        self.update_completeness(&revocation, change);
-                    }
+            AuthorityRecord::IdPage(_) if self.missing_pages.contains(&id.into()) => {
+                self.missing_pages.remove(&id.into());
+                let revocations: Vec<_> = (self.page_references.list_ids(id.into()))
+                    .filter_map(|id| self.get_records().get(&id).cloned())
+                    .collect();
+                for revocation in revocations {
+                    self.update_completeness(&revocation, change);
                 }
             }
             AuthorityRecord::Reinstatement(signed) => {
@@ -232,7 +233,7 @@ impl RoleTable {
             AuthorityRecord::Revocation(_) => {}
             _ => return,
         }
-        self.governing_ids.insert(id);
+        self.governing_records.insert(record.clone());
     }
 
     /// A page is in force while a revocation in force names it.

@@ -1,0 +1,165 @@
+//! Signing role records on the basis of one role table.
+
+use bifrost_record::{
+    Appointment, CommunityId, Grant, IdPage, IdPrefix128, Identity, InviteId, Payload, PeerId,
+    PolicyChange, PolicyFields, Rate, RecordError, RecordId, Reinstatement, Revocation,
+    RevocationCommand, RoleTable, SigningContext, Verified, VerifiedAuthority,
+};
+
+use super::RevocationScope;
+use crate::Peer;
+
+/// A previous command that is dated further ahead than this means that the clock was set back.
+const MAX_TIMESTAMP_LEAD_MS: u64 = 60_000;
+
+/// Collects the records of one command. They share a date and a reason.
+pub(crate) struct RecordSigner<'a> {
+    identity: &'a Identity,
+    community: &'a CommunityId,
+    roles: &'a RoleTable,
+    context: SigningContext,
+    reason: &'a str,
+    pub records: Vec<VerifiedAuthority>,
+}
+
+impl Peer {
+    /// Returns the authority and the date for an edit that this peer signs now.
+    pub fn get_signing_context(&self) -> SigningContext {
+        self.roles
+            .get_signing_context(&self.peer_id(), self.unix_ms)
+    }
+
+    pub(crate) fn create_record_signer<'a>(&'a self, reason: &'a str) -> RecordSigner<'a> {
+        // Commands in one millisecond get distinct dates, which keeps them apart in the log. A
+        // record that equals an undone one would also have no effect.
+        let last_ms = self.authority.last_command_ms;
+        let unix_ms = match last_ms.checked_sub(self.unix_ms) {
+            Some(..MAX_TIMESTAMP_LEAD_MS) => last_ms + 1,
+            _ => self.unix_ms,
+        };
+        RecordSigner {
+            identity: &self.identity,
+            community: &self.community,
+            roles: &self.roles,
+            context: self.roles.get_signing_context(&self.peer_id(), unix_ms),
+            reason,
+            records: Vec::new(),
+        }
+    }
+}
+
+impl RecordSigner<'_> {
+    pub fn get_issuer(&self) -> PeerId {
+        self.identity.peer_id()
+    }
+
+    pub fn sign_appointment(&mut self, moderator: PeerId) -> Result<(), RecordError> {
+        self.sign_record(Appointment {
+            owner: self.identity.peer_id(),
+            moderator,
+            reason: self.reason.to_owned(),
+            timestamp_ms: self.context.timestamp_ms,
+        })
+    }
+
+    pub fn sign_policy_change(&mut self, fields: PolicyFields) -> Result<(), RecordError> {
+        self.sign_record(PolicyChange {
+            owner: self.identity.peer_id(),
+            fields,
+            reason: self.reason.to_owned(),
+            timestamp_ms: self.get_timestamp_after(self.roles.get_policy_timestamp_ms()),
+        })
+    }
+
+    pub fn sign_grant(
+        &mut self,
+        member: PeerId,
+        invite: Option<InviteId>,
+        rate: Rate,
+    ) -> Result<(), RecordError> {
+        // A member signs under its newest grant, whatever the clock of the earlier issuer said.
+        let previous_ms = (self.roles.get_grant(&member)).map(|grant| grant.timestamp_ms);
+        self.sign_record(Grant {
+            issuer: self.identity.peer_id(),
+            authority: self.context.authority,
+            member,
+            invite,
+            rate,
+            reason: self.reason.to_owned(),
+            timestamp_ms: self.get_timestamp_after(previous_ms),
+        })
+    }
+
+    /// Adds a revocation, followed by its pages.
+    pub fn sign_revocation(
+        &mut self,
+        scope: RevocationScope,
+        command: RevocationCommand,
+    ) -> Result<(), RecordError> {
+        let [kept_pages, revoked_pages] = [scope.kept_ids, scope.revoked_ids].map(|ids| {
+            Vec::from_iter(
+                IdPage::split_ids(ids)
+                    .into_iter()
+                    .map(VerifiedAuthority::from),
+            )
+        });
+        let list_ids = |pages: &[VerifiedAuthority]| {
+            Vec::from_iter(pages.iter().map(|page| IdPrefix128::from(page.id())))
+        };
+        self.sign_record(Revocation {
+            issuer: self.identity.peer_id(),
+            authority: self.context.authority,
+            target: scope.target,
+            from_ms: scope.interval_ms.start,
+            until_ms: scope.interval_ms.end,
+            kept_pages: list_ids(&kept_pages),
+            revoked_pages: list_ids(&revoked_pages),
+            command,
+            reason: self.reason.to_owned(),
+            timestamp_ms: self.context.timestamp_ms,
+        })?;
+        self.records
+            .extend(kept_pages.into_iter().chain(revoked_pages));
+        Ok(())
+    }
+
+    /// Ends the interval of `block` now, but not before the block's own date.
+    pub fn sign_unblock(&mut self, block: RecordId) -> Result<(), RecordError> {
+        let until_ms = (self.roles.get_revocation(&block)).map(|status| {
+            status
+                .revocation
+                .timestamp_ms
+                .max(self.context.timestamp_ms)
+        });
+        self.sign_reinstatement(block, until_ms)
+    }
+
+    pub fn sign_reinstatement(
+        &mut self,
+        revocation: RecordId,
+        until_ms: Option<u64>,
+    ) -> Result<(), RecordError> {
+        self.sign_record(Reinstatement {
+            issuer: self.identity.peer_id(),
+            authority: self.context.authority,
+            revocation,
+            until_ms,
+            reason: self.reason.to_owned(),
+            timestamp_ms: self.context.timestamp_ms,
+        })
+    }
+
+    fn get_timestamp_after(&self, previous_ms: Option<u64>) -> u64 {
+        let earliest_ms = previous_ms.map_or(0, |unix_ms| unix_ms.saturating_add(1));
+        self.context.timestamp_ms.max(earliest_ms)
+    }
+
+    fn sign_record<T: Payload>(&mut self, payload: T) -> Result<(), RecordError>
+    where
+        VerifiedAuthority: From<Verified<T>>,
+    {
+        let record = self.identity.sign(self.community, payload)?;
+        self.records.push(record.into());
+        Ok(())
+    }
+}

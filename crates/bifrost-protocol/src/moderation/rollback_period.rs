@@ -1,0 +1,164 @@
+//! Which of a target's records belong to the period of a rollback.
+//!
+//! Signers can lie about dates, and this peer's clock can have been wrong, so a record is in the
+//! period if either its date or its arrival is.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bifrost_record::{Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
+
+use super::absence::Absence;
+use crate::authority::{RevocationScope, visit_target_parts};
+use crate::store::{StoreError, StoreReader};
+
+/// The period of a rollback, in Unix milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Period {
+    pub since_ms: u64,
+    /// Later arrivals include the earlier versions that the rollback fetches.
+    pub requested_at_ms: u64,
+    /// The absence of this peer that contains `since_ms`.
+    pub absence: Option<Absence>,
+}
+
+/// The stored records of one target, each with its date.
+pub(super) struct PeriodRecords {
+    target: Target,
+    records: BTreeMap<IdPrefix128, (Position, u64)>,
+}
+
+/// When a record was published. Among its stored copies, the lowest value applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Position {
+    BeforePeriod,
+    /// It is dated before the period, and arrived in the catch-up after [`Period::absence`].
+    Unconfirmed,
+    InPeriod,
+    /// It is dated in the period or later, and its arrival is unknown.
+    DatedInPeriod,
+    /// It is dated before the period, and its arrival is unknown.
+    DatedBeforePeriod,
+}
+
+impl Period {
+    pub fn list_records(
+        self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        target: Target,
+    ) -> Result<PeriodRecords, StoreError> {
+        let mut records = BTreeMap::new();
+        visit_target_parts(reader, roles, target, |part, stored_at_ms| {
+            let authorized_at_ms = get_authority_timestamp(roles, &part);
+            let position = self.find_position(part.timestamp_ms, stored_at_ms, authorized_at_ms);
+            let value = (position, part.timestamp_ms);
+            let entry = records.entry(part.compute_id().into()).or_insert(value);
+            *entry = value.min(*entry);
+        })?;
+        Ok(PeriodRecords { target, records })
+    }
+
+    fn find_position(
+        self,
+        timestamp_ms: u64,
+        stored_at_ms: u64,
+        authorized_at_ms: u64,
+    ) -> Position {
+        // The date of a grant is a moderator's, so it holds against a member that backdates.
+        let is_dated_earlier = timestamp_ms.max(authorized_at_ms) < self.since_ms;
+        let is_from_catch_up = (self.absence).is_some_and(|absence| stored_at_ms <= absence.end_ms);
+        if (self.since_ms..=self.requested_at_ms).contains(&timestamp_ms) {
+            Position::InPeriod
+        } else if !(1..=self.requested_at_ms).contains(&stored_at_ms) {
+            match is_dated_earlier {
+                true => Position::DatedBeforePeriod,
+                false => Position::DatedInPeriod,
+            }
+        } else if stored_at_ms < self.since_ms {
+            Position::BeforePeriod
+        } else if is_from_catch_up && is_dated_earlier {
+            Position::Unconfirmed
+        } else {
+            Position::InPeriod
+        }
+    }
+}
+
+/// Returns the date of the record that `part` is signed under, or 0 if there is none.
+fn get_authority_timestamp(roles: &RoleTable, part: &SignedPart<'_>) -> u64 {
+    let timestamp_ms = match part.authority {
+        Authority::Appointment(id) | Authority::Grant(id) => {
+            (roles.find_record(id)).and_then(|record| record.get_timestamp_ms())
+        }
+        _ => None,
+    };
+    timestamp_ms.unwrap_or(0)
+}
+
+impl PeriodRecords {
+    /// Counts the records that only their own date puts before the period.
+    pub fn count_unconfirmed(&self) -> usize {
+        let positions = self.records.values().map(|(position, _)| *position);
+        positions
+            .filter(|position| *position == Position::Unconfirmed)
+            .count()
+    }
+
+    /// Returns the scope that covers the records of the period, whose dates are `period_ms`. With
+    /// `is_blocking`, it also covers every record that this peer lacks.
+    pub fn into_scope(self, period_ms: Range<u64>, is_blocking: bool) -> RevocationScope {
+        // Honest members sign for the allowance, so their dates need no kept list.
+        let has_kept_list = is_blocking && self.target != Target::GuestAllowance;
+        let from_ms = if has_kept_list { 0 } else { period_ms.start };
+        let until_ms = if is_blocking {
+            UNBOUNDED_MS
+        } else {
+            period_ms.end
+        };
+        let mut scope = RevocationScope::new(self.target, from_ms..until_ms);
+        for (id, (position, timestamp_ms)) in self.records {
+            let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod);
+            // An unblock shortens the interval, which must not reinstate a future-dated record.
+            if is_in_period && !(from_ms..period_ms.end).contains(&timestamp_ms) {
+                scope.revoked_ids.push(id);
+            } else if !is_in_period && scope.interval_ms.contains(&timestamp_ms) {
+                scope.kept_ids.push(id);
+            }
+        }
+        scope
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Period = Period {
+        since_ms: 100,
+        requested_at_ms: 200,
+        absence: Some(Absence {
+            start_ms: 90,
+            end_ms: 120,
+        }),
+    };
+
+    #[test]
+    fn date_or_arrival_puts_a_record_in_the_period() {
+        for (timestamp_ms, stored_at_ms, authorized_at_ms, expected) in [
+            (50, 60, 0, Position::BeforePeriod),
+            (900, 60, 0, Position::BeforePeriod),
+            (150, 60, 0, Position::InPeriod),
+            (50, 150, 0, Position::InPeriod),
+            (900, 150, 0, Position::InPeriod),
+            (50, 110, 0, Position::Unconfirmed),
+            (50, 110, 105, Position::InPeriod),
+            (50, 210, 0, Position::DatedBeforePeriod),
+            (50, 210, 105, Position::DatedInPeriod),
+            (900, 0, 0, Position::DatedInPeriod),
+        ] {
+            let position = PERIOD.find_position(timestamp_ms, stored_at_ms, authorized_at_ms);
+            assert_eq!(position, expected, "{timestamp_ms} {stored_at_ms}");
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The header of a packed edit: references to what the receiver can derive from a base and its
+//! role table.
+
+use bifrost_record::{
+    Authority, Basis, CarriedHeader, Edit, EditId, EditKind, Payload, PeerId, Reapplication,
+    RoleTable, VerifiedEdit, VideoId, hash_carried_headers,
+};
+use serde::{Deserialize, Serialize};
+
+/// A key and the authority that it signs under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum SignerReference {
+    /// A member under its current authority. The prefix is unique among 40,000 members for all but
+    /// 0.24% of them, who are sent in full.
+    Member([u8; 3]),
+    /// A past or present member under another authority.
+    Prefix([u8; 3], Authority),
+    Guest(PeerId),
+    Full(PeerId, Authority),
+    /// The author of the base, under the same authority.
+    BaseAuthor,
+}
+
+/// The position of an edit among those of its video.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Lineage {
+    /// The ordinary edit that follows the base, with the generation that the base signs.
+    Successor,
+    /// The generation is given if the base signs another.
+    Relative(Step, Option<u64>),
+    /// Independent of any base.
+    Explicit(Box<ExplicitLineage>),
+}
+
+/// How an edit follows from the base.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Step {
+    Ordinary,
+    UnprotectedFix,
+    ProtectedFix,
+    /// A later ordinary edit that cites the same fixes as the base.
+    Descendant {
+        parent: Option<EditId>,
+        edit_number: u64,
+    },
+    /// The reapplication of this original onto the base.
+    Reapplication(EditKind, Box<CarriedHeader>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ExplicitLineage {
+    pub video: VideoId,
+    pub parent: Option<EditId>,
+    pub basis: Basis,
+    pub generation: u64,
+    pub reapplication: Option<Reapplication>,
+    pub carried: Vec<CarriedHeader>,
+}
+
+impl SignerReference {
+    pub fn pack(
+        key: PeerId,
+        authority: Authority,
+        base: Option<&VerifiedEdit>,
+        roles: Option<&RoleTable>,
+    ) -> Self {
+        if base.map(get_signer) == Some((key, authority)) {
+            return Self::BaseAuthor;
+        }
+        let prefix = std::array::from_fn(|index| key.0[index]);
+        match roles.filter(|roles| roles.find_key_by_prefix(&prefix) == Some(key)) {
+            Some(roles) if roles.get_authority(&key) == authority => Self::Member(prefix),
+            Some(_) => Self::Prefix(prefix, authority),
+            None if authority == Authority::Guest => Self::Guest(key),
+            None => Self::Full(key, authority),
+        }
+    }
+
+    pub fn resolve(
+        self,
+        base: Option<&VerifiedEdit>,
+        roles: &RoleTable,
+    ) -> Option<(PeerId, Authority)> {
+        match self {
+            Self::Member(prefix) => {
+                let key = roles.find_key_by_prefix(&prefix)?;
+                Some((key, roles.get_authority(&key)))
+            }
+            Self::Prefix(prefix, authority) => {
+                Some((roles.find_key_by_prefix(&prefix)?, authority))
+            }
+            Self::Guest(key) => Some((key, Authority::Guest)),
+            Self::Full(key, authority) => Some((key, authority)),
+            Self::BaseAuthor => base.map(get_signer),
+        }
+    }
+
+    /// Returns whether the result of [`Self::resolve`] depends on the role table.
+    pub fn is_prefix(self) -> bool {
+        matches!(self, Self::Member(_) | Self::Prefix(..))
+    }
+}
+
+fn get_signer(edit: &VerifiedEdit) -> (PeerId, Authority) {
+    (edit.author(), edit.header.payload.authority)
+}
+
+impl Lineage {
+    /// Returns the shortest form that resolves to the lineage of `edit`.
+    pub fn pack(edit: &Edit, base: Option<&VerifiedEdit>) -> Self {
+        let header = &edit.header.payload;
+        let explicit = ExplicitLineage {
+            video: header.video,
+            parent: header.parent,
+            basis: header.basis,
+            generation: header.generation,
+            reapplication: header.reapplication,
+            carried: edit.carried.clone(),
+        };
+        let find_short_form = |base: &VerifiedEdit| {
+            let generation =
+                (header.generation != base.header.payload.generation).then_some(header.generation);
+            let make_form = |step| match (step, generation) {
+                (Step::Ordinary, None) => Self::Successor,
+                (step, _) => Self::Relative(step, generation),
+            };
+            (list_candidate_steps(edit).into_iter().map(make_form)).find(|form| {
+                form.resolve(Some(base), header.timestamp_ms).as_ref() == Some(&explicit)
+            })
+        };
+        (base.and_then(find_short_form)).unwrap_or_else(|| Self::Explicit(Box::new(explicit)))
+    }
+
+    /// `timestamp_ms` is that of the packed edit.
+    pub fn resolve(
+        &self,
+        base: Option<&VerifiedEdit>,
+        timestamp_ms: u64,
+    ) -> Option<ExplicitLineage> {
+        let (step, generation) = match self {
+            Self::Explicit(explicit) => return Some(ExplicitLineage::clone(explicit)),
+            Self::Successor => (&Step::Ordinary, None),
+            Self::Relative(step, generation) => (step, *generation),
+        };
+        let base = base?;
+        let follow_base = |kind| {
+            let basis = Basis::compute_successor(Some(base.rank()), kind, timestamp_ms).ok()?;
+            Some((Some(base.id()), basis))
+        };
+        let ((parent, basis), original) = match *step {
+            Step::Ordinary => (follow_base(EditKind::Ordinary)?, None),
+            Step::UnprotectedFix => (follow_base(EditKind::Fix { protected: false })?, None),
+            Step::ProtectedFix => (follow_base(EditKind::Fix { protected: true })?, None),
+            Step::Reapplication(kind, ref original) => (follow_base(kind)?, Some(&**original)),
+            Step::Descendant {
+                parent,
+                edit_number,
+            } => {
+                let basis = Basis::Ordinary {
+                    anchor: base.rank().get_last_fix_id(),
+                    edit_number,
+                };
+                ((parent, basis), None)
+            }
+        };
+        let carried = base.list_inherited_headers(&basis, original.cloned());
+        Some(ExplicitLineage {
+            video: base.video(),
+            parent,
+            basis,
+            generation: generation.unwrap_or(base.header.payload.generation),
+            reapplication: original.map(|original| Reapplication {
+                original: (original.header.payload).compute_id(base.get_headers().community),
+                carried_hash: hash_carried_headers(&carried),
+            }),
+            carried,
+        })
+    }
+}
+
+fn list_candidate_steps(edit: &Edit) -> Vec<Step> {
+    let header = &edit.header.payload;
+    match (header.basis, header.reapplication.and(edit.carried.last())) {
+        (_, Some(original)) => {
+            let kind = match header.is_fix() {
+                true => EditKind::ReappliedFix,
+                false => EditKind::Ordinary,
+            };
+            vec![Step::Reapplication(kind, Box::new(original.clone()))]
+        }
+        (Basis::Ordinary { edit_number, .. }, None) => vec![
+            Step::Ordinary,
+            Step::Descendant {
+                parent: header.parent,
+                edit_number,
+            },
+        ],
+        _ => vec![Step::ProtectedFix, Step::UnprotectedFix],
+    }
+}
