@@ -16,6 +16,8 @@ pub(crate) struct VersionDocument {
     tags: Vec<String>,
     synopsis: String,
     edit_id: EditId,
+    /// If this version is a restoration, the edit that it shows.
+    restored_edit_id: Option<EditId>,
     author: PeerId,
     version: String,
     protected: bool,
@@ -68,9 +70,10 @@ impl From<&VerifiedEdit> for VersionDocument {
             title: edit.body.title.clone(),
             tags: edit.body.tags.clone(),
             synopsis: edit.body.synopsis.clone(),
-            edit_id: edit.id(),
+            edit_id: edit.version_id(),
+            restored_edit_id: edit.is_restoration().then(|| edit.id()),
             author: edit.author(),
-            version: edit.rank().to_string(),
+            version: edit.version().to_string(),
             protected: edit.is_protected(),
             fix: edit.is_fix(),
             deleted: edit.body.deleted,
@@ -101,7 +104,9 @@ impl EditStatusDocument {
         } = custody?;
         let winner = state.get_winner(edit.video()).await?;
         // The winner may carry an endorsement that the caller's copy lacks.
-        let edit = (winner.as_ref().filter(|winner| winner.id() == id)).unwrap_or(edit);
+        let shown = (winner.as_ref().filter(|winner| winner.id() == id))
+            .map(|winner| winner.with_generation(edit.generation()));
+        let edit = shown.as_ref().unwrap_or(edit);
         Ok(Self {
             version: edit.into(),
             state: save_state,

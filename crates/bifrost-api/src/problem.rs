@@ -145,7 +145,11 @@ impl From<NodeStopped> for Problem {
 
 impl From<StoreError> for Problem {
     fn from(error: StoreError) -> Self {
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "store_failed", error)
+        match error {
+            StoreError::Revoked => Self::new(StatusCode::SERVICE_UNAVAILABLE, "restoring", error)
+                .with_retry_after(Duration::from_secs(1)),
+            _ => Self::new(StatusCode::INTERNAL_SERVER_ERROR, "store_failed", error),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use bifrost_store::CatalogReader;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::{ApiResult, Problem};
 
@@ -22,6 +22,9 @@ use crate::problem::{ApiResult, Problem};
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before each attempt to fetch one video while `syncing`.
 const FETCH_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a call waits for the replacement of a revoked winner, and how often it checks.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(3);
+const RESTORATION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long a call waits for the disk before it reports that the disk is slow or full.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -112,9 +115,16 @@ impl ApiState {
         }
     }
 
-    /// Returns the durable winner of `video`. A corrupt one is fetched again, and gives 503.
+    /// Returns the durable winner of `video`. A corrupt one is fetched again, and gives 503. So does a
+    /// revoked one, unless it is replaced soon.
     pub async fn get_winner(&self, video: VideoId) -> ApiResult<Option<VerifiedEdit>> {
-        match self.get_reader().get_winner(&video) {
+        let deadline = Instant::now() + RESTORATION_TIMEOUT;
+        let mut winner = self.get_reader().get_winner(&video);
+        while winner == Err(StoreError::Revoked) && Instant::now() < deadline {
+            sleep(RESTORATION_POLL_INTERVAL).await;
+            winner = self.get_reader().get_winner(&video);
+        }
+        match winner {
             Err(error @ StoreError::Corrupt(_)) => {
                 self.call(move |peer| peer.refetch_corrupt_winner(video.compute_key()))
                     .await?;

@@ -1,9 +1,16 @@
-//! The one path by which an edit becomes a winner.
+//! The one path by which a video's version changes.
+//!
+//! A version is a generation and the rank of the highest valid edit. When two versions meet, the
+//! result has the higher of each, so a generation can bury no edit.
 
-use bifrost_record::{Validity, VerifiedEdit};
+use bifrost_record::{Validity, VerifiedEdit, VideoId, VideoKey};
 
-use crate::store::{StoreError, Write, truncate_version};
+use crate::restoration::{is_revoked, read_version, search_versions};
+use crate::store::{StoreError, WinnerVersion, Write};
 use crate::{Event, Peer};
+
+/// Limit on the versions that the event loop reads in order to replace a revoked winner.
+const MAX_INLINE_VERSION_COUNT: usize = 64;
 
 /// The result of offering a verified edit to the catalog.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,9 +29,25 @@ pub enum Acceptance {
     StoreFailed(StoreError),
 }
 
+/// What succeeds a winner.
+pub(crate) enum Replacement {
+    Edit(VerifiedEdit),
+    /// The video has no valid edit.
+    Absence(VideoId),
+}
+
 impl Peer {
-    /// Stages `edit` as the winner if it is valid and has the highest version. Sends nothing.
+    /// Stages `edit` as the winner if it is valid and has the highest rank. Sends nothing.
     pub(crate) fn accept_edit(&mut self, edit: &VerifiedEdit) -> Acceptance {
+        self.accept_vouched_edit(edit, 0)
+    }
+
+    /// Like [`Self::accept_edit`], with a generation up to the epoch that a member has for the video.
+    pub(crate) fn accept_vouched_edit(
+        &mut self,
+        edit: &VerifiedEdit,
+        vouched_generation: u64,
+    ) -> Acceptance {
         let validity = self.roles.check_edit(edit);
         if validity != Validity::Valid {
             return Acceptance::Refused(validity);
@@ -32,46 +55,181 @@ impl Peer {
         if !self.store.is_accepting_writes() {
             return Acceptance::StoreBusy;
         }
-        // The index decides the usual case, which saves reading and decompressing the winner.
-        if let Ok(version) = self.reader.get_winner_version(edit.key())
-            && version < Some(truncate_version(edit.rank()))
-        {
-            self.stage_winner(edit);
-            return Acceptance::Won;
-        }
-        match self.reader.get_winner(edit.key()) {
-            Err(error @ StoreError::Corrupt(_)) => self.replace_corrupt_winner(edit, error),
+        match self.merge_version(edit, vouched_generation) {
+            Ok(acceptance) => acceptance,
+            Err(StoreError::Revoked) => Acceptance::StoreBusy,
+            Err(error @ StoreError::Corrupt(_)) => {
+                self.replace_corrupt_winner(edit, vouched_generation, error)
+            }
             Err(error) => Acceptance::StoreFailed(error),
-            Ok(Some(winner)) if winner.id() == edit.id() => Acceptance::AlreadyWinner,
-            Ok(Some(winner)) if winner.rank() > edit.rank() => {
-                if self.reader.get_edit(&edit.id()) == Ok(None) {
-                    self.write(Write::History {
-                        edit: edit.clone(),
-                        unix_ms: self.unix_ms,
-                    });
-                }
-                Acceptance::Superseded { winner }
-            }
-            Ok(_) => {
-                self.stage_winner(edit);
-                Acceptance::Won
-            }
         }
+    }
+
+    /// Returns the winner of `key`, after replacing it if it is revoked. A new edit builds on this.
+    pub(crate) fn read_valid_winner(
+        &mut self,
+        key: VideoKey,
+    ) -> Result<Option<VerifiedEdit>, StoreError> {
+        self.replace_revoked_winner(key, None)?;
+        self.reader.get_winner(key)
+    }
+
+    /// Returns the generation that a new edit of `key` signs, whether or not the video has a winner.
+    pub(crate) fn get_generation(&self, key: VideoKey) -> Result<u64, StoreError> {
+        Ok(self.reader.get_winner_version(key)?.generation)
     }
 
     /// Stages `edit`, which the caller has found valid and higher than the current winner.
     pub(crate) fn stage_winner(&mut self, edit: &VerifiedEdit) {
+        let generation = match self.roles.get_epoch() {
+            0 => 0,
+            _ => self.get_generation(edit.key()).unwrap_or(0),
+        };
+        self.stage_version(edit, generation.max(self.get_usable_generation(edit)));
+    }
+
+    /// Adds the valid `edit` to the history, unless a valid copy is stored.
+    pub(crate) fn stage_history(&mut self, edit: &VerifiedEdit) {
+        let is_unusable = |copy: VerifiedEdit| is_revoked(&self.roles, copy.get_headers());
+        if (self.reader.get_edit(&edit.id())).is_ok_and(|copy| copy.is_none_or(is_unusable)) {
+            self.write(Write::History {
+                edit: edit.with_generation(edit.signed_generation()),
+                unix_ms: self.unix_ms,
+            });
+        }
+    }
+
+    /// Stages `replacement` after the version `previous`, with at least `min_generation`. A lower
+    /// rank takes the next generation.
+    pub(crate) fn replace_winner(
+        &mut self,
+        previous: WinnerVersion,
+        replacement: Replacement,
+        min_generation: u64,
+    ) {
+        match replacement {
+            Replacement::Edit(edit) => {
+                let has_fallen = Some(edit.rank().truncate_ids()) < previous.rank;
+                let generation = (previous.generation + u64::from(has_fallen))
+                    .max(min_generation)
+                    .max(self.get_usable_generation(&edit));
+                if has_fallen {
+                    self.metrics.add("winners", "restored", 1);
+                }
+                self.stage_version(&edit, generation);
+            }
+            Replacement::Absence(video) => {
+                let generation = previous.generation + 1;
+                self.write(Write::Absence {
+                    key: video.compute_key(),
+                    generation,
+                    unix_ms: self.unix_ms,
+                });
+                self.metrics.add("winners", "removed", 1);
+                self.on_winner_removed(video);
+                self.run_when_durable(move |peer| {
+                    if peer.is_ready() {
+                        peer.emit(Event::Removed { video, generation });
+                    }
+                });
+            }
+        }
+    }
+
+    /// Returns the generation that `edit` signs, or 0 if that exceeds the epoch.
+    pub(crate) fn get_usable_generation(&self, edit: &VerifiedEdit) -> u64 {
+        let generation = Some(edit.signed_generation());
+        (generation.filter(|generation| *generation <= self.roles.get_epoch())).unwrap_or(0)
+    }
+
+    fn merge_version(
+        &mut self,
+        edit: &VerifiedEdit,
+        vouched_generation: u64,
+    ) -> Result<Acceptance, StoreError> {
+        if self.replace_revoked_winner(edit.key(), Some((edit, vouched_generation)))? {
+            return Ok(Acceptance::Won);
+        }
+        // The index decides the usual case, which saves reading and decompressing the winner.
+        let previous = self.reader.get_winner_version(edit.key())?;
+        let winner = match previous.rank < Some(edit.rank().truncate_ids()) {
+            true => None,
+            false => self.reader.get_winner(edit.key())?,
+        };
+        let Some(mut winner) = winner.filter(|winner| winner.rank() >= edit.rank()) else {
+            let replacement = Replacement::Edit(edit.clone());
+            self.replace_winner(previous, replacement, vouched_generation);
+            return Ok(Acceptance::Won);
+        };
+        let mut generation = previous.generation.max(self.get_usable_generation(edit));
+        if vouched_generation > generation
+            && (!self.is_ready() || self.restoration.limits.try_raise(self.now))
+        {
+            generation = vouched_generation;
+        }
+        if generation > previous.generation {
+            winner = self.stage_version(&winner, generation);
+            self.metrics.add("winners", "generation_raised", 1);
+            self.advertise_unpushed_winners();
+        }
+        if winner.id() == edit.id() {
+            return Ok(Acceptance::AlreadyWinner);
+        }
+        self.stage_history(edit);
+        Ok(Acceptance::Superseded { winner })
+    }
+
+    /// Does for one video what the revalidation would do later, so that the result does not depend
+    /// on its progress. Returns whether `offered`, an edit and its vouched generation, has won.
+    fn replace_revoked_winner(
+        &mut self,
+        key: VideoKey,
+        offered: Option<(&VerifiedEdit, u64)>,
+    ) -> Result<bool, StoreError> {
+        if !self.is_revalidating() {
+            return Ok(false);
+        }
+        let (reader, limit) = (&*self.reader, MAX_INLINE_VERSION_COUNT);
+        let remaining = search_versions(reader, &self.roles, key, None, false, limit)?;
+        let Some(video) = remaining.revoked_winner else {
+            return Ok(false);
+        };
+        let previous = reader.get_winner_version(key)?;
+        let best_rank = remaining.best.as_ref().map(|best| &best.rank);
+        let winning = offered.filter(|(edit, _)| Some(edit.rank()) >= best_rank);
+        let winning_rank = winning.map(|(edit, _)| edit.rank().truncate_ids());
+        let is_complete = !remaining.is_truncated && (remaining.is_certain || offered.is_some());
+        if !is_complete && winning_rank < previous.rank {
+            self.prioritize_revalidation(key);
+            return Err(StoreError::Revoked);
+        }
+        let replacement = match (winning, &remaining.best) {
+            (Some((edit, _)), _) => Replacement::Edit(edit.clone()),
+            (None, Some(best)) => Replacement::Edit(read_version(reader, best)?),
+            (None, None) => Replacement::Absence(video),
+        };
+        // The same edit with another endorsement keeps its version.
+        let generation = previous.generation + u64::from(winning_rank != previous.rank);
+        let vouched_generation = winning.map_or(0, |(_, generation)| generation);
+        self.replace_winner(previous, replacement, generation.max(vouched_generation));
+        Ok(winning.is_some())
+    }
+
+    /// Stages `edit` as the winner under `generation`, and returns it so.
+    fn stage_version(&mut self, edit: &VerifiedEdit, generation: u64) -> VerifiedEdit {
+        let edit = edit.with_generation(generation);
         self.write(Write::Winner {
             edit: edit.clone(),
             unix_ms: self.unix_ms,
         });
         self.metrics.add("winners", "staged", 1);
-        self.on_winner_staged(edit);
-        let edit = edit.clone();
+        let shown = edit.clone();
         self.run_when_durable(move |peer| {
-            if peer.is_ready() {
-                peer.emit(Event::Shown(edit));
+            if peer.is_ready() && !is_revoked(&peer.roles, shown.get_headers()) {
+                peer.emit(Event::Shown(shown));
             }
         });
+        self.on_winner_staged(&edit);
+        edit
     }
 }

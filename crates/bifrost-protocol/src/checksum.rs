@@ -22,11 +22,13 @@ impl CatalogChecksum {
     pub const VERSION: u32 = 2;
 
     /// Accounts for a video's winner changing from `previous_short_id` to `short_id`.
-    pub fn replace_winner(&mut self, previous_short_id: Option<u128>, short_id: u128) {
+    pub fn replace_winner(&mut self, previous_short_id: Option<u128>, short_id: Option<u128>) {
         if let Some(previous_short_id) = previous_short_id {
             self.combine_words(previous_short_id, u16::wrapping_sub);
         }
-        self.combine_words(short_id, u16::wrapping_add);
+        if let Some(short_id) = short_id {
+            self.combine_words(short_id, u16::wrapping_add);
+        }
     }
 
     /// Returns a hash that is equal for two checksums exactly when their sets are.
@@ -55,7 +57,7 @@ impl FromIterator<u128> for CatalogChecksum {
     fn from_iter<I: IntoIterator<Item = u128>>(short_ids: I) -> Self {
         let mut checksum = Self::default();
         for short_id in short_ids {
-            checksum.replace_winner(None, short_id);
+            checksum.replace_winner(None, Some(short_id));
         }
         checksum
     }
@@ -89,8 +91,9 @@ mod tests {
         let mut checksum = CatalogChecksum::from_iter([1, 4]);
         let expected_digest = CatalogChecksum::from_iter([3, 2]).compute_digest();
         assert_ne!(checksum.compute_digest(), expected_digest);
-        checksum.replace_winner(Some(1), 2);
-        checksum.replace_winner(Some(4), 3);
+        checksum.replace_winner(Some(1), Some(2));
+        checksum.replace_winner(Some(4), None);
+        checksum.replace_winner(None, Some(3));
         assert_eq!(checksum.compute_digest(), expected_digest);
     }
 

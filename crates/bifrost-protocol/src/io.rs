@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_record::{EditId, PeerId, Ticket, VerifiedEdit};
+use bifrost_record::{EditId, PeerId, Ticket, VerifiedEdit, VideoId};
 use bytes::Bytes;
 
 use crate::Peer;
@@ -104,6 +104,8 @@ pub enum Event {
     Ready,
     /// A new winner is on disk. Not emitted while the peer is `syncing`.
     Shown(VerifiedEdit),
+    /// Every edit of `video` is revoked, and that is on disk. Not emitted while the peer is `syncing`.
+    Removed { video: VideoId, generation: u64 },
     /// The state, acknowledgements or visibility of one of this peer's own edits changed.
     EditStatusChanged(EditId),
     /// The role table changed.

@@ -26,6 +26,7 @@ pub mod overlay;
 pub mod packing;
 mod peer;
 mod repair;
+pub mod restoration;
 pub mod routing;
 pub mod store;
 pub mod sync;

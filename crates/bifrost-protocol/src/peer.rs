@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bifrost_record::{
-    Charter, CommunityId, Identity, PeerId, RoleTable, Ticket, Verified, VerifiedEdit,
+    Charter, CommunityId, Identity, PeerId, RoleTable, Ticket, Verified, VerifiedEdit, VideoId,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
@@ -17,7 +17,8 @@ use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
 use crate::time::TimerTable;
 use crate::{Clock, Config, Event, Input, Instant, Job, JobResult, LinkId, Metrics, Output};
 use crate::{
-    admission, authority, broadcast, custody, moderation, overlay, routing, sync, transfers,
+    admission, authority, broadcast, custody, moderation, overlay, restoration, routing, sync,
+    transfers,
 };
 
 /// All that a [`Peer`] needs in order to start.
@@ -63,6 +64,7 @@ pub struct Peer {
     pub(crate) overlay: overlay::OverlayState,
     pub(crate) broadcast: broadcast::BroadcastState,
     pub(crate) sync: sync::SyncState,
+    pub(crate) restoration: restoration::RestorationState,
     pub(crate) custody: custody::CustodyState,
     pub(crate) authority: authority::AuthorityState,
     pub(crate) admission: admission::AdmissionState,
@@ -77,6 +79,7 @@ pub(crate) enum Timer {
     Overlay(overlay::OverlayTimer),
     Broadcast(broadcast::BroadcastTimer),
     Sync(sync::SyncTimer),
+    Restoration,
     Custody(custody::CustodyTimer),
     Authority(authority::AuthorityTimer),
     Admission(admission::AdmissionTimer),
@@ -108,6 +111,7 @@ impl Peer {
             overlay: overlay::OverlayState::default(),
             broadcast: broadcast::BroadcastState::new(&config.broadcast),
             sync: sync::SyncState::default(),
+            restoration: restoration::RestorationState::default(),
             custody: custody::CustodyState::default(),
             authority: authority::AuthorityState::default(),
             admission: admission::AdmissionState::default(),
@@ -136,6 +140,7 @@ impl Peer {
         };
         peer.update_store_archive();
         peer.start_repair();
+        peer.start_restoration()?;
         peer.start_overlay()?;
         peer.start_broadcast();
         peer.start_authority()?;
@@ -186,6 +191,7 @@ impl Peer {
                 Timer::Overlay(timer) => self.handle_overlay_timer(timer),
                 Timer::Broadcast(timer) => self.handle_broadcast_timer(timer),
                 Timer::Sync(timer) => self.handle_sync_timer(timer),
+                Timer::Restoration => self.advance_revalidation(),
                 Timer::Custody(timer) => self.handle_custody_timer(timer),
                 Timer::Authority(timer) => self.handle_authority_timer(timer),
                 Timer::Admission(timer) => self.handle_admission_timer(timer),
@@ -414,11 +420,15 @@ impl Peer {
         self.emit(Event::RolesChanged);
         self.update_link_trust();
         self.update_store_archive();
+        self.apply_roles_to_restoration();
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
         self.apply_roles_to_admission();
         self.apply_roles_to_broadcast();
     }
+
+    /// Every edit of `video` is revoked, and its absence is staged.
+    pub(crate) fn on_winner_removed(&mut self, _video: VideoId) {}
 
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {

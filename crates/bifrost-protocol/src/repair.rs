@@ -9,8 +9,9 @@ use std::time::Duration;
 use bifrost_record::VerifiedEdit;
 use rand::seq::SliceRandom;
 
+use crate::catalog::Replacement;
 use crate::peer::Timer;
-use crate::store::{StoreError, truncate_version};
+use crate::store::StoreError;
 use crate::{Acceptance, Peer};
 
 /// How often the store is asked for corruption that any reader found, a user's included.
@@ -31,16 +32,22 @@ impl Peer {
         self.set_timer(Timer::Repair, REPAIR_INTERVAL);
     }
 
-    /// Offers the valid `edit` in place of a winner whose read failed with `error`.
+    /// Offers the valid `edit` in place of a winner whose read failed with `error`. A lower rank
+    /// needs a higher generation, which shows that the unreadable winner was revoked.
     pub(crate) fn replace_corrupt_winner(
         &mut self,
         edit: &VerifiedEdit,
+        vouched_generation: u64,
         error: StoreError,
     ) -> Acceptance {
+        let generation = vouched_generation.max(self.get_usable_generation(edit));
         match self.reader.get_winner_version(edit.key()) {
-            Ok(Some(version)) if truncate_version(edit.rank()) >= version => {
+            Ok(previous)
+                if Some(edit.rank().truncate_ids()) >= previous.rank
+                    || generation > previous.generation =>
+            {
                 self.metrics.add("winners", "repaired", 1);
-                self.stage_winner(edit);
+                self.replace_winner(previous, Replacement::Edit(edit.clone()), generation);
                 Acceptance::Won
             }
             _ => Acceptance::StoreFailed(error),

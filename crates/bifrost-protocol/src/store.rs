@@ -10,13 +10,18 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bifrost_record::{
-    EditHeader, EditId, Endorsement, EndorsementKind, PeerId, Rank, Signed, VerifiedEdit, VideoKey,
+    CarriedHeader, CommunityId, EditHeader, EditHeaders, EditId, Endorsement, EndorsementKind,
+    PartKind, PeerId, Rank, RoleTable, Signed, VerifiedEdit, VideoKey,
 };
+use serde::{Deserialize, Serialize};
 
 pub use crate::checksum::CatalogChecksum;
 
 /// The longest key prefix for which [`StoreReader::get_fingerprint`] answers.
 pub const MAX_FINGERPRINT_PREFIX_BITS: u32 = 16;
+
+/// The videos that [`StoreReader::visit_principal_edits`] lists at a time.
+const PRINCIPAL_PAGE_LENGTH: usize = 1024;
 
 /// The position of a write among those since the store was opened, starting at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,10 +30,16 @@ pub struct WriteSequence(pub u64);
 /// One change to the store.
 #[derive(Clone, Debug)]
 pub enum Write {
-    /// Makes `edit` its video's winner, and moves the previous winner to the history. The caller
-    /// has checked the version order. Writing the current winner's id again replaces the stored
-    /// bytes, which changes the endorsement or repairs corruption.
+    /// Makes `edit` its video's winner under [`VerifiedEdit::generation`], and moves the previous
+    /// winner to the history. The caller has checked the version order. Writing the current version
+    /// again replaces the stored bytes, which changes the endorsement or repairs corruption.
     Winner { edit: VerifiedEdit, unix_ms: u64 },
+    /// Moves the winner of `key` to the history, and leaves the video with only a `generation`.
+    Absence {
+        key: VideoKey,
+        generation: u64,
+        unix_ms: u64,
+    },
     /// Adds a valid edit that is not the winner to the history, which has a size budget.
     History { edit: VerifiedEdit, unix_ms: u64 },
     /// Keeps `edit` for good, whether or not it is valid, so that `get_edit` always finds it.
@@ -66,6 +77,8 @@ pub enum Table {
     TransferReports = 10,
     /// State of the application around the protocol, such as the watchlist.
     Application = 11,
+    /// Role changes that are not yet applied to the catalog.
+    Revalidation = 16,
 }
 
 /// A read failed. No state has changed.
@@ -76,13 +89,16 @@ pub enum StoreError {
     Corrupt(String),
     #[error("store I/O failed: {0}")]
     Io(String),
+    /// The winner is revoked and not yet replaced. The read succeeds shortly.
+    #[error("the description was revoked, and its earlier version is being restored")]
+    Revoked,
 }
 
 /// A winner's identity, without its content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WinnerSummary {
     pub key: VideoKey,
-    /// The first 16 bytes of the edit id, big-endian.
+    /// The first 16 bytes of [`VerifiedEdit::version_id`], big-endian.
     pub short_id: u128,
 }
 
@@ -94,23 +110,42 @@ pub struct Change {
     pub winner: WinnerSummary,
 }
 
-/// The keys that signed a version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Signers {
-    pub author: PeerId,
-    pub endorsement: Option<(PeerId, EndorsementKind)>,
+/// What the index knows of a video's version. The derived order is the version order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WinnerVersion {
+    pub generation: u64,
+    /// [`Rank::truncate_ids`] of the winner's rank, or `None` without a winner.
+    pub rank: Option<Rank>,
 }
 
-/// A stored version, without its content.
+/// What the store indexes edits by: everything that a revocation can name resolves to these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Principal {
+    /// The author or the endorser of an edit, or of a header that it carries.
+    Key(PeerId),
+    /// All endorsements from the guest allowance.
+    Allowance,
+}
+
+/// Why a store holds an edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VersionKind {
+    Winner,
+    History,
+    Retained,
+}
+
+/// A stored edit, without its body.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VersionSummary {
-    pub version: Rank,
-    pub parent: Option<EditId>,
-    pub signers: Signers,
-    /// The `unix_ms` with which it was written.
+    pub community: CommunityId,
+    pub header: Signed<EditHeader>,
+    pub carried: Vec<CarriedHeader>,
+    pub endorsement: Option<Signed<Endorsement>>,
+    pub rank: Rank,
+    pub kind: VersionKind,
+    /// The `unix_ms` with which it was written, or 0 for a retained edit.
     pub stored_at_ms: u64,
-    /// Whether all versions that were stored earlier are known to be lower.
-    pub is_highest_so_far: bool,
 }
 
 /// A digest of a set of winners. It locates differences, but chosen edits can make it collide.
@@ -133,10 +168,12 @@ pub trait StoreReader: Send + Sync {
     /// [`Self::get_winner`] find them cached. It can block, so call it from a job.
     fn prefetch_winners(&self, _keys: &[VideoKey]) {}
 
-    /// Returns [`truncate_version`] of a winner's version, even if its record is corrupt.
-    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Rank>, StoreError> {
-        let winner = self.get_winner(key)?;
-        Ok(winner.map(|winner| truncate_version(winner.rank())))
+    /// Returns the version of the video with this key, even if its winner's record is corrupt.
+    fn get_winner_version(&self, key: VideoKey) -> Result<WinnerVersion, StoreError>;
+
+    /// Returns, once, the videos for which a user's read failed with [`StoreError::Revoked`].
+    fn take_awaited_winners(&self) -> Vec<VideoKey> {
+        Vec::new()
     }
 
     /// Lists a bounded number of the winners that a read found corrupt, and that have not been
@@ -145,29 +182,57 @@ pub trait StoreReader: Send + Sync {
         Vec::new()
     }
 
-    /// Returns a winner, a version in the history, or a retained edit.
-    fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError>;
+    /// Returns a winner, a version in the history, or a retained edit, under its signed generation.
+    fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
+        Ok(self.get_version(id)?.filter(|edit| edit.id() == *id))
+    }
+
+    /// Returns the edit or the restoration whose [`VerifiedEdit::version_id`] is `id`.
+    fn get_version(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError>;
 
     /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError>;
 
-    /// Visits the winner, then the history from the most recently stored, until `visit` breaks. It
-    /// decompresses no body. A version can be visited twice, and `visit` may read the store.
+    /// Visits the winner, then the history from the most recently stored, then retained edits,
+    /// until `visit` breaks. It decompresses no body. An edit is visited once for each copy, and
+    /// `visit` may read the store.
     fn visit_versions(
         &self,
         key: VideoKey,
         visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
     ) -> Result<(), StoreError>;
 
-    /// Returns the keys of `changes`, in order, without winners that are known to fail `is_match`,
-    /// which takes the signers and the parent. `changes` are consecutive, so a store can read their
-    /// headers sequentially.
-    fn filter_winners(
+    /// Lists, in order from `first_key`, the first `limit` videos of which `principal` signed a
+    /// part of a stored edit. Other videos may be among them.
+    fn list_principal_videos(
         &self,
-        changes: &[Change],
-        _is_match: &dyn Fn(Signers, Option<EditId>) -> bool,
-    ) -> Vec<VideoKey> {
-        changes.iter().map(|change| change.winner.key).collect()
+        principal: Principal,
+        first_key: VideoKey,
+        limit: usize,
+    ) -> Result<Vec<VideoKey>, StoreError>;
+
+    /// Visits each stored edit of which `principal` signed a part, with the time of its arrival.
+    fn visit_principal_edits(
+        &self,
+        principal: Principal,
+        visit: &mut dyn FnMut(EditHeaders, u64) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        let mut next_key = Some(VideoKey(0));
+        while let Some(first_key) = next_key {
+            let keys = self.list_principal_videos(principal, first_key, PRINCIPAL_PAGE_LENGTH)?;
+            next_key = keys
+                .last()
+                .and_then(|key| key.0.checked_add(1).map(VideoKey));
+            self.prefetch_winners(&keys);
+            for key in keys {
+                for version in list_first_copies(self, key, principal)? {
+                    if visit(version.get_headers(), version.stored_at_ms).is_break() {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Lists the first `limit` winners in `keys`, in key order.
@@ -220,50 +285,88 @@ pub trait Store: Send {
     /// Returns false while the staged writes exceed their memory budget. The protocol then takes
     /// no new edits.
     fn is_accepting_writes(&self) -> bool;
+
+    /// From now on, withholds from users the winners that `roles` revoke.
+    fn set_read_filter(&mut self, roles: Option<Arc<RoleTable>>);
 }
 
-/// Returns `version` with the last 16 bytes of its ids set to zero, which keeps the order.
-pub fn truncate_version(version: &Rank) -> Rank {
-    let mut version = *version;
-    version.id.0[16..].fill(0);
-    if let Some(anchor) = &mut version.anchor {
-        anchor.id.0[16..].fill(0);
-    }
-    version
+/// Lists the principals that signed a part of `headers`, each with the date of that part.
+pub fn list_dated_principals(headers: EditHeaders) -> impl Iterator<Item = (Principal, u64)> {
+    headers.list_parts().flat_map(|part| {
+        let is_allowance = part.kind == PartKind::Endorsement(EndorsementKind::Allowance);
+        std::iter::once(Principal::Key(part.signer))
+            .chain(is_allowance.then_some(Principal::Allowance))
+            .map(move |principal| (principal, part.timestamp_ms))
+    })
 }
 
-impl Signers {
-    /// Returns the signers of an edit with these parts.
-    pub fn new(header: &EditHeader, endorsement: Option<&Signed<Endorsement>>) -> Self {
-        Self {
-            author: header.author,
-            endorsement: endorsement.map(|signed| (signed.payload.endorser, signed.payload.kind)),
+/// Lists the earliest stored copy of each edit of `key` of which `principal` signed a part.
+fn list_first_copies(
+    reader: &(impl StoreReader + ?Sized),
+    key: VideoKey,
+    principal: Principal,
+) -> Result<Vec<VersionSummary>, StoreError> {
+    let mut versions = Vec::new();
+    reader.visit_versions(key, &mut |version| {
+        if list_dated_principals(version.get_headers()).any(|(signer, _)| signer == principal) {
+            versions.push(version);
         }
-    }
+        ControlFlow::Continue(())
+    })?;
+    versions.sort_by_key(|version| {
+        let is_retained = version.kind == VersionKind::Retained;
+        (version.rank.id, is_retained, version.stored_at_ms)
+    });
+    versions.dedup_by(|later, first| {
+        later.rank == first.rank && later.endorsement == first.endorsement
+    });
+    Ok(versions)
+}
 
-    /// Returns the signers of `edit`.
+impl WinnerVersion {
+    /// Returns the version of the winner `edit`.
     pub fn from_edit(edit: &VerifiedEdit) -> Self {
-        Self::new(&edit.header.payload, edit.endorsement.as_ref())
+        Self {
+            generation: edit.generation(),
+            rank: Some(edit.rank().truncate_ids()),
+        }
     }
 }
 
 impl VersionSummary {
     /// Returns the summary of `edit`.
-    pub fn from_edit(edit: &VerifiedEdit, stored_at_ms: u64) -> Self {
+    pub fn from_edit(edit: &VerifiedEdit, kind: VersionKind, stored_at_ms: u64) -> Self {
         Self {
-            version: *edit.rank(),
-            parent: edit.parent(),
-            signers: Signers::from_edit(edit),
+            community: *edit.get_headers().community,
+            header: edit.header.clone(),
+            carried: edit.carried.clone(),
+            endorsement: edit.endorsement.clone(),
+            rank: *edit.rank(),
+            kind,
             stored_at_ms,
-            is_highest_so_far: false,
         }
+    }
+
+    /// Returns what decides the edit's validity.
+    pub fn get_headers(&self) -> EditHeaders<'_> {
+        EditHeaders {
+            community: &self.community,
+            header: &self.header.payload,
+            carried: &self.carried,
+            endorsement: self.endorsement.as_ref().map(|signed| &signed.payload),
+        }
+    }
+
+    /// Returns whether this copy is the video's winner.
+    pub fn is_winner(&self) -> bool {
+        self.kind == VersionKind::Winner
     }
 }
 
 impl WinnerSummary {
     /// Returns the summary of `edit`.
     pub fn from_edit(edit: &VerifiedEdit) -> Self {
-        let id = edit.id();
+        let id = edit.version_id();
         Self {
             key: edit.key(),
             short_id: u128::from_be_bytes(std::array::from_fn(|index| id.0[index])),
@@ -273,19 +376,22 @@ impl WinnerSummary {
 
 impl Fingerprint {
     /// Accounts for a video's winner changing from `previous_short_id` to `short_id`.
-    pub fn replace_winner(&mut self, previous_short_id: Option<u128>, short_id: u128) {
+    pub fn replace_winner(&mut self, previous_short_id: Option<u128>, short_id: Option<u128>) {
         self.sum = self
             .sum
             .wrapping_sub(previous_short_id.unwrap_or(0))
-            .wrapping_add(short_id);
-        self.count += u64::from(previous_short_id.is_none());
+            .wrapping_add(short_id.unwrap_or(0));
+        self.count = self
+            .count
+            .wrapping_sub(previous_short_id.is_some().into())
+            .wrapping_add(short_id.is_some().into());
     }
 
     /// Returns the digest of the union of two disjoint sets.
     pub fn merge(self, other: Self) -> Self {
         Self {
             sum: self.sum.wrapping_add(other.sum),
-            count: self.count + other.count,
+            count: self.count.wrapping_add(other.count),
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::batch::{KeyCache, are_all_valid};
 use crate::identity::SignatureClaim;
 use crate::{
     Body, CarriedHeader, CommunityId, EditHeader, EditHeaders, EditId, Endorsement, Payload,
-    PeerId, Rank, RecordError, RecordId, Signed, Verified, VideoId, VideoKey,
+    PeerId, Rank, RecordError, RecordId, Signed, Verified, Version, VideoId, VideoKey,
     compute_restoration_id,
 };
 
@@ -36,6 +36,8 @@ struct RankedEdit {
     community: CommunityId,
     rank: Rank,
     key: VideoKey,
+    /// The generation under which the edit is shown.
+    generation: u64,
 }
 
 impl Edit {
@@ -88,6 +90,7 @@ impl Edit {
         self.to_headers(community).check_endorsement(&rank.id)?;
         Ok(RankedEdit {
             key: self.header.payload.video.compute_key(),
+            generation: self.header.payload.generation,
             edit: self,
             community: *community,
             rank,
@@ -173,8 +176,14 @@ impl VerifiedEdit {
         &self.0.rank
     }
 
-    /// Returns the generation that the edit signs.
+    /// Returns the generation under which the edit is shown. It is the signed one, except for a
+    /// restoration, which only the catalog and [`Self::with_generation`] produce.
     pub fn generation(&self) -> u64 {
+        self.0.generation
+    }
+
+    /// Returns the generation that the edit signs.
+    pub fn signed_generation(&self) -> u64 {
         self.header.payload.generation
     }
 
@@ -183,12 +192,42 @@ impl VerifiedEdit {
         Some(self.header.payload.reapplication?.original)
     }
 
-    /// Returns the id of the version that shows this edit under `generation`.
-    pub fn compute_version_id(&self, generation: u64) -> RecordId {
-        match generation == self.generation() {
-            true => self.id(),
-            false => compute_restoration_id(generation, &self.id()),
+    /// Returns whether the edit is shown under a generation that it does not sign.
+    pub fn is_restoration(&self) -> bool {
+        self.generation() != self.signed_generation()
+    }
+
+    /// Returns the generation and the rank.
+    pub fn version(&self) -> Version {
+        Version {
+            generation: self.generation(),
+            rank: self.0.rank,
         }
+    }
+
+    /// Returns the id under which the edit is shown: its own, or that of its restoration.
+    pub fn version_id(&self) -> RecordId {
+        match self.is_restoration() {
+            true => compute_restoration_id(self.generation(), &self.id()),
+            false => self.id(),
+        }
+    }
+
+    /// Returns this edit as it is shown under `generation`.
+    pub fn with_generation(&self, generation: u64) -> Self {
+        let mut edit = self.clone();
+        if generation != self.generation() {
+            Arc::make_mut(&mut edit.0).generation = generation;
+        }
+        edit
+    }
+
+    /// Returns the version that `id` names: the edit as it was signed, or this restoration of it.
+    pub fn select_version(&self, id: &RecordId) -> Option<Self> {
+        if self.id() == *id {
+            return Some(self.with_generation(self.signed_generation()));
+        }
+        (self.version_id() == *id).then(|| self.clone())
     }
 
     /// Returns this edit without its body.

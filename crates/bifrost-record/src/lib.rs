@@ -60,4 +60,7 @@ pub use roles::{
 pub use signature_cache::enable_signature_cache;
 pub use signed::{Payload, RecordKind, Signed, Verified};
 pub use ticket::{Invite, MAX_TICKET_ADDRESSES, Ticket};
-pub use version::{AnchorRank, FixRank, Rank, Version, compute_restoration_id};
+pub use version::{
+    AnchorRank, FixRank, Rank, Version, compute_absence_id, compute_restoration_id,
+    format_absent_version,
+};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EditId, RecordId};
+use crate::{EditId, RecordId, VideoKey};
 
 /// The first group of a [`Rank`]. The derived order compares the variants, then their fields, from
 /// top to bottom.
@@ -91,6 +91,18 @@ pub fn compute_restoration_id(generation: u64, edit: &EditId) -> RecordId {
     RecordId(hasher.finalize().into())
 }
 
+/// Returns the id of the restoration with no edit that `video` has under `generation`.
+pub fn compute_absence_id(generation: u64, video: VideoKey) -> RecordId {
+    let placeholder = RecordId(blake3::hash(&video.0.to_be_bytes()).into());
+    compute_restoration_id(generation, &placeholder)
+}
+
+/// Returns the version string of a restoration with no edit. It sorts first in its `generation`.
+pub fn format_absent_version(generation: u64) -> String {
+    // "g" sorts after the digit that starts a rank.
+    format!("g{generation:016x}")
+}
+
 impl fmt::Display for Rank {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.anchor {
@@ -127,8 +139,7 @@ impl fmt::Display for Rank {
 impl fmt::Display for Version {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.generation > 0 {
-            // "g" sorts after the digit that starts a rank.
-            write!(formatter, "g{:016x}-", self.generation)?;
+            write!(formatter, "{}-", format_absent_version(self.generation))?;
         }
         self.rank.fmt(formatter)
     }

@@ -91,14 +91,14 @@ impl CatalogReader {
         Self { shared }
     }
 
-    /// Returns the winner of `video`.
+    /// Returns the winner of `video`, or [`StoreError::Revoked`] until a revoked one is replaced.
     pub fn get_winner(&self, video: &VideoId) -> Result<Option<StoredEdit>, StoreError> {
-        self.shared.database.get_winner(video.compute_key())
+        self.shared.database.get_visible_winner(video.compute_key())
     }
 
-    /// Returns a winner, a version in the history, or a retained edit.
+    /// Returns a winner, a version in the history, a restoration, or a retained edit.
     pub fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
-        self.shared.database.get_edit(id)
+        self.shared.database.get_version(id)
     }
 
     /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
@@ -145,8 +145,8 @@ impl CatalogReader {
         let mut winners =
             self.read_winners(changes.iter().map(|change| change.winner.key).collect())?;
         // A video may have changed again since it was listed.
-        let mut positions = changes.iter().map(|change| change.position);
-        winners.retain(|winner| positions.next() == Some(winner.position));
+        let last_position = changes.first().map_or(0, |change| change.position);
+        winners.retain(|winner| winner.position <= last_position);
         Ok(winners)
     }
 
@@ -213,13 +213,14 @@ impl CatalogReader {
         }
     }
 
-    /// Returns the winners of those `keys` that have one, in the same order.
+    /// Returns the winners of those `keys` that have one, in the same order. Waits until revoked
+    /// ones are replaced.
     pub fn read_winners(&self, keys: Vec<VideoKey>) -> Result<Vec<StoredEdit>, StoreError> {
         let database = &self.shared.database;
         database.prefetch_winners(&keys);
         (keys
             .into_iter()
-            .filter_map(|key| database.get_winner(key).transpose()))
+            .filter_map(|key| database.wait_for_visible_winner(key).transpose()))
         .collect()
     }
 }

@@ -8,6 +8,7 @@ use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, PackedEdit, WinnerEntry};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
+use crate::principals::list_copy_keys;
 use crate::staging::Shared;
 use crate::totals::SegmentUsage;
 use crate::transaction::Transaction;
@@ -125,15 +126,18 @@ fn decide_frame(
     evicts_history: bool,
 ) -> Result<Decision, StoreError> {
     let is_indexed = |key: Key| Ok::<_, StoreError>(transaction.get_entry(key)? == Some(location));
+    let winner = match &frame {
+        Frame::Winner { edit, .. } => transaction.get_entry(Key::Winner(edit.compute_key()))?,
+        Frame::Absence { key, .. } => transaction.get_entry(Key::Winner(*key))?,
+        _ => None::<WinnerEntry>,
+    };
     let is_needed = match &mut frame {
-        Frame::Winner { edit, .. } => transaction
-            .get_entry::<WinnerEntry>(Key::Winner(edit.compute_key()))?
-            .is_some_and(|entry| entry.location == location),
+        Frame::Winner { .. } | Frame::Absence { .. } => {
+            winner.is_some_and(|entry| entry.location == location)
+        }
         Frame::History { .. } => false,
         Frame::Pin { id, .. } => is_indexed(Key::Retained(*id))?,
-        Frame::Retained { edit, .. } => {
-            is_indexed(Key::Retained(edit.compute_rank(community)?.id))?
-        }
+        Frame::Retained { edit, .. } => is_indexed(Key::Retained(edit.compute_id(community)))?,
         Frame::Metadata { table, key, .. } => is_indexed(Key::Metadata(*table, key))?,
         // A rebuild needs the deletion as long as another segment may hold an older value.
         Frame::MetadataDeletion {
@@ -171,6 +175,10 @@ fn decide_frame(
     let entry =
         transaction.get_entry::<HistoryEntry>(Key::History(edit.compute_key(), position))?;
     Ok(match entry.filter(|entry| entry.location == location) {
+        // A winner that was written again still has the index entries of its principals.
+        None if entry.is_none() && winner.is_none_or(|winner| winner.position != position) => {
+            Decision::Evict { edit, position }
+        }
         None => Decision::Discard,
         Some(entry) if evicts_history && !transaction.totals.is_recent(entry.epoch) => {
             Decision::Evict { edit, position }
@@ -196,17 +204,26 @@ fn apply_decision(
         Decision::Evict { edit, position } => {
             let transaction = &mut batch.transaction;
             transaction.delete_entry(Key::History(edit.compute_key(), position));
-            let id = edit.compute_rank(community)?.id;
-            if transaction.get_entry(Key::Edit(id))? == Some(location) {
-                if transaction
-                    .get_entry::<Location>(Key::Retained(id))?
-                    .is_some()
-                {
-                    batch.append_frame(&mut Frame::Retained {
-                        edit,
-                        previous: None,
-                    })?;
+            for key in list_copy_keys(&edit, community, position) {
+                transaction.delete_entry(key);
+            }
+            let mut ids = Vec::new();
+            for id in edit.compute_version(community)?.list_ids() {
+                if transaction.get_entry(Key::Edit(id))? == Some(location) {
+                    ids.push(id);
                 }
+            }
+            if let Some(id) = ids.first()
+                && transaction
+                    .get_entry::<Location>(Key::Retained(*id))?
+                    .is_some()
+            {
+                batch.append_frame(&mut Frame::Retained {
+                    edit,
+                    previous: None,
+                })?;
+            }
+            for id in ids {
                 batch.transaction.delete_entry(Key::Edit(id));
             }
         }

@@ -15,6 +15,7 @@ use crate::codec::BodyCodec;
 use crate::frame::{Frame, WinnerEntry, shorten_id};
 use crate::index::{ChangeEntry, HistoryEntry, Index, Key, get_key_suffix};
 use crate::log::{Location, Log};
+use crate::read_filter::ReadFilter;
 
 /// Limit on the corrupt winners that await repair. Later reads find the others again.
 const MAX_CORRUPT_WINNER_COUNT: usize = 1024;
@@ -33,6 +34,7 @@ pub(crate) struct Database {
     pub codec: BodyCodec,
     index: RwLock<Arc<Index>>,
     pub corrupt_winners: Mutex<BTreeSet<VideoKey>>,
+    pub read_filter: ReadFilter,
 }
 
 impl Database {
@@ -43,6 +45,7 @@ impl Database {
             codec: BodyCodec::default(),
             index: RwLock::new(Arc::new(index)),
             corrupt_winners: Mutex::default(),
+            read_filter: ReadFilter::default(),
         }
     }
 
@@ -97,12 +100,10 @@ impl Database {
     }
 
     /// Prefers the version in the catalog, which has the endorsement that made it valid.
-    pub fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
+    pub fn get_version(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
         let read_copy = |key| {
             let copy = self.read_edit(key, |location: &Location| *location)?;
-            Ok(copy
-                .map(|stored| stored.edit)
-                .filter(|edit| edit.id() == *id))
+            Ok(copy.and_then(|stored| stored.edit.select_version(id)))
         };
         match read_copy(Key::Edit(shorten_id(id))) {
             Ok(Some(edit)) => Ok(Some(edit)),
@@ -110,16 +111,19 @@ impl Database {
         }
     }
 
-    /// Leaves out versions in the history that are corrupt.
+    /// Leaves out versions in the history that are corrupt. A restoration is a version of its own.
     pub fn list_versions(
         &self,
         key: VideoKey,
         limit: usize,
     ) -> Result<Vec<StoredEdit>, StoreError> {
         let mut versions = Vec::from_iter(self.get_winner(key)?);
-        let mut listed_ids: HashSet<_> = versions.iter().map(|stored| stored.edit.id()).collect();
+        let mut listed_ids: HashSet<_> = versions
+            .iter()
+            .map(|stored| stored.edit.version_id())
+            .collect();
         let index = self.get_index();
-        let history = Key::History(key, 0)..=Key::History(key, u64::MAX);
+        let history = Key::History(key, 1)..=Key::History(key, u64::MAX);
         for entry in index.scan_entries::<HistoryEntry>(history).rev() {
             if versions.len() >= limit {
                 break;
@@ -128,7 +132,9 @@ impl Database {
             match self.read_edit(Key::History(key, position), |entry: &HistoryEntry| {
                 entry.location
             }) {
-                Ok(Some(stored)) if listed_ids.insert(stored.edit.id()) => versions.push(stored),
+                Ok(Some(stored)) if listed_ids.insert(stored.edit.version_id()) => {
+                    versions.push(stored)
+                }
                 Ok(_) | Err(StoreError::Corrupt(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -144,16 +150,18 @@ impl Database {
     ) -> Result<Vec<WinnerSummary>, StoreError> {
         let index = self.get_index();
         let keys = Key::Winner(*keys.start())..=Key::Winner(*keys.end());
-        let entries = index.scan_entries::<WinnerEntry>(keys).take(limit);
-        let summaries = entries.map(|entry| {
-            entry.map(|(key, entry)| WinnerSummary {
-                key: VideoKey(u128::from_be_bytes(get_key_suffix(&key))),
-                short_id: entry.get_short_id(),
-            })
+        let summaries = index.scan_entries::<WinnerEntry>(keys).map(|entry| {
+            let (key, entry) = entry?;
+            let key = VideoKey(u128::from_be_bytes(get_key_suffix(&key)));
+            Ok((entry.get_short_id()).map(|short_id| WinnerSummary { key, short_id }))
         });
-        summaries.collect()
+        summaries
+            .filter_map(Result::transpose)
+            .take(limit)
+            .collect()
     }
 
+    /// Includes absences; see [`is_absence`].
     pub fn list_changes(
         &self,
         after_position: u64,
@@ -170,7 +178,7 @@ impl Database {
             .collect()
     }
 
-    /// Lists the newest `limit` changes up to `last_position`, newest first.
+    /// Lists the newest `limit` changes up to `last_position`, newest first, without absences.
     pub fn list_changes_backward(
         &self,
         last_position: u64,
@@ -180,8 +188,9 @@ impl Database {
         let entries = index.scan_entries(Key::Change(0)..=Key::Change(last_position));
         entries
             .rev()
-            .take(limit)
             .map(|entry| entry.map(parse_change))
+            .filter(|change| !change.as_ref().is_ok_and(is_absence))
+            .take(limit)
             .collect()
     }
 
@@ -252,25 +261,11 @@ impl Database {
         key: Key,
         get_location: fn(&T) -> Location,
     ) -> Result<Option<StoredEdit>, StoreError> {
-        let (edit, position, stored_at_ms) = match self.read_frame(key, get_location)? {
-            None => return Ok(None),
-            Some(
-                Frame::Winner {
-                    edit,
-                    position,
-                    stored_at_ms,
-                    ..
-                }
-                | Frame::History {
-                    edit,
-                    position,
-                    stored_at_ms,
-                    ..
-                },
-            ) => (edit, position, stored_at_ms),
-            Some(Frame::Retained { edit, .. }) => (edit, 0, 0),
-            Some(Frame::Pin { .. }) => return Ok(None),
-            Some(_) => return Err(report_wrong_frame()),
+        let frame = self.read_frame(key, get_location)?;
+        let Some((edit, position, stored_at_ms)) =
+            frame.map(Frame::into_edit).transpose()?.flatten()
+        else {
+            return Ok(None);
         };
         Ok(Some(StoredEdit {
             edit: edit.unpack(&self.community, &self.codec)?,
@@ -310,6 +305,11 @@ fn parse_change((key, entry): (lsm_tree::Slice, ChangeEntry)) -> Change {
             short_id: u128::from_be_bytes(entry.id),
         },
     }
+}
+
+/// Returns whether `change` left its video without a winner.
+pub(crate) fn is_absence(change: &Change) -> bool {
+    change.winner.short_id == 0
 }
 
 pub(crate) fn report_wrong_frame() -> StoreError {

@@ -11,12 +11,14 @@ use bifrost_record::{CommunityId, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::log::{self, Log};
+use crate::log;
 use crate::{OpenError, STORE_FORMAT_VERSION};
 
 const FORMAT_FILE_NAME: &str = "format";
 const DICTIONARY_FILE_NAME: &str = "dictionary";
-/// The format without a `dictionary` file. Such a store is upgraded when it trains one.
+/// Holds the disk markers from before and after an upgrade replaced the format file.
+const UPGRADE_FILE_NAME: &str = "upgrade";
+/// The format without a `dictionary` file.
 const VERSION_WITHOUT_DICTIONARY: u32 = 2;
 /// The only file of format version 1, which had no `format` file.
 const VERSION_1_FILE_NAME: &str = "store.sqlite";
@@ -29,6 +31,13 @@ pub(crate) struct Format {
     /// The secret initial value of the log's checksums. Without it, an author could embed a valid
     /// frame in a description, for recovery to find.
     pub checksum_seed: u32,
+}
+
+impl Format {
+    /// Returns whether the store needs a migration.
+    pub fn is_outdated(&self) -> bool {
+        self.version < STORE_FORMAT_VERSION
+    }
 }
 
 /// Creates `directory`, and takes the lock that the operating system releases on process exit.
@@ -89,7 +98,7 @@ fn create_format(directory: &Path, community: CommunityId) -> io::Result<Format>
     };
     // A new directory survives a power loss only once its parent is synchronized.
     sync_directory(&directory.join(".."))?;
-    write_copies(directory, DICTIONARY_FILE_NAME, &Vec::<u8>::new())?;
+    write_dictionary(directory, &[])?;
     write_copies(directory, FORMAT_FILE_NAME, &format)?;
     Ok(format)
 }
@@ -106,24 +115,21 @@ pub(crate) fn load_dictionary(directory: &Path, format: Format) -> Result<Vec<u8
     Ok(decode_copies(&bytes).ok_or_else(|| report_lost_file(directory, DICTIONARY_FILE_NAME))?)
 }
 
-/// Makes `dictionary` durable, and then raises the store's format version if it is older.
-pub(crate) fn write_dictionary(
-    log: &Log,
-    community: CommunityId,
-    dictionary: &[u8],
-) -> io::Result<()> {
-    write_copies(&log.directory, DICTIONARY_FILE_NAME, &dictionary)?;
-    // Replacing the format file changes the disk marker, so a current one is left as it is.
-    let version = decode_copies(&fs::read(log.directory.join(FORMAT_FILE_NAME))?);
-    if version == Some(STORE_FORMAT_VERSION) {
-        return Ok(());
+/// Makes `dictionary` durable.
+pub(crate) fn write_dictionary(directory: &Path, dictionary: &[u8]) -> io::Result<()> {
+    write_copies(directory, DICTIONARY_FILE_NAME, &dictionary)
+}
+
+/// Raises the version of the store's `format` to the current one. Its disk marker stays the same.
+pub(crate) fn upgrade_format(directory: &Path, mut format: Format) -> io::Result<()> {
+    if format.version == VERSION_WITHOUT_DICTIONARY {
+        write_dictionary(directory, &[])?;
     }
-    let format = Format {
-        version: STORE_FORMAT_VERSION,
-        community,
-        checksum_seed: log.checksum_seed,
-    };
-    write_copies(&log.directory, FORMAT_FILE_NAME, &format)
+    let original_marker = read_disk_marker(directory);
+    format.version = STORE_FORMAT_VERSION;
+    write_copies(directory, FORMAT_FILE_NAME, &format)?;
+    let markers = (original_marker, read_change_time(directory));
+    write_copies(directory, UPGRADE_FILE_NAME, &markers)
 }
 
 /// Replaces the file `name` with two copies of `value`, without which the log is unreadable.
@@ -199,6 +205,15 @@ fn handle_file_size_signal() -> io::Result<()> {
 /// Returns a value that changes when the store in `directory` is copied or restored file by file:
 /// the time at which the inode of its format file last changed, which no copy preserves.
 pub fn read_disk_marker(directory: &Path) -> Option<u64> {
+    let change_time = read_change_time(directory);
+    let upgrade = fs::read(directory.join(UPGRADE_FILE_NAME)).unwrap_or_default();
+    match decode_copies::<(Option<u64>, Option<u64>)>(&upgrade) {
+        Some((original_marker, upgrade_time)) if upgrade_time == change_time => original_marker,
+        _ => change_time,
+    }
+}
+
+fn read_change_time(directory: &Path) -> Option<u64> {
     use std::os::unix::fs::MetadataExt;
     let metadata = std::fs::metadata(directory.join(FORMAT_FILE_NAME)).ok()?;
     Some((metadata.ctime() as u64) << 30 | metadata.ctime_nsec() as u64)

@@ -1,6 +1,7 @@
 //! Commits and checkpoints. One thread at a time holds the [`Engine`].
 
 use bifrost_protocol::store::{CatalogChecksum, StoreError};
+use bifrost_record::VerifiedEdit;
 use serde::{Deserialize, Serialize};
 
 use crate::StoreOptions;
@@ -8,7 +9,7 @@ use crate::appender::Appender;
 use crate::database::Database;
 use crate::directory::{decode_checksummed, encode_checksummed, replace_file, sync_directory};
 use crate::error::convert_io_error;
-use crate::frame::{Frame, ShortId};
+use crate::frame::{Frame, shorten_id};
 use crate::index::{Index, Key};
 use crate::log::{Address, Location, Log, encode_frame, list_segments};
 use crate::totals::{Fingerprints, Replacement, Totals};
@@ -135,11 +136,27 @@ impl Engine {
 }
 
 impl Batch<'_> {
-    /// Returns whether this batch or `log` has a readable copy of the version `id`.
-    pub fn has_intact_version(&self, log: &Log, id: ShortId) -> Result<bool, StoreError> {
-        let location = self.transaction.get_entry::<Location>(Key::Edit(id))?;
+    /// Returns whether this batch or the log has a readable copy of `edit`. With
+    /// `needs_endorsement`, a copy in the log must also have the endorsement of `edit`.
+    pub fn has_intact_copy(
+        &self,
+        database: &Database,
+        edit: &VerifiedEdit,
+        needs_endorsement: bool,
+    ) -> Result<bool, StoreError> {
+        let location =
+            (self.transaction).get_entry::<Location>(Key::Edit(shorten_id(&edit.id())))?;
+        let is_equivalent = |frame| match frame {
+            Frame::Winner { edit: copy, .. } | Frame::History { edit: copy, .. } => {
+                !needs_endorsement
+                    || copy.get_headers(&database.community).endorsement
+                        == edit.get_headers().endorsement
+            }
+            _ => false,
+        };
         Ok(location.is_some_and(|location| {
-            location.address >= self.address || log.read_frame(location).is_ok()
+            location.address >= self.address
+                || database.log.read_frame(location).is_ok_and(is_equivalent)
         }))
     }
 

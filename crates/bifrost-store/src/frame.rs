@@ -2,17 +2,19 @@
 //!
 //! A frame names the index entry that it replaces, so replaying it reads nothing.
 
-use bifrost_protocol::store::{Signers, StoreError, VersionSummary, Write};
+use bifrost_protocol::store::{StoreError, VersionKind, VersionSummary, Write};
 use bifrost_record::{
-    AnchorRank, CommunityId, Edit, EditHeader, EditId, Endorsement, Rank, RecordId, Signed,
-    VerifiedEdit, VideoKey, encode,
+    CarriedHeader, CommunityId, Edit, EditHeader, EditHeaders, EditId, Endorsement, Payload,
+    Signed, VerifiedEdit, VideoKey, compute_restoration_id, encode,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{BodyCodec, Effort};
+use crate::database::report_wrong_frame;
 use crate::error::convert_decode_error;
 use crate::log::Location;
+use crate::short_version::ShortVersion;
 
 /// The first half of an edit id.
 pub(crate) type ShortId = [u8; 16];
@@ -55,16 +57,32 @@ pub(crate) enum Frame {
         id: ShortId,
         previous: Option<Location>,
     },
+    /// Takes the position of a winner, and holds the generation of a video without a valid edit.
+    Absence {
+        key: VideoKey,
+        generation: u64,
+        position: u64,
+        stored_at_ms: u64,
+        previous: Option<WinnerEntry>,
+    },
 }
 
 /// An edit with a compressed body.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedEdit {
     header: Signed<EditHeader>,
-    anchor: Option<Box<Signed<EditHeader>>>,
+    carried: Vec<CarriedHeader>,
     endorsement: Option<Box<Signed<Endorsement>>>,
-    pub is_deleted: bool,
+    presentation: Presentation,
     body: Bytes,
+}
+
+/// How an edit is shown. The first two variants have the encoding of format 3's `bool`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Presentation {
+    Present,
+    Deleted,
+    Restored { generation: u64, is_deleted: bool },
 }
 
 /// What the index knows about a winner.
@@ -76,17 +94,28 @@ pub(crate) struct WinnerEntry {
     pub version: ShortVersion,
 }
 
-/// A [`Rank`] with short ids. The derived order is the version order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ShortVersion {
-    /// The term, fix number, protection, timestamp and id.
-    anchor: Option<(u64, u64, bool, u64, ShortId)>,
-    edit_number: u64,
-    timestamp_ms: u64,
-    pub id: ShortId,
-}
-
 impl Frame {
+    /// Returns the edit, its position and its `stored_at_ms`; `None` for a pin or an absence.
+    pub fn into_edit(self) -> Result<Option<(PackedEdit, u64, u64)>, StoreError> {
+        match self {
+            Self::Winner {
+                edit,
+                position,
+                stored_at_ms,
+                ..
+            }
+            | Self::History {
+                edit,
+                position,
+                stored_at_ms,
+                ..
+            } => Ok(Some((edit, position, stored_at_ms))),
+            Self::Retained { edit, .. } => Ok(Some((edit, 0, 0))),
+            Self::Pin { .. } | Self::Absence { .. } => Ok(None),
+            Self::Metadata { .. } | Self::MetadataDeletion { .. } => Err(report_wrong_frame()),
+        }
+    }
+
     /// Returns the frame that records `write`, with `previous` still unresolved.
     pub fn from_write(
         write: &Write,
@@ -99,6 +128,17 @@ impl Frame {
                 edit: PackedEdit::pack(edit, codec, effort),
                 position,
                 stored_at_ms: *unix_ms,
+                previous: None,
+            },
+            &Write::Absence {
+                key,
+                generation,
+                unix_ms,
+            } => Self::Absence {
+                key,
+                generation,
+                position,
+                stored_at_ms: unix_ms,
                 previous: None,
             },
             Write::History { edit, unix_ms } => Self::History {
@@ -134,12 +174,19 @@ impl Frame {
 }
 
 impl PackedEdit {
-    fn pack(edit: &Edit, codec: &BodyCodec, effort: Effort) -> Self {
+    fn pack(edit: &VerifiedEdit, codec: &BodyCodec, effort: Effort) -> Self {
         Self {
             header: edit.header.clone(),
-            anchor: edit.anchor.clone().map(Box::new),
+            carried: edit.carried.clone(),
             endorsement: edit.endorsement.clone().map(Box::new),
-            is_deleted: edit.body.deleted,
+            presentation: match (edit.is_restoration(), edit.body.deleted) {
+                (true, is_deleted) => Presentation::Restored {
+                    generation: edit.generation(),
+                    is_deleted,
+                },
+                (false, true) => Presentation::Deleted,
+                (false, false) => Presentation::Present,
+            },
             body: codec.compress_body(&encode(&edit.body), effort).into(),
         }
     }
@@ -150,94 +197,86 @@ impl PackedEdit {
         community: &CommunityId,
         codec: &BodyCodec,
     ) -> Result<VerifiedEdit, StoreError> {
+        let generation = self.get_generation();
         let encoded = codec.decompress_body(&self.body)?;
         let edit = Edit {
             header: self.header,
             body: postcard::from_bytes(&encoded).map_err(convert_decode_error)?,
-            anchor: self.anchor.map(|anchor| *anchor),
+            carried: self.carried,
             endorsement: self.endorsement.map(|endorsement| *endorsement),
         };
-        (edit.restore_from_storage(community)).map_err(convert_decode_error)
+        let edit = edit
+            .restore_from_storage(community)
+            .map_err(convert_decode_error)?;
+        Ok(edit.with_generation(generation))
     }
 
     pub fn compute_key(&self) -> VideoKey {
         self.header.payload.video.compute_key()
     }
 
-    pub fn get_parent(&self) -> Option<EditId> {
-        self.header.payload.parent
+    pub fn is_deleted(&self) -> bool {
+        matches!(
+            self.presentation,
+            Presentation::Deleted
+                | Presentation::Restored {
+                    is_deleted: true,
+                    ..
+                }
+        )
     }
 
-    pub fn get_signers(&self) -> Signers {
-        Signers::new(&self.header.payload, self.endorsement.as_deref())
+    pub fn get_headers<'a>(&'a self, community: &'a CommunityId) -> EditHeaders<'a> {
+        EditHeaders {
+            community,
+            header: &self.header.payload,
+            carried: &self.carried,
+            endorsement: self.endorsement.as_ref().map(|signed| &signed.payload),
+        }
     }
 
-    pub fn make_summary(
-        &self,
-        community: &CommunityId,
+    pub fn into_summary(
+        self,
+        community: CommunityId,
+        kind: VersionKind,
         stored_at_ms: u64,
-        is_highest_so_far: bool,
     ) -> Result<VersionSummary, StoreError> {
+        let rank = self.get_headers(&community).compute_rank();
         Ok(VersionSummary {
-            version: self.compute_full_version(community)?,
-            parent: self.header.payload.parent,
-            signers: self.get_signers(),
+            community,
+            rank: rank.map_err(convert_decode_error)?,
+            header: self.header,
+            carried: self.carried,
+            endorsement: self.endorsement.map(|endorsement| *endorsement),
+            kind,
             stored_at_ms,
-            is_highest_so_far,
         })
     }
 
-    fn compute_full_version(&self, community: &CommunityId) -> Result<Rank, StoreError> {
-        let anchor = self.anchor.as_ref().map(|anchor| &anchor.payload);
-        let version = self.header.payload.compute_rank(community, anchor);
-        version.map_err(convert_decode_error)
+    pub fn compute_id(&self, community: &CommunityId) -> ShortId {
+        shorten_id(&self.header.payload.compute_id(community))
     }
 
-    pub fn compute_rank(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
-        let version = self.compute_full_version(community)?;
-        Ok(ShortVersion {
-            anchor: version.anchor.map(|fix| {
-                let id = shorten_id(&fix.id);
-                (
-                    fix.term,
-                    fix.fix_number,
-                    fix.protected,
-                    fix.timestamp_ms,
-                    id,
-                )
-            }),
-            edit_number: version.edit_number,
-            timestamp_ms: version.timestamp_ms,
-            id: shorten_id(&version.id),
-        })
+    pub fn compute_version(&self, community: &CommunityId) -> Result<ShortVersion, StoreError> {
+        let rank = (self.get_headers(community).compute_rank()).map_err(convert_decode_error)?;
+        let generation = self.get_generation();
+        let restoration_id = (generation != self.header.payload.generation)
+            .then(|| compute_restoration_id(generation, &rank.id));
+        Ok(ShortVersion::new(generation, &rank, restoration_id))
+    }
+
+    fn get_generation(&self) -> u64 {
+        match self.presentation {
+            Presentation::Restored { generation, .. } => generation,
+            Presentation::Present | Presentation::Deleted => self.header.payload.generation,
+        }
     }
 }
 
 impl WinnerEntry {
-    /// Returns the id in the form of `WinnerSummary::short_id`.
-    pub fn get_short_id(&self) -> u128 {
-        u128::from_be_bytes(self.version.id)
-    }
-}
-
-impl ShortVersion {
-    /// Returns the version with its ids padded with zeros.
-    pub fn to_version(self) -> Rank {
-        let pad_id =
-            |id: ShortId| RecordId(std::array::from_fn(|index| *id.get(index).unwrap_or(&0)));
-        let convert_anchor = |(term, fix_number, protected, timestamp_ms, id)| AnchorRank {
-            term,
-            fix_number,
-            protected,
-            timestamp_ms,
-            id: pad_id(id),
-        };
-        Rank {
-            anchor: self.anchor.map(convert_anchor),
-            edit_number: self.edit_number,
-            timestamp_ms: self.timestamp_ms,
-            id: pad_id(self.id),
-        }
+    /// Returns `WinnerSummary::short_id`, or `None` for an absence.
+    pub fn get_short_id(&self) -> Option<u128> {
+        self.version.get_version_id().map(u128::from_be_bytes)
     }
 }
 

@@ -22,9 +22,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::list_numbered_entries;
+use crate::engine::MAX_MEMTABLE_BYTES;
 use crate::error::{convert_decode_error, convert_io_error};
 use crate::frame::ShortId;
 use crate::log::Location;
+use crate::principals::PrincipalTag;
 
 const DIRECTORY_PREFIX: &str = "index-";
 /// The cache of data blocks. A miss usually hits the page cache, and costs about 2 µs.
@@ -45,14 +47,18 @@ const NEWEST: SeqNo = SeqNo::MAX;
 pub(crate) enum Key<'a> {
     /// [`ChangeEntry`] of the current winner that was stored at a position.
     Change(u64),
-    /// [`Location`] of a winner or of a version in the history.
+    /// [`Location`] of a winner or of a version in the history, by its edit id or restoration id.
     Edit(ShortId),
     /// [`HistoryEntry`] of the version that was stored at a position.
     History(VideoKey, u64),
     /// [`Location`] of a table's value.
     Metadata(u8, &'a [u8]),
+    /// No value. The last field is the low half of the copy's position, or 0 for retained edits.
+    Principal(PrincipalTag, VideoKey, u32),
     /// [`Location`] of a retained edit, or of its pin.
     Retained(ShortId),
+    /// No value. It sorts between the video's `History` keys of the positions 0 and 1.
+    RetainedByVideo(VideoKey, ShortId),
     /// [`crate::frame::WinnerEntry`].
     Winner(VideoKey),
 }
@@ -60,6 +66,7 @@ pub(crate) enum Key<'a> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChangeEntry {
     pub key: VideoKey,
+    /// The id of the version, or zeros for an absence.
     pub id: ShortId,
     pub stored_at_seconds: u64,
 }
@@ -95,7 +102,11 @@ impl Key<'_> {
                 join(&[b"h", &key.0.to_be_bytes(), &position.to_be_bytes()])
             }
             Self::Metadata(table, key) => join(&[b"m", &[table], key]),
+            Self::Principal(tag, key, copy) => {
+                join(&[b"p", &tag, &key.0.to_be_bytes(), &copy.to_be_bytes()])
+            }
             Self::Retained(id) => join(&[b"r", &id]),
+            Self::RetainedByVideo(key, id) => join(&[&Self::History(key, 0).encode(), &id]),
             Self::Winner(key) => join(&[b"w", &key.0.to_be_bytes()]),
         }
     }
@@ -210,6 +221,16 @@ impl Index {
                 .flush(&self.tree.get_flush_lock(), NEWEST)
                 .map(drop)
         })
+    }
+
+    /// Bounds the memory of a bulk load, during which no maintenance thread runs.
+    pub fn flush_if_large(&self) -> Result<(), StoreError> {
+        if self.get_memtable_bytes() > 4 * MAX_MEMTABLE_BYTES {
+            self.seal_memtable();
+            self.flush_memtables()?;
+            while self.compact_tables()? {}
+        }
+        Ok(())
     }
 
     /// Runs one compaction, and returns whether there was any to run.

@@ -21,8 +21,12 @@ mod headers;
 mod index;
 mod log;
 mod maintenance;
+mod migration;
+mod principals;
+mod read_filter;
 mod recovery;
 mod search;
+mod short_version;
 mod staged_reader;
 mod staging;
 mod totals;
@@ -46,7 +50,7 @@ pub use search::{
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of a later version is refused, and left unchanged.
-pub const STORE_FORMAT_VERSION: u32 = 3;
+pub const STORE_FORMAT_VERSION: u32 = 4;
 
 /// The budgets of a store.
 #[derive(Clone, Debug)]
@@ -102,6 +106,9 @@ pub fn open(
     let dictionary = directory::load_dictionary(directory, format)?;
     let shared = Arc::new(recovery::recover_store(directory, format, options)?);
     shared.database.codec.set_dictionary(&dictionary);
+    if format.is_outdated() {
+        migration::migrate_store(&shared.database, format)?;
+    }
     let handle = writer::start_threads(&shared, lock_file, Box::new(on_durable))
         .map_err(|source| OpenError::from_io(directory, source))?;
     search::resume_indexing(&shared);

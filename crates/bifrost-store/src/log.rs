@@ -221,13 +221,6 @@ impl Scanner {
         Ok((invalid.length > 0).then_some(Scanned::Invalid(invalid)))
     }
 
-    /// Returns the next frame, or `None` where there is no valid one.
-    pub fn read_adjacent_frame(&mut self) -> Option<Frame> {
-        let (location, frame) = self.parse_frame().ok()??;
-        self.address.offset += location.length;
-        Some(frame)
-    }
-
     fn parse_frame(&mut self) -> Result<Option<(Location, Frame)>, StoreError> {
         let (address, checksum_seed) = (self.address, self.checksum_seed);
         let Some(header) = self.peek_bytes(HEADER_BYTES as u64)? else {

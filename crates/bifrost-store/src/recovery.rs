@@ -10,7 +10,7 @@ use crate::StoreOptions;
 use crate::appender::Appender;
 use crate::database::Database;
 use crate::directory::Format;
-use crate::engine::{Checkpoint, Engine, MAX_MEMTABLE_BYTES};
+use crate::engine::{Checkpoint, Engine};
 use crate::error::convert_io_error;
 use crate::frame::WinnerEntry;
 use crate::index::{Index, Key, get_key_suffix};
@@ -99,7 +99,9 @@ pub(crate) fn recover_store(
 
 fn compute_checksum(index: &Index) -> Result<CatalogChecksum, StoreError> {
     let entries = index.scan_entries::<WinnerEntry>(ALL_WINNER_KEYS);
-    entries.map(|entry| Ok(entry?.1.get_short_id())).collect()
+    entries
+        .filter_map(|entry| entry.map(|(_, entry)| entry.get_short_id()).transpose())
+        .collect()
 }
 
 fn check_segments(checkpoint: &Checkpoint, segments: &[u64]) -> Result<(), StoreError> {
@@ -165,10 +167,8 @@ impl Recovery<'_> {
                     }
                     Ok(())
                 })?;
-                if mode == Mode::Rebuild && index.get_memtable_bytes() > 4 * MAX_MEMTABLE_BYTES {
-                    index.seal_memtable();
-                    index.flush_memtables()?;
-                    while index.compact_tables()? {}
+                if mode == Mode::Rebuild {
+                    index.flush_if_large()?;
                 }
             }
         }
@@ -228,7 +228,8 @@ impl Recovery<'_> {
             let key = VideoKey(u128::from_be_bytes(get_key_suffix(&encoded_key)));
             let rebuilt = index.get_entry::<WinnerEntry>(Key::Winner(key))?;
             if let Ok(Some(lost)) = previous.get_entry::<WinnerEntry>(Key::Winner(key))
-                && rebuilt.is_none_or(|rebuilt| rebuilt.version < lost.version)
+                && rebuilt
+                    .is_none_or(|rebuilt| rebuilt.version.to_version() < lost.version.to_version())
             {
                 self.run_transaction(index, checkpoint, |transaction| {
                     transaction.replace_winner(key, rebuilt, lost, 0);

@@ -7,31 +7,58 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::{ControlFlow, RangeInclusive};
 
 use bifrost_protocol::store::{
-    CatalogChecksum, Change, Fingerprint, MetadataEntry, Signers, StoreError, StoreReader, Table,
-    VersionSummary, WinnerSummary, Write, truncate_version,
+    CatalogChecksum, Change, Fingerprint, MetadataEntry, Principal, StoreError, StoreReader, Table,
+    VersionKind, VersionSummary, WinnerSummary, WinnerVersion, Write, list_dated_principals,
 };
-use bifrost_record::{EditId, Rank, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 
-use crate::staging::Shared;
+use crate::database::is_absence;
+use crate::principals;
+use crate::staging::{Shared, StagedWinner};
+
+impl Shared {
+    pub fn get_winner_short_id(&self, key: VideoKey) -> Result<Option<u128>, StoreError> {
+        match self.get_staged_winner(key) {
+            Some(winner) => Ok(winner.get_summary().map(|summary| summary.short_id)),
+            None => {
+                Ok((self.database.get_winner_entry(key)?).and_then(|entry| entry.get_short_id()))
+            }
+        }
+    }
+
+    fn get_staged_winner(&self, key: VideoKey) -> Option<StagedWinner> {
+        Some(self.state.lock().winners.get(&key)?.1.clone())
+    }
+}
 
 impl StoreReader for Shared {
     fn get_winner(&self, key: VideoKey) -> Result<Option<VerifiedEdit>, StoreError> {
-        if let Some((_, edit)) = self.state.lock().winners.get(&key) {
-            return Ok(Some(edit.clone()));
+        match self.get_staged_winner(key) {
+            Some(winner) => Ok(winner.get_edit().cloned()),
+            None => Ok(self.database.get_winner(key)?.map(|stored| stored.edit)),
         }
-        Ok(self.database.get_winner(key)?.map(|stored| stored.edit))
     }
 
     fn prefetch_winners(&self, keys: &[VideoKey]) {
         self.database.prefetch_winners(keys);
     }
 
-    fn get_winner_version(&self, key: VideoKey) -> Result<Option<Rank>, StoreError> {
-        if let Some((_, edit)) = self.state.lock().winners.get(&key) {
-            return Ok(Some(truncate_version(edit.rank())));
-        }
-        let entry = self.database.get_winner_entry(key)?;
-        Ok(entry.map(|entry| entry.version.to_version()))
+    fn get_winner_version(&self, key: VideoKey) -> Result<WinnerVersion, StoreError> {
+        Ok(match self.get_staged_winner(key) {
+            Some(StagedWinner::Edit(edit)) => WinnerVersion::from_edit(&edit),
+            Some(StagedWinner::Absence { generation }) => WinnerVersion {
+                generation,
+                rank: None,
+            },
+            None => (self.database.get_winner_entry(key)?)
+                .map_or_else(WinnerVersion::default, |entry| entry.version.to_version()),
+        })
+    }
+
+    fn take_awaited_winners(&self) -> Vec<VideoKey> {
+        Vec::from_iter(std::mem::take(
+            &mut *self.database.read_filter.awaited_keys.lock(),
+        ))
     }
 
     fn list_corrupt_winners(&self) -> Vec<VideoKey> {
@@ -46,11 +73,11 @@ impl StoreReader for Shared {
         keys
     }
 
-    fn get_edit(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
+    fn get_version(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
         if let Some((_, edit)) = self.state.lock().edits.get(id) {
-            return Ok(Some(edit.clone()));
+            return Ok(edit.select_version(id));
         }
-        self.database.get_edit(id)
+        self.database.get_version(id)
     }
 
     fn visit_versions(
@@ -58,45 +85,66 @@ impl StoreReader for Shared {
         key: VideoKey,
         visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
-        let (mut winners, mut history) = (Vec::new(), Vec::new());
-        for staged in self.state.lock().queue.iter().rev() {
-            match &staged.write {
-                Write::Winner { edit, unix_ms } if edit.key() == key => {
-                    winners.push(VersionSummary::from_edit(edit, *unix_ms))
-                }
-                Write::History { edit, unix_ms } if edit.key() == key => {
-                    history.push(VersionSummary::from_edit(edit, *unix_ms))
-                }
-                _ => {}
+        let (has_staged_winner, mut newest) = {
+            let state = self.state.lock();
+            let winner_position = state.winners.get(&key).map(|(position, _)| *position);
+            let summaries = state.list_video_writes(key).filter_map(|staged| {
+                let (edit, kind, unix_ms) = match &staged.write {
+                    Write::Winner { edit, unix_ms } if Some(staged.position) == winner_position => {
+                        (edit, VersionKind::Winner, *unix_ms)
+                    }
+                    Write::Winner { edit, unix_ms } | Write::History { edit, unix_ms } => {
+                        (edit, VersionKind::History, *unix_ms)
+                    }
+                    Write::Retain { edit } => (edit, VersionKind::Retained, 0),
+                    _ => return None,
+                };
+                Some(VersionSummary::from_edit(edit, kind, unix_ms))
+            });
+            (winner_position.is_some(), Vec::from_iter(summaries))
+        };
+        if let Some(mut durable_winner) = self.database.get_winner_summary(key)? {
+            if has_staged_winner {
+                durable_winner.kind = VersionKind::History;
             }
+            newest.push(durable_winner);
         }
-        let durable_winner = self.database.get_winner_summary(key)?;
-        // The staged history is newer than the durable winner, but a winner is visited first.
-        let durable_winner = durable_winner.map(|summary| VersionSummary {
-            is_highest_so_far: false,
-            ..summary
-        });
-        let mut newest = winners.into_iter().chain(durable_winner).chain(history);
-        match newest.try_for_each(&mut *visit) {
+        newest.sort_by_key(|summary| !summary.is_winner());
+        match newest.into_iter().try_for_each(&mut *visit) {
             ControlFlow::Break(()) => Ok(()),
             ControlFlow::Continue(()) => self.database.visit_history(key, visit),
         }
     }
 
-    fn filter_winners(
+    fn list_principal_videos(
         &self,
-        changes: &[Change],
-        is_match: &dyn Fn(Signers, Option<EditId>) -> bool,
-    ) -> Vec<VideoKey> {
-        self.database.filter_winners(changes, is_match)
+        principal: Principal,
+        first_key: VideoKey,
+        limit: usize,
+    ) -> Result<Vec<VideoKey>, StoreError> {
+        let is_match = |edit: &&VerifiedEdit| {
+            edit.key() >= first_key
+                && list_dated_principals(edit.get_headers()).any(|(signer, _)| signer == principal)
+        };
+        let mut keys: Vec<_> = (self.state.lock().edits.values())
+            .map(|(_, edit)| edit)
+            .filter(is_match)
+            .map(VerifiedEdit::key)
+            .collect();
+        let index = self.database.get_index();
+        keys.extend(principals::list_videos(
+            &index, principal, first_key, limit,
+        )?);
+        keys.sort_unstable();
+        keys.dedup();
+        keys.truncate(limit);
+        Ok(keys)
     }
 
     fn list_versions(&self, key: VideoKey, limit: usize) -> Result<Vec<VerifiedEdit>, StoreError> {
-        let mut versions: Vec<_> = (self.state.lock().queue.iter().rev())
+        let mut versions: Vec<_> = (self.state.lock().list_video_writes(key))
             .filter_map(|staged| match &staged.write {
-                Write::Winner { edit, .. } | Write::History { edit, .. } if edit.key() == key => {
-                    Some(edit.clone())
-                }
+                Write::Winner { edit, .. } | Write::History { edit, .. } => Some(edit.clone()),
                 _ => None,
             })
             .collect();
@@ -119,23 +167,35 @@ impl StoreReader for Shared {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let staged: Vec<_> = (self.state.lock().winners.range(keys.clone()).take(limit))
-            .map(|(_, (_, edit))| WinnerSummary::from_edit(edit))
+        let mut staged = Vec::new();
+        let mut present_count = 0;
+        for (key, (_, winner)) in self.state.lock().winners.range(keys.clone()) {
+            if present_count >= limit {
+                break;
+            }
+            present_count += usize::from(winner.get_edit().is_some());
+            staged.push((*key, winner.get_summary()));
+        }
+        let stored_limit = limit.saturating_add(staged.len() - present_count);
+        let merged: BTreeMap<_, _> = (self.database.list_winners(keys, stored_limit)?.into_iter())
+            .map(|winner| (winner.key, Some(winner)))
+            .chain(staged)
             .collect();
-        let stored = self.database.list_winners(keys, limit)?;
-        let merged: BTreeMap<_, _> = (stored.into_iter().chain(staged))
-            .map(|winner| (winner.key, winner))
-            .collect();
-        Ok(merged.into_values().take(limit).collect())
+        Ok(merged.into_values().flatten().take(limit).collect())
     }
 
     fn list_changes(&self, after_position: u64, limit: usize) -> Result<Vec<Change>, StoreError> {
         // Winners that are staged later are left out, so that no earlier position is skipped.
         let (durable_position, staged) = {
             let state = self.state.lock();
-            let convert_entry = |(key, (position, edit)): (&VideoKey, &(u64, VerifiedEdit))| {
-                let (position, winner) = (*position, WinnerSummary::from_edit(edit));
-                (*key, Change { position, winner })
+            let convert_entry = |(key, (position, winner)): (&VideoKey, &(u64, StagedWinner))| {
+                let position = *position;
+                (
+                    *key,
+                    winner
+                        .get_summary()
+                        .map(|winner| Change { position, winner }),
+                )
             };
             let staged: BTreeMap<_, _> = state.winners.iter().map(convert_entry).collect();
             (state.durable_winner_position, staged)
@@ -146,10 +206,14 @@ impl StoreReader for Shared {
             let page = self.database.list_changes(cursor, limit - changes.len())?;
             cursor = page.last().map_or(u64::MAX, |change| change.position);
             changes.extend(page.into_iter().filter(|change| {
-                change.position <= durable_position && !staged.contains_key(&change.winner.key)
+                change.position <= durable_position
+                    && !is_absence(change)
+                    && !staged.contains_key(&change.winner.key)
             }));
         }
-        changes.extend((staged.into_values()).filter(|change| change.position > after_position));
+        changes.extend(
+            (staged.into_values().flatten()).filter(|change| change.position > after_position),
+        );
         changes.sort_unstable_by_key(|change| change.position);
         changes.truncate(limit);
         Ok(changes)

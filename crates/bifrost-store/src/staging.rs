@@ -1,8 +1,8 @@
 //! Writes that are not yet durable, indexed for the protocol's reads.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use bifrost_protocol::store::{CatalogChecksum, Table, Write, WriteSequence};
+use bifrost_protocol::store::{CatalogChecksum, Table, WinnerSummary, Write, WriteSequence};
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Condvar, Mutex};
 
@@ -42,12 +42,22 @@ pub(crate) struct StagedWrite {
     replacement: Option<Replacement>,
 }
 
+/// What a staged write leaves as the winner of a video.
+#[derive(Clone)]
+pub(crate) enum StagedWinner {
+    Edit(VerifiedEdit),
+    Absence { generation: u64 },
+}
+
 /// Each entry of `winners`, `edits` and `metadata` has the position of the write that made it.
 #[derive(Default)]
 pub(crate) struct State {
     pub queue: VecDeque<StagedWrite>,
-    pub winners: BTreeMap<VideoKey, (u64, VerifiedEdit)>,
+    pub winners: BTreeMap<VideoKey, (u64, StagedWinner)>,
+    /// By edit id, and restorations by their own id too.
     pub edits: HashMap<EditId, (u64, VerifiedEdit)>,
+    /// The video and the position of each write of an edit.
+    video_writes: BTreeSet<(VideoKey, u64)>,
     pub metadata: BTreeMap<MetadataKey, (u64, Option<Vec<u8>>)>,
     /// The difference between the protocol's view and `durable_fingerprints`.
     pub staged_fingerprints: Fingerprints,
@@ -65,6 +75,29 @@ pub(crate) struct State {
     pub needs_maintenance: bool,
     pub is_closing: bool,
     pub metrics: StoreMetrics,
+}
+
+impl StagedWinner {
+    pub fn from_write(write: &Write) -> Option<(VideoKey, Self)> {
+        match write {
+            Write::Winner { edit, .. } => Some((edit.key(), Self::Edit(edit.clone()))),
+            &Write::Absence {
+                key, generation, ..
+            } => Some((key, Self::Absence { generation })),
+            _ => None,
+        }
+    }
+
+    pub fn get_edit(&self) -> Option<&VerifiedEdit> {
+        match self {
+            Self::Edit(edit) => Some(edit),
+            Self::Absence { .. } => None,
+        }
+    }
+
+    pub fn get_summary(&self) -> Option<WinnerSummary> {
+        self.get_edit().map(WinnerSummary::from_edit)
+    }
 }
 
 impl Shared {
@@ -119,12 +152,15 @@ impl State {
         }
         let position = self.next_position;
         self.next_position += 1;
-        if let Write::Winner { edit, .. } = &write {
-            self.winners.insert(edit.key(), (position, edit.clone()));
+        if let Some((key, winner)) = StagedWinner::from_write(&write) {
+            self.winners.insert(key, (position, winner));
             self.staged_winner_position = position;
         }
         if let Some(edit) = get_written_edit(&write) {
-            self.edits.insert(edit.id(), (position, edit.clone()));
+            self.video_writes.insert((edit.key(), position));
+            for id in list_ids(edit) {
+                self.edits.insert(id, (position, edit.clone()));
+            }
         }
         if let Write::Metadata { table, key, value } = &write {
             (self.metadata).insert((*table, key.clone()), (position, value.clone()));
@@ -141,6 +177,13 @@ impl State {
         self.staged_sequence
     }
 
+    /// Lists the staged writes of the edits of `key`, newest first.
+    pub fn list_video_writes(&self, key: VideoKey) -> impl Iterator<Item = &StagedWrite> {
+        let first_position = self.next_position - self.queue.len() as u64;
+        (self.video_writes.range((key, 0)..=(key, u64::MAX)).rev())
+            .map(move |(_, position)| &self.queue[(position - first_position) as usize])
+    }
+
     /// Removes the first `write_count` writes, which the database now holds.
     pub fn release_writes(&mut self, write_count: usize) {
         for StagedWrite {
@@ -153,13 +196,16 @@ impl State {
             self.staged_bytes -= memory_bytes;
             if let Some(replacement) = replacement {
                 self.staged_fingerprints.subtract_replacement(replacement);
+                if (self.winners.get(&replacement.key)).is_some_and(|entry| entry.0 == position) {
+                    self.winners.remove(&replacement.key);
+                }
             }
             if let Some(edit) = get_written_edit(&write) {
-                if (self.winners.get(&edit.key())).is_some_and(|entry| entry.0 == position) {
-                    self.winners.remove(&edit.key());
-                }
-                if (self.edits.get(&edit.id())).is_some_and(|entry| entry.0 == position) {
-                    self.edits.remove(&edit.id());
+                self.video_writes.remove(&(edit.key(), position));
+                for id in list_ids(edit) {
+                    if (self.edits.get(&id)).is_some_and(|entry| entry.0 == position) {
+                        self.edits.remove(&id);
+                    }
                 }
             } else if let Write::Metadata { table, key, .. } = write {
                 let key = (table, key);
@@ -172,12 +218,16 @@ impl State {
     }
 }
 
+fn list_ids(edit: &VerifiedEdit) -> impl Iterator<Item = EditId> {
+    std::iter::once(edit.id()).chain(edit.is_restoration().then(|| edit.version_id()))
+}
+
 fn get_written_edit(write: &Write) -> Option<&VerifiedEdit> {
     match write {
         Write::Winner { edit, .. } | Write::History { edit, .. } | Write::Retain { edit } => {
             Some(edit)
         }
-        Write::Metadata { .. } | Write::SetArchive(_) => None,
+        Write::Absence { .. } | Write::Metadata { .. } | Write::SetArchive(_) => None,
     }
 }
 

@@ -50,7 +50,7 @@ pub(crate) struct Fingerprints {
 pub(crate) struct Replacement {
     pub key: VideoKey,
     pub previous_short_id: Option<u128>,
-    pub short_id: u128,
+    pub short_id: Option<u128>,
 }
 
 impl Totals {

@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 use crate::frame::{Frame, WinnerEntry};
 use crate::index::{ChangeEntry, HistoryEntry, Index, Key, Mutation, decode_value};
 use crate::log::Location;
+use crate::principals::list_frame_keys;
+use crate::short_version::ShortVersion;
 use crate::totals::{Replacement, Totals};
 
 /// Changes that no reader sees yet. Dropping the transaction discards them.
@@ -68,10 +70,13 @@ impl<'a> Transaction<'a> {
             Frame::Winner { edit, previous, .. } => {
                 *previous = self.get_entry(Key::Winner(edit.compute_key()))?;
             }
+            Frame::Absence { key, previous, .. } => {
+                *previous = self.get_entry(Key::Winner(*key))?
+            }
             Frame::History { .. } => {}
             Frame::Pin { id, previous } => *previous = self.get_entry(Key::Retained(*id))?,
             Frame::Retained { edit, previous } => {
-                let id = edit.compute_rank(&self.community)?.id;
+                let id = edit.compute_id(&self.community);
                 *previous = self.get_entry(Key::Retained(id))?;
             }
             Frame::Metadata {
@@ -95,6 +100,13 @@ impl<'a> Transaction<'a> {
     /// Applies a resolved `frame`. Reads nothing, so it is idempotent on the index.
     pub fn apply_frame(&mut self, frame: &Frame, location: Location) -> Result<(), StoreError> {
         self.totals.add_frame(location);
+        let is_relocated_winner = matches!(frame, Frame::Winner { position, previous: Some(previous), .. } if previous.position == *position);
+        if !is_relocated_winner {
+            for key in list_frame_keys(frame, &self.community) {
+                self.mutations
+                    .push((key.encode(), Some(Slice::from(&[][..]))));
+            }
+        }
         let garbage = match frame {
             Frame::Winner {
                 edit,
@@ -105,10 +117,26 @@ impl<'a> Transaction<'a> {
                 let entry = WinnerEntry {
                     location,
                     position: *position,
-                    is_deleted: edit.is_deleted,
-                    version: edit.compute_rank(&self.community)?,
+                    is_deleted: edit.is_deleted(),
+                    version: edit.compute_version(&self.community)?,
                 };
                 self.replace_winner(edit.compute_key(), *previous, entry, *stored_at_ms);
+                None
+            }
+            Frame::Absence {
+                key,
+                generation,
+                position,
+                stored_at_ms,
+                previous,
+            } => {
+                let entry = WinnerEntry {
+                    location,
+                    position: *position,
+                    is_deleted: true,
+                    version: ShortVersion::new_absence(*generation),
+                };
+                self.replace_winner(*key, *previous, entry, *stored_at_ms);
                 None
             }
             Frame::History {
@@ -117,15 +145,17 @@ impl<'a> Transaction<'a> {
                 epoch,
                 ..
             } => {
-                let id = edit.compute_rank(&self.community)?.id;
-                self.put_entry(Key::Edit(id), &location);
+                for id in edit.compute_version(&self.community)?.list_ids() {
+                    self.put_entry(Key::Edit(id), &location);
+                }
                 self.add_history(edit.compute_key(), *position, location, *epoch);
                 self.totals.last_position = self.totals.last_position.max(*position);
                 None
             }
             Frame::Retained { edit, previous } => {
-                let id = edit.compute_rank(&self.community)?.id;
+                let id = edit.compute_id(&self.community);
                 self.put_entry(Key::Retained(id), &location);
+                self.put_entry(Key::RetainedByVideo(edit.compute_key(), id), &());
                 *previous
             }
             Frame::Pin { id, previous } => {
@@ -169,22 +199,25 @@ impl<'a> Transaction<'a> {
         entry: WinnerEntry,
         stored_at_ms: u64,
     ) {
-        let id = entry.version.id;
+        let previous_short_id = previous.and_then(|previous| previous.get_short_id());
+        let short_id = entry.get_short_id();
         match previous {
-            Some(previous) if previous.version.id == id => {
+            Some(previous) if previous_short_id.is_none() || previous_short_id == short_id => {
                 self.totals.add_garbage(previous.location)
             }
             Some(previous) => self.add_history(key, previous.position, previous.location, None),
             None => {}
         }
-        self.put_entry(Key::Edit(id), &entry.location);
+        for id in entry.version.list_ids() {
+            self.put_entry(Key::Edit(id), &entry.location);
+        }
         self.put_entry(Key::Winner(key), &entry);
         // A relocation keeps the position.
         if previous.is_none_or(|previous| previous.position != entry.position) {
             let stored_at_seconds = stored_at_ms / 1000;
             let change = ChangeEntry {
                 key,
-                id,
+                id: entry.version.get_version_id().unwrap_or_default(),
                 stored_at_seconds,
             };
             self.put_entry(Key::Change(entry.position), &change);
@@ -197,8 +230,6 @@ impl<'a> Transaction<'a> {
         totals.video_count -= u64::from(previous.is_some_and(|previous| !previous.is_deleted));
         totals.last_position = totals.last_position.max(entry.position);
         totals.last_winner_position = totals.last_winner_position.max(entry.position);
-        let previous_short_id = previous.map(|previous| previous.get_short_id());
-        let short_id = entry.get_short_id();
         self.replacements.push(Replacement {
             key,
             previous_short_id,
@@ -211,7 +242,7 @@ impl<'a> Transaction<'a> {
         for replacement in &self.replacements[self.checksummed_count..] {
             let (previous_short_id, short_id) =
                 (replacement.previous_short_id, replacement.short_id);
-            if previous_short_id != Some(short_id) {
+            if previous_short_id != short_id {
                 self.totals
                     .checksum
                     .replace_winner(previous_short_id, short_id);

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::store::{
-    Store, StoreError, StoreReader, WinnerSummary, Write, WriteSequence,
-};
+use bifrost_protocol::store::{Store, StoreError, StoreReader, Write, WriteSequence};
+use bifrost_record::RoleTable;
 use parking_lot::MutexGuard;
 
 use crate::FlushError;
@@ -19,7 +18,7 @@ use crate::frame::{Frame, shorten_id};
 use crate::index::Key;
 use crate::log::Location;
 use crate::maintenance::run_maintenance;
-use crate::staging::{Shared, StagedWrite, State};
+use crate::staging::{Shared, StagedWinner, StagedWrite, State};
 use crate::totals::Replacement;
 
 /// Limit on the staged size of one commit: about 2,000 edits, which amortize its two syncs.
@@ -87,20 +86,13 @@ impl Store for DiskStore {
     }
 
     fn write(&mut self, write: Write) -> WriteSequence {
-        let replacement = match &write {
-            Write::Winner { edit, .. } => {
-                // The caller has just read this winner, so its index block is cached. After a
-                // failed read, the fingerprint is wrong only until this write is durable.
-                let previous = self.shared.get_winner_version(edit.key()).ok().flatten();
-                Some(Replacement {
-                    key: edit.key(),
-                    previous_short_id: previous
-                        .map(|version| u128::from_be_bytes(shorten_id(&version.id))),
-                    short_id: WinnerSummary::from_edit(edit).short_id,
-                })
-            }
-            _ => None,
-        };
+        let replacement = StagedWinner::from_write(&write).map(|(key, winner)| Replacement {
+            key,
+            // The caller has just read this winner, so its index block is cached. After a failed
+            // read, the fingerprint is wrong only until this write is durable.
+            previous_short_id: self.shared.get_winner_short_id(key).ok().flatten(),
+            short_id: winner.get_summary().map(|summary| summary.short_id),
+        });
         let mut state = self.shared.state.lock();
         let sequence = state.stage_write(write, replacement);
         if state.queue.len() > self.max_deferred_writes {
@@ -112,6 +104,10 @@ impl Store for DiskStore {
     fn is_accepting_writes(&self) -> bool {
         let state = self.shared.state.lock();
         state.staged_bytes < self.shared.options.staged_budget_bytes
+    }
+
+    fn set_read_filter(&mut self, roles: Option<Arc<RoleTable>>) {
+        *self.shared.database.read_filter.roles.write() = roles;
     }
 }
 
@@ -323,7 +319,7 @@ fn commit_frames(
             Write::Winner { .. } | Write::History { .. } => {
                 engine.is_history_limited.get_or_insert(true);
             }
-            Write::Retain { .. } | Write::Metadata { .. } => {}
+            Write::Absence { .. } | Write::Retain { .. } | Write::Metadata { .. } => {}
         }
     }
     let needs_checkpoint = engine.count_checkpoint_intervals(&shared.database.get_index()) > 0;
@@ -370,16 +366,14 @@ fn lock_engine(shared: &Shared) -> Result<MutexGuard<'_, Engine>, StoreError> {
 
 /// Appends the `frame` of `staged`, unless a smaller one or none has the same effect.
 fn append_write(
-    Database { log, codec, .. }: &Database,
+    database: &Database,
     batch: &mut Batch,
     staged: &StagedWrite,
     frame: &mut Option<Frame>,
 ) -> Result<(), StoreError> {
     match &staged.write {
-        Write::History { edit, .. } if batch.has_intact_version(log, shorten_id(&edit.id()))? => {
-            Ok(())
-        }
-        Write::Retain { edit } if batch.has_intact_version(log, shorten_id(&edit.id()))? => {
+        Write::History { edit, .. } if batch.has_intact_copy(database, edit, true)? => Ok(()),
+        Write::Retain { edit } if batch.has_intact_copy(database, edit, false)? => {
             let id = shorten_id(&edit.id());
             batch.append_frame(&mut Frame::Pin { id, previous: None })
         }
@@ -396,7 +390,7 @@ fn append_write(
         }
         write => {
             if frame.is_none() {
-                *frame = Frame::from_write(write, staged.position, codec, Effort::Normal);
+                *frame = Frame::from_write(write, staged.position, &database.codec, Effort::Normal);
             }
             (frame.as_mut()).map_or(Ok(()), |frame| batch.append_frame(frame))
         }

@@ -8,6 +8,7 @@ use axum::response::IntoResponse;
 use axum::response::sse::{self, KeepAlive, Sse};
 use axum::routing::get;
 use bifrost_protocol::Event;
+use bifrost_record::{compute_absence_id, format_absent_version};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
 use tokio::sync::broadcast::error::RecvError;
@@ -40,12 +41,26 @@ fn convert_event(event: &Event) -> sse::Event {
             "shown",
             json!({
                 "video_id": edit.video().to_string(),
-                "edit_id": edit.id(),
-                "version": edit.rank().to_string(),
+                "edit_id": edit.version_id(),
+                "restored_edit_id": edit.is_restoration().then(|| edit.id()),
+                "version": edit.version().to_string(),
                 "author": edit.author(),
                 "title": edit.body.title,
                 "protected": edit.is_protected(),
                 "deleted": edit.body.deleted,
+            }),
+        ),
+        Event::Removed { video, generation } => create_event(
+            "shown",
+            json!({
+                "video_id": video.to_string(),
+                "edit_id": compute_absence_id(*generation, video.compute_key()),
+                "restored_edit_id": null,
+                "version": format_absent_version(*generation),
+                "author": null,
+                "title": "",
+                "protected": false,
+                "deleted": true,
             }),
         ),
         Event::EditStatusChanged(id) => create_event("edit_status", json!({ "edit_id": id })),

@@ -127,7 +127,8 @@ async fn get_video(
     }
     let winner = (state.get_winner(video).await?).ok_or(SubmitError::NotFound(video))?;
     if winner.body.deleted {
-        let extensions = json!({ "edit_id": winner.id(), "version": winner.rank().to_string() });
+        let extensions =
+            json!({ "edit_id": winner.version_id(), "version": winner.version().to_string() });
         let detail = format!("the description of video {video} was deleted");
         return Err(Problem::not_found(detail).with_extensions(extensions));
     }
@@ -261,7 +262,7 @@ async fn list_history(
     if versions.is_empty() {
         return Err(SubmitError::NotFound(video).into());
     }
-    versions.sort_by(|left, right| right.edit.rank().cmp(left.edit.rank()));
+    versions.sort_by_key(|stored| std::cmp::Reverse(stored.edit.version()));
     let documents: Vec<StoredDocument> = versions.iter().map(Into::into).collect();
     Ok(Json(json!({ "versions": documents })))
 }

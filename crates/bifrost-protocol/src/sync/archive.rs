@@ -51,7 +51,7 @@ impl Default for ArchiveLookups {
 impl Peer {
     /// Asks the moderators that are not neighbors for the edit `id`.
     pub(super) fn ask_archives(&mut self, id: EditId, finish: Callback<Option<VerifiedEdit>>) {
-        let mut moderators = [self.roles.get_moderators(), &[self.roles.get_owner()]].concat();
+        let mut moderators = [self.roles.list_moderators(), vec![self.roles.get_owner()]].concat();
         moderators.retain(|peer| *peer != self.peer_id() && self.find_link(peer).is_none());
         if moderators.is_empty() || self.links.is_empty() {
             return finish(self, None);

@@ -4,10 +4,13 @@ use std::ops::RangeInclusive;
 
 use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey, decode};
 
-use super::message::{FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served};
+use super::message::{
+    EditPage, FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served,
+    find_generation,
+};
 use super::prefix::{Reference, Salt};
 use super::pull::{PullId, check_response};
-use super::restoration::restore_text;
+use super::revert_text::restore_text;
 use super::sources::Work;
 use super::verification::{Delivery, UnpackedResponse};
 use crate::Peer;
@@ -136,7 +139,10 @@ fn unpack_answers(
     payload: &[u8],
     missing: &[MissingVersion],
 ) -> Result<UnpackedResponse, Violation> {
-    let answers: Vec<Served> = decode(payload)?;
+    let EditPage {
+        answers,
+        generations: served_generations,
+    } = decode(payload)?;
     check_response((1..=missing.len()).contains(&answers.len()), "edits")?;
     let unanswered = missing[answers.len()..].iter();
     let mut delivery = Delivery {
@@ -145,12 +151,21 @@ fn unpack_answers(
         ..Delivery::default()
     };
     let (mut edits, mut short_keys) = (Vec::new(), Vec::new());
-    for (version, answer) in missing.iter().zip(answers) {
+    let mut generations = Vec::new();
+    for (index, (version, answer)) in missing.iter().zip(answers).enumerate() {
+        let generation = find_generation(&served_generations, index);
         let edit = match answer {
-            Served::NotNewer => continue,
+            Served::NotNewer => {
+                if let (Some(base), Some(generation)) = (&version.base, generation)
+                    && generation > base.generation()
+                {
+                    delivery.edits.push(base.with_generation(generation));
+                }
+                continue;
+            }
             Served::Ambiguous => None,
             Served::Whole(packed) => packed.unpack(community, None, roles),
-            Served::Restoration { edit, is_delta } => {
+            Served::Revert { edit, is_delta } => {
                 check_response(version.base.is_some(), "edits")?;
                 let edit =
                     edit.unpack(community, version.base.as_ref().filter(|_| is_delta), roles);
@@ -169,6 +184,7 @@ fn unpack_answers(
         };
         match edit {
             Some(edit) => {
+                generations.extend(generation.map(|generation| (edits.len() as u16, generation)));
                 edits.push(edit);
                 short_keys.push(version.reference.key);
             }
@@ -177,6 +193,7 @@ fn unpack_answers(
     }
     Ok(UnpackedResponse {
         edits,
+        generations,
         short_keys,
         delivery,
     })
@@ -197,6 +214,7 @@ fn unpack_range(
     )?;
     Ok(UnpackedResponse {
         edits: page.edits,
+        generations: page.generations,
         short_keys: Vec::new(),
         delivery: Delivery {
             expected_count: page.next_key.map_or(expected_count, |_| 0),

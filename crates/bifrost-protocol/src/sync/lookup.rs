@@ -4,13 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{Edit, EditId, Validity, VerifiedEdit, VideoKey, decode};
-use bytes::Bytes;
 
 use super::REQUIRED_PARTNER_COUNT;
 use super::message::{RangePage, Request};
 use super::requests::RequestError;
 use crate::message::Violation;
-use crate::moderation::HistoryRequest;
 use crate::{Acceptance, LinkId, Peer};
 
 /// Limit on the lookups in progress. Further ones fail at once.
@@ -102,7 +100,7 @@ impl Peer {
         lookups.versions.insert(number, (sources.len(), finish));
         // In parallel, so that the timeouts of silent neighbors do not add up.
         for link in sources {
-            self.send_sync_request(link, Request::Rank(id), move |peer, response| {
+            self.send_sync_request(link, Request::Version(id), move |peer, response| {
                 let edit = response.map(|payload| Ok(decode(&payload)?));
                 let edit = peer.verify_lookup(link, edit, |edit| edit.id() == id);
                 peer.handle_version_answer(number, id, edit.flatten());
@@ -125,18 +123,6 @@ impl Peer {
             }
         };
         self.find_highest_version(key, sources, None, Box::new(store_winner));
-    }
-
-    /// Gives `finish` the neighbor's response to `request`, if there is one.
-    pub(crate) fn request_history(
-        &mut self,
-        link: LinkId,
-        request: HistoryRequest,
-        finish: impl FnOnce(&mut Self, Option<Bytes>) + Send + 'static,
-    ) {
-        self.send_sync_request(link, Request::History(request), |peer, response| {
-            finish(peer, response.ok())
-        });
     }
 
     /// Lists the usable neighbors, the best source of old versions first. Any neighbor can claim

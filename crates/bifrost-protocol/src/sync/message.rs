@@ -2,16 +2,18 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{Edit, EditId, RecordError, VerifiedEdit, VideoKey, decode, encode};
+use bifrost_record::{
+    AnchorRank, Edit, EditId, Rank, RecordError, VerifiedEdit, VideoKey, decode, encode,
+};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
-use crate::moderation::HistoryRequest;
+use super::remaining::RemainingRequest;
 use crate::packing::PackedEdit;
-use crate::store::WinnerSummary;
+use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT};
 
 /// Limit on the prefixes in one request.
 pub(super) const MAX_PREFIXES_PER_REQUEST: usize = 128;
@@ -64,20 +66,26 @@ pub enum Request {
     Fingerprints { salt: Salt, parents: Vec<Prefix> },
     /// Answered by [`ReferenceLists`].
     References { salt: Salt, prefixes: Vec<Prefix> },
-    /// Answered by one [`Served`] for each of a non-empty initial part of `items`.
+    /// Answered by [`EditPage`].
     Edits { salt: Salt, items: Vec<FetchItem> },
     /// Answered by [`RangePage`].
     Range(RangeInclusive<VideoKey>),
     /// Answered by `Option<Edit>`.
-    Rank(EditId),
+    Version(EditId),
     /// Answered by [`ChangePage`], which is empty if the whole catalog has the hash `catalog`.
     Changes {
         salt: Salt,
         start: ChangeStart,
         catalog: ShortHash,
     },
-    /// Asks which versions a rollback restores. Only a moderator gets an answer.
-    History(HistoryRequest),
+    /// Asks for the edits that replace revoked winners.
+    Remaining(RemainingRequest),
+    /// Answered by a signed [`crate::restoration::Voucher`] for the videos in `claims`.
+    Voucher {
+        claims: Vec<GenerationClaim>,
+        /// The guests that have relayed the request.
+        relay_count: u8,
+    },
 }
 
 /// Where a listing of changes begins, in the order in which the server received its winners.
@@ -124,16 +132,28 @@ pub struct FetchItem {
 /// The requester's own winner, in enough detail to skip nearly all versions that do not beat it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldVersion {
-    anchor: Option<HeldAnchor>,
+    fixes: Option<HeldFixes>,
     edit_number: u64,
     hash: ShortHash,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct HeldAnchor {
-    term: u64,
-    fix_number: u64,
-    hash: ShortHash,
+/// The two groups of a rank that belong to fixes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct HeldFixes {
+    /// The `fix_time`, which is 0 for a fix of record format 1.
+    anchor: Option<(u64, ShortHash)>,
+    /// The `fix_number`.
+    fix: Option<(u64, ShortHash)>,
+}
+
+/// The index and the generation of each winner in a page whose generation is not 0, ascending.
+pub type Generations = Vec<(u16, u64)>;
+
+/// One answer for each of a non-empty initial part of the requested items.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct EditPage {
+    pub answers: Vec<Served>,
+    pub generations: Generations,
 }
 
 /// The answer to a [`FetchItem`].
@@ -149,16 +169,17 @@ pub enum Served {
     Ambiguous,
     /// A revert without its text, which is that of the version that its summary names. It is packed
     /// against the held version if `is_delta`. A requester that lacks the text asks without `held`.
-    Restoration {
+    Revert {
         edit: Box<PackedEdit>,
         is_delta: bool,
     },
 }
 
 /// The first winners of a key range, in key order. It is sent as one zstd frame.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RangePage {
     pub edits: Vec<Edit>,
+    pub generations: Generations,
     /// The first key that this page does not cover, if the range has one.
     pub next_key: Option<VideoKey>,
 }
@@ -177,9 +198,10 @@ impl Request {
             }
             Self::References { prefixes, .. } => are_well_formed(prefixes),
             Self::Edits { items, .. } => items.len() <= MAX_EDITS_PER_REQUEST,
-            Self::History(request) => request.is_well_formed(),
+            Self::Remaining(request) => request.is_well_formed(),
+            Self::Voucher { claims, .. } => claims.len() <= MAX_CLAIM_COUNT,
             Self::Range(keys) => !keys.is_empty(),
-            Self::Rank(_) | Self::Changes { .. } => true,
+            Self::Version(_) | Self::Changes { .. } => true,
         }
     }
 
@@ -190,9 +212,10 @@ impl Request {
             Self::References { .. } => "references",
             Self::Edits { .. } => "edits",
             Self::Range(_) => "range",
-            Self::Rank(_) => "version",
+            Self::Version(_) => "version",
             Self::Changes { .. } => "changes",
-            Self::History(_) => "history",
+            Self::Remaining(_) => "remaining",
+            Self::Voucher { .. } => "voucher",
         }
     }
 }
@@ -207,6 +230,23 @@ impl RangePage {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, RecordError> {
         decompress_page(bytes)
     }
+}
+
+/// Returns `edit` under the generation that `generations` has for `index`, if any.
+pub(super) fn apply_generation(
+    generations: &Generations,
+    index: usize,
+    edit: VerifiedEdit,
+) -> VerifiedEdit {
+    match find_generation(generations, index) {
+        Some(generation) => edit.with_generation(generation),
+        None => edit,
+    }
+}
+
+pub(super) fn find_generation(generations: &Generations, index: usize) -> Option<u64> {
+    let found = generations.binary_search_by_key(&index, |(index, _)| usize::from(*index));
+    Some(generations[found.ok()?].1)
 }
 
 /// Encodes a response with whole edits as one zstd frame.
@@ -225,32 +265,44 @@ pub(crate) fn decompress_page<T: Serialize + DeserializeOwned>(
 }
 
 impl HeldVersion {
-    /// Describes `edit`.
-    pub fn from_edit(salt: Salt, edit: &VerifiedEdit) -> Self {
-        let version = edit.rank();
-        Self {
-            anchor: version.anchor.map(|rank| HeldAnchor {
-                term: rank.term,
-                fix_number: rank.fix_number,
-                hash: salt.hash_id(u128::from_be_bytes(std::array::from_fn(|index| {
-                    rank.id.0[index]
-                }))),
+    /// Describes the edit with `rank`.
+    pub fn from_rank(salt: Salt, rank: &Rank) -> Self {
+        let hash_id = |id: EditId| {
+            salt.hash_id(u128::from_be_bytes(std::array::from_fn(|index| {
+                id.0[index]
+            })))
+        };
+        let fixes = HeldFixes {
+            anchor: rank.anchor.map(|anchor| match anchor {
+                AnchorRank::Legacy { id, .. } => (0, hash_id(id)),
+                AnchorRank::Protected { fix_time, id } => (fix_time, hash_id(id)),
             }),
-            edit_number: version.edit_number,
-            hash: salt.hash_id(WinnerSummary::from_edit(edit).short_id),
+            fix: rank.fix.map(|fix| (fix.fix_number, hash_id(fix.id))),
+        };
+        Self {
+            fixes: (fixes != HeldFixes::default()).then_some(fixes),
+            edit_number: rank.edit_number,
+            hash: hash_id(rank.id),
         }
     }
 
-    /// Returns how many versions lie between `self` and `later`, if they have the same anchor.
+    /// Describes `edit`.
+    pub fn from_edit(salt: Salt, edit: &VerifiedEdit) -> Self {
+        Self::from_rank(salt, edit.rank())
+    }
+
+    /// Returns how many versions lie between `self` and `later`, if they cite the same fixes.
     pub fn get_distance(&self, later: &Self) -> Option<u64> {
-        (self.anchor == later.anchor).then(|| later.edit_number.saturating_sub(self.edit_number))
+        (self.fixes == later.fixes).then(|| later.edit_number.saturating_sub(self.edit_number))
     }
 
     /// Returns whether `self` is `other` or certainly beats it. Concurrent versions give false.
     pub fn is_at_least(&self, other: &Self) -> bool {
-        let get_counters = |anchor: HeldAnchor| (anchor.term, anchor.fix_number);
-        self == other
-            || self.anchor.map(get_counters) > other.anchor.map(get_counters)
-            || (self.anchor == other.anchor && self.edit_number > other.edit_number)
+        let [own, others] = [self, other].map(|version| version.fixes.unwrap_or_default());
+        let groups = [(own.anchor, others.anchor), (own.fix, others.fix)];
+        match groups.into_iter().find(|(own, other)| own != other) {
+            Some((own, other)) => own.map(|group| group.0) > other.map(|group| group.0),
+            None => self == other || self.edit_number > other.edit_number,
+        }
     }
 }

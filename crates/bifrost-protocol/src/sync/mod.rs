@@ -11,6 +11,7 @@ mod descent;
 mod disk_marker;
 mod fetch;
 mod flood;
+mod generations;
 mod load;
 mod lookup;
 pub mod message;
@@ -18,9 +19,10 @@ mod pacing;
 pub mod prefix;
 mod pull;
 mod readiness;
+mod remaining;
 mod requests;
 mod responder;
-mod restoration;
+mod revert_text;
 mod schedule;
 mod serve;
 mod slow_link;
@@ -39,7 +41,8 @@ pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
 pub use message::SyncMessage;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
-pub use restoration::format_revert_summary;
+pub(crate) use remaining::MAX_REMAINING_LOOKUP_COUNT;
+pub use revert_text::format_revert_summary;
 
 use crate::message::Violation;
 use crate::peer::Timer;
@@ -84,6 +87,10 @@ pub(crate) enum SyncTimer {
     AntiEntropy,
     PulledWinners,
     Advertise,
+    /// Continues the lookups of remaining edits that had to wait.
+    RemainingLookups,
+    /// Requests a voucher for the next queued claims.
+    Vouchers,
     /// Continues the pulls that wait for the store, the turn or a slow source.
     Resume,
     /// The oldest request on this link has timed out.
@@ -118,6 +125,8 @@ pub(crate) struct SyncState {
     observing_since: Option<Instant>,
     serving: serve::ServeQueue,
     lookups: lookup::Lookups,
+    delayed_lookups: Vec<remaining::RemainingLookup>,
+    claims: generations::ClaimQueue,
     archives: archive::ArchiveLookups,
     load: load::LoadMeter,
     flood: flood::FloodState,
@@ -188,6 +197,8 @@ impl Peer {
             SyncTimer::AntiEntropy => self.run_anti_entropy(),
             SyncTimer::PulledWinners => self.advertise_pulled_winners(),
             SyncTimer::Advertise => self.send_advertisements(),
+            SyncTimer::RemainingLookups => self.resume_remaining_lookups(),
+            SyncTimer::Vouchers => self.request_next_voucher(),
             SyncTimer::Resume => {
                 for id in self.sync.pulls.keys().copied().collect::<Vec<_>>() {
                     self.advance_pull(id);
@@ -235,6 +246,7 @@ impl Peer {
 
     pub(crate) fn remove_sync_link(&mut self, link: LinkId) {
         self.drop_queued_requests(link);
+        self.sync.claims.remove_link(link);
         let Some(state) = self.sync.links.remove(&link) else {
             return;
         };
@@ -244,6 +256,18 @@ impl Peer {
         }
         self.save_backoff(&state);
         self.fail_sync_requests(link, state.requests);
+    }
+
+    /// A revalidation has ended. Neighbors that lacked a revoked edit need the new generations.
+    pub(crate) fn resume_sync_after_restoration(&mut self, has_restored: bool) {
+        if has_restored {
+            self.schedule_advertisement(None);
+            // A pull that ran meanwhile has skipped the edits below a revoked winner.
+            for state in self.sync.links.values_mut() {
+                state.schedule.is_pull_due = true;
+            }
+        }
+        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
     pub(crate) fn apply_roles_to_sync(&mut self) {

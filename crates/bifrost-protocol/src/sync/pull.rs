@@ -85,8 +85,8 @@ pub(super) struct Pull {
     /// Keys to be downloaded.
     pub ranges: VecDeque<RangeInclusive<VideoKey>>,
     pub verification: VerificationQueue,
-    /// Verified edits that wait for the store.
-    pub fetched: VecDeque<VerifiedEdit>,
+    /// Verified edits that wait for the store, and their sources.
+    pub fetched: VecDeque<(LinkId, VerifiedEdit)>,
     /// Requests and jobs in progress.
     pub step_count: usize,
     /// When a request or job last finished.
@@ -311,11 +311,11 @@ impl Peer {
     fn store_fetched_edits(&mut self, id: PullId) -> Result<(), PullError> {
         while self.store.is_accepting_writes() {
             let pull = self.sync.pulls.get_mut(&id);
-            let Some(edit) = pull.and_then(|pull| pull.fetched.pop_front()) else {
+            let Some((source, edit)) = pull.and_then(|pull| pull.fetched.pop_front()) else {
                 break;
             };
             let previous_position = self.reader.get_last_position();
-            let acceptance = self.accept_edit(&edit);
+            let acceptance = self.accept_version(source, &edit);
             let Some(pull) = self.sync.pulls.get_mut(&id) else {
                 break;
             };
@@ -335,6 +335,15 @@ impl Peer {
                     self.extend_turn(id);
                     "won"
                 }
+                Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
+                    if self.reader.get_last_position() > previous_position =>
+                {
+                    pull.won_count += 1;
+                    pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER;
+                    self.sync.fetched_count += 1;
+                    self.extend_turn(id);
+                    "generation"
+                }
                 Acceptance::AlreadyWinner => "duplicate",
                 Acceptance::Superseded { .. } => "superseded",
                 Acceptance::Refused(_) => {
@@ -343,7 +352,7 @@ impl Peer {
                     "refused"
                 }
                 Acceptance::StoreBusy => {
-                    pull.fetched.push_front(edit);
+                    pull.fetched.push_front((source, edit));
                     break;
                 }
                 Acceptance::StoreFailed(StoreError::Corrupt(_)) => {

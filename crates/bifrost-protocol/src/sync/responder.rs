@@ -1,20 +1,20 @@
 //! Computes the response to one request, in a job.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use bifrost_record::{Edit, RoleTable, Validity, VerifiedEdit, VideoKey, encode};
+use bifrost_record::{Edit, RoleTable, VerifiedEdit, VideoKey, encode};
 use postcard::experimental::serialized_size;
 
 use super::message::{
-    ChangePage, ChangeStart, FetchItem, FingerprintPage, HeldVersion, MAX_CHANGES_PER_PAGE,
-    MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
-    ReferenceLists, Request, Served,
+    ChangePage, ChangeStart, EditPage, FetchItem, FingerprintPage, HeldVersion,
+    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES,
+    RangePage, ReferenceLists, Request, Served,
 };
 use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
-use super::restoration::remove_text;
+use super::revert_text::remove_text;
 use crate::packing::PackedEdit;
+use crate::restoration::is_revoked;
 use crate::store::{StoreError, StoreReader};
 
 /// Limit on the versions that are read to find a base. An older one has little text in common.
@@ -22,19 +22,14 @@ const MAX_BASE_DEPTH: u64 = 32;
 /// Versions read beyond the difference of the edit numbers, for concurrent edits that lost.
 const BASE_DEPTH_MARGIN: u64 = 4;
 
-/// What is served in place of winners that are no longer valid.
-pub(super) type Replacements = BTreeMap<VideoKey, VerifiedEdit>;
-
 /// What a job needs in order to answer one request.
 pub(super) struct Responder {
     pub reader: Arc<dyn StoreReader>,
     pub roles: Arc<RoleTable>,
     pub unix_ms: u64,
     pub is_behind: bool,
+    pub is_revalidating: bool,
     pub use_deltas: bool,
-    /// `None` on the first attempt, which is repeated if it finds `invalid_winners`.
-    pub replacements: Option<Replacements>,
-    pub invalid_winners: Vec<VerifiedEdit>,
     /// Winners that failed their checksum while the request was answered.
     pub corrupt_keys: Vec<VideoKey>,
 }
@@ -51,8 +46,9 @@ impl Responder {
             }
             Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
-            Request::Rank(id) => encode(&self.reader.get_edit(id)?.as_deref()),
-            Request::History(request) => request.compute_response(&*self.reader, &self.roles),
+            Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
+            Request::Remaining(request) => request.compute_response(&*self.reader, &self.roles)?,
+            Request::Voucher { .. } => unreachable!("a voucher request is never queued"),
             Request::Changes {
                 salt,
                 start,
@@ -117,31 +113,37 @@ impl Responder {
         })
     }
 
-    fn list_edits(&mut self, salt: Salt, items: &[FetchItem]) -> Result<Vec<Served>, StoreError> {
+    fn list_edits(&mut self, salt: Salt, items: &[FetchItem]) -> Result<EditPage, StoreError> {
         let list_matches = |item: &FetchItem| self.reader.list_winners(item.key.get_keys(), 2);
         let matches = items.iter().map(list_matches);
         let matches = matches.collect::<Result<Vec<_>, _>>()?;
         let keys: Vec<_> = matches.iter().flatten().map(|winner| winner.key).collect();
         self.reader.prefetch_winners(&keys);
 
-        let mut answers = Vec::new();
+        let mut page = EditPage::default();
         let mut byte_count = 0;
         for (item, winners) in items.iter().zip(matches) {
             let answer = match winners[..] {
                 [] => Served::NotNewer,
                 [winner] => match self.read_served_winner(winner.key)? {
-                    Some(winner) => self.pack_winner(salt, &winner, item.held),
+                    Some(winner) => {
+                        if winner.generation() > 0 {
+                            (page.generations)
+                                .push((page.answers.len() as u16, winner.generation()));
+                        }
+                        self.pack_winner(salt, &winner, item.held)
+                    }
                     None => Served::NotNewer,
                 },
                 _ => Served::Ambiguous,
             };
             byte_count += serialized_size(&answer).unwrap_or(0);
-            answers.push(answer);
+            page.answers.push(answer);
             if byte_count >= RESPONSE_TARGET_BYTES {
                 break;
             }
         }
-        Ok(answers)
+        Ok(page)
     }
 
     fn pack_winner(&self, salt: Salt, winner: &VerifiedEdit, held: Option<HeldVersion>) -> Served {
@@ -151,7 +153,7 @@ impl Responder {
         let held = held.filter(|_| self.use_deltas);
         let base = held.and_then(|held| self.find_base(salt, winner, held));
         if let Some(edit) = held.and_then(|_| remove_text(&*self.reader, winner)) {
-            return Served::Restoration {
+            return Served::Revert {
                 edit: Box::new(PackedEdit::pack(&edit, base.as_ref(), Some(&self.roles))),
                 is_delta: base.is_some(),
             };
@@ -190,10 +192,7 @@ impl Responder {
         let winners = self.reader.list_winners(keys, MAX_EDITS_PER_REQUEST + 1)?;
         let keys: Vec<_> = winners.iter().map(|winner| winner.key).collect();
         self.reader.prefetch_winners(&keys);
-        let mut page = RangePage {
-            edits: Vec::new(),
-            next_key: None,
-        };
+        let mut page = RangePage::default();
         let mut byte_count = 0;
         for (index, key) in keys.into_iter().enumerate() {
             if byte_count >= RESPONSE_TARGET_BYTES || index == MAX_EDITS_PER_REQUEST {
@@ -202,6 +201,9 @@ impl Responder {
             }
             if let Some(winner) = self.read_served_winner(key)? {
                 byte_count += serialized_size(&*winner).unwrap_or(0);
+                if winner.generation() > 0 {
+                    (page.generations).push((page.edits.len() as u16, winner.generation()));
+                }
                 page.edits.push(Edit::clone(&winner));
             }
         }
@@ -215,12 +217,11 @@ impl Responder {
                 self.corrupt_keys.push(key);
                 Ok(None)
             }
-            Ok(Some(winner)) if self.roles.check_edit(&winner) != Validity::Valid => {
-                let Some(replacements) = &self.replacements else {
-                    self.invalid_winners.push(winner);
-                    return Ok(None);
-                };
-                Ok(replacements.get(&key).cloned())
+            // The neighbor asks again once the restoration is staged.
+            Ok(Some(winner))
+                if self.is_revalidating && is_revoked(&self.roles, winner.get_headers()) =>
+            {
+                Err(StoreError::Revoked)
             }
             result => result,
         }

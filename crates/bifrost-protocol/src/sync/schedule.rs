@@ -62,7 +62,7 @@ pub(super) struct LinkSchedule {
     pub failure_count: u32,
     pub deferral_count: u32,
     empty_pulls: TokenBucket,
-    /// The latest refused edits that have distinct sponsors.
+    /// The latest refused edits for which distinct keys answer.
     refused_samples: VecDeque<VerifiedEdit>,
 }
 
@@ -159,6 +159,9 @@ impl LinkSchedule {
 impl Peer {
     /// Starts the pulls that are due, as far as there is room.
     pub(super) fn schedule_pulls(&mut self) {
+        if self.is_restoring() {
+            return self.advance_timer(Timer::Sync(SyncTimer::Schedule), MIN_PULL_INTERVAL);
+        }
         loop {
             let flood_pull_time = self.get_flood_pull_time();
             if let Some(time) = flood_pull_time.filter(|time| self.now < *time) {
@@ -283,7 +286,8 @@ impl Peer {
         self.request_role_reconciliation(link);
         if let Some(state) = self.sync.links.get_mut(&link) {
             let samples = &mut state.schedule.refused_samples;
-            samples.retain(|sample| sample.sponsor() != edit.sponsor());
+            let signer = self.roles.get_provenance(&edit).signer;
+            samples.retain(|sample| self.roles.get_provenance(sample).signer != signer);
             samples.push_front(edit);
             samples.truncate(MAX_REFUSED_SAMPLES);
         }

@@ -6,8 +6,9 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::message::{Request, SyncMessage};
-use super::responder::{Replacements, Responder};
+use super::responder::Responder;
 use crate::message::Violation;
+use crate::store::StoreError;
 use crate::{Channel, LinkId, Peer};
 
 /// Limit on one neighbor's queued requests: a pull's largest window, and its lookups.
@@ -44,15 +45,20 @@ impl Peer {
             return Err(Violation(format!("malformed {kind} request")));
         }
         let queued_count = self.sync.serving.requests.get(&link).map(VecDeque::len);
-        // Its cost grows with the length of the histories, which a member can raise.
-        let is_forbidden = matches!(request, Request::History(_))
-            && !(self.links.get(&link)).is_some_and(|state| self.roles.is_moderator(&state.peer));
-        if is_forbidden
+        if !self.can_answer(link, &request)
             || queued_count >= Some(MAX_QUEUED_REQUESTS_PER_LINK)
             || self.is_awaiting_ready_partner()
             || self.is_flood_budget_spent(link)
         {
             self.send_response(link, id, None);
+            return Ok(());
+        }
+        if let Request::Voucher {
+            claims,
+            relay_count,
+        } = request
+        {
+            self.answer_voucher_request(link, id, claims, relay_count);
             return Ok(());
         }
         let queue = &mut self.sync.serving;
@@ -63,6 +69,22 @@ impl Peer {
         requests.push_back((id, request));
         self.start_serving_jobs();
         Ok(())
+    }
+
+    fn can_answer(&self, link: LinkId, request: &Request) -> bool {
+        match request {
+            Request::Remaining(request) => {
+                // An exclusion's cost grows with the length of the histories, which a member can raise.
+                let is_moderator = |state: &crate::link::Link| self.roles.is_moderator(&state.peer);
+                request.epoch <= self.roles.get_epoch()
+                    && (request.excluded.is_empty()
+                        || self.links.get(&link).is_some_and(is_moderator))
+            }
+            Request::Fingerprints { .. } | Request::References { .. } | Request::Changes { .. } => {
+                !self.is_restoring()
+            }
+            _ => true,
+        }
     }
 
     pub(super) fn handle_receipt(&mut self, link: LinkId, token: [u8; 4]) {
@@ -80,39 +102,29 @@ impl Peer {
 
     fn start_serving_jobs(&mut self) {
         while let Some((link, id, request)) = self.sync.serving.start_next() {
-            self.run_serving_job(link, id, request, None);
+            self.run_serving_job(link, id, request);
         }
     }
 
-    fn run_serving_job(
-        &mut self,
-        link: LinkId,
-        id: u32,
-        request: Request,
-        replacements: Option<Replacements>,
-    ) {
+    fn run_serving_job(&mut self, link: LinkId, id: u32, request: Request) {
         let mut responder = Responder {
             reader: self.reader.clone(),
             roles: self.roles.clone(),
             unix_ms: self.unix_ms,
             is_behind: self.is_behind(),
             use_deltas: self.config.sync.use_deltas,
-            replacements,
-            invalid_winners: Vec::new(),
+            is_revalidating: self.is_revalidating(),
             corrupt_keys: Vec::new(),
         };
-        let compute = move || (responder.answer_request(&request), request, responder);
-        self.run_job(compute, move |peer, (result, request, responder)| {
-            if !responder.invalid_winners.is_empty() {
-                let replacements = (responder.invalid_winners.iter())
-                    .filter_map(|winner| Some((winner.key(), peer.repair_winner(winner)?)))
-                    .collect();
-                return peer.run_serving_job(link, id, request, Some(replacements));
-            }
+        let compute = move || (responder.answer_request(&request), responder);
+        self.run_job(compute, move |peer, (result, responder)| {
             peer.sync.serving.job_count -= 1;
-            let payload = result
-                .inspect_err(|error| tracing::warn!(%error, "cannot answer a sync request"))
-                .ok();
+            if let Err(error @ (StoreError::Corrupt(_) | StoreError::Io(_))) = &result {
+                tracing::warn!(%error, "cannot answer a sync request");
+            }
+            // The page may hold an edit that was revoked while the job ran.
+            let is_current = responder.roles.get_epoch() == peer.roles.get_epoch();
+            let payload = result.ok().filter(|_| is_current);
             peer.send_response(link, id, payload.map(Bytes::from));
             for key in responder.corrupt_keys {
                 peer.refetch_corrupt_winner(key);
@@ -121,7 +133,7 @@ impl Peer {
         });
     }
 
-    fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
+    pub(super) fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
         let byte_count = payload.as_ref().map_or(0, Bytes::len);
         self.charge_flood_budget(link, byte_count);
         let (mut channel, mut token) = (Channel::Control, None);

@@ -11,6 +11,7 @@ use bifrost_record::{
     verify_edits_with_cache,
 };
 
+use super::message::{Generations, apply_generation};
 use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
 use crate::message::Violation;
@@ -29,6 +30,7 @@ type Unpacker = Box<dyn FnOnce(&RoleTable) -> Result<UnpackedResponse, Violation
 /// A response whose signatures are not yet checked.
 pub(super) struct UnpackedResponse {
     pub edits: Vec<Edit>,
+    pub generations: Generations,
     /// For each edit, the short key by which it was requested. Empty for a range, in which an
     /// invalid edit is a violation.
     pub short_keys: Vec<ShortKey>,
@@ -47,6 +49,7 @@ pub(super) struct VerificationQueue {
 /// The verified content of one response.
 #[derive(Default)]
 pub(super) struct Delivery {
+    /// Each under the generation that the neighbor claims.
     pub edits: Vec<VerifiedEdit>,
     /// About how many edits the response should have had.
     pub expected_count: usize,
@@ -138,7 +141,7 @@ impl Peer {
             if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
                 pull.sources.exclude_source(source);
             }
-            pull.fetched.extend(delivery.edits);
+            (pull.fetched).extend(delivery.edits.into_iter().map(|edit| (source, edit)));
             pull.references.extend(delivery.references);
             let whole_keys = delivery
                 .whole_references
@@ -172,6 +175,7 @@ fn verify_responses(
     let mut edit_counts = edit_counts.into_iter();
     let finish_response = |response: Result<UnpackedResponse, Violation>| {
         let UnpackedResponse {
+            generations,
             short_keys,
             mut delivery,
             ..
@@ -180,7 +184,9 @@ fn verify_responses(
             (results.by_ref().take(edit_counts.next().unwrap_or(0))).collect();
         for (index, result) in own_results.into_iter().enumerate() {
             match (result, short_keys.get(index)) {
-                (Ok(edit), _) => delivery.edits.push(edit),
+                (Ok(edit), _) => delivery
+                    .edits
+                    .push(apply_generation(&generations, index, edit)),
                 (Err(_), Some(key)) => delivery.ranges.push(key.get_keys()),
                 (Err(error), None) => return Err(error.into()),
             }
@@ -216,6 +222,7 @@ mod tests {
         edits[0].header.payload.timestamp_ms += u64::from(is_forged);
         UnpackedResponse {
             edits,
+            generations: Vec::new(),
             short_keys: Vec::new(),
             delivery: Delivery::default(),
         }

@@ -158,7 +158,7 @@ pub(crate) fn search_winners(
     let mut winners = Vec::new();
     for key in keys {
         // The winner may have changed since the lookup.
-        let winner = read_intact_winner(&shared.database, *key)?;
+        let winner = read_visible_winner(&shared.database, *key)?;
         winners.extend(
             winner.filter(|winner| Analysis::from_body(&winner.edit.body).contains_all(&terms)),
         );
@@ -271,10 +271,25 @@ fn analyze_changes<'a>(
     database.prefetch_winners(&Vec::from_iter(
         changes.iter().map(|change| change.winner.key),
     ));
-    changes.iter().filter_map(|change| {
-        let winner = read_intact_winner(database, change.winner.key).transpose()?;
-        Some(winner.map(|winner| (change, Analysis::from_body(&winner.edit.body))))
+    changes.iter().map(|change| {
+        let winner = read_intact_winner(database, change.winner.key)?;
+        let body = winner.as_ref().map(|winner| &winner.edit.body);
+        Ok((
+            change,
+            Analysis::from_body(body.unwrap_or(&Default::default())),
+        ))
     })
+}
+
+/// Like [`read_intact_winner`], for a result: waits until a revoked winner is replaced.
+fn read_visible_winner(
+    database: &Database,
+    key: VideoKey,
+) -> Result<Option<StoredEdit>, StoreError> {
+    match database.wait_for_visible_winner(key) {
+        Err(StoreError::Corrupt(_)) => database.get_winner_entry(key).map(|_| None),
+        result => result,
+    }
 }
 
 /// Leaves out a winner whose record is corrupt. A corrupt index of the log is an error.

@@ -23,7 +23,7 @@ pub(super) fn remove_text(reader: &dyn StoreReader, edit: &VerifiedEdit) -> Opti
             summary: edit.body.summary.clone(),
             ..Body::default()
         },
-        anchor: edit.anchor.clone(),
+        carried: edit.carried.clone(),
         endorsement: None,
     })
 }

@@ -1,0 +1,149 @@
+//! The videos that role changes can affect, listed a page at a time.
+
+use std::collections::VecDeque;
+
+use bifrost_record::VideoKey;
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Principal, StoreError, StoreReader};
+
+/// The videos in one page. The next page is listed while fewer than this wait.
+const PAGE_VIDEO_COUNT: usize = 1024;
+/// Limit on the principals that one page covers.
+const PAGE_PRINCIPAL_COUNT: usize = 256;
+
+/// One role change that is not yet applied. Its encoding is part of the disk format.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Task {
+    pub principals: Vec<Principal>,
+    /// Whether an edit can have become valid.
+    pub may_validate: bool,
+}
+
+/// What is read of a video.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// The other edits are read only if the winner is revoked.
+    Winner,
+    AllEdits,
+    /// All edits, after the neighbors were asked for theirs.
+    AfterLookup,
+}
+
+/// A video whose winner is to be checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Examination {
+    pub key: VideoKey,
+    pub scope: Scope,
+}
+
+/// A task, without the principals whose videos are all listed.
+pub(super) struct Listing {
+    task: Task,
+    /// The first unlisted video of the last principal.
+    next_key: VideoKey,
+}
+
+#[derive(Default)]
+pub(super) struct RevalidationQueue {
+    /// The keys of the stored tasks, in ascending order.
+    task_numbers: Vec<u64>,
+    /// In round-robin order, so that a large task does not delay a small one.
+    listings: VecDeque<Listing>,
+    is_listing: bool,
+    examinations: VecDeque<Examination>,
+}
+
+impl Listing {
+    /// Lists the next videos. After an error, the listing has not advanced.
+    pub fn read_page(
+        mut self,
+        reader: &dyn StoreReader,
+    ) -> (Self, Result<Vec<VideoKey>, StoreError>) {
+        let mut keys = Vec::new();
+        for _ in 0..PAGE_PRINCIPAL_COUNT {
+            let limit = PAGE_VIDEO_COUNT - keys.len();
+            let Some(principal) = self.task.principals.last().filter(|_| limit > 0) else {
+                break;
+            };
+            let page = match reader.list_principal_videos(*principal, self.next_key, limit) {
+                Ok(page) => page,
+                Err(error) if keys.is_empty() => return (self, Err(error)),
+                Err(_) => break,
+            };
+            let last_key = page.last().filter(|_| page.len() == limit);
+            self.next_key = VideoKey(last_key.map_or(0, |key| key.0.wrapping_add(1)));
+            if self.next_key == VideoKey(0) {
+                self.task.principals.pop();
+            }
+            keys.extend(page);
+        }
+        (self, Ok(keys))
+    }
+}
+
+impl RevalidationQueue {
+    /// Queues `task`, and returns the number under which it is to be stored.
+    pub fn add_task(&mut self, task: Task) -> u64 {
+        let number = self.task_numbers.last().map_or(0, |number| number + 1);
+        self.resume_task(number, task);
+        number
+    }
+
+    /// Queues a task that is stored under `number`.
+    pub fn resume_task(&mut self, number: u64, task: Task) {
+        self.task_numbers.push(number);
+        let next_key = VideoKey(0);
+        self.listings.push_front(Listing { task, next_key });
+    }
+
+    pub fn has_stored_tasks(&self) -> bool {
+        !self.task_numbers.is_empty()
+    }
+
+    pub fn has_examinations(&self) -> bool {
+        !self.examinations.is_empty()
+    }
+
+    /// Returns whether every video of every task has been taken.
+    pub fn is_drained(&self) -> bool {
+        !self.is_listing && self.listings.is_empty() && self.examinations.is_empty()
+    }
+
+    /// Returns a listing whose next page is due. Pass it to [`Self::finish_listing`].
+    pub fn take_listing(&mut self) -> Option<Listing> {
+        if self.is_listing || self.examinations.len() >= PAGE_VIDEO_COUNT {
+            return None;
+        }
+        (self.listings.pop_front()).inspect(|_| self.is_listing = true)
+    }
+
+    pub fn finish_listing(&mut self, listing: Listing, keys: Vec<VideoKey>) {
+        self.is_listing = false;
+        let scope = match listing.task.may_validate {
+            true => Scope::AllEdits,
+            false => Scope::Winner,
+        };
+        (self.examinations).extend(keys.into_iter().map(|key| Examination { key, scope }));
+        if !listing.task.principals.is_empty() {
+            self.listings.push_back(listing);
+        }
+    }
+
+    pub fn push_front(&mut self, examinations: impl IntoIterator<Item = Examination>) {
+        for examination in examinations {
+            self.examinations.push_front(examination);
+        }
+    }
+
+    pub fn take_examinations(&mut self, limit: usize) -> Vec<Examination> {
+        let count = limit.min(self.examinations.len());
+        self.examinations.drain(..count).collect()
+    }
+
+    /// Returns the numbers of all stored tasks. The queue must be drained.
+    pub fn take_finished_tasks(&mut self) -> Vec<u64> {
+        self.examinations.shrink_to_fit();
+        std::mem::take(&mut self.task_numbers)
+    }
+}

@@ -1,0 +1,193 @@
+//! Finds the highest stored edit of a video that is not revoked. It reads headers only.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bifrost_record::{EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, VideoId, VideoKey};
+
+use crate::store::{Principal, StoreError, StoreReader, VersionKind, VersionSummary};
+
+/// The edits that a revocation will cover once it is signed.
+#[derive(Clone)]
+pub struct Exclusion {
+    /// Neighbors leave out what these principals signed from `from_ms` on.
+    pub principals: Vec<Principal>,
+    pub from_ms: u64,
+    /// Decides exactly, for the edits that this peer holds.
+    pub is_excluded: Arc<dyn Fn(EditHeaders) -> bool + Send + Sync>,
+}
+
+/// What remains of a video without its revoked edits.
+pub struct Remaining {
+    /// The video, if its winner is revoked.
+    pub revoked_winner: Option<VideoId>,
+    /// The highest valid edit, which may be the winner.
+    pub best: Option<VersionSummary>,
+    /// Whether the store holds every version from the winner back to a valid one or to the first.
+    pub is_certain: bool,
+    /// Whether versions were left unread.
+    pub is_truncated: bool,
+}
+
+/// What the walk along the parents needs of one version.
+struct Ancestor {
+    parent: Option<EditId>,
+    edit_number: u64,
+    is_valid: bool,
+}
+
+/// Returns whether a stored edit with `headers` may no longer be shown.
+pub fn is_revoked(roles: &RoleTable, headers: EditHeaders) -> bool {
+    !roles.check_headers(headers).is_valid_if_stored()
+}
+
+/// Returns what remains of the video `key` if the edits that satisfy `is_excluded` are revoked too.
+pub fn find_remaining_edit(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    key: VideoKey,
+    is_excluded: &dyn Fn(EditHeaders) -> bool,
+) -> Result<Remaining, StoreError> {
+    search_versions(reader, roles, key, Some(is_excluded), false, usize::MAX)
+}
+
+/// Reads up to `limit` versions. Without `needs_history`, a valid winner ends the search.
+pub(crate) fn search_versions(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    key: VideoKey,
+    is_excluded: Option<&dyn Fn(EditHeaders) -> bool>,
+    needs_history: bool,
+    mut limit: usize,
+) -> Result<Remaining, StoreError> {
+    let mut ancestors = HashMap::new();
+    let (mut winner_id, mut revoked_winner) = (None, None);
+    let mut best: Option<VersionSummary> = None;
+    let mut is_truncated = false;
+    reader.visit_versions(key, &mut |version| {
+        is_truncated = limit == 0;
+        if is_truncated {
+            return ControlFlow::Break(());
+        }
+        limit -= 1;
+        let is_valid = match version.kind {
+            // It may never have been accepted.
+            VersionKind::Retained => roles.check_headers(version.get_headers()) == Validity::Valid,
+            _ => !is_revoked(roles, version.get_headers()),
+        } && !is_excluded
+            .is_some_and(|is_excluded| is_excluded(version.get_headers()));
+        let ancestor = ancestors.entry(version.rank.id).or_insert(Ancestor {
+            parent: version.header.payload.parent,
+            edit_number: version.rank.edit_number,
+            is_valid,
+        });
+        ancestor.is_valid |= is_valid;
+        let is_finished = version.is_winner() && is_valid && !needs_history;
+        if version.is_winner() {
+            winner_id = Some(version.rank.id);
+            revoked_winner = (!is_valid).then_some(version.header.payload.video);
+        }
+        if is_valid && best.as_ref().is_none_or(|best| best.rank < version.rank) {
+            best = Some(version);
+        }
+        match is_finished {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    })?;
+    Ok(Remaining {
+        revoked_winner,
+        best,
+        is_certain: winner_id.is_some_and(|id| has_complete_ancestry(&ancestors, id)),
+        is_truncated,
+    })
+}
+
+/// Reads the edit of `version`, with the endorsement that `version` has.
+pub fn read_version(
+    reader: &dyn StoreReader,
+    version: &VersionSummary,
+) -> Result<VerifiedEdit, StoreError> {
+    let id = version.rank.id;
+    let mut edit = reader.get_edit(&id).ok().flatten();
+    if edit.is_none() {
+        // The copy that the id refers to was evicted or is corrupt, but an earlier one may remain.
+        let key = version.header.payload.video.compute_key();
+        edit = (reader.list_versions(key, usize::MAX)?.into_iter()).find(|copy| copy.id() == id);
+    }
+    let edit =
+        edit.ok_or_else(|| StoreError::Io(format!("edit {id} was evicted during the read")))?;
+    if edit.endorsement == version.endorsement && edit.carried == version.carried {
+        return Ok(edit);
+    }
+    let copy = bifrost_record::Edit {
+        header: version.header.clone(),
+        body: edit.body.clone(),
+        carried: version.carried.clone(),
+        endorsement: version.endorsement.clone(),
+    };
+    (copy.restore_from_storage(&version.community))
+        .map_err(|error| StoreError::Corrupt(error.to_string()))
+}
+
+/// A gap in the edit numbers counts as incomplete, because a vandal can name any parent.
+fn has_complete_ancestry(ancestors: &HashMap<EditId, Ancestor>, winner_id: EditId) -> bool {
+    let mut version = &ancestors[&winner_id];
+    while !version.is_valid {
+        let Some(parent_id) = version.parent else {
+            return version.edit_number == 1;
+        };
+        match ancestors.get(&parent_id) {
+            Some(parent) if version.edit_number <= parent.edit_number.saturating_add(1) => {
+                version = parent;
+            }
+            _ => return false,
+        }
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_record::RecordId;
+
+    use super::*;
+
+    /// Each version is its id, its parent's id, its edit number and its validity. The first wins.
+    fn check_ancestry(versions: &[(u8, Option<u8>, u64, bool)]) -> bool {
+        let ancestors = versions.iter().map(|&(id, parent, edit_number, is_valid)| {
+            let ancestor = Ancestor {
+                parent: parent.map(|id| RecordId([id; 32])),
+                edit_number,
+                is_valid,
+            };
+            (RecordId([id; 32]), ancestor)
+        });
+        has_complete_ancestry(&ancestors.collect(), RecordId([versions[0].0; 32]))
+    }
+
+    #[test]
+    fn ancestry_is_complete_down_to_a_valid_version_or_the_first() {
+        assert!(check_ancestry(&[(1, None, 1, false)]));
+        assert!(check_ancestry(&[(2, Some(1), 2, true)]));
+        assert!(check_ancestry(&[
+            (4, Some(3), 4, false),
+            (3, Some(2), 3, false),
+            (2, Some(1), 2, true)
+        ]));
+    }
+
+    #[test]
+    fn missing_parent_or_skipped_edit_number_is_incomplete() {
+        assert!(!check_ancestry(&[
+            (3, Some(2), 3, false),
+            (1, None, 1, true)
+        ]));
+        assert!(!check_ancestry(&[
+            (3, Some(1), 900, false),
+            (1, None, 1, true)
+        ]));
+        assert!(!check_ancestry(&[(3, None, 900, false)]));
+    }
+}

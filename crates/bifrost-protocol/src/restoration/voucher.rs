@@ -1,0 +1,107 @@
+//! Vouchers, and the rates at which other peers can raise this peer's generations.
+//!
+//! A generation changes no text, so the only abuse is traffic. A peer takes one from a member
+//! alone: directly, since links are authenticated, or as a voucher that guests relay.
+
+use bifrost_record::{Payload, PeerId, RecordError, RecordKind, VideoKey};
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+use crate::token_bucket::TokenBucket;
+
+/// Limit on the claims in one voucher or request.
+pub(crate) const MAX_CLAIM_COUNT: usize = 256;
+/// The generations that a current peer takes from members without a new edit. After a partition,
+/// that covers a rollback of 200,000 descriptions within 10 minutes.
+const RAISE_BURST: f64 = 100_000.0;
+const RAISES_PER_SECOND: f64 = 200.0;
+/// The generations that all members together raise at the request of guests, and in what time.
+const GUEST_BUDGET: f64 = 30_000.0;
+const GUEST_BUDGET_SECONDS: f64 = 600.0;
+
+/// A video, and a generation that some peer has for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationClaim {
+    pub key: VideoKey,
+    pub generation: u64,
+}
+
+/// A member's statement of its generations. It counts while `signer` is a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voucher {
+    pub signer: PeerId,
+    pub claims: Vec<GenerationClaim>,
+}
+
+/// The budgets for changes of generations.
+pub(crate) struct GenerationLimits {
+    raises: TokenBucket,
+    /// Each member charges a request once for every member, which gives it an equal share.
+    guest_requests: TokenBucket,
+}
+
+impl Payload for Voucher {
+    const KIND: RecordKind = RecordKind::Voucher;
+    const NAME: &'static str = "voucher";
+
+    fn get_signer(&self) -> PeerId {
+        self.signer
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        match self.claims.len() {
+            0..=MAX_CLAIM_COUNT => Ok(()),
+            _ => Err(RecordError::Inconsistent("the voucher has too many claims")),
+        }
+    }
+}
+
+impl Default for GenerationLimits {
+    fn default() -> Self {
+        Self {
+            raises: TokenBucket::new(RAISES_PER_SECOND, RAISE_BURST),
+            guest_requests: TokenBucket::new(GUEST_BUDGET / GUEST_BUDGET_SECONDS, GUEST_BUDGET),
+        }
+    }
+}
+
+impl GenerationLimits {
+    /// Returns whether a member's generation may be taken now.
+    pub fn try_raise(&mut self, now: Instant) -> bool {
+        self.raises.try_take(now, 1.0)
+    }
+
+    /// Returns whether this peer, one of `member_count`, may raise a generation for a guest. The
+    /// second half of the budget is reserved for requesters with credit.
+    pub fn try_serve_guest(&mut self, now: Instant, member_count: usize, has_credit: bool) -> bool {
+        let reserve = if has_credit { 0.0 } else { GUEST_BUDGET / 2.0 };
+        let is_allowed = self.guest_requests.get_tokens(now) > reserve;
+        if is_allowed {
+            (self.guest_requests).take_with_debt(now, member_count.max(1) as f64);
+        }
+        is_allowed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn members_share_the_guest_budget_and_reserve_half_for_credit() {
+        let mut limits = GenerationLimits::default();
+        let mut count_served = |now, has_credit| {
+            (0..1000)
+                .filter(|_| limits.try_serve_guest(now, 100, has_credit))
+                .count()
+        };
+        assert_eq!(count_served(Instant(0), false), 150);
+        assert_eq!(count_served(Instant(0), true), 150);
+        assert_eq!(
+            count_served(Instant(0) + Duration::from_secs(600), true),
+            300
+        );
+    }
+}

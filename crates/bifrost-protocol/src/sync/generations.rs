@@ -1,0 +1,259 @@
+//! Takes the generations that neighbors serve with their winners.
+//!
+//! A member's generation is taken at once. A guest's is a claim, for which this peer requests a
+//! voucher from a member, through other guests if it has no member as a neighbor.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bifrost_record::{Signed, VerifiedEdit, decode, encode};
+use rand::seq::IndexedRandom;
+
+use super::message::Request;
+use super::{SyncTimer, Timer};
+use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
+use crate::token_bucket::TokenBucket;
+use crate::{Acceptance, LinkId, Peer};
+
+/// Limit on the guests that relay one request.
+const MAX_RELAY_COUNT: u8 = 4;
+/// Limit on the queued claims of all neighbors (2 MB). Anti-entropy finds dropped ones again.
+const MAX_QUEUED_CLAIM_COUNT: usize = 1 << 16;
+/// The time between two requests of this peer.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+/// The requests that one neighbor may send: its own, and as many relayed ones.
+const SERVED_REQUESTS_PER_SECOND: f64 = 10.0;
+
+/// The claims that await a voucher.
+#[derive(Default)]
+pub(super) struct ClaimQueue {
+    /// The claims of each neighbor, in round-robin order.
+    claims: VecDeque<(LinkId, Vec<GenerationClaim>)>,
+    is_requesting: bool,
+    request_budgets: BTreeMap<LinkId, TokenBucket>,
+}
+
+impl ClaimQueue {
+    /// A neighbor gets at most half of the space that the others leave.
+    fn push_claim(&mut self, link: LinkId, claim: GenerationClaim) {
+        let queued_count: usize = self.claims.iter().map(|(_, claims)| claims.len()).sum();
+        match self.claims.iter_mut().find(|(source, _)| *source == link) {
+            Some((_, claims)) if queued_count + claims.len() >= MAX_QUEUED_CLAIM_COUNT => {}
+            Some((_, claims)) => claims.push(claim),
+            None => self.claims.push_back((link, vec![claim])),
+        }
+    }
+
+    fn take_batch(&mut self) -> Option<(LinkId, Vec<GenerationClaim>)> {
+        let (link, mut claims) = self.claims.pop_front()?;
+        let batch = claims.split_off(claims.len().saturating_sub(MAX_CLAIM_COUNT));
+        if !claims.is_empty() {
+            self.claims.push_back((link, claims));
+        }
+        Some((link, batch))
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.claims.retain(|(source, _)| *source != link);
+        self.request_budgets.remove(&link);
+    }
+}
+
+impl Peer {
+    /// Offers `edit` to the catalog, with the generation under which `source` served it.
+    pub(crate) fn accept_version(&mut self, source: LinkId, edit: &VerifiedEdit) -> Acceptance {
+        let claim = GenerationClaim {
+            key: edit.key(),
+            generation: edit.generation(),
+        };
+        if claim.generation == edit.signed_generation() || claim.generation > self.roles.get_epoch()
+        {
+            return self.accept_edit(edit);
+        }
+        if self.is_member_link(source) {
+            return self.accept_vouched_edit(edit, claim.generation);
+        }
+        let acceptance = self.accept_edit(edit);
+        if self.lacks_generation(claim) {
+            self.sync.claims.push_claim(source, claim);
+            self.advance_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+        }
+        acceptance
+    }
+
+    pub(super) fn request_next_voucher(&mut self) {
+        while !self.sync.claims.is_requesting
+            && let Some((source, mut claims)) = self.sync.claims.take_batch()
+        {
+            claims.retain(|claim| self.lacks_generation(*claim));
+            if claims.is_empty() {
+                continue;
+            }
+            // Another member usually has the generation, so that none has to take the epoch.
+            let is_member = self.roles.is_member(&self.peer_id());
+            match self.choose_voucher_source(None) {
+                Some(link) if !is_member || self.is_member_link(link) => {
+                    self.sync.claims.is_requesting = true;
+                    self.request_voucher(link, claims, 0, |peer, _| {
+                        peer.sync.claims.is_requesting = false;
+                        peer.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+                    });
+                }
+                _ if is_member => {
+                    self.raise_to_epoch(source, &claims);
+                    return self.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// A member signs its own generations of the videos in `claims`. A guest relays the request.
+    pub(super) fn answer_voucher_request(
+        &mut self,
+        link: LinkId,
+        id: u32,
+        claims: Vec<GenerationClaim>,
+        relay_count: u8,
+    ) {
+        let respond = move |peer: &mut Self, voucher: Option<Signed<Voucher>>| {
+            peer.send_response(link, id, voucher.map(|voucher| encode(&voucher).into()));
+        };
+        let budget = (self.sync.claims.request_budgets.entry(link)).or_insert_with(|| {
+            TokenBucket::new(SERVED_REQUESTS_PER_SECOND, SERVED_REQUESTS_PER_SECOND)
+        });
+        if !budget.try_take(self.now, 1.0) {
+            respond(self, None);
+        } else if self.roles.is_member(&self.peer_id()) {
+            self.raise_to_epoch(link, &claims);
+            let voucher = self.sign_voucher(&claims);
+            respond(self, voucher);
+        } else if relay_count < MAX_RELAY_COUNT
+            && let Some(next_link) = self.choose_voucher_source(Some(link))
+        {
+            self.request_voucher(next_link, claims, relay_count + 1, respond);
+        } else {
+            respond(self, None);
+        }
+    }
+
+    /// Applies the voucher that `link` returns, and passes it to `finish`.
+    fn request_voucher(
+        &mut self,
+        link: LinkId,
+        claims: Vec<GenerationClaim>,
+        relay_count: u8,
+        finish: impl FnOnce(&mut Self, Option<Signed<Voucher>>) + Send + 'static,
+    ) {
+        let request = Request::Voucher {
+            claims,
+            relay_count,
+        };
+        self.send_sync_request(link, request, move |peer, response| {
+            let voucher = response.ok().and_then(|payload| {
+                decode::<Signed<Voucher>>(&payload)
+                    .and_then(|voucher| voucher.verify(&peer.community))
+                    .map_err(|error| peer.ban_neighbor(link, &error.into()))
+                    .ok()
+            });
+            let voucher = voucher.filter(|voucher| peer.roles.is_member(&voucher.signer));
+            for claim in voucher.iter().flat_map(|voucher| &voucher.claims) {
+                peer.raise_generation(*claim);
+            }
+            finish(peer, voucher.map(|voucher| voucher.into_signed()));
+        });
+    }
+
+    /// A claim cannot be verified, so a member that lacks it takes the epoch, which no claim can
+    /// exceed. A guest thus changes a video's version at most once in an epoch.
+    fn raise_to_epoch(&mut self, requester: LinkId, claims: &[GenerationClaim]) {
+        if !self.is_ready() || self.is_behind() || self.is_revalidating() {
+            return;
+        }
+        let (_, has_credit) = self.rank_partner(requester);
+        let (generation, member_count) = (self.roles.get_epoch(), self.roles.get_grant_count() + 1);
+        for claim in claims {
+            if self.lacks_generation(*claim)
+                && (self.restoration.limits).try_serve_guest(self.now, member_count, has_credit)
+            {
+                self.raise_generation(GenerationClaim {
+                    generation,
+                    ..*claim
+                });
+            }
+        }
+    }
+
+    fn sign_voucher(&mut self, claims: &[GenerationClaim]) -> Option<Signed<Voucher>> {
+        let read_claim = |&GenerationClaim { key, .. }: &GenerationClaim| {
+            let version = self.reader.get_winner_version(key).ok()?;
+            let generation = version.generation;
+            (version.rank.is_some() && generation > 0)
+                .then_some(GenerationClaim { key, generation })
+        };
+        let voucher = Voucher {
+            signer: self.peer_id(),
+            claims: claims.iter().filter_map(read_claim).collect(),
+        };
+        self.metrics.add("vouchers", "signed", 1);
+        Some(
+            self.identity
+                .sign(&self.community, voucher)
+                .ok()?
+                .into_signed(),
+        )
+    }
+
+    /// Takes a generation for which a member vouches.
+    fn raise_generation(&mut self, claim: GenerationClaim) {
+        if self.lacks_generation(claim)
+            && let Ok(Some(winner)) = self.reader.get_winner(claim.key)
+        {
+            self.accept_vouched_edit(&winner, claim.generation);
+        }
+    }
+
+    fn lacks_generation(&self, claim: GenerationClaim) -> bool {
+        claim.generation <= self.roles.get_epoch()
+            && (self.reader.get_winner_version(claim.key)).is_ok_and(|version| {
+                version.rank.is_some() && version.generation < claim.generation
+            })
+    }
+
+    /// Returns a random ready neighbor other than `requester`; a member if there is one.
+    fn choose_voucher_source(&mut self, requester: Option<LinkId>) -> Option<LinkId> {
+        let mut links: Vec<_> = (self.sync.links.keys().copied())
+            .filter(|link| Some(*link) != requester && self.rank_partner(*link).0)
+            .filter(|link| self.is_usable_partner(*link))
+            .collect();
+        if links.iter().any(|link| self.is_member_link(*link)) {
+            links.retain(|link| self.is_member_link(*link));
+        }
+        links.choose(&mut self.rng).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_record::VideoKey;
+
+    use super::*;
+
+    #[test]
+    fn flooding_neighbor_leaves_space_and_turns_to_the_others() {
+        let mut queue = ClaimQueue::default();
+        let claim = GenerationClaim {
+            key: VideoKey(1),
+            generation: 1,
+        };
+        for link in [1, 2] {
+            for _ in 0..MAX_QUEUED_CLAIM_COUNT {
+                queue.push_claim(LinkId(link), claim);
+            }
+        }
+        let batches = Vec::from_iter(std::iter::from_fn(|| queue.take_batch()));
+        assert_eq!((batches[0].0, batches[1].0), (LinkId(1), LinkId(2)));
+        let claim_count: usize = batches.iter().map(|(_, claims)| claims.len()).sum();
+        assert_eq!(claim_count, MAX_QUEUED_CLAIM_COUNT / 4 * 3);
+    }
+}

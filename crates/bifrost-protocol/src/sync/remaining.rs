@@ -1,0 +1,363 @@
+//! Asks neighbors for the best valid edits of videos whose winners are revoked, or are about to be.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bifrost_record::{
+    CommunityId, Edit, EditHeaders, RoleTable, Validity, VerifiedEdit, VideoKey, verify_edits,
+};
+use postcard::experimental::serialized_size;
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::message::{
+    FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RESPONSE_TARGET_BYTES, Request, compress_page,
+    decompress_page,
+};
+use super::prefix::{Salt, ShortKey};
+use super::pull::check_response;
+use super::requests::RequestError;
+use super::{REQUIRED_PARTNER_COUNT, SyncTimer, Timer};
+use crate::message::Violation;
+use crate::restoration::{Exclusion, read_version, search_versions};
+use crate::store::{Principal, StoreError, StoreReader};
+use crate::{LinkId, Peer};
+
+/// Limit on the lookups of a revalidation that are in progress.
+pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;
+/// Limit on the principals in one request. With more, neighbors answer without excluding the rest.
+const MAX_EXCLUDED_COUNT: usize = 4096;
+/// Limit on the versions of one video that are read for a neighbor, and for a moderator.
+const MAX_SERVED_VERSION_COUNT: usize = 32;
+const MAX_MODERATOR_VERSION_COUNT: usize = 4096;
+/// The wait for a neighbor that is busy, for a first neighbor, or for the store.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Limit on the waits of one lookup. Anti-entropy brings what it has missed.
+const MAX_RETRY_COUNT: u32 = 20;
+
+/// Asks for the best valid edit of each of `items`, if it beats the held one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RemainingRequest {
+    pub salt: Salt,
+    /// A neighbor with a lower epoch lacks a revocation, and answers that it is busy.
+    pub epoch: u64,
+    /// What these principals signed from `excluded_from_ms` on counts as revoked. Only a moderator
+    /// may name any.
+    pub excluded: Vec<Principal>,
+    pub excluded_from_ms: u64,
+    pub items: Vec<FetchItem>,
+}
+
+/// The answer to one item. A response has one for each of a non-empty initial part of the items.
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    edit: Option<Edit>,
+    /// Whether the neighbor has no reason to expect a higher valid edit elsewhere.
+    is_certain: bool,
+}
+
+/// One call of [`Peer::fetch_remaining_edits`].
+pub(super) struct RemainingLookup {
+    /// The videos for which the first source is yet to be asked.
+    unasked_keys: VecDeque<VideoKey>,
+    /// The videos for the next source.
+    uncertain_keys: Vec<VideoKey>,
+    /// Each neighbor to ask, with the `excluded_from_ms` of its requests. `None` until one is usable.
+    sources: Option<VecDeque<(LinkId, u64)>>,
+    exclusion: Option<Exclusion>,
+    retry_count: u32,
+    finish: Box<dyn FnOnce(&mut Peer) + Send>,
+}
+
+impl RemainingRequest {
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.items.len() <= MAX_EDITS_PER_REQUEST
+            && self.excluded.len() <= MAX_EXCLUDED_COUNT
+            && self.excluded.is_sorted()
+    }
+
+    pub(super) fn compute_response(
+        &self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+    ) -> Result<Vec<u8>, StoreError> {
+        let (mut answers, mut byte_count) = (Vec::new(), 0);
+        for item in &self.items {
+            let answer = match self.answer_item(reader, roles, item) {
+                Err(StoreError::Corrupt(_)) => None,
+                result => result?,
+            };
+            let answer = answer.unwrap_or(Answer {
+                edit: None,
+                is_certain: false,
+            });
+            byte_count += serialized_size(&answer).unwrap_or(0);
+            answers.push(answer);
+            if byte_count >= RESPONSE_TARGET_BYTES {
+                break;
+            }
+        }
+        Ok(compress_page(&answers))
+    }
+
+    fn answer_item(
+        &self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        item: &FetchItem,
+    ) -> Result<Option<Answer>, StoreError> {
+        let [winner] = reader.list_winners(item.key.get_keys(), 2)?[..] else {
+            return Ok(None);
+        };
+        let is_excluded = |headers: EditHeaders| {
+            crate::store::list_dated_principals(headers).any(|(principal, date_ms)| {
+                date_ms >= self.excluded_from_ms && self.excluded.binary_search(&principal).is_ok()
+            })
+        };
+        let limit = match self.excluded.is_empty() {
+            true => MAX_SERVED_VERSION_COUNT,
+            false => MAX_MODERATOR_VERSION_COUNT,
+        };
+        let remaining =
+            search_versions(reader, roles, winner.key, Some(&is_excluded), false, limit)?;
+        let best = remaining.best.filter(|best| {
+            let version = HeldVersion::from_rank(self.salt, &best.rank);
+            !item.held.is_some_and(|held| held.is_at_least(&version))
+        });
+        Ok(Some(Answer {
+            edit: (best.map(|best| read_version(reader, &best)).transpose()?)
+                .map(|edit| Edit::clone(&edit)),
+            is_certain: remaining.is_certain,
+        }))
+    }
+}
+
+impl Peer {
+    /// Stores, as history, the neighbors' best edits of those of `keys` for which this peer may
+    /// lack the best one that is neither revoked nor in `exclusion`. `finish` may run within this
+    /// call.
+    pub(crate) fn fetch_remaining_edits(
+        &mut self,
+        keys: Vec<VideoKey>,
+        mut exclusion: Option<Exclusion>,
+        finish: impl FnOnce(&mut Self) + Send + 'static,
+    ) {
+        if let Some(exclusion) = &mut exclusion {
+            exclusion.principals.truncate(MAX_EXCLUDED_COUNT);
+            exclusion.principals.sort_unstable();
+        }
+        self.advance_remaining_lookup(RemainingLookup {
+            unasked_keys: keys.into(),
+            uncertain_keys: Vec::new(),
+            sources: None,
+            exclusion,
+            retry_count: 0,
+            finish: Box::new(finish),
+        });
+    }
+
+    pub(super) fn resume_remaining_lookups(&mut self) {
+        for lookup in std::mem::take(&mut self.sync.delayed_lookups) {
+            self.advance_remaining_lookup(lookup);
+        }
+    }
+
+    fn advance_remaining_lookup(&mut self, mut lookup: RemainingLookup) {
+        if lookup.unasked_keys.is_empty() {
+            lookup.skip_source();
+        }
+        if lookup.unasked_keys.is_empty() {
+            return (lookup.finish)(self);
+        }
+        if !self.store.is_accepting_writes() {
+            return self.delay_remaining_lookup(lookup);
+        }
+        if lookup.sources.is_none() {
+            lookup.sources = self.list_remaining_sources(lookup.exclusion.as_ref());
+        }
+        let expects_neighbor = !self.is_ready() || !self.links.is_empty();
+        let (link, excluded_from_ms) =
+            match (lookup.sources.as_ref()).map(|sources| sources.front().copied()) {
+                Some(Some(source)) => source,
+                None if expects_neighbor && lookup.try_count_retry() => {
+                    return self.delay_remaining_lookup(lookup);
+                }
+                _ => return (lookup.finish)(self),
+            };
+        let mut keys = std::mem::take(&mut lookup.unasked_keys);
+        let (reader, roles) = (self.reader.clone(), self.roles.clone());
+        let (salt, exclusion) = (Salt(self.rng.random()), lookup.exclusion.clone());
+        let list_items = move || {
+            let items = take_items(&*reader, &roles, exclusion.as_ref(), salt, &mut keys);
+            (keys, items)
+        };
+        self.run_job(list_items, move |peer, (unasked_keys, items)| {
+            lookup.unasked_keys = unasked_keys;
+            if items.is_empty() {
+                return peer.advance_remaining_lookup(lookup);
+            }
+            let (keys, items) = items.into_iter().unzip();
+            let excluded = lookup
+                .exclusion
+                .as_ref()
+                .map(|exclusion| &exclusion.principals);
+            let request = RemainingRequest {
+                salt,
+                epoch: peer.roles.get_epoch(),
+                excluded: excluded.cloned().unwrap_or_default(),
+                excluded_from_ms,
+                items,
+            };
+            peer.send_remaining_request(link, request, keys, lookup);
+        });
+    }
+
+    /// A falsely dated edit passes an exclusion by date, so a second pass excludes all dates.
+    fn list_remaining_sources(
+        &self,
+        exclusion: Option<&Exclusion>,
+    ) -> Option<VecDeque<(LinkId, u64)>> {
+        let mut links = self.list_version_sources();
+        if exclusion.is_none() {
+            links.truncate(REQUIRED_PARTNER_COUNT);
+        }
+        let mut dates = vec![exclusion.map_or(0, |exclusion| exclusion.from_ms), 0];
+        dates.dedup();
+        let sources =
+            (dates.into_iter()).flat_map(|from_ms| links.iter().map(move |link| (*link, from_ms)));
+        (!links.is_empty()).then(|| sources.collect())
+    }
+
+    fn send_remaining_request(
+        &mut self,
+        link: LinkId,
+        request: RemainingRequest,
+        keys: Vec<VideoKey>,
+        mut lookup: RemainingLookup,
+    ) {
+        self.send_sync_request(link, Request::Remaining(request), move |peer, response| {
+            let Ok(payload) = response else {
+                lookup.unasked_keys.extend(keys);
+                if response == Err(RequestError::Busy) && lookup.try_count_retry() {
+                    return peer.delay_remaining_lookup(lookup);
+                }
+                lookup.skip_source();
+                return peer.advance_remaining_lookup(lookup);
+            };
+            let community = peer.community;
+            peer.run_job(
+                move || (verify_answers(&community, &payload, &keys), keys),
+                move |peer, (result, keys)| {
+                    match result {
+                        Ok(answers) => peer.store_answers(link, &keys, answers, &mut lookup),
+                        Err(violation) => {
+                            peer.ban_neighbor(link, &violation);
+                            lookup.unasked_keys.extend(keys);
+                            lookup.skip_source();
+                        }
+                    }
+                    peer.advance_remaining_lookup(lookup);
+                },
+            );
+        });
+    }
+
+    fn store_answers(
+        &mut self,
+        link: LinkId,
+        keys: &[VideoKey],
+        answers: Vec<(Option<VerifiedEdit>, bool)>,
+        lookup: &mut RemainingLookup,
+    ) {
+        let is_reliable = self.rank_partner(link) == (true, true);
+        lookup.unasked_keys.extend(&keys[answers.len()..]);
+        for (key, (edit, mut is_certain)) in keys.iter().zip(answers) {
+            if let Some(edit) = edit {
+                let is_excluded = (lookup.exclusion.as_ref())
+                    .is_some_and(|exclusion| (exclusion.is_excluded)(edit.get_headers()));
+                let is_usable = edit.key() == *key
+                    && !is_excluded
+                    && self.roles.check_edit(&edit) == Validity::Valid;
+                is_certain &= is_usable;
+                if is_usable {
+                    self.metrics.add("remaining_edits", "fetched", 1);
+                    self.stage_history(&edit);
+                }
+            }
+            if !(is_certain && is_reliable) {
+                lookup.uncertain_keys.push(*key);
+            }
+        }
+    }
+
+    fn delay_remaining_lookup(&mut self, lookup: RemainingLookup) {
+        self.sync.delayed_lookups.push(lookup);
+        self.advance_timer(Timer::Sync(SyncTimer::RemainingLookups), RETRY_DELAY);
+    }
+}
+
+impl RemainingLookup {
+    /// Passes all open videos to the next source.
+    fn skip_source(&mut self) {
+        self.sources.as_mut().and_then(VecDeque::pop_front);
+        self.unasked_keys.extend(self.uncertain_keys.drain(..));
+    }
+
+    fn try_count_retry(&mut self) -> bool {
+        self.retry_count += 1;
+        self.retry_count <= MAX_RETRY_COUNT
+    }
+}
+
+/// Removes videos from `keys` until the uncertain ones among them fill a request.
+fn take_items(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    exclusion: Option<&Exclusion>,
+    salt: Salt,
+    keys: &mut VecDeque<VideoKey>,
+) -> Vec<(VideoKey, FetchItem)> {
+    let is_excluded =
+        |headers: EditHeaders| exclusion.is_some_and(|exclusion| (exclusion.is_excluded)(headers));
+    let make_item = |key| {
+        let remaining = crate::restoration::find_remaining_edit(reader, roles, key, &is_excluded);
+        let remaining = remaining.ok().filter(|remaining| !remaining.is_certain)?;
+        let item = FetchItem {
+            key: ShortKey::from_key(key),
+            held: (remaining.best).map(|best| HeldVersion::from_rank(salt, &best.rank)),
+        };
+        Some((key, item))
+    };
+    (std::iter::from_fn(|| keys.pop_front()).filter_map(make_item))
+        .take(MAX_EDITS_PER_REQUEST)
+        .collect()
+}
+
+/// Returns the edit and the `is_certain` of each answer.
+fn verify_answers(
+    community: &CommunityId,
+    payload: &[u8],
+    keys: &[VideoKey],
+) -> Result<Vec<(Option<VerifiedEdit>, bool)>, Violation> {
+    let answers: Vec<Answer> = decompress_page(payload)?;
+    // A short page must be full, so that a neighbor cannot prolong the lookup.
+    let is_full = serialized_size(&answers).is_ok_and(|size| size >= RESPONSE_TARGET_BYTES);
+    check_response(
+        answers.len() == keys.len() || is_full && answers.len() < keys.len(),
+        "remaining",
+    )?;
+    let flags = Vec::from_iter(
+        answers
+            .iter()
+            .map(|answer| (answer.edit.is_some(), answer.is_certain)),
+    );
+    let edits = answers.into_iter().filter_map(|answer| answer.edit);
+    let mut results = verify_edits(community, edits.collect()).into_iter();
+    let attach_edit = |(has_edit, is_certain): (bool, bool)| {
+        Ok((
+            has_edit.then(|| results.next()).flatten().transpose()?,
+            is_certain,
+        ))
+    };
+    flags.into_iter().map(attach_edit).collect()
+}

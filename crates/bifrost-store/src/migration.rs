@@ -1,0 +1,43 @@
+//! Upgrades a store of format 2 or 3. Its frames and index entries are valid in format 4, which
+//! adds index entries for principals and for the retained edits of each video.
+
+use bifrost_protocol::store::StoreError;
+use lsm_tree::Slice;
+
+use crate::database::Database;
+use crate::directory::{Format, upgrade_format};
+use crate::error::convert_io_error;
+use crate::frame::Frame;
+use crate::index::Key;
+use crate::log::{Address, Scanned, list_segments};
+use crate::principals::list_frame_keys;
+
+/// Adds the entries, and only then raises the version in `format`. An interrupted migration leaves
+/// a store that both releases open.
+pub(crate) fn migrate_store(database: &Database, format: Format) -> Result<(), StoreError> {
+    tracing::info!("upgrading the store, which reads it once");
+    let (log, index, community) = (&database.log, database.get_index(), &database.community);
+    for segment in list_segments(&log.directory)? {
+        let mut scanner = log.scan_segment(Address { segment, offset: 0 })?;
+        while let Some(scanned) = scanner.read_next()? {
+            let Scanned::Frame(_, frame) = scanned else {
+                continue;
+            };
+            let mut keys = list_frame_keys(&frame, community);
+            if let Frame::Retained { edit, .. } = &*frame {
+                keys.push(Key::RetainedByVideo(
+                    edit.compute_key(),
+                    edit.compute_id(community),
+                ));
+            }
+            let mutations = keys
+                .into_iter()
+                .map(|key| (key.encode(), Some(Slice::from(&[][..]))));
+            index.apply_mutations(mutations.collect());
+            index.flush_if_large()?;
+        }
+    }
+    index.seal_memtable();
+    index.flush_memtables()?;
+    upgrade_format(&log.directory, format).map_err(convert_io_error)
+}

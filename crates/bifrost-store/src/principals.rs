@@ -1,0 +1,65 @@
+//! The index from each principal to the videos of which it signed a part of a stored edit.
+
+use bifrost_protocol::store::{Principal, StoreError, list_dated_principals};
+use bifrost_record::{CommunityId, VideoKey};
+
+use crate::frame::{Frame, PackedEdit};
+use crate::index::{Index, Key, get_key_suffix};
+
+/// The first bytes of a principal's key. Principals that share them only cost each other reads.
+pub(crate) type PrincipalTag = [u8; 8];
+
+/// Lists the index keys of the principals of the edit in `frame`, if it has one.
+pub(crate) fn list_frame_keys(frame: &Frame, community: &CommunityId) -> Vec<Key<'static>> {
+    match frame {
+        Frame::Winner { edit, position, .. } | Frame::History { edit, position, .. } => {
+            list_copy_keys(edit, community, *position)
+        }
+        Frame::Retained { edit, .. } => list_copy_keys(edit, community, 0),
+        _ => Vec::new(),
+    }
+}
+
+/// Lists the index keys of the principals of the copy of `edit` that was stored at `position`.
+pub(crate) fn list_copy_keys(
+    edit: &PackedEdit,
+    community: &CommunityId,
+    position: u64,
+) -> Vec<Key<'static>> {
+    let key = edit.compute_key();
+    list_dated_principals(edit.get_headers(community))
+        .map(|(principal, _)| Key::Principal(get_tag(principal), key, position as u32))
+        .collect()
+}
+
+/// See `StoreReader::list_principal_videos`.
+pub(crate) fn list_videos(
+    index: &Index,
+    principal: Principal,
+    first_key: VideoKey,
+    limit: usize,
+) -> Result<Vec<VideoKey>, StoreError> {
+    let tag = get_tag(principal);
+    let range =
+        Key::Principal(tag, first_key, 0)..=Key::Principal(tag, VideoKey(u128::MAX), u32::MAX);
+    let mut keys = Vec::new();
+    for entry in index.scan_entries::<()>(range) {
+        if keys.len() >= limit {
+            break;
+        }
+        let (encoded_key, ()) = entry?;
+        let video_bytes = get_key_suffix(&encoded_key[..encoded_key.len() - size_of::<u32>()]);
+        let key = VideoKey(u128::from_be_bytes(video_bytes));
+        if keys.last() != Some(&key) {
+            keys.push(key);
+        }
+    }
+    Ok(keys)
+}
+
+fn get_tag(principal: Principal) -> PrincipalTag {
+    match principal {
+        Principal::Key(key) => std::array::from_fn(|index| key.0[index]),
+        Principal::Allowance => PrincipalTag::default(),
+    }
+}

@@ -1,0 +1,57 @@
+//! Withholds from users the winners that are revoked and not yet replaced.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bifrost_protocol::restoration::is_revoked;
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{RoleTable, VideoKey};
+use parking_lot::{Mutex, RwLock};
+
+use crate::StoredEdit;
+use crate::database::Database;
+
+/// Limit on the videos that are restored ahead of the others because a user waits for them.
+const MAX_AWAITED_COUNT: usize = 1024;
+/// How long a bulk read waits for one restoration. It covers the timeouts of three neighbors.
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(40);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(crate) struct ReadFilter {
+    /// Set while a role change is being applied to the catalog.
+    pub roles: RwLock<Option<Arc<RoleTable>>>,
+    pub awaited_keys: Mutex<BTreeSet<VideoKey>>,
+}
+
+impl Database {
+    /// Like [`Self::get_winner`], but a revoked winner gives [`StoreError::Revoked`].
+    pub fn get_visible_winner(&self, key: VideoKey) -> Result<Option<StoredEdit>, StoreError> {
+        // The roles come first, because they are removed once the winner has been replaced.
+        let roles = self.read_filter.roles.read().clone();
+        match (self.get_winner(key)?, roles) {
+            (Some(winner), Some(roles)) if is_revoked(&roles, winner.edit.get_headers()) => {
+                let mut awaited_keys = self.read_filter.awaited_keys.lock();
+                if awaited_keys.len() < MAX_AWAITED_COUNT {
+                    awaited_keys.insert(key);
+                }
+                Err(StoreError::Revoked)
+            }
+            (winner, _) => Ok(winner),
+        }
+    }
+
+    /// Like [`Self::get_visible_winner`], but blocks until a revoked winner has been replaced.
+    pub fn wait_for_visible_winner(&self, key: VideoKey) -> Result<Option<StoredEdit>, StoreError> {
+        let deadline = Instant::now() + RESTORATION_TIMEOUT;
+        loop {
+            match self.get_visible_winner(key) {
+                Err(StoreError::Revoked) if Instant::now() < deadline => {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                result => return result,
+            }
+        }
+    }
+}
