@@ -27,6 +27,7 @@ pub mod overlay;
 pub mod packing;
 mod peer;
 mod repair;
+pub mod restoration;
 pub mod routing;
 mod scheduler;
 pub mod store;
