@@ -1,0 +1,169 @@
+//! The three-way merge of descriptions: tags as sets, the title and the synopsis by words.
+//!
+//! In each function, the *change* is the difference between `base` and `own`. A video without a
+//! description is passed as [`Body::absent`].
+
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES};
+use text::{is_text_included, merge_text, remove_undone_text};
+
+/// A part of a description in which two changes can conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Field {
+    Title,
+    Tags,
+    Synopsis,
+    /// One side deleted the description, and the other changed it.
+    Deleted,
+}
+
+/// The result of [`merge_bodies`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Merge {
+    /// Has the summary of `own`, and its text wherever there is a conflict.
+    pub body: Body,
+    /// The fields in which the changes overlap, or together exceed a size limit.
+    pub conflicts: Vec<Field>,
+}
+
+/// Applies the change on top of `other`.
+pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
+    let mut merge = Merge {
+        body: own.clone(),
+        conflicts: Vec::new(),
+    };
+    if own.has_equal_text(base) {
+        merge.body = Body {
+            summary: own.summary.clone(),
+            ..other.clone()
+        };
+        return merge;
+    }
+    if other.has_equal_text(base) || other.has_equal_text(own) {
+        return merge;
+    }
+    if own.deleted || other.deleted {
+        merge.conflicts.push(Field::Deleted);
+        return merge;
+    }
+    let title = merge_text(&base.title, &own.title, &other.title);
+    let tags = merge_tags(&base.tags, &own.tags, &other.tags);
+    let synopsis = merge_text(&base.synopsis, &own.synopsis, &other.synopsis);
+    let Merge { body, conflicts } = &mut merge;
+    (body.title, body.tags, body.synopsis) = (title.text, tags, synopsis.text);
+    body.normalize();
+    let is_title_invalid = body.title.len() > MAX_TITLE_BYTES
+        || body.title.trim().is_empty() && ![&own.title, &other.title].contains(&&body.title);
+    if is_title_invalid {
+        body.title.clone_from(&own.title);
+    }
+    if is_title_invalid || title.has_conflict {
+        conflicts.push(Field::Title);
+    }
+    if body.tags.len() > MAX_TAG_COUNT {
+        body.tags.clone_from(&own.tags);
+        conflicts.push(Field::Tags);
+    }
+    let is_synopsis_invalid = body.synopsis.len() > MAX_SYNOPSIS_BYTES;
+    if is_synopsis_invalid {
+        body.synopsis.clone_from(&own.synopsis);
+    }
+    if is_synopsis_invalid || synopsis.has_conflict {
+        conflicts.push(Field::Synopsis);
+    }
+    merge
+}
+
+/// Returns whether the whole change is in `current`, possibly beside others.
+pub fn is_change_included(base: &Body, own: &Body, current: &Body) -> bool {
+    let is_tag_included = |tag| {
+        let is_expected = contains_tag(&own.tags, tag);
+        is_expected == contains_tag(&base.tags, tag)
+            || is_expected == contains_tag(&current.tags, tag)
+    };
+    own.has_equal_text(base)
+        || own.deleted == current.deleted
+            && (base.tags.iter().chain(&own.tags)).all(|tag| is_tag_included(tag))
+            && is_text_included(&base.title, &own.title, &current.title)
+            && is_text_included(&base.synopsis, &own.synopsis, &current.synopsis)
+}
+
+/// Returns `own` without the parts of the change that `successor`, which builds on it, undid.
+pub fn remove_undone_changes(base: &Body, own: &Body, successor: &Body) -> Body {
+    let summary = own.summary.clone();
+    if own.deleted != successor.deleted {
+        // A deletion of the whole description says nothing about a change to its text.
+        let is_undone = own.deleted != base.deleted;
+        let body = if is_undone { base } else { own };
+        return Body {
+            summary,
+            ..body.clone()
+        };
+    }
+    let kept_tags = (own.tags.iter())
+        .filter(|tag| contains_tag(&base.tags, tag) || contains_tag(&successor.tags, tag));
+    let restored_tags = (base.tags.iter())
+        .filter(|tag| !contains_tag(&own.tags, tag) && contains_tag(&successor.tags, tag));
+    Body {
+        title: remove_undone_text(&base.title, &own.title, &successor.title),
+        tags: kept_tags.chain(restored_tags).cloned().collect(),
+        synopsis: remove_undone_text(&base.synopsis, &own.synopsis, &successor.synopsis),
+        summary,
+        deleted: own.deleted,
+    }
+}
+
+fn merge_tags(base: &[String], own: &[String], other: &[String]) -> Vec<String> {
+    if other == base {
+        return own.to_vec();
+    }
+    let is_kept = |tag: &&String| contains_tag(own, tag) || !contains_tag(base, tag);
+    let mut tags: Vec<_> = other.iter().filter(is_kept).cloned().collect();
+    for tag in own.iter().filter(|tag| !contains_tag(base, tag)) {
+        // Both sides may have added the tag, in different letter case.
+        let lowercase_tag = tag.to_lowercase();
+        if tags.iter().all(|kept| kept.to_lowercase() != lowercase_tag) {
+            tags.push(tag.clone());
+        }
+    }
+    tags
+}
+
+fn contains_tag(tags: &[String], tag: &str) -> bool {
+    tags.iter().any(|other| other == tag)
+}
+
+impl Body {
+    /// Returns the body that stands for a video without a description.
+    pub fn absent() -> Self {
+        Self {
+            deleted: true,
+            ..Self::default()
+        }
+    }
+
+    /// Compares all fields but the summary.
+    pub fn has_equal_text(&self, other: &Self) -> bool {
+        (self.deleted, &self.title, &self.tags, &self.synopsis)
+            == (other.deleted, &other.title, &other.tags, &other.synopsis)
+    }
+}
+
+impl fmt::Display for Field {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Title => "title",
+            Self::Tags => "tags",
+            Self::Synopsis => "synopsis",
+            Self::Deleted => "deletion",
+        })
+    }
+}

@@ -1,0 +1,183 @@
+use proptest::prelude::*;
+
+use super::*;
+
+fn make_body(synopsis: &str) -> Body {
+    Body {
+        title: "Title".to_owned(),
+        synopsis: synopsis.to_owned(),
+        ..Body::default()
+    }
+}
+
+fn make_tagged_body(tags: &str) -> Body {
+    Body {
+        tags: tags.split(' ').map(str::to_owned).collect(),
+        ..make_body("")
+    }
+}
+
+/// Returns `None` for a conflict.
+fn merge_synopses(base: &str, own: &str, other: &str) -> Option<String> {
+    let merge = merge_bodies(&make_body(base), &make_body(own), &make_body(other));
+    merge.conflicts.is_empty().then_some(merge.body.synopsis)
+}
+
+#[test]
+fn changes_of_different_words_both_survive() {
+    for [base, own, other, expected] in [
+        ["red boat", "blue boat", "red ship", "blue ship"],
+        ["a\nb", "a x\nb", "a\nb y", "a x\nb y"],
+        ["a b c d e", "a c d e", "a b c d", "a c d"],
+        ["a red boat", "a blue boat", "a blue ship", "a blue ship"],
+        [
+            "今日は東京へ",
+            "明日は東京へ",
+            "今日は大阪へ",
+            "明日は大阪へ",
+        ],
+        [
+            "我喜欢这部电影",
+            "他喜欢这部电影",
+            "我喜欢那部电影",
+            "他喜欢那部电影",
+        ],
+        ["ฉันชอบแมว", "เขาชอบแมว", "ฉันชอบปลา", "เขาชอบปลา"],
+        ["قارب أحمر", "مركب أحمر", "قارب أزرق", "مركب أزرق"],
+    ] {
+        assert_eq!(merge_synopses(base, own, other).as_deref(), Some(expected));
+        assert_eq!(merge_synopses(base, other, own).as_deref(), Some(expected));
+    }
+}
+
+#[test]
+fn overlapping_changes_conflict() {
+    for [base, own, other] in [
+        ["a red boat", "a blue boat", "a green boat"],
+        ["a boat", "a boat sails", "a boat sinks"],
+        ["one two three four", "one four", "one two 3 four"],
+        ["東京", "南京", "東北"],
+        ["", "first", "second"],
+        // Applying both would repeat "x".
+        ["a b", "a x b", "c x b"],
+    ] {
+        assert_eq!(merge_synopses(base, own, other), None, "{own:?}");
+        assert_eq!(merge_synopses(base, other, own), None, "{own:?}");
+    }
+}
+
+#[test]
+fn conflict_keeps_the_own_words_and_the_separate_changes() {
+    let [base, own, other] = ["a red boat", "a blue boat", "the green boat"].map(make_body);
+    let merge = merge_bodies(&base, &own, &other);
+    assert_eq!(merge.body.synopsis, "the blue boat");
+    assert_eq!(merge.conflicts, [Field::Synopsis]);
+}
+
+#[test]
+fn tags_merge_as_sets() {
+    let [base, own, other] = ["k a b", "k b own Both", "k a other both"].map(make_tagged_body);
+    let expected = make_tagged_body("k other both own");
+    assert_eq!(merge_bodies(&base, &own, &other).body, expected);
+}
+
+#[test]
+fn deletion_conflicts_with_a_change() {
+    let (base, changed, deleted) = (make_body("a"), make_body("b"), Body::absent());
+    for (own, other) in [(&deleted, &changed), (&changed, &deleted)] {
+        assert_eq!(merge_bodies(&base, own, other).conflicts, [Field::Deleted]);
+    }
+    assert_eq!(merge_bodies(&base, &deleted, &base).conflicts, []);
+}
+
+#[test]
+fn result_beyond_a_size_limit_is_a_conflict() {
+    let word = "x".repeat(MAX_SYNOPSIS_BYTES / 2);
+    let (own, other) = (format!("{word} a b c"), format!("a b c {word}"));
+    assert_eq!(merge_synopses("a b c", &own, &other), None);
+    let [own, other] = ["a", "b"].map(|prefix| Body {
+        tags: (0..40).map(|index| format!("{prefix}{index}")).collect(),
+        ..make_body("")
+    });
+    let merge = merge_bodies(&make_body(""), &own, &other);
+    assert_eq!((merge.body, merge.conflicts), (own, vec![Field::Tags]));
+}
+
+#[test]
+fn change_is_included_until_its_words_change() {
+    for (texts, expected) in [
+        (["", "a boat", "a boat sails"], true),
+        (["", "a boat", "a red boat"], true),
+        (["", "a boat", "a ship"], false),
+        (["a red boat", "a boat", "a boat sails"], true),
+        (["a red boat", "a boat", "the red ship"], false),
+        (["a red boat", "a blue boat", "a red blue boat"], false),
+        (["a a b", "a b", "a a c"], false),
+    ] {
+        let [base, own, current] = texts.map(make_body);
+        assert_eq!(
+            is_change_included(&base, &own, &current),
+            expected,
+            "{texts:?}"
+        );
+    }
+}
+
+#[test]
+fn only_undone_changes_are_removed() {
+    let [base, own, successor] = ["a b c", "A B C", "a X C"].map(make_body);
+    assert_eq!(
+        remove_undone_changes(&base, &own, &successor),
+        make_body("a B C")
+    );
+    let [base, own, successor] = ["a b", "c d", "c b e"].map(make_tagged_body);
+    assert_eq!(
+        remove_undone_changes(&base, &own, &successor),
+        make_tagged_body("c b")
+    );
+}
+
+/// Texts of the largest size with two different tokens are the slowest input of a diff.
+#[test]
+fn largest_repetitive_texts_give_a_valid_result() {
+    let [base, own, other] = [0u8, 1, 2].map(|seed| {
+        let mut bytes = vec![0; MAX_SYNOPSIS_BYTES];
+        blake3::Hasher::new()
+            .update(&[seed])
+            .finalize_xof()
+            .fill(&mut bytes);
+        let characters = bytes.iter().map(|byte| ['!', '?'][usize::from(byte & 1)]);
+        make_body(&characters.collect::<String>())
+    });
+    let merge = merge_bodies(&base, &own, &other);
+    assert_eq!(merge.conflicts, [Field::Synopsis]);
+    assert_eq!(merge.body.check_limits(), Ok(()));
+}
+
+proptest! {
+    #[test]
+    fn clean_merge_is_symmetric(texts in prop::array::uniform3("[ab .\n語]{0,12}")) {
+        let [base, own, other] = &texts;
+        prop_assert_eq!(merge_synopses(base, own, other), merge_synopses(base, other, own));
+    }
+
+    /// Each line is unchanged (0), or changed by one side (1, 2).
+    #[test]
+    fn changes_of_separate_lines_apply_exactly_once(
+        lines in prop::collection::vec((0..3, "[ab]( [ab]){0,3}"), 1..12),
+    ) {
+        let render = |sides: &[i32]| -> String {
+            let render_line = |(index, (side, words)): (usize, &(i32, String))| {
+                let words = if sides.contains(side) { words } else { "a b" };
+                format!("line{index} {words} end{index}\n")
+            };
+            lines.iter().enumerate().map(render_line).collect()
+        };
+        let [base, own, other, expected] = [&[][..], &[1], &[2], &[1, 2]].map(render);
+        prop_assert_eq!(merge_synopses(&base, &own, &other), Some(expected.clone()));
+        prop_assert!(merge_synopses(&base, &own, &expected).is_none_or(|text| text == expected));
+        let [base, own, other, merged] = [base, own, other, expected].map(|text| make_body(&text));
+        prop_assert!(is_change_included(&base, &own, &merged));
+        prop_assert_eq!(is_change_included(&base, &own, &other), own == base);
+    }
+}
