@@ -193,7 +193,7 @@ paths:
                   total_count: *count
                   invites:
                     type: array
-                    items: { type: object, properties: { invite_id: *string, issuer: *id, timestamp_ms: *count, use_count: *count, max_uses: *optional_count, blocked: *boolean } }
+                    items: { type: object, properties: { invite_id: *string, issuer: *id, timestamp_ms: *count, use_count: *count, max_uses: *optional_count, blocked: *boolean, closed: *boolean } }
         default: *problem
     post:
       summary: Create a ticket; the role member needs a moderator
@@ -211,7 +211,7 @@ paths:
       responses:
         "200":
           description: One page
-          content: { application/json: { schema: { type: object, properties: { term: *count, total_count: *count, roles: { type: array, items: &key_role { $ref: "#/components/schemas/KeyRole" } } } } } }
+          content: { application/json: { schema: { type: object, properties: { total_count: *count, roles: { type: array, items: &key_role { $ref: "#/components/schemas/KeyRole" } } } } } }
         default: *problem
   /v1/roles/{peer_id}:
     parameters: [&peer_id { name: peer_id, in: path, required: true, schema: *id }]
@@ -250,8 +250,23 @@ paths:
         "200": { description: The new state, content: { application/json: { schema: { type: object, properties: { target: *target, blocked: *boolean } } } } }
         default: *problem
     delete:
-      summary: Lift every block of the target
+      summary: Lift every block of the target from now on
+      requestBody: *reason_body
       responses: *block_responses
+  /v1/invites/{invite_id}/close:
+    parameters: &invite_parameters [{ name: invite_id, in: path, required: true, schema: *string }]
+    post:
+      summary: Admit no further key with an invite; its members stay
+      requestBody: *reason_body
+      responses: &invite_responses
+        "200": { description: The new state, content: { application/json: { schema: { type: object, properties: { invite_id: *string, closed: *boolean } } } } }
+        default: *problem
+  /v1/invites/{invite_id}/reopen:
+    parameters: *invite_parameters
+    post:
+      summary: Admit keys with a closed invite again
+      requestBody: *reason_body
+      responses: *invite_responses
   /v1/policy:
     get:
       summary: The community's policy, and the state of the guest allowance
@@ -261,7 +276,7 @@ paths:
     patch:
       summary: As the owner, change the given values
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { endorsement_price_bytes: *count, guest_allowance: *rate, member_rate: *rate } } } }
+        content: { application/json: { schema: { type: object, properties: { endorsement_price_bytes: *count, guest_allowance: *rate, member_rate: *rate, reason: *string } } } }
       responses: *policy_responses
   /v1/review:
     get:
@@ -312,14 +327,14 @@ paths:
       responses: *decision_responses
   /v1/rollbacks:
     get:
-      summary: The rollbacks of this peer
+      summary: The community's rollbacks, oldest first
       responses:
         "200":
           description: The rollbacks
           content: { application/json: { schema: { type: object, properties: { rollbacks: { type: array, items: &rollback { $ref: "#/components/schemas/Rollback" } } } } } }
         default: *problem
     post:
-      summary: Revert the winners of the targets, late arrivals included
+      summary: Revoke the targets' records of a period; every peer restores the earlier versions
       requestBody: &rollback_body
         required: true
         content:
@@ -332,6 +347,7 @@ paths:
                 since_ms: { type: integer, description: Unix milliseconds; by default a week ago }
                 reason: *string
                 block: { type: boolean, description: Also block the targets }
+                confirm: { type: boolean, description: "Without it, a rollback of more than 1,000 descriptions fails with 409 and the code confirmation_required" }
                 trust_timestamps: { type: boolean, description: "Where this peer was not current at `since_ms`, keep the targets' versions that are dated earlier. Without it, such a request fails with 409" }
       responses:
         "201": { description: The rollback has started, content: { application/json: { schema: *rollback } } }
@@ -351,18 +367,24 @@ paths:
                 properties:
                   since_ms: *count
                   total_count: *count
+                  removed_count: { type: integer, description: The descriptions of which this peer holds no other version }
+                  role_record_count: { type: integer, description: "A moderator's grants, revocations and reinstatements that lose their force" }
+                  needs_confirmation: *boolean
                   reverts: { type: array, items: { type: object, properties: { winner: *version, restored: *optional_version, history_incomplete: *boolean } } }
+                  inherited_count: { type: integer, description: The descriptions in which a later edit kept revoked text }
+                  inherited: { type: array, items: { type: object, properties: { remaining: *version, revoked: *version } } }
         default: *problem
-  /v1/rollbacks/{rollback_id}:
-    delete:
-      summary: Stop a rollback; its reverts stay
-      parameters: [{ name: rollback_id, in: path, required: true, schema: *count }]
+  /v1/revocations/{revocation_id}/undo:
+    post:
+      summary: Cancel a rollback, a block or a demotion, as if it had never been ordered
+      parameters: [{ name: revocation_id, in: path, required: true, description: "An id from the log, a rollback_id, or a unique prefix of at least 6 digits", schema: *string }]
+      requestBody: *reason_body
       responses:
-        "200": { description: Stopped, content: { application/json: { schema: { type: object, properties: { rollback_id: *count, cancelled: *boolean } } } } }
+        "200": { description: Undone, content: { application/json: { schema: { type: object, properties: { revocation_id: *id, undone: *boolean } } } } }
         default: *problem
   /v1/moderation-log:
     get:
-      summary: The community's role changes and this peer's own decisions, newest first
+      summary: The community's role changes and rollbacks, and the review decisions that this peer knows, newest first
       parameters: *page
       responses:
         "200":
@@ -619,7 +641,6 @@ components:
     Policy:
       type: object
       properties:
-        term: *count
         endorsement_price_bytes: *count
         guest_allowance: *rate
         member_rate: *rate
@@ -629,7 +650,7 @@ components:
       properties: { decision: { enum: [accepted, rejected] }, moderator: *id, reason: *string, accepted_as: *optional_string, timestamp_ms: *count }
     Rollback:
       type: object
-      properties: { rollback_id: *count, targets: *targets, since_ms: *count, reason: *string, created_at_ms: *count, reverted_count: *count, complete: *boolean }
+      properties: { rollback_id: *id, moderator: *id, targets: *targets, block: *boolean, undone: *boolean, since_ms: *count, reason: *string, created_at_ms: *count, reverted_count: *count, complete: *boolean }
     Reputation:
       type: object
       required: [credit_bytes, debit_bytes, maxflow_bytes, score, verdict]

@@ -14,7 +14,6 @@ mod state;
 mod torrent_file;
 mod video_id;
 
-pub use routes::Target;
 pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint, withdraw_endpoint_file};
 pub use torrent_file::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohash};
 pub use video_id::{InvalidVideoId, parse_video_id};

@@ -202,7 +202,10 @@ impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
         match error {
             CommandError::NotModerator | CommandError::NotOwner => Self::forbidden(error),
-            CommandError::UnauthorizedSigner(_) => {
+            CommandError::ConfirmationRequired { .. } => {
+                Self::new(StatusCode::CONFLICT, "confirmation_required", error)
+            }
+            CommandError::UnauthorizedSigner => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_record", error)
             }
             CommandError::Syncing => SubmitError::Syncing.into(),

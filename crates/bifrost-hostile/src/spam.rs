@@ -94,7 +94,7 @@ impl Host {
             parent.as_ref(),
             EditKind::Ordinary,
             body,
-            self.peer.get_unix_ms(),
+            self.peer.get_signing_context(),
         )?;
         let packed = AddressedEdit::pack(&edit, parent.as_ref(), None);
         let request = EndorsementMessage::Request {

@@ -3,7 +3,6 @@
 use axum::Router;
 
 pub(crate) use login::LOGIN_PATH;
-pub use roles::Target;
 pub(crate) use web::is_asset_path;
 
 use crate::state::ApiState;
@@ -25,10 +24,12 @@ mod infohash;
 mod invites;
 mod login;
 mod metrics;
+mod moderation_log;
 mod openapi;
 mod records;
 mod reputation;
 mod review;
+mod revocations;
 mod roles;
 mod rollbacks;
 mod search;
@@ -48,10 +49,12 @@ merge_routers! {
     invites,
     login,
     metrics,
+    moderation_log,
     openapi,
     records,
     reputation,
     review,
+    revocations,
     roles,
     rollbacks,
     search,

@@ -1,15 +1,16 @@
 //! Roles, blocks and the policy.
 
 use std::collections::BTreeMap;
-use std::fmt;
-use std::str::FromStr;
 
 use axum::extract::{Path, Query, State};
-use axum::routing::{get, put};
+use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bifrost_protocol::Peer;
-use bifrost_protocol::authority::CommandError;
-use bifrost_record::{AuthorityRecord, InviteId, PeerId, Rate, Role, RoleTable, Target};
+use bifrost_protocol::authority::{CommandError, RoleCommand};
+use bifrost_record::{
+    AuthorityRecord, InviteId, PeerId, PolicyFields, Rate, RevocationCommand, Role, RoleTable,
+    Target,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Value, json};
 
@@ -25,6 +26,8 @@ pub(super) fn create_router() -> Router<ApiState> {
         .route("/v1/roles", get(list_roles))
         .route("/v1/roles/{peer_id}", get(get_role).put(set_role))
         .route("/v1/invites", get(list_invites))
+        .route("/v1/invites/{invite_id}/close", post(close_invite))
+        .route("/v1/invites/{invite_id}/reopen", post(reopen_invite))
         .route("/v1/blocks", get(list_blocks))
         .route("/v1/blocks/{target}", put(add_block).delete(remove_block))
         .route("/v1/policy", get(get_policy).patch(change_policy))
@@ -32,7 +35,7 @@ pub(super) fn create_router() -> Router<ApiState> {
 
 /// A [`Target`] as text: a peer id, an invite id, or `allowance`.
 #[derive(Clone, Copy, Debug)]
-pub struct Target(pub Target);
+pub(super) struct TargetText(pub Target);
 
 /// An offset and a limit in a list.
 #[derive(Clone, Copy, Deserialize)]
@@ -69,49 +72,28 @@ struct PolicyBody {
     endorsement_price_bytes: Option<u64>,
     guest_allowance: Option<RateChange>,
     member_rate: Option<RateChange>,
+    #[serde(default)]
+    reason: String,
 }
 
-#[derive(Clone, Copy, Default, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RateChange {
     per_minute: Option<u32>,
     burst: Option<u32>,
 }
 
-impl FromStr for Target {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let allowance = text
-            .eq_ignore_ascii_case("allowance")
-            .then_some(Target::GuestAllowance);
-        let target = allowance
-            .or_else(|| text.parse().ok().map(Target::Key))
-            .or_else(|| text.parse().ok().map(Target::Invite));
-        target.map(Self).ok_or("invalid target: expected a peer id (64 hex digits), an invite id (32) or \"allowance\"")
-    }
-}
-
-impl fmt::Display for Target {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.0 {
-            Target::Key(key) => key.fmt(formatter),
-            Target::Invite(invite) => invite.fmt(formatter),
-            Target::GuestAllowance => formatter.write_str("allowance"),
-        }
-    }
-}
-
-impl Serialize for Target {
+impl Serialize for TargetText {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
+        serializer.collect_str(&self.0)
     }
 }
 
-impl<'de> Deserialize<'de> for Target {
+impl<'de> Deserialize<'de> for TargetText {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         String::deserialize(deserializer)?
             .parse()
+            .map(Self)
             .map_err(serde::de::Error::custom)
     }
 }
@@ -136,11 +118,12 @@ impl PageQuery {
 }
 
 impl RateChange {
-    fn apply(self, rate: Rate) -> Rate {
-        Rate {
+    /// Returns the changed `rate`, or `None` if no value is given.
+    fn apply(self, rate: Rate) -> Option<Rate> {
+        self.per_minute.or(self.burst).map(|_| Rate {
             per_minute: self.per_minute.unwrap_or(rate.per_minute),
             burst: self.burst.unwrap_or(rate.burst),
-        }
+        })
     }
 }
 
@@ -153,6 +136,16 @@ pub(super) async fn run_command<T: Send + 'static>(
     let result = state.call(command).await??;
     state.wait_until_durable().await?;
     Ok(result)
+}
+
+/// Like [`run_command`], for a command that reads the store in a job.
+async fn run_role_command(state: &ApiState, command: RoleCommand, reason: String) -> ApiResult<()> {
+    state.wait_until_ready().await?;
+    let result = state.call_deferred(move |peer, reply| {
+        peer.start_role_command(command, reason, |_, result| reply.send(result));
+    });
+    result.await??;
+    state.wait_until_durable().await
 }
 
 /// Runs `read` on the role table, off the peer's thread.
@@ -186,24 +179,8 @@ async fn list_roles(
     Query(query): Query<RoleQuery>,
 ) -> ApiResult<Json<Value>> {
     read_roles(&state, move |roles| {
-        let get_subject = |record: &AuthorityRecord| match record {
-            AuthorityRecord::Grant(grant) => Some(grant.payload.member),
-            AuthorityRecord::Block(block) => match block.payload.target {
-                Target::Key(key) => Some(key),
-                _ => None,
-            },
-            _ => None,
-        };
-        let keys = roles
-            .get_records()
-            .values()
-            .filter_map(|record| get_subject(record));
-        let keys = keys
-            .chain(roles.get_moderators().iter().copied())
-            .chain([roles.get_owner()]);
-        let mut entries: Vec<_> = keys
-            .map(|key| (roles.get_role(&key), key))
-            .filter(|(role, _)| *role != Role::Guest)
+        let mut entries: Vec<_> = (roles.list_roles().into_iter())
+            .map(|(key, role)| (role, key))
             .filter(|(role, _)| {
                 query.role.is_none_or(|selected| {
                     selected == *role || selected == Role::Moderator && *role == Role::Owner
@@ -211,12 +188,12 @@ async fn list_roles(
             })
             .collect();
         entries.sort_unstable_by_key(|(role, key)| (std::cmp::Reverse(*role), *key));
-        entries.dedup();
+
         let documents: Vec<_> = page
             .select(&entries)
             .map(|(_, key)| describe_role(roles, key))
             .collect();
-        json!({ "term": roles.get_term(), "total_count": entries.len(), "roles": documents })
+        json!({ "total_count": entries.len(), "roles": documents })
     })
     .await
 }
@@ -243,15 +220,7 @@ async fn set_role(
             "rate needs the role member, and per_minute and burst of at least 1",
         ));
     }
-    state.wait_until_ready().await?;
-    let change = state.call_deferred(move |peer, reply| {
-        peer.set_role_in_background(key, role, reason, |result| reply.send(result))
-    });
-    change.await??;
-    run_command(&state, move |peer| {
-        rate.map_or(Ok(()), |rate| peer.set_member_rate(key, rate))
-    })
-    .await?;
+    run_role_command(&state, RoleCommand::SetRole { key, role, rate }, reason).await?;
     get_role(State(state), Path(key)).await
 }
 
@@ -285,6 +254,7 @@ async fn list_invites(
                 "use_count": roles.count_invite_uses(id),
                 "max_uses": max_uses,
                 "blocked": roles.is_blocked(Target::Invite(*id)),
+                "closed": roles.is_blocked(Target::Redemption(*id)),
             })
         };
         json!({ "total_count": invites.len(), "invites": page.select(&invites).map(describe).collect::<Vec<_>>() })
@@ -292,23 +262,69 @@ async fn list_invites(
     .await
 }
 
+async fn close_invite(
+    State(state): State<ApiState>,
+    Path(invite): Path<InviteId>,
+    JsonBody(body): JsonBody<ReasonBody>,
+) -> ApiResult<Json<Value>> {
+    run_role_command(
+        &state,
+        RoleCommand::Block(Target::Redemption(invite)),
+        body.reason,
+    )
+    .await?;
+    Ok(Json(json!({ "invite_id": invite, "closed": true })))
+}
+
+async fn reopen_invite(
+    State(state): State<ApiState>,
+    Path(invite): Path<InviteId>,
+    JsonBody(body): JsonBody<ReasonBody>,
+) -> ApiResult<Json<Value>> {
+    run_command(&state, move |peer| {
+        peer.unblock_target(Target::Redemption(invite), &body.reason)
+    })
+    .await?;
+    Ok(Json(json!({ "invite_id": invite, "closed": false })))
+}
+
+/// Returns `None` for the kept list of a format 1 block, which has its own entry.
+fn describe_block(record: &AuthorityRecord) -> Option<Value> {
+    let (target, reason) = match record {
+        AuthorityRecord::LegacyBlock(signed) => (signed.payload.target, &signed.payload.reason),
+        AuthorityRecord::Revocation(signed)
+            if signed.payload.command != RevocationCommand::Upgrade =>
+        {
+            (signed.payload.target, &signed.payload.reason)
+        }
+        _ => return None,
+    };
+    Some(json!({
+        "target": TargetText(target),
+        "moderator": record.get_signer(),
+        "reason": reason,
+        "timestamp_ms": record.get_timestamp_ms(),
+    }))
+}
+
 async fn list_blocks(
     State(state): State<ApiState>,
     Query(page): Query<PageQuery>,
 ) -> ApiResult<Json<Value>> {
     read_roles(&state, move |roles| {
-        let mut blocks = Vec::new();
-        for (id, record) in roles.get_records() {
-            if let AuthorityRecord::Block(block) = &**record
-                && !roles.is_revoked(id)
-            {
-                blocks.push(&block.payload);
-            }
-        }
-        blocks.sort_by_key(|block| std::cmp::Reverse(block.timestamp_ms));
-        let documents = page.select(&blocks).map(|block| {
-            json!({ "target": Target(block.target), "moderator": block.issuer, "reason": block.reason, "timestamp_ms": block.timestamp_ms })
-        });
+        let targets = roles.list_blocked_targets().into_iter();
+        let mut blocks: Vec<_> = targets
+            .filter(|target| {
+                matches!(
+                    target,
+                    Target::Key(_) | Target::Invite(_) | Target::GuestAllowance
+                )
+            })
+            .flat_map(|target| roles.list_blocks(target))
+            .filter_map(|id| describe_block(roles.get_records().get(&id)?))
+            .collect();
+        blocks.sort_by_key(|block| std::cmp::Reverse(block["timestamp_ms"].as_u64()));
+        let documents = page.select(&blocks);
         json!({ "total_count": blocks.len(), "blocks": documents.collect::<Vec<_>>() })
     })
     .await
@@ -316,21 +332,22 @@ async fn list_blocks(
 
 async fn add_block(
     State(state): State<ApiState>,
-    Path(target): Path<Target>,
+    Path(target): Path<TargetText>,
     JsonBody(body): JsonBody<ReasonBody>,
 ) -> ApiResult<Json<Value>> {
-    run_command(&state, move |peer| {
-        peer.block_target(target.0, &body.reason)
-    })
-    .await?;
+    run_role_command(&state, RoleCommand::Block(target.0), body.reason).await?;
     Ok(Json(json!({ "target": target, "blocked": true })))
 }
 
 async fn remove_block(
     State(state): State<ApiState>,
-    Path(target): Path<Target>,
+    Path(target): Path<TargetText>,
+    JsonBody(body): JsonBody<ReasonBody>,
 ) -> ApiResult<Json<Value>> {
-    run_command(&state, move |peer| peer.unblock_target(target.0)).await?;
+    run_command(&state, move |peer| {
+        peer.unblock_target(target.0, &body.reason)
+    })
+    .await?;
     Ok(Json(json!({ "target": target, "blocked": false })))
 }
 
@@ -338,7 +355,7 @@ async fn get_policy(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     let describe_policy = |peer: &mut Peer| {
         let status = peer.get_allowance_status();
         let mut document = json!(peer.get_roles().get_policy());
-        document["term"] = json!(peer.get_roles().get_term());
+
         document["allowance_status"] = json!({
             "closed": status.is_closed,
             "under_attack": status.is_under_attack,
@@ -354,19 +371,14 @@ async fn change_policy(
     JsonBody(body): JsonBody<PolicyBody>,
 ) -> ApiResult<Json<Value>> {
     run_command(&state, move |peer| {
-        let mut policy = peer.get_roles().get_policy();
-        policy.endorsement_price_bytes = body
-            .endorsement_price_bytes
-            .unwrap_or(policy.endorsement_price_bytes);
-        policy.guest_allowance = body
-            .guest_allowance
-            .unwrap_or_default()
-            .apply(policy.guest_allowance);
-        policy.member_rate = body
-            .member_rate
-            .unwrap_or_default()
-            .apply(policy.member_rate);
-        peer.set_policy(policy)
+        let policy = peer.get_roles().get_policy();
+        let fields = PolicyFields {
+            endorsement_price_bytes: body.endorsement_price_bytes,
+            guest_allowance: (body.guest_allowance)
+                .and_then(|change| change.apply(policy.guest_allowance)),
+            member_rate: (body.member_rate).and_then(|change| change.apply(policy.member_rate)),
+        };
+        peer.set_policy(fields, &body.reason)
     })
     .await?;
     get_policy(State(state)).await

@@ -2,9 +2,9 @@
 
 use std::ops::{ControlFlow, Range};
 
-use bifrost_record::{IdPrefix128, Principal, RoleTable, SignedPart, Target, UNBOUNDED_MS};
+use bifrost_record::{IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
 
-use crate::store::{StoreError, StoreReader};
+use crate::store::{Principal, StoreError, StoreReader};
 
 /// The records that a new revocation covers.
 #[derive(Clone, Debug)]

@@ -162,8 +162,8 @@ impl Peer {
         if role == Role::Blocked {
             return Err(SubmitError::Blocked);
         }
-        let winner = self.reader.get_winner(request.video.compute_key())?;
-        let winner_id = winner.as_ref().map(VerifiedEdit::id);
+        let winner = self.read_valid_winner(request.video.compute_key())?;
+        let winner_id = winner.as_ref().map(VerifiedEdit::version_id);
         if let Some(parent) = request.parent.filter(|parent| Some(*parent) != winner_id) {
             return Err(SubmitError::ParentConflict {
                 parent,
@@ -195,6 +195,7 @@ impl Peer {
             body,
             context.timestamp_ms,
         )?;
+        draft.generation = self.get_generation(request.video.compute_key())?;
         draft.basis = draft.basis.skip_edit_numbers(self.get_counter_step() - 1);
         let edit = self.identity.sign_draft(&self.community, draft, context)?;
         self.take_signing_tokens(1)

@@ -3,12 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bifrost_record::{
-    Body, Insertion, Principal, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey,
-};
+use bifrost_record::{Body, Insertion, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey};
 
 use crate::restoration::{find_remaining_edit, is_revoked, read_version};
-use crate::store::{StoreError, StoreReader, VersionSummary};
+use crate::store::{Principal, StoreError, StoreReader, VersionSummary};
 
 /// The videos that one read of the store's index lists.
 const PAGE_LENGTH: usize = 1024;

@@ -8,7 +8,7 @@ use super::scenario::Scenario;
 use crate::START_UNIX_MS;
 
 impl Scenario {
-    /// Without `by_owner`, the roster does not change.
+    /// Without `by_owner`, no moderator is appointed or removed.
     pub fn set_role(&mut self, by_owner: bool, target: usize, role: Role) {
         let key = self.simulation.get_peer_id(target);
         let issuer = if by_owner {
@@ -47,7 +47,7 @@ impl Scenario {
         let result =
             self.simulation
                 .call(issuer, |peer| match peer.get_roles().is_blocked(target) {
-                    true => peer.unblock_target(target),
+                    true => peer.unblock_target(target, ""),
                     false => peer.block_target(target, "spam"),
                 });
         self.log(format_args!(
@@ -90,14 +90,13 @@ impl Scenario {
             reason: "vandalism".to_owned(),
             is_blocking: variant >= 2,
             trusts_timestamps: true,
+            is_confirmed: true,
         };
-        let result = self
-            .simulation
-            .call(issuer, |peer| peer.start_rollback(&request).map(drop));
-        self.log(format_args!("peer {issuer} starts {request:?}: {result:?}"));
-        if result.is_ok() && request.is_blocking {
+        self.log(format_args!("peer {issuer} starts {request:?}"));
+        if request.is_blocking {
             self.checker.record_role_change(key, false);
         }
+        (self.simulation).call(issuer, |peer| peer.start_rollback(request, drop));
     }
 
     pub fn invite_peer(&mut self, target: usize) {

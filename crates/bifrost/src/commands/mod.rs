@@ -5,6 +5,7 @@ mod cluster;
 mod completions;
 mod edit;
 mod key;
+mod log;
 mod open;
 mod reputation;
 mod review;
@@ -66,7 +67,7 @@ define_commands! {
     Roles(roles::Roles),
     Invites(roles::Invites),
     Policy(roles::Policy),
-    Log(review::Log),
+    Log(log::Log),
     Import(catalog::Import),
     Export(catalog::Export),
     Key(key::Key),

@@ -1,4 +1,4 @@
-//! The review queue and the moderation log.
+//! The review queue.
 
 use bifrost_record::{EditId, PeerId, VideoId};
 use serde_json::{Value, json};
@@ -40,13 +40,6 @@ pub struct Accept {
 pub struct Reject {
     #[command(flatten)]
     decision: Decision,
-}
-
-/// List the moderators' actions, newest first
-#[derive(clap::Args)]
-pub struct Log {
-    #[command(flatten)]
-    page: Page,
 }
 
 #[derive(clap::Args)]
@@ -159,29 +152,4 @@ pub fn format_decision(decision: &Value) -> String {
         format_value(&decision["decision"]),
         format_short_id(&decision["moderator"])
     )
-}
-
-impl Log {
-    pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        self.page
-            .print_list(context, "/v1/moderation-log?", "entries", |entry| {
-                let subject = match entry["action"].as_str() {
-                    Some("roster") => format!(
-                        "term {}, moderators besides the owner: {}",
-                        entry["term"],
-                        entry["moderators"].as_array().map_or(0, Vec::len)
-                    ),
-                    Some("rollback") => format_value(&entry["targets"]),
-                    _ => format_value(&entry["target"]),
-                };
-                let reason = entry.get("reason").map(format_value).unwrap_or_default();
-                let line = format!(
-                    "{}  {}  {:8}  {subject}  {reason}",
-                    format_time(&entry["timestamp_ms"]),
-                    format_short_id(&entry["moderator"]),
-                    format_value(&entry["action"]),
-                );
-                line.trim_end().to_owned()
-            })
-    }
 }

@@ -1,7 +1,6 @@
 //! Roles, blocks and the policy.
 
-use bifrost_api::Target;
-use bifrost_record::PeerId;
+use bifrost_record::{InviteId, PeerId, Target};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
 
@@ -17,9 +16,8 @@ pub struct Role {
     /// The new role
     #[arg(value_parser = ROLE_NAMES, ignore_case = true)]
     role: Option<String>,
-    /// The reason for a block
-    #[arg(long, short = 'm', default_value = "", hide_default_value = true)]
-    reason: String,
+    #[command(flatten)]
+    reason: Reason,
     /// A member's own limit on edits plus endorsements, as for a bot
     #[arg(long, value_name = "COUNT", requires_all = ["role", "burst"])]
     per_minute: Option<u32>,
@@ -38,9 +36,21 @@ pub struct Roles {
     page: Page,
 }
 
-/// List the member invites and their uses
+/// List the member invites and their uses, or close one
 #[derive(clap::Args)]
 pub struct Invites {
+    /// Admit no further key with this invite; its members stay
+    #[arg(long = "close", value_name = "INVITE_ID")]
+    closed_id: Option<InviteId>,
+    /// Admit keys with this closed invite again
+    #[arg(
+        long = "reopen",
+        value_name = "INVITE_ID",
+        conflicts_with = "closed_id"
+    )]
+    reopened_id: Option<InviteId>,
+    #[command(flatten)]
+    reason: Reason,
     #[command(flatten)]
     page: Page,
 }
@@ -50,9 +60,8 @@ pub struct Invites {
 pub struct Block {
     /// A peer id, an invite id, or "allowance"
     target: Option<Target>,
-    /// The reason, which every peer can read
-    #[arg(long, short = 'm', default_value = "", hide_default_value = true)]
-    reason: String,
+    #[command(flatten)]
+    reason: Reason,
     #[command(flatten)]
     page: Page,
 }
@@ -62,6 +71,8 @@ pub struct Block {
 pub struct Unblock {
     /// A peer id, an invite id, or "allowance"
     target: Target,
+    #[command(flatten)]
+    reason: Reason,
 }
 
 /// Show the community's policy, or as the owner change it
@@ -82,6 +93,23 @@ pub struct Policy {
     /// The burst that a new grant allows
     #[arg(long, value_name = "COUNT")]
     member_burst: Option<u32>,
+    #[command(flatten)]
+    reason: Reason,
+}
+
+/// The reason for a moderator's action.
+#[derive(clap::Args)]
+pub struct Reason {
+    /// The reason, which every peer's log shows
+    #[arg(
+        long = "reason",
+        short = 'm',
+        value_name = "REASON",
+        default_value = "",
+        hide_default_value = true,
+        allow_hyphen_values = true
+    )]
+    pub text: String,
 }
 
 /// The part of a list to print.
@@ -128,13 +156,13 @@ pub fn format_list(document: &Value, name: &str, format_item: impl Fn(&Value) ->
     text
 }
 
-fn format_rate(rate: &Value) -> String {
+pub fn format_rate(rate: &Value) -> String {
     format!("{} a minute, burst {}", rate["per_minute"], rate["burst"])
 }
 
 impl Role {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        // Removing a moderator reads the whole catalog.
+        // Lowering a role reads all of the key's edits.
         let client = context.connect()?.with_reply_timeout(None);
         let path = format!("/v1/roles/{}", self.peer_id);
         let rate = self
@@ -144,7 +172,7 @@ impl Role {
             Some(role) => client.send_json(
                 "PUT",
                 &path,
-                &json!({ "role": role.to_lowercase(), "reason": self.reason, "rate": rate }),
+                &json!({ "role": role.to_lowercase(), "reason": self.reason.text, "rate": rate }),
             )?,
             None => client.get(&path)?,
         };
@@ -190,6 +218,17 @@ impl Roles {
 
 impl Invites {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let closing = self.closed_id.map(|id| (id, "close", "Closed"));
+        if let Some((id, action, verb)) =
+            closing.or(self.reopened_id.map(|id| (id, "reopen", "Reopened")))
+        {
+            let (path, body) = (
+                format!("/v1/invites/{id}/{action}"),
+                json!({ "reason": self.reason.text }),
+            );
+            let document = context.connect()?.send_json("POST", &path, &body)?;
+            return context.print(&document, |_| format!("{verb} invite {id}"));
+        }
         self.page
             .print_list(context, "/v1/invites?", "invites", |item| {
                 format!(
@@ -202,6 +241,8 @@ impl Invites {
                         .map_or(String::new(), |count| format!(" of {count}")),
                     if item["blocked"] == true {
                         ", blocked"
+                    } else if item["closed"] == true {
+                        ", closed"
                     } else {
                         ""
                     },
@@ -224,10 +265,10 @@ impl Block {
                     )
                 });
         };
-        let document = context.connect()?.send_json(
+        let document = context.connect()?.with_reply_timeout(None).send_json(
             "PUT",
             &format!("/v1/blocks/{target}"),
-            &json!({ "reason": self.reason }),
+            &json!({ "reason": self.reason.text }),
         )?;
         context.print(&document, |_| format!("Blocked {target}. Its earlier edits stay; `bifrost rollback {target}` reverts them."))
     }
@@ -238,7 +279,7 @@ impl Unblock {
         let document = context.connect()?.send_json(
             "DELETE",
             &format!("/v1/blocks/{}", self.target),
-            &json!({}),
+            &json!({ "reason": self.reason.text }),
         )?;
         context.print(&document, |_| format!("Unblocked {}", self.target))
     }
@@ -260,6 +301,7 @@ impl Policy {
                 "endorsement_price_bytes": self.endorsement_price.map(|size| size.as_u64()),
                 "guest_allowance": { "per_minute": self.allowance_per_minute, "burst": self.allowance_burst },
                 "member_rate": { "per_minute": self.member_per_minute, "burst": self.member_burst },
+                "reason": self.reason.text,
             });
             client.send_json("PATCH", "/v1/policy", &body)?
         };
@@ -271,9 +313,10 @@ impl Policy {
                 _ => format!("{} available", status["available_count"]),
             };
             format!(
-                "Term               {}\nEndorsement price  {}\nGuest allowance    {} ({state})\nMember rate        {}",
-                document["term"],
-                ByteSize(document["endorsement_price_bytes"].as_u64().unwrap_or(0)).display().si(),
+                "Endorsement price  {}\nGuest allowance    {} ({state})\nMember rate        {}",
+                ByteSize(document["endorsement_price_bytes"].as_u64().unwrap_or(0))
+                    .display()
+                    .si(),
                 format_rate(&document["guest_allowance"]),
                 format_rate(&document["member_rate"]),
             )

@@ -1,18 +1,20 @@
 //! Protecting and reverting descriptions.
 
+use std::io::IsTerminal;
 use std::time::Duration;
 
-use bifrost_api::Target;
-use bifrost_record::EditId;
+use bifrost_record::{EditId, Target};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::{Value, json};
 
 use super::edit::EditTarget;
+use super::log::format_rollback_scope;
 use super::review::format_changes;
-use super::roles::format_list;
+use super::roles::{Reason, format_list};
 use crate::Context;
+use crate::client::{Client, ClientError};
 use crate::exit_code::Failure;
-use crate::output::{format_time, format_value, list_items};
+use crate::output::{format_short_id, format_value, list_items};
 
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -41,7 +43,8 @@ pub struct Revert {
 
 /// As a moderator, revert all that a key, an invite or the guest allowance changed
 ///
-/// The peer goes on reverting such edits that arrive later. Without a target, lists the rollbacks.
+/// Every peer restores the earlier versions, and refuses such edits that arrive later. Without a
+/// target, lists the rollbacks.
 #[derive(clap::Args)]
 pub struct Rollback {
     /// Peer ids, invite ids, or "allowance"
@@ -50,7 +53,7 @@ pub struct Rollback {
     /// 2026-05-01T12:00Z, or "all"
     #[arg(long = "since", default_value = "7d", value_name = "WHEN", value_parser = parse_start_time)]
     since_ms: u64,
-    /// Block the targets first
+    /// Also block the targets
     #[arg(long = "block", requires = "targets")]
     is_blocking: bool,
     /// If the peer was not current when the period began, keep the targets' versions that are dated
@@ -60,22 +63,19 @@ pub struct Rollback {
     /// Only show what would change
     #[arg(long = "preview", requires = "targets")]
     is_preview: bool,
-    /// The reason, which every revert carries
-    #[arg(
-        long,
-        short = 'm',
-        default_value = "",
-        hide_default_value = true,
-        allow_hyphen_values = true
-    )]
-    reason: String,
-    /// Stop this rollback; its reverts and blocks stay
-    #[arg(
-        long = "cancel",
-        value_name = "ROLLBACK_ID",
-        conflicts_with = "targets"
-    )]
-    cancelled_id: Option<u64>,
+    /// Do not ask before changing more than 1,000 descriptions
+    #[arg(long = "yes", short = 'y', requires = "targets")]
+    is_confirmed: bool,
+    #[command(flatten)]
+    reason: Reason,
+    /// Undo this rollback, block or demotion; `bifrost log` shows the ids
+    #[arg(long = "undo", value_name = "ID", conflicts_with = "targets", value_parser = parse_id_prefix)]
+    undone_id: Option<String>,
+}
+
+fn parse_id_prefix(text: &str) -> Result<String, &'static str> {
+    let is_hex = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    is_hex.then(|| text.to_owned()).ok_or("expected hex digits")
 }
 
 /// Returns Unix milliseconds.
@@ -126,17 +126,15 @@ impl Revert {
 }
 
 fn format_rollback(rollback: &Value) -> String {
+    let state = match (rollback["undone"] == true, rollback["complete"] == true) {
+        (true, _) => ", undone",
+        (_, false) => ", in progress",
+        _ => "",
+    };
     format!(
-        "Rollback {} of {} since {}: {} reverted, {}",
-        rollback["rollback_id"],
-        format_value(&rollback["targets"]),
-        format_time(&rollback["since_ms"]),
-        rollback["reverted_count"],
-        if rollback["complete"] == true {
-            "now reverting late arrivals"
-        } else {
-            "in progress"
-        },
+        "Rollback {} of {}{state}",
+        format_short_id(&rollback["rollback_id"]),
+        format_rollback_scope(rollback)
     )
 }
 
@@ -157,41 +155,106 @@ fn format_planned_revert(revert: &Value) -> String {
     )
 }
 
+fn format_preview(preview: &Value) -> String {
+    let mut text = format_list(preview, "reverts", format_planned_revert);
+    text += &format!("\n{}", format_preview_counts(preview));
+    if preview["role_record_count"] != 0 {
+        text += &format!(
+            "\nGrants, blocks and rollbacks that lose their force: {}",
+            preview["role_record_count"]
+        );
+    }
+    if preview["inherited_count"] != 0 {
+        text += &format!(
+            "\nDescriptions in which a later edit kept revoked text: {}",
+            preview["inherited_count"]
+        );
+    }
+    for item in list_items(&preview["inherited"]) {
+        text += &format!(
+            "\n  video {}: {} kept the change of edit {}",
+            format_value(&item["remaining"]["video_id"]),
+            format_short_id(&item["remaining"]["author"]),
+            format_short_id(&item["revoked"]["edit_id"]),
+        );
+    }
+    text
+}
+
+fn format_preview_counts(preview: &Value) -> String {
+    format!(
+        "Descriptions that change: {}; removed: {}",
+        preview["total_count"], preview["removed_count"]
+    )
+}
+
+fn fetch_preview(client: &Client, body: &Value) -> anyhow::Result<Value> {
+    let spinner = ProgressBar::new_spinner()
+        .with_message("Reading the targets' edits")
+        .with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(PROGRESS_POLL_INTERVAL);
+    client.send_json("POST", "/v1/rollbacks/preview", body)
+}
+
+/// Starts a rollback. On a terminal, it asks for the confirmation that the peer requires.
+fn start_rollback(client: &Client, mut body: Value) -> anyhow::Result<Value> {
+    let result = client.send_json("POST", "/v1/rollbacks", &body);
+    let needs_confirmation = matches!(
+        result.as_ref().err().and_then(|error| error.downcast_ref()),
+        Some(ClientError::Problem { document, .. }) if document["code"] == "confirmation_required"
+    );
+    if !needs_confirmation || !std::io::stdin().is_terminal() {
+        return result;
+    }
+    eprint!(
+        "{}. Roll back? [y/N] ",
+        format_preview_counts(&fetch_preview(client, &body)?)
+    );
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    if !matches!(answer.trim().to_lowercase().as_str(), "y" | "yes") {
+        return Err(Failure::Conflict.with_message("the rollback was not confirmed"));
+    }
+    body["confirm"] = json!(true);
+    client.send_json("POST", "/v1/rollbacks", &body)
+}
+
 impl Rollback {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        // A preview can read the whole catalog.
+        // The peer reads all of the targets' edits.
         let client = context.connect()?.with_reply_timeout(None);
-        if let Some(id) = self.cancelled_id {
-            let document =
-                client.send_json("DELETE", &format!("/v1/rollbacks/{id}"), &json!({}))?;
-            return context.print(&document, |_| format!("Cancelled rollback {id}"));
+        if let Some(id) = self.undone_id {
+            let (path, body) = (
+                format!("/v1/revocations/{id}/undo"),
+                json!({ "reason": self.reason.text }),
+            );
+            let document = client.send_json("POST", &path, &body)?;
+            return context.print(&document, |_| format!("Undid {id}"));
         }
         if self.targets.is_empty() {
             return context.print(&client.get("/v1/rollbacks")?, |document| {
                 format_list(document, "rollbacks", format_rollback)
             });
         }
-        let body = json!({ "targets": self.targets, "since_ms": self.since_ms, "reason": self.reason, "block": self.is_blocking, "trust_timestamps": self.trusts_timestamps });
+        let body = json!({
+            "targets": Vec::from_iter(self.targets.iter().map(Target::to_string)),
+            "since_ms": self.since_ms,
+            "reason": self.reason.text,
+            "block": self.is_blocking,
+            "trust_timestamps": self.trusts_timestamps,
+            "confirm": self.is_confirmed,
+        });
         if self.is_preview {
-            let spinner = ProgressBar::new_spinner()
-                .with_message("Reading the edits of the period; a shorter --since is faster")
-                .with_finish(ProgressFinish::AndClear);
-            spinner.enable_steady_tick(PROGRESS_POLL_INTERVAL);
-            let client = client.with_reply_timeout(None);
-            let document = client.send_json("POST", "/v1/rollbacks/preview", &body)?;
-            drop(spinner);
-            return context.print(&document, |document| {
-                format_list(document, "reverts", format_planned_revert)
-            });
+            return context.print(&fetch_preview(&client, &body)?, format_preview);
         }
-        let mut rollback = client.send_json("POST", "/v1/rollbacks", &body)?;
+        let mut rollback = start_rollback(&client, body)?;
         while rollback["complete"] == false {
             std::thread::sleep(PROGRESS_POLL_INTERVAL);
             let document = client.get("/v1/rollbacks")?;
             let mut rollbacks = list_items(&document["rollbacks"]).iter();
             let current = rollbacks.find(|other| other["rollback_id"] == rollback["rollback_id"]);
             rollback = current
-                .ok_or_else(|| anyhow::anyhow!("the rollback was cancelled"))?
+                .ok_or_else(|| anyhow::anyhow!("the owner has revoked the rollback"))?
                 .clone();
         }
         context.print(&rollback, format_rollback)

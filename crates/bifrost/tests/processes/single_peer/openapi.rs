@@ -82,11 +82,17 @@ fn documented_methods_and_replies_match_the_peer() {
     let other_key = bifrost_record::Identity::from_seed([1; 32])
         .peer_id()
         .to_string();
+    let rollback = json!({ "targets": ["allowance"] });
+    let first_rollback = peer
+        .send_json("POST", "/v1/rollbacks", rollback)
+        .parse_json();
     let fill_path = |template: &str| {
         (template.replace("{video_id}", VIDEO_ID))
             .replace("{edit_id}", get_text(&edit["edit_id"]))
             .replace("{peer_id}", &other_key)
             .replace("{target}", "allowance")
+            .replace("{invite_id}", &"1".repeat(32))
+            .replace("{revocation_id}", get_text(&first_rollback["rollback_id"]))
             + "?timeout_ms=0&q=a"
     };
     let check_call = |method: &str, template: &str, body: &[u8]| {
@@ -134,6 +140,9 @@ fn documented_methods_and_replies_match_the_peer() {
         ),
         ("post", "/v1/rollbacks/preview", rollback.clone()),
         ("post", "/v1/rollbacks", rollback),
+        ("post", "/v1/revocations/{revocation_id}/undo", json!({})),
+        ("post", "/v1/invites/{invite_id}/close", json!({})),
+        ("post", "/v1/invites/{invite_id}/reopen", json!({})),
         (
             "post",
             "/v1/transfers",
@@ -145,11 +154,7 @@ fn documented_methods_and_replies_match_the_peer() {
     }
     check_call("post", "/v1/infohash", b"d4:infod6:pieces0:ee");
     for (template, operations) in document["paths"].as_object().unwrap() {
-        let reply = peer.send(
-            "OPTIONS",
-            &fill_path(&template.replace("{rollback_id}", "0")),
-            b"",
-        );
+        let reply = peer.send("OPTIONS", &fill_path(template), b"");
         let allow_header = reply
             .headers
             .get("allow")

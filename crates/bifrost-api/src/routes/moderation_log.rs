@@ -1,0 +1,203 @@
+//! The moderation log: the community's role records, and the decisions that this peer knows.
+
+use std::cmp::Reverse;
+
+use axum::extract::{Query, State};
+use axum::routing::get;
+use axum::{Json, Router};
+use bifrost_protocol::moderation::{LogAction, LogEntry};
+use bifrost_record::{
+    AuthorityRecord, RecordId, RevocationCommand, RevocationStatus, RoleTable, Target,
+    VerifiedAuthority,
+};
+use serde_json::{Value, json};
+
+use super::revocations::{describe_rollback, list_rollback_commands};
+use super::roles::{PageQuery, read_roles};
+use crate::problem::ApiResult;
+use crate::state::ApiState;
+
+enum Row<'a> {
+    Record(&'a VerifiedAuthority),
+    Rollback(Vec<RevocationStatus<'a>>),
+    Entry(&'a LogEntry),
+}
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new().route("/v1/moderation-log", get(list_moderation_log))
+}
+
+/// Returns the key or the invite that `target` is about, as text.
+fn format_subject(roles: &RoleTable, target: Target) -> String {
+    let subject = match target {
+        Target::Redemption(invite) => Target::Invite(invite),
+        Target::Grant(_) | Target::Appointment(_) => {
+            (roles.list_target_keys(target).pop_first()).map_or(target, Target::Key)
+        }
+        _ => target,
+    };
+    subject.to_string()
+}
+
+/// Describes the end of the block, revocation or format 1 grant `id`.
+fn describe_end(roles: &RoleTable, id: &RecordId, is_cancellation: bool) -> Value {
+    let (action, target) = match roles.get_records().get(id).map(|record| &**record) {
+        Some(AuthorityRecord::LegacyBlock(block)) => ("unblock", block.payload.target),
+        Some(AuthorityRecord::Grant(grant)) => ("revoke", Target::Key(grant.payload.member)),
+        Some(AuthorityRecord::Revocation(signed)) => match signed.payload.target {
+            target @ Target::Redemption(_) => ("reopen", target),
+            target if is_cancellation => ("undo", target),
+            target => ("unblock", target),
+        },
+        _ => return json!({ "action": "undo", "target": null }),
+    };
+    json!({ "action": action, "target": format_subject(roles, target), "ended_id": id })
+}
+
+fn describe_revocation(roles: &RoleTable, status: RevocationStatus<'_>) -> Value {
+    let target = status.revocation.target;
+    let action = match (status.revocation.command, target) {
+        (RevocationCommand::Upgrade, _) => "upgrade",
+        (_, Target::Appointment(_)) => "dismiss",
+        (_, Target::Grant(_)) => "revoke",
+        (_, Target::Redemption(_)) => "close",
+        _ => "block",
+    };
+    json!({
+        "action": action,
+        "target": format_subject(roles, target),
+        "revocation_id": status.id,
+        "undone": status.until_ms.is_none(),
+    })
+}
+
+/// Returns the action of a role record, and the members that describe it.
+fn describe_record(roles: &RoleTable, record: &VerifiedAuthority) -> Value {
+    let id = record.id();
+    let (mut document, reason) = match &**record {
+        AuthorityRecord::Roster(signed) => {
+            let roster = &signed.payload;
+            return json!({ "action": "roster", "term": roster.term, "moderators": roster.moderators, "policy": roster.policy });
+        }
+        AuthorityRecord::Withdrawal(signed) => {
+            return describe_end(roles, &signed.payload.record, false);
+        }
+        AuthorityRecord::SurvivorList(_) | AuthorityRecord::IdPage(_) => return json!({}),
+        AuthorityRecord::Appointment(signed) => (
+            json!({ "action": "appoint", "target": signed.payload.moderator, "authority": Target::Appointment(id.into()).to_string() }),
+            &signed.payload.reason,
+        ),
+        AuthorityRecord::PolicyChange(signed) => (
+            json!({ "action": "policy", "policy": signed.payload.fields }),
+            &signed.payload.reason,
+        ),
+        AuthorityRecord::Grant(signed) => (
+            json!({
+                "action": "grant",
+                "target": signed.payload.member,
+                "invite_id": signed.payload.invite,
+                "rate": signed.payload.rate,
+                "authority": Target::Grant(id.into()).to_string(),
+            }),
+            &signed.payload.reason,
+        ),
+        AuthorityRecord::LegacyBlock(signed) => (
+            json!({ "action": "block", "target": signed.payload.target.to_string() }),
+            &signed.payload.reason,
+        ),
+        AuthorityRecord::Revocation(signed) => (
+            json!(
+                roles
+                    .get_revocation(&id)
+                    .map(|status| describe_revocation(roles, status))
+            ),
+            &signed.payload.reason,
+        ),
+        AuthorityRecord::Reinstatement(signed) => (
+            describe_end(
+                roles,
+                &signed.payload.revocation,
+                signed.payload.until_ms.is_none(),
+            ),
+            &signed.payload.reason,
+        ),
+    };
+    document["reason"] = json!(reason);
+    document
+}
+
+fn describe_entry(entry: &LogEntry) -> Value {
+    match &entry.action {
+        LogAction::Review {
+            video,
+            author,
+            decision,
+        } => json!({
+            "action": if decision.accepted_as.is_some() { "accept" } else { "reject" },
+            "target": decision.edit,
+            "video_id": video.to_string(),
+            "author": author,
+            "reason": decision.reason,
+        }),
+        LogAction::Rollback {
+            targets,
+            since_ms,
+            reason,
+        } => json!({
+            "action": "rollback",
+            "targets": Vec::from_iter(targets.iter().map(Target::to_string)),
+            "since_ms": since_ms,
+            "reason": reason,
+        }),
+    }
+}
+
+fn describe_row(roles: &RoleTable, row: Row<'_>) -> Value {
+    match row {
+        Row::Record(record) => describe_record(roles, record),
+        Row::Entry(entry) => describe_entry(entry),
+        Row::Rollback(revocations) => {
+            let mut document = describe_rollback(&revocations);
+            document["action"] = json!("rollback");
+            document["revocation_id"] = document["rollback_id"].clone();
+            document
+        }
+    }
+}
+
+/// Lists the entries, newest first.
+async fn list_moderation_log(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+) -> ApiResult<Json<Value>> {
+    let end = page.get_offset().saturating_add(page.get_limit());
+    let entries = state
+        .call(move |peer| peer.list_moderation_log(end))
+        .await??;
+    read_roles(&state, move |roles| {
+        let is_rollback = |record: &VerifiedAuthority| {
+            let command = record.as_revocation().map(|revocation| revocation.command);
+            matches!(command, Some(RevocationCommand::Rollback { .. }))
+        };
+        let records = (roles.get_records().values())
+            .filter(|record| !is_rollback(record))
+            .filter_map(|record| {
+                let key = (record.get_timestamp_ms()?, record.get_signer()?);
+                Some((key, Row::Record(record)))
+            });
+        let rollbacks = (list_rollback_commands(roles).into_iter())
+            .map(|revocations| (revocations[0].get_command_key(), Row::Rollback(revocations)));
+        let entries = (entries.iter())
+            .map(|entry| ((entry.timestamp_ms, entry.moderator), Row::Entry(entry)));
+        let mut rows: Vec<_> = entries.chain(rollbacks).chain(records).collect();
+        rows.sort_by_key(|(key, _)| Reverse(*key));
+        let documents = page.select(rows).map(|((timestamp_ms, moderator), row)| {
+            let mut document = describe_row(roles, row);
+            document["timestamp_ms"] = json!(timestamp_ms);
+            document["moderator"] = json!(moderator);
+            document
+        });
+        json!({ "entries": Vec::from_iter(documents) })
+    })
+    .await
+}

@@ -1,0 +1,207 @@
+//! Rollbacks, and undoing any revocation.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bifrost_protocol::Peer;
+use bifrost_protocol::authority::CommandError;
+use bifrost_protocol::moderation::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
+use bifrost_record::{RecordId, RevocationCommand, RevocationStatus, RoleTable, UNBOUNDED_MS};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::roles::{PageQuery, ReasonBody, TargetText, read_roles, run_command};
+use crate::documents::VersionDocument;
+use crate::extract::JsonBody;
+use crate::problem::ApiResult;
+use crate::state::ApiState;
+
+/// The period of a rollback without `since_ms`: a week.
+const DEFAULT_PERIOD_MS: u64 = 7 * 86_400_000;
+/// The fewest hex digits that name a revocation.
+const MIN_ID_PREFIX_LENGTH: usize = 6;
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new()
+        .route("/v1/rollbacks", get(list_rollbacks).post(start_rollback))
+        .route("/v1/rollbacks/preview", post(preview_rollback))
+        .route(
+            "/v1/revocations/{revocation_id}/undo",
+            post(undo_revocation),
+        )
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RollbackBody {
+    targets: Vec<TargetText>,
+    since_ms: Option<u64>,
+    #[serde(default)]
+    reason: String,
+    #[serde(default)]
+    block: bool,
+    #[serde(default)]
+    trust_timestamps: bool,
+    #[serde(default)]
+    confirm: bool,
+}
+
+impl RollbackBody {
+    fn into_request(self, peer: &Peer) -> RollbackRequest {
+        let default_since_ms = peer.get_unix_ms().saturating_sub(DEFAULT_PERIOD_MS);
+        RollbackRequest {
+            targets: self.targets.iter().map(|target| target.0).collect(),
+            since_ms: self.since_ms.unwrap_or(default_since_ms),
+            reason: self.reason,
+            is_blocking: self.block,
+            trusts_timestamps: self.trust_timestamps,
+            is_confirmed: self.confirm,
+        }
+    }
+}
+
+/// Lists the revocations of each rollback, the oldest rollback first. No list is empty.
+pub(super) fn list_rollback_commands(roles: &RoleTable) -> Vec<Vec<RevocationStatus<'_>>> {
+    let mut commands = BTreeMap::<_, Vec<_>>::new();
+    for status in roles.list_revocations() {
+        if let RevocationCommand::Rollback { .. } = status.revocation.command {
+            commands
+                .entry(status.get_command_key())
+                .or_default()
+                .push(status);
+        }
+    }
+    commands.into_values().collect()
+}
+
+/// Describes the rollback that consists of `revocations`.
+pub(super) fn describe_rollback(revocations: &[RevocationStatus<'_>]) -> Value {
+    let Some(first) = revocations.first() else {
+        return json!({});
+    };
+    let targets = revocations
+        .iter()
+        .map(|status| TargetText(status.revocation.target));
+    let mut document = json!({
+        "rollback_id": first.id,
+        "moderator": first.revocation.issuer,
+        "targets": Vec::from_iter(targets),
+        "block": first.revocation.until_ms == UNBOUNDED_MS,
+        "reason": first.revocation.reason,
+        "created_at_ms": first.revocation.timestamp_ms,
+        "undone": revocations.iter().all(|status| status.until_ms.is_none()),
+    });
+    if let RevocationCommand::Rollback {
+        since_ms,
+        video_count,
+    } = first.revocation.command
+    {
+        document["since_ms"] = json!(since_ms);
+        document["reverted_count"] = json!(video_count);
+    }
+    document
+}
+
+fn describe_progress(revocations: &[RevocationStatus<'_>], is_revalidating: bool) -> Value {
+    let mut document = describe_rollback(revocations);
+    let has_all_pages = revocations.iter().all(|status| status.is_complete);
+    document["complete"] = json!(has_all_pages && !is_revalidating);
+    document
+}
+
+async fn preview_rollback(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+    JsonBody(body): JsonBody<RollbackBody>,
+) -> ApiResult<Json<Value>> {
+    state.wait_until_ready().await?;
+    let preview = state.call_deferred(move |peer, reply| {
+        let request = body.into_request(peer);
+        let since_ms = request.since_ms;
+        peer.preview_rollback(request, page.get_limit(), move |preview| {
+            reply.send(preview.map(|preview| (since_ms, preview)))
+        });
+    });
+    let (since_ms, preview) = preview.await??;
+    let reverts = preview.reverts.iter().map(|revert| {
+        json!({
+            "winner": VersionDocument::from(&revert.winner),
+            "restored": revert.restored.as_ref().map(VersionDocument::from),
+            "history_incomplete": revert.is_history_incomplete,
+        })
+    });
+    let inherited = preview.inherited.iter().map(|text| {
+        json!({
+            "remaining": VersionDocument::from(&text.remaining),
+            "revoked": VersionDocument::from(&text.revoked),
+        })
+    });
+    Ok(Json(json!({
+        "since_ms": since_ms,
+        "total_count": preview.total_count,
+        "removed_count": preview.removed_count,
+        "role_record_count": preview.role_record_count,
+        "needs_confirmation": preview.total_count > MAX_UNCONFIRMED_VIDEO_COUNT,
+        "reverts": Vec::from_iter(reverts),
+        "inherited_count": preview.inherited_count,
+        "inherited": Vec::from_iter(inherited),
+    })))
+}
+
+async fn start_rollback(
+    State(state): State<ApiState>,
+    JsonBody(body): JsonBody<RollbackBody>,
+) -> ApiResult<(StatusCode, Json<Value>)> {
+    let id = state.call_deferred(move |peer, reply| {
+        peer.start_rollback(body.into_request(peer), |id| reply.send(id));
+    });
+    let id = id.await??;
+    state.wait_until_durable().await?;
+    let document = state.call(move |peer| {
+        let revocations = peer.get_roles().list_command_revocations(&id);
+        describe_progress(&revocations, peer.is_revalidating())
+    });
+    Ok((StatusCode::CREATED, Json(document.await?)))
+}
+
+async fn list_rollbacks(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+    let is_revalidating = state.call(|peer| peer.is_revalidating()).await?;
+    read_roles(&state, move |roles| {
+        let documents = (list_rollback_commands(roles).into_iter())
+            .map(|revocations| describe_progress(&revocations, is_revalidating));
+        json!({ "rollbacks": Vec::from_iter(documents) })
+    })
+    .await
+}
+
+fn find_revocation_id(roles: &RoleTable, prefix: &str) -> Result<RecordId, CommandError> {
+    let prefix = prefix.to_ascii_lowercase();
+    let ids = roles.list_revocations().map(|status| status.id);
+    let ids: Vec<_> = ids
+        .filter(|id| id.to_string().starts_with(&prefix))
+        .collect();
+    match ids[..] {
+        [id] if prefix.len() >= MIN_ID_PREFIX_LENGTH => Ok(id),
+        [] => Err(CommandError::NotFound(format!(
+            "no revocation id starts with {prefix:?}; the moderation log has the ids"
+        ))),
+        _ => Err(CommandError::InvalidArgument(format!(
+            "the revocation id {prefix:?} is ambiguous, or has fewer than {MIN_ID_PREFIX_LENGTH} digits"
+        ))),
+    }
+}
+
+async fn undo_revocation(
+    State(state): State<ApiState>,
+    Path(prefix): Path<String>,
+    JsonBody(body): JsonBody<ReasonBody>,
+) -> ApiResult<Json<Value>> {
+    let id = run_command(&state, move |peer| {
+        let id = find_revocation_id(peer.get_roles(), &prefix)?;
+        peer.undo_revocation(&id, &body.reason).map(|()| id)
+    });
+    Ok(Json(json!({ "revocation_id": id.await?, "undone": true })))
+}
