@@ -171,26 +171,6 @@ impl Peer {
         }
     }
 
-    /// Stages and saves `edits`, which this peer has just signed, for its neighbors to pull. The
-    /// caller has found each valid and higher than the current winner.
-    pub(crate) fn submit_unpushed_edits(&mut self, edits: &[VerifiedEdit]) {
-        let (mut first_index, mut byte_count) = (0, 0);
-        for (index, edit) in edits.iter().enumerate() {
-            self.stage_winner(edit);
-            byte_count += postcard::experimental::serialized_size(&**edit).unwrap_or(0);
-            let batch = &edits[first_index..=index];
-            if index + 1 == edits.len()
-                || batch.len() == MAX_BATCH_EDITS
-                || byte_count >= MAX_BATCH_BYTES
-            {
-                self.retain_edits(batch, &vec![true; batch.len()]);
-                self.enqueue_batch(batch);
-                (first_index, byte_count) = (index + 1, 0);
-            }
-        }
-        self.advertise_unpushed_winners();
-    }
-
     fn check_import_capacity(&self) -> Result<(), SubmitError> {
         self.check_import_allowed()?;
         (self.store.is_accepting_writes().then_some(())).ok_or(SubmitError::StoreBusy)

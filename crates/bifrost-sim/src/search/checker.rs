@@ -277,7 +277,8 @@ impl Checker {
             .verify(&simulation.get_community())
             .is_ok()
             && (edit.is_fix() || !edit.is_protected())
-            && (self.members.contains(&edit.author()) || self.members.contains(&edit.sponsor()));
+            && (self.members.contains(&edit.author())
+                || self.members.contains(&get_last_signer(&edit)));
         require!(is_valid, ShownIsValid, "{}", describe());
         let peer = &mut self.peers[index];
         if let Some(previous) = peer.shown.insert(edit.video(), edit.clone()) {
@@ -439,7 +440,7 @@ impl Checker {
 
     fn has_reassigned_signer(&self, edit: &VerifiedEdit) -> bool {
         let fix_author = edit.get_fix_header().map(|fix| fix.payload.author);
-        ([edit.author(), edit.sponsor()]
+        ([edit.author(), get_last_signer(edit)]
             .into_iter()
             .chain(fix_author))
         .any(|key| self.reassigned_keys.contains(&key))
@@ -467,27 +468,28 @@ impl Checker {
     }
 }
 
+fn get_last_signer(edit: &VerifiedEdit) -> PeerId {
+    let endorsement = edit.get_headers().get_endorsement_part();
+    endorsement.map_or(edit.author(), |part| part.signer)
+}
+
 pub(super) fn format_edit(simulation: &Simulation, edit: &VerifiedEdit) -> String {
     let find_index = |key: PeerId| simulation.find_index(&key).map_or(-1, |index| index as i64);
     let version = edit.rank();
-    let anchor = version
-        .anchor
-        .zip(edit.get_fix_header())
-        .map_or(String::new(), |(rank, fix)| {
-            let (protection, author) = (if rank.protected { "p" } else { "" }, fix.payload.author);
-            format!(
-                "fix {}.{}{protection} by {}, ",
-                rank.term,
-                rank.fix_number,
-                find_index(author)
-            )
-        });
+    let anchor = edit.get_fix_header().map_or(String::new(), |fix| {
+        format!(
+            "{:?} by {}, ",
+            fix.payload.basis,
+            find_index(fix.payload.author)
+        )
+    });
     format!(
-        "edit {:?} (video {}, {anchor}number {}, author {}, sponsor {})",
+        "edit {:?} (video {}, generation {}, {anchor}number {}, author {}, sponsor {})",
         edit.id(),
         edit.video().as_bytes()[19],
+        edit.generation(),
         version.edit_number,
         find_index(edit.author()),
-        find_index(edit.sponsor()),
+        find_index(get_last_signer(edit)),
     )
 }
