@@ -1,9 +1,9 @@
 //! Convergence after a block or a removal, with no peer going back.
 
-use bifrost_protocol::Channel;
-use bifrost_protocol::moderation::{ModerationMessage, WinnerReport};
-use bifrost_protocol::routing::{RoutedContent, RoutingMessage};
-use bifrost_record::{AuthorityRecord, Basis, Block, EditKind, Grant, Policy, Rate, Role, Target};
+use bifrost_record::{
+    Authority, AuthorityRecord, Basis, EditKind, Grant, Policy, Rate, Revocation,
+    RevocationCommand, Role, SigningContext, Target, UNBOUNDED_MS,
+};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation};
 
 use super::*;
@@ -38,26 +38,31 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
     );
     let grant = Grant {
         issuer,
+        authority: Authority::Charter,
         member,
         invite: None,
+        reason: String::new(),
         rate: Policy::default().member_rate,
         timestamp_ms,
     };
-    let block = Block {
+    let block = Revocation {
         issuer,
+        authority: Authority::Charter,
+        from_ms: 0,
+        until_ms: UNBOUNDED_MS,
+        kept_pages: Vec::new(),
+        revoked_pages: Vec::new(),
+        command: RevocationCommand::Block,
         target: Target::Key(member),
         reason: String::new(),
         timestamp_ms,
     };
     let authority_records = [
         AuthorityRecord::Grant(owner.sign(&community, grant).unwrap().into_signed()),
-        AuthorityRecord::Block(owner.sign(&community, block).unwrap().into_signed()),
+        AuthorityRecord::Revocation(owner.sign(&community, block).unwrap().into_signed()),
     ];
     let original = simulation.get_shown(0, make_video(0)).unwrap();
-    let kind = EditKind::Fix {
-        term: 1,
-        protected: false,
-    };
+    let kind = EditKind::Fix { protected: false };
     let fix = owner
         .sign_edit(
             &community,
@@ -65,7 +70,7 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
             Some(&original),
             kind,
             make_body("Fixed"),
-            timestamp_ms,
+            SigningContext::new(Authority::Charter, timestamp_ms),
         )
         .unwrap();
     let parent = if is_edit_on_fix { &fix } else { &original };
@@ -75,7 +80,10 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
         Some(parent),
         EditKind::Ordinary,
         make_body("Defaced"),
-        timestamp_ms,
+        SigningContext::new(
+            Authority::Grant(authority_records[0].compute_id(&community).into()),
+            timestamp_ms,
+        ),
     );
     let edits = [fix.clone(), edit.unwrap()];
 
@@ -121,12 +129,7 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
     wait_until_converged(&mut simulation);
     assert_no_version_decreased(&simulation);
     wait_until_role(&mut simulation, seconds(0), vandal, Role::Blocked);
-    let expected_title = if are_members && is_edit_on_fix {
-        "Defaced"
-    } else {
-        "Fixed"
-    };
-    assert_eq!(get_title(&simulation, 0, 0), expected_title);
+    assert_eq!(get_title(&simulation, 0, 0), "Fixed");
 }
 
 #[test]
@@ -202,13 +205,7 @@ fn versions_that_only_guests_show_are_superseded() {
         [get_title(&simulation, 8, 0), get_title(&simulation, 8, 1)],
         ["Video 0", "Video 1"]
     );
-    assert!(
-        simulation
-            .get_shown(8, make_video(50))
-            .unwrap()
-            .body
-            .deleted
-    );
+    assert!(simulation.get_shown(8, make_video(50)).is_none());
     assert!(
         list_shown(&simulation)
             .all(|(index, edit)| edit.body.title != "Defaced" || [1, 8, 9].contains(&index))
@@ -217,18 +214,12 @@ fn versions_that_only_guests_show_are_superseded() {
 }
 
 #[test]
-fn unlisted_fix_of_a_removed_moderator_is_superseded_once_a_moderator_is_online() {
+fn unlisted_fix_of_a_removed_moderator_is_revoked_with_no_moderator_online() {
     let mut simulation = start_community(Blueprint::with_roles(7, 2, 20, 1).with_catalog(1));
     diverge_from_role_change(&mut simulation, &[1, 21, 22], Role::Guest, |simulation| {
         submit_fix(simulation, 1, 0, "Defaced", true);
     });
     simulation.stop(0);
-    simulation.run_for(seconds(200));
-    assert_eq!(
-        [get_title(&simulation, 5, 0), get_title(&simulation, 22, 0)],
-        ["Video 0", "Defaced"]
-    );
-    simulation.start(0);
     wait_until_converged(&mut simulation);
     assert_eq!(get_title(&simulation, 22, 0), "Video 0");
     assert!(
@@ -263,7 +254,7 @@ fn version_on_a_valid_fix_that_only_guests_have_seen_is_superseded() {
         let mut simulation = start_community(Blueprint::with_roles(seed, 1, 7, 2).with_catalog(1));
         diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Blocked, |simulation| {
             let basis = Basis::Fix {
-                term: 1,
+                anchor: None,
                 fix_number: 1,
                 protected: false,
             };
@@ -290,66 +281,6 @@ fn version_on_a_valid_fix_that_only_guests_have_seen_is_superseded() {
         );
         assert_no_version_decreased(&simulation);
     }
-}
-
-#[test]
-fn false_reports_bring_no_text_in_and_cause_bounded_work() {
-    let mut simulation = start_community(Blueprint::with_roles(9, 1, 10, 2).with_catalog(100));
-    set_role(&mut simulation, 0, 1, Role::Blocked);
-    let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
-    simulation.wait_until_shown(seconds(2), &fix);
-    let send_report = |simulation: &mut Simulation, author, video_number, edit_number| {
-        let edit = sign_with_basis(
-            simulation,
-            author,
-            video_number,
-            Basis::Ordinary {
-                anchor: None,
-                edit_number,
-            },
-            None,
-            "Defaced",
-        );
-        let report = WinnerReport {
-            header: edit.header,
-            anchor: None,
-            endorsement: None,
-            grant: None,
-        };
-        let content = RoutedContent::Moderation(ModerationMessage::Report(Box::new(report)));
-        let neighbors = simulation.list_neighbors(11);
-        let message = RoutingMessage::Forward {
-            path: Vec::new(),
-            return_path: Vec::new(),
-            content,
-        };
-        simulation.inject_message(
-            11,
-            neighbors[video_number as usize % neighbors.len()],
-            Channel::Control,
-            message,
-        );
-        simulation.run_for(Duration::from_millis(5));
-    };
-    for video_number in 0..100 {
-        send_report(&mut simulation, 12, video_number, 5);
-    }
-    assert_eq!(
-        sum_counter(&simulation, "winners", "republished"),
-        0,
-        "the author never was a member"
-    );
-    for number in 0..4000 {
-        send_report(&mut simulation, 1, number % 100, 5 + number);
-    }
-    wait_until_converged(&mut simulation);
-    let republished_count = sum_counter(&simulation, "winners", "republished");
-    assert!(
-        (1..=700).contains(&republished_count),
-        "{republished_count} republications"
-    );
-    assert!(list_shown(&simulation).all(|(_, edit)| edit.body.title != "Defaced"));
-    simulation.wait_until_shown(seconds(0), &fix);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Fixes, anchors and counters under vandalism, and the removal of moderators.
 
 use bifrost_protocol::custody::{SubmitError, Visibility};
-use bifrost_protocol::moderation::RollbackRequest;
+
 use bifrost_record::{Basis, EndorsementKind, RecordError, Role, Target, Validity};
 use bifrost_sim::{Blueprint, Simulation};
 
+use super::rollback::{make_rollback, start_rollback_at};
 use super::*;
 
 fn submit_record(
@@ -35,16 +36,8 @@ fn fix_and_rollback_outrank_the_largest_counters() {
 
     let fix = submit_edit(&mut simulation, 1, 0, "Fixed");
     simulation.wait_until_shown(seconds(2), &fix);
-    let request = RollbackRequest {
-        trusts_timestamps: false,
-        targets: vec![Target::Key(simulation.get_peer_id(5))],
-        since_ms: 0,
-        reason: String::new(),
-        is_blocking: true,
-    };
-    simulation
-        .call(1, |peer| peer.start_rollback(&request))
-        .unwrap();
+    let request = make_rollback(Target::Key(simulation.get_peer_id(5)), true);
+    start_rollback_at(&mut simulation, 1, &request).unwrap();
     simulation.run_for(seconds(2));
     assert_eq!(get_title(&simulation, 6, 1), "Video 1");
     let edit = submit_edit(&mut simulation, 6, 1, "Edited again");
@@ -82,7 +75,7 @@ fn anchor_of_another_video_is_rejected() {
         edit_number: 1,
     };
     let edit = sign_with_basis(&simulation, 3, 0, basis, Some(&other_fix), "Defaced");
-    let expected_error = RecordError::Inconsistent("the anchor belongs to another video");
+    let expected_error = RecordError::Inconsistent("a carried header belongs to another video");
     assert_eq!(
         submit_record(&mut simulation, 4, edit),
         Err(expected_error.into())
@@ -108,7 +101,7 @@ fn removed_moderator_keeps_its_earlier_records_and_signs_no_new_fix() {
 
     let community = simulation.get_community();
     let basis = Basis::Fix {
-        term: 1,
+        anchor: None,
         fix_number: 9,
         protected: false,
     };
@@ -123,14 +116,19 @@ fn removed_moderator_keeps_its_earlier_records_and_signs_no_new_fix() {
     let by_guest = sign_with_basis(&simulation, 8, 0, basis, Some(&late_fix), "By a guest")
         .verify(&community)
         .unwrap();
-    let by_guest =
-        simulation
-            .get_identity(3)
-            .endorse_edit(&community, &by_guest, EndorsementKind::Paid);
+    let by_guest = simulation
+        .get_identity(3)
+        .endorse_edit(
+            &community,
+            &by_guest,
+            EndorsementKind::Paid,
+            simulation.get_signing_context(3, 0),
+        )
+        .unwrap();
     for edit in [Edit::clone(&late_fix), by_member, Edit::clone(&by_guest)] {
         assert_eq!(
             submit_record(&mut simulation, 4, edit),
-            Err(SubmitError::Invalid(Validity::Unauthorized))
+            Err(SubmitError::Invalid(Validity::Revoked))
         );
     }
 
@@ -153,7 +151,7 @@ fn removed_moderator_keeps_its_earlier_records_and_signs_no_new_fix() {
 }
 
 #[test]
-fn returning_peer_with_an_old_roster_changes_no_role_or_protection() {
+fn returning_peer_with_old_roles_changes_no_role_or_protection() {
     let mut simulation = start_community(Blueprint::with_roles(5, 2, 8, 0).with_catalog(2));
     let stale_peers = vec![1, 8, 9];
     simulation.partition(&[stale_peers.clone(), vec![0, 2, 3, 4, 5, 6, 7]]);

@@ -146,7 +146,7 @@ fn blocked_invite_admits_nobody_and_one_key_can_be_readmitted() {
     set_role(&mut simulation, 1, 8, Role::Member);
     wait_until_role(&mut simulation, seconds(0), 7, Role::Blocked);
     simulation
-        .call(0, |peer| peer.unblock_target(target))
+        .call(0, |peer| peer.unblock_target(target, ""))
         .unwrap();
     wait_until_role(&mut simulation, seconds(2), 7, Role::Member);
 }

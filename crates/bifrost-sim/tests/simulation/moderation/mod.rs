@@ -4,6 +4,7 @@ mod allowance;
 mod blocks;
 mod fixes;
 mod invites;
+mod provenance;
 mod replication;
 mod review;
 mod rollback;
@@ -88,8 +89,11 @@ fn sign_with_basis(
     let header = EditHeader {
         video: make_video(video_number),
         author: simulation.get_peer_id(author),
+        authority: simulation.get_signing_context(author, 0).authority,
         parent: None,
         basis,
+        generation: 0,
+        reapplication: None,
         timestamp_ms: YEAR_2099_MS,
         body_hash: body.compute_hash(),
     };
@@ -99,7 +103,7 @@ fn sign_with_basis(
     Edit {
         header: header.unwrap().into_signed(),
         body,
-        anchor: anchor.map(|fix| fix.header.clone()),
+        carried: anchor.map_or_else(Vec::new, |fix| fix.list_inherited_headers(&basis, None)),
         endorsement: None,
     }
 }
@@ -164,15 +168,17 @@ fn list_shown(simulation: &Simulation) -> impl Iterator<Item = (usize, &Verified
 fn assert_no_version_decreased(simulation: &Simulation) {
     let mut highest_versions = BTreeMap::new();
     for (index, edit) in list_shown(simulation) {
-        let previous = highest_versions.insert((index, edit.video()), *edit.rank());
+        let previous = highest_versions.insert((index, edit.video()), edit.version());
         assert!(
-            previous <= Some(*edit.rank()),
+            previous <= Some(edit.version()),
             "peer {index} went back to {edit:?}"
         );
     }
     for ((index, video), version) in highest_versions {
         if simulation.is_ready(index) {
-            let shown = simulation.get_shown(index, video).map(|edit| *edit.rank());
+            let shown = simulation
+                .get_shown(index, video)
+                .map(|edit| edit.version());
             assert!(shown >= Some(version), "peer {index} went back on {video}");
         }
     }

@@ -4,7 +4,7 @@ use std::sync::mpsc;
 
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::moderation::{RollbackPreview, RollbackRequest};
-use bifrost_record::{Role, Target};
+use bifrost_record::{RecordId, Role, Target};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,13 +15,14 @@ use super::*;
 
 type StopPeer = fn(&mut Simulation, usize);
 
-fn make_rollback(target: Target, is_blocking: bool) -> RollbackRequest {
+pub(crate) fn make_rollback(target: Target, is_blocking: bool) -> RollbackRequest {
     RollbackRequest {
         targets: vec![target],
         since_ms: 0,
         reason: "spam".to_owned(),
         is_blocking,
         trusts_timestamps: false,
+        is_confirmed: false,
     }
 }
 
@@ -31,26 +32,39 @@ fn get_preview(
 ) -> Result<RollbackPreview, CommandError> {
     let (sender, receiver) = mpsc::channel();
     simulation.call(0, |peer| {
-        peer.preview_rollback(request, 10, move |preview| sender.send(preview).unwrap())
+        peer.preview_rollback(request.clone(), 10, move |preview| {
+            sender.send(preview).unwrap()
+        })
     });
     simulation.run_for(seconds(1));
     receiver.try_recv().unwrap()
 }
 
-/// Checks and starts `request` at peer 0, as the API does.
-fn start_rollback(
+/// Runs `request` at the owner's peer.
+pub(crate) fn start_rollback(
     simulation: &mut Simulation,
     request: &RollbackRequest,
-) -> Result<(), CommandError> {
+) -> Result<RecordId, CommandError> {
+    start_rollback_at(simulation, 0, request)
+}
+
+/// Runs `request` at peer `moderator`, until it is signed or refused.
+pub(crate) fn start_rollback_at(
+    simulation: &mut Simulation,
+    moderator: usize,
+    request: &RollbackRequest,
+) -> Result<RecordId, CommandError> {
     let (sender, receiver) = mpsc::channel();
-    simulation.call(0, |peer| {
-        peer.check_rollback(request, move |result| sender.send(result).unwrap())
+    simulation.call(moderator, |peer| {
+        peer.start_rollback(request.clone(), move |result| sender.send(result).unwrap())
     });
-    simulation.run_for(seconds(1));
-    receiver.try_recv().unwrap()?;
-    simulation
-        .call(0, |peer| peer.start_rollback(request))
-        .map(drop)
+    for _ in 0..600 {
+        simulation.run_for(Duration::from_millis(100));
+        if let Ok(result) = receiver.try_recv() {
+            return result;
+        }
+    }
+    panic!("the rollback was not signed within 60 s");
 }
 
 fn get_unix_ms(simulation: &Simulation) -> u64 {
@@ -123,9 +137,7 @@ fn one_command_blocks_a_leaked_invite_and_restores_every_description() {
     let preview = get_preview(&mut simulation, &request).unwrap();
     assert_eq!((preview.total_count, preview.reverts.len()), (280, 10));
     assert_eq!(get_title(&simulation, 0, 0), "Spam");
-    simulation
-        .call(0, |peer| peer.start_rollback(&request))
-        .unwrap();
+    start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(Duration::from_millis(500));
     simulation.kill(0);
     simulation.start(0);
@@ -133,13 +145,7 @@ fn one_command_blocks_a_leaked_invite_and_restores_every_description() {
     simulation.heal();
     wait_until_restored(&mut simulation, 280..300);
     wait_until_restored(&mut simulation, 0..279);
-    assert!(
-        simulation
-            .get_shown(5, make_video(5000))
-            .unwrap()
-            .body
-            .deleted
-    );
+    assert!(simulation.get_shown(5, make_video(5000)).is_none());
     simulation.wait_until_shown(seconds(0), &good_edit);
     wait_until_role(&mut simulation, seconds(0), 32, Role::Blocked);
     assert_no_version_decreased(&simulation);
@@ -157,9 +163,7 @@ fn rollback_fetches_the_versions_that_the_moderator_skipped() {
     simulation.start(0);
     wait_until_converged(&mut simulation);
     let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
-    simulation
-        .call(0, |peer| peer.start_rollback(&request))
-        .unwrap();
+    start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(5));
     assert_eq!(get_title(&simulation, 5, 0), "Improved");
 }
@@ -177,12 +181,10 @@ fn roll_back_without_history() -> Simulation {
     wait_until_converged(&mut simulation);
     simulation.partition(&[vec![0], (1..8).collect()]);
     let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
-    simulation
-        .call(0, |peer| peer.start_rollback(&request))
-        .unwrap();
+    start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(60));
     let winner = simulation.get_shown(0, make_video(0));
-    assert!(winner.is_none_or(|winner| winner.body.deleted));
+    assert!(winner.is_none());
     simulation
 }
 
@@ -218,9 +220,7 @@ fn rollback_without_a_block_spares_earlier_and_later_edits() {
         since_ms,
         ..make_rollback(Target::Key(simulation.get_peer_id(2)), false)
     };
-    simulation
-        .call(0, |peer| peer.start_rollback(&request))
-        .unwrap();
+    start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(5));
     submit_edit(&mut simulation, 2, 2, "Later");
     simulation.run_for(seconds(5));
@@ -228,7 +228,17 @@ fn rollback_without_a_block_spares_earlier_and_later_edits() {
         [0, 1, 2].map(|number| get_title(&simulation, 4, number)),
         ["Earlier", "Earlier", "Later"]
     );
-    assert_eq!(simulation.get_peer(0).list_rollbacks()[0].reverted_count, 1);
+    let status = simulation
+        .get_peer(4)
+        .get_roles()
+        .list_revocations()
+        .next()
+        .unwrap();
+    let expected_command = bifrost_record::RevocationCommand::Rollback {
+        since_ms,
+        video_count: 1,
+    };
+    assert_eq!(status.revocation.command, expected_command);
 }
 
 #[test]
@@ -239,17 +249,17 @@ fn closing_the_allowance_reverts_what_it_admitted() {
         simulation.wait_until_shown(seconds(2), &edit);
     }
     let member_edit = submit_edit(&mut simulation, 2, 3, "By a member");
-    simulation
-        .call(0, |peer| {
-            peer.start_rollback(&make_rollback(Target::GuestAllowance, true))
-        })
-        .unwrap();
+    start_rollback(
+        &mut simulation,
+        &make_rollback(Target::GuestAllowance, true),
+    )
+    .unwrap();
     wait_until_restored(&mut simulation, 0..3);
     let edit = submit_edit(&mut simulation, 6, 0, "While closed");
     simulation.run_for(seconds(60));
     assert_eq!(get_title(&simulation, 6, 0), "Video 0");
     simulation
-        .call(0, |peer| peer.unblock_target(Target::GuestAllowance))
+        .call(0, |peer| peer.unblock_target(Target::GuestAllowance, ""))
         .unwrap();
     simulation.wait_until_shown(seconds(60), &edit);
     simulation.wait_until_shown(seconds(0), &member_edit);
@@ -376,7 +386,10 @@ fn long_chain_of_spam_is_reverted_in_one_step_with_or_without_its_history() {
         start_rollback(&mut simulation, &request).unwrap();
         simulation.run_for(seconds(3));
         assert_eq!(get_title(&simulation, 4, 0), "Improved");
-        assert_eq!(simulation.get_counter(0, "winners", "rolled_back"), 1);
+        assert!(
+            list_shown(&simulation)
+                .all(|(_, edit)| !edit.is_restoration() || edit.body.title == "Improved")
+        );
     }
 }
 
@@ -407,17 +420,14 @@ fn many_descriptions_that_an_isolated_moderator_deleted_are_restored_together() 
     let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
     start_rollback(&mut simulation, &request).unwrap();
     simulation.run_for(seconds(60));
-    assert_eq!(simulation.get_counter(0, "winners", "rolled_back"), 300);
+    assert!((0..300).all(|number| simulation.get_shown(0, make_video(number)).is_none()));
     simulation.heal();
     wait_until_restored(&mut simulation, 0..300);
-    simulation.wait_until(seconds(60), "saved reverts", |simulation| {
-        !simulation.get_peer(0).has_queued_edits()
-    });
     assert_no_version_decreased(&simulation);
 }
 
 #[test]
-fn pulled_reverts_carry_their_text_only_to_a_peer_that_lacks_it() {
+fn rollback_sends_text_only_to_a_peer_that_lacks_it() {
     const VIDEO_COUNT: u64 = 100;
     const SYNOPSIS_BYTES: u64 = 2000;
     let mut simulation = start_community(Blueprint::with_members(12, 6));
@@ -442,7 +452,7 @@ fn pulled_reverts_carry_their_text_only_to_a_peer_that_lacks_it() {
     simulation.wait_until_ready();
     wait_until_converged(&mut simulation);
     let count_bytes = |simulation: &Simulation| {
-        [4, 5].map(|index| simulation.get_counter(index, "sync_response_bytes", "edits"))
+        [4, 5].map(|index| simulation.get_counter(index, "received_message_bytes", "sync"))
     };
     let initial_bytes = count_bytes(&simulation);
     let request = make_rollback(Target::Key(simulation.get_peer_id(2)), true);
@@ -450,24 +460,23 @@ fn pulled_reverts_carry_their_text_only_to_a_peer_that_lacks_it() {
     wait_until_restored(&mut simulation, 0..VIDEO_COUNT);
     let [with_history, without_history] =
         [0, 1].map(|index| (count_bytes(&simulation)[index] - initial_bytes[index]) / VIDEO_COUNT);
-    assert!((1..250).contains(&with_history), "{with_history} bytes");
+    assert!(with_history < 50, "{with_history} bytes");
     assert!(
         (SYNOPSIS_BYTES / 2..SYNOPSIS_BYTES).contains(&without_history),
         "{without_history} bytes"
     );
 }
 
-/// Lets guests 8 and 9 alone show a version of video 0 by peer 1, which is then blocked, so that a
-/// member republishes its winner. Returns that republication.
-fn cause_republication(simulation: &mut Simulation) -> VerifiedEdit {
-    let expected_title = get_title(simulation, 0, 0);
+/// Lets guests 8 and 9 alone show a version of video 0 by peer 1, which is then blocked, so that all
+/// peers show a restoration of the earlier winner. Returns that restoration.
+fn cause_restoration(simulation: &mut Simulation) -> VerifiedEdit {
+    let expected_id = simulation.get_shown(0, make_video(0)).unwrap().id();
     diverge_from_role_change(simulation, &[1, 8, 9], Role::Blocked, |simulation| {
         submit_edit(simulation, 1, 0, "Defaced");
     });
     wait_until_converged(simulation);
     let winner = simulation.get_shown(8, make_video(0)).unwrap();
-    assert!(winner.body.summary.starts_with("Republished"), "{winner:?}");
-    assert_eq!(winner.body.title, expected_title);
+    assert_eq!((winner.id(), winner.is_restoration()), (expected_id, true));
     winner
 }
 
@@ -482,33 +491,34 @@ fn roll_back_key(simulation: &mut Simulation, target: usize) -> String {
 }
 
 #[test]
-fn republished_text_of_a_target_is_reverted() {
-    // Peer 1 is blocked before the republication, and peer 2 after it.
+fn restored_text_of_a_target_is_reverted() {
+    // Peer 1 is blocked before the restoration, and peer 2 after it.
     for vandal in [1, 2] {
         let mut simulation = start_community(Blueprint::with_roles(21, 1, 7, 2).with_catalog(1));
         submit_chain(&mut simulation, 0, &[(3, "Improved"), (vandal, "Spam")]);
-        cause_republication(&mut simulation);
+        cause_restoration(&mut simulation);
         assert_eq!(roll_back_key(&mut simulation, vandal), "Improved");
     }
 }
 
 #[test]
-fn republished_text_of_a_target_is_not_restored() {
+fn rollback_restores_the_text_that_another_keys_plain_block_kept() {
     let mut simulation = start_community(Blueprint::with_roles(22, 1, 7, 2).with_catalog(1));
     submit_chain(&mut simulation, 0, &[(3, "Improved"), (1, "Spam")]);
-    let republisher = cause_republication(&mut simulation).author();
-    let vandal = 2 + usize::from(simulation.get_peer_id(2) == republisher) * 2;
+    cause_restoration(&mut simulation);
+    let vandal = 2;
     submit_chain(&mut simulation, 0, &[(vandal, "More spam")]);
-    assert_eq!(roll_back_key(&mut simulation, vandal), "Improved");
+    assert_eq!(roll_back_key(&mut simulation, vandal), "Spam");
+    assert_eq!(roll_back_key(&mut simulation, 1), "Improved");
 }
 
 #[test]
-fn republished_text_of_another_member_is_not_reverted() {
+fn restored_text_of_another_member_is_not_reverted() {
     let mut simulation = start_community(Blueprint::with_roles(23, 1, 7, 2).with_catalog(1));
     submit_chain(&mut simulation, 0, &[(1, "Spam"), (3, "Improved")]);
-    let republication = cause_republication(&mut simulation);
+    let restoration = cause_restoration(&mut simulation);
     assert_eq!(roll_back_key(&mut simulation, 1), "Improved");
-    simulation.wait_until_shown(seconds(0), &republication);
+    simulation.wait_until_shown(seconds(0), &restoration);
 }
 
 #[test]
