@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             }
         }
         Record::Authority(record) => {
-            let signer = record.get_signer();
+            let signer = record.get_signer().unwrap_or_default();
             let result = record.clone().verify(&community);
             // The role table must take any record that its owner could sign.
             let record = record.restore_from_storage(&community);

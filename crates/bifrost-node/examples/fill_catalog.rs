@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use bifrost_node::STORE_DIRECTORY_NAME;
 use bifrost_protocol::store::{Store, Write};
 use bifrost_protocol::sync::make_checkpoint;
-use bifrost_record::{Body, EditKind, VerifiedEdit};
+use bifrost_record::{Authority, Body, EditKind, SigningContext, VerifiedEdit};
 use bifrost_store::StoreOptions;
 use bifrost_trace::workload::{Workload, WorkloadOptions};
 use clap::Parser;
@@ -58,6 +58,7 @@ fn main() -> Result<()> {
         ..WorkloadOptions::default()
     })?;
     let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let context = SigningContext::new(Authority::Charter, unix_ms);
     let sign_video = |index: usize| -> Result<VerifiedEdit> {
         let seed = workload.generate_seed(index);
         let body = Body {
@@ -67,7 +68,7 @@ fn main() -> Result<()> {
             ..Body::default()
         };
         let (identity, video) = (&membership.identity, seed.video.parse()?);
-        Ok(identity.sign_edit(&community, video, None, EditKind::Ordinary, body, unix_ms)?)
+        Ok(identity.sign_edit(&community, video, None, EditKind::Ordinary, body, context)?)
     };
     let thread_count = thread::available_parallelism()?.get().min(8);
     thread::scope(|scope| -> Result<()> {

@@ -40,12 +40,12 @@ fn generate_edit() -> impl Strategy<Value = Edit> {
         .prop_map(|(video, body, timestamp_ms, flags)| {
             let [has_anchor, is_fix, is_endorsed] = flags;
             let fix_kind = EditKind::Fix {
-                term: 1,
                 protected: is_endorsed,
             };
+            let context = SigningContext::new(Authority::Charter, timestamp_ms);
             let sign_edit = |parent, kind| {
                 make_identity(1)
-                    .sign_edit(&COMMUNITY, video, parent, kind, body.clone(), timestamp_ms)
+                    .sign_edit(&COMMUNITY, video, parent, kind, body.clone(), context)
                     .unwrap()
             };
             let parent = has_anchor.then(|| sign_edit(None, fix_kind));
@@ -54,7 +54,9 @@ fn generate_edit() -> impl Strategy<Value = Edit> {
                 if is_fix { fix_kind } else { EditKind::Ordinary },
             );
             let edit = if is_endorsed {
-                make_identity(2).endorse_edit(&COMMUNITY, &edit, EndorsementKind::Paid)
+                make_identity(2)
+                    .endorse_edit(&COMMUNITY, &edit, EndorsementKind::Paid, context)
+                    .unwrap()
             } else {
                 edit
             };
@@ -73,7 +75,7 @@ fn generate_authority_record() -> impl Strategy<Value = AuthorityRecord> {
         )),
         any::<u8>().prop_map(|key| sign_block(1, Target::Key(make_key(key)))),
         Just(sign_block(1, Target::GuestAllowance)),
-        any::<[u8; 32]>().prop_map(|id| sign_revocation(1, RecordId(id))),
+        any::<[u8; 32]>().prop_map(|id| sign_withdrawal(1, RecordId(id))),
         any::<[u8; 32]>().prop_map(|id| sign_survivor_list(OWNER, vec![RecordId(id)])),
     ]
 }
@@ -81,7 +83,14 @@ fn generate_authority_record() -> impl Strategy<Value = AuthorityRecord> {
 fn generate_record() -> impl Strategy<Value = Record> {
     prop_oneof![
         generate_edit().prop_map(|edit| Record::Edit(Box::new(edit))),
-        generate_authority_record().prop_map(Record::Authority)
+        generate_authority_record().prop_map(Record::Authority),
+        revocations::generate_history().prop_filter_map("no role record", |mut history| {
+            Some(Record::Authority((*history.records.pop()?).clone()))
+        }),
+        revocations::generate_history().prop_filter_map("no edit", |history| {
+            let edit = history.edits.iter().max_by_key(|edit| edit.carried.len())?;
+            Some(Record::Edit(Box::new(Edit::clone(edit))))
+        }),
     ]
 }
 
@@ -158,7 +167,7 @@ proptest! {
             if let Some((signature_index, bit_index)) = corruption {
                 let signatures = [
                     Some(&mut edit.header.signature),
-                    edit.anchor.as_mut().map(|signed| &mut signed.signature),
+                    edit.carried.first_mut().map(|carried| &mut carried.header.signature),
                     edit.endorsement.as_mut().map(|signed| &mut signed.signature),
                 ];
                 if let Some(signature) = signatures.into_iter().nth(signature_index).flatten() {

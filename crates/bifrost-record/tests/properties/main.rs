@@ -2,11 +2,13 @@
 
 mod encoding;
 mod order;
+mod revocations;
 mod roles;
 
 use bifrost_record::{
-    AuthorityRecord, Basis, Block, Body, CommunityId, Edit, EditHeader, Grant, Identity, InviteId,
-    Payload, PeerId, Policy, RecordId, Revocation, Roster, Signed, SurvivorList, Target, VideoId,
+    Authority, AuthorityRecord, Basis, Body, CommunityId, Edit, EditHeader, Grant, Identity,
+    InviteId, LegacyBlock, Payload, PeerId, Policy, RecordId, Roster, Signed, SigningContext,
+    SurvivorList, Target, VideoId, Withdrawal,
 };
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -53,6 +55,8 @@ fn sign_roster(signer: u8, term: u64, moderators: &[u8]) -> AuthorityRecord {
 fn sign_grant(issuer: u8, member: u8, invite: Option<InviteId>) -> AuthorityRecord {
     let grant = Grant {
         issuer: make_key(issuer),
+        authority: Authority::Unnamed,
+        reason: String::new(),
         member: make_key(member),
         invite,
         rate: Policy::default().member_rate,
@@ -62,19 +66,19 @@ fn sign_grant(issuer: u8, member: u8, invite: Option<InviteId>) -> AuthorityReco
 }
 
 fn sign_block(issuer: u8, target: Target) -> AuthorityRecord {
-    let block = Block {
+    let block = LegacyBlock {
         issuer: make_key(issuer),
         target,
         reason: "spam".to_owned(),
         timestamp_ms: 0,
     };
-    AuthorityRecord::Block(sign_payload(issuer, block))
+    AuthorityRecord::LegacyBlock(sign_payload(issuer, block))
 }
 
-fn sign_revocation(issuer: u8, record: RecordId) -> AuthorityRecord {
-    AuthorityRecord::Revocation(sign_payload(
+fn sign_withdrawal(issuer: u8, record: RecordId) -> AuthorityRecord {
+    AuthorityRecord::Withdrawal(sign_payload(
         issuer,
-        Revocation {
+        Withdrawal {
             issuer: make_key(issuer),
             record,
             timestamp_ms: 0,
@@ -92,7 +96,7 @@ fn sign_survivor_list(signer: u8, records: Vec<RecordId>) -> AuthorityRecord {
     ))
 }
 
-/// Signs an edit with any counters and any attached anchor, as a modified peer would.
+/// Signs a format 1 edit with any counters and any attached anchor, as a modified peer would.
 fn sign_raw_edit(
     author: u8,
     video: VideoId,
@@ -104,15 +108,21 @@ fn sign_raw_edit(
     let header = EditHeader {
         video,
         author: make_key(author),
+        authority: Authority::Unnamed,
         parent: None,
         basis,
+        generation: 0,
+        reapplication: None,
         timestamp_ms,
         body_hash: body.compute_hash(),
     };
     Edit {
         header: sign_payload(author, header),
         body,
-        anchor: anchor.map(|fix| fix.header.clone()),
+        carried: Vec::from_iter(anchor.map(|fix| bifrost_record::CarriedHeader {
+            header: fix.header.clone(),
+            endorsement: None,
+        })),
         endorsement: None,
     }
 }

@@ -1,7 +1,8 @@
 //! The version order, and the protection of fixes.
 
 use bifrost_record::{
-    AnchorRank, EditKind, EndorsementKind, Rank, RoleTable, Validity, VerifiedEdit,
+    AnchorRank, EditDraft, EditKind, EndorsementKind, FixRank, Rank, RoleTable, Validity,
+    VerifiedEdit, Version,
 };
 
 use crate::*;
@@ -26,7 +27,7 @@ fn make_roles() -> RoleTable {
     )
 }
 
-fn generate_version() -> impl Strategy<Value = Rank> {
+fn generate_version() -> impl Strategy<Value = Version> {
     let id = || prop_oneof![Just([0; 32]), any::<[u8; 32]>()].prop_map(RecordId);
     let anchor = (
         generate_counter(),
@@ -36,7 +37,7 @@ fn generate_version() -> impl Strategy<Value = Rank> {
         id(),
     )
         .prop_map(
-            |(term, fix_number, protected, timestamp_ms, id)| AnchorRank {
+            |(term, fix_number, protected, timestamp_ms, id)| AnchorRank::Legacy {
                 term,
                 fix_number,
                 protected,
@@ -44,18 +45,24 @@ fn generate_version() -> impl Strategy<Value = Rank> {
                 id,
             },
         );
-    (
-        prop::option::of(anchor),
+    let protected_anchor = (generate_counter(), id())
+        .prop_map(|(fix_time, id)| AnchorRank::Protected { fix_time, id });
+    let fix = (generate_counter(), id()).prop_map(|(fix_number, id)| FixRank { fix_number, id });
+    let rank = (
+        prop::option::of(prop_oneof![anchor, protected_anchor]),
+        prop::option::of(fix),
         generate_counter(),
         generate_counter(),
         id(),
     )
-        .prop_map(|(anchor, edit_number, timestamp_ms, id)| Rank {
+        .prop_map(|(anchor, fix, edit_number, timestamp_ms, id)| Rank {
             anchor,
+            fix,
             edit_number,
             timestamp_ms,
             id,
-        })
+        });
+    (generate_counter(), rank).prop_map(|(generation, rank)| Version { generation, rank })
 }
 
 /// Returns fixes by anyone, of either video, in any term, and ordinary edits of the first video
@@ -94,7 +101,7 @@ fn generate_edits() -> impl Strategy<Value = Vec<Edit>> {
             sign_raw_edit(
                 author,
                 VIDEOS[video_index],
-                Basis::Fix {
+                Basis::LegacyFix {
                     term,
                     fix_number,
                     protected,
@@ -125,7 +132,14 @@ fn generate_edits() -> impl Strategy<Value = Vec<Edit>> {
             );
             let endorsed_edit = edit.clone().verify(&COMMUNITY).ok().filter(|_| is_endorsed);
             let endorsed_edit = endorsed_edit.map(|edit| {
-                make_identity(MEMBER).endorse_edit(&COMMUNITY, &edit, EndorsementKind::Allowance)
+                make_identity(MEMBER)
+                    .endorse_edit(
+                        &COMMUNITY,
+                        &edit,
+                        EndorsementKind::Allowance,
+                        SigningContext::new(Authority::Unnamed, 0),
+                    )
+                    .unwrap()
             });
             edits.push(endorsed_edit.map_or(edit, |edit| Edit::clone(&edit)));
         }
@@ -162,11 +176,11 @@ proptest! {
 
         // Stated on the headers alone: the winner is, or cites, a moderator's best fix of the video.
         let get_rank = |header: &EditHeader| match header.basis {
-            Basis::Fix { term, fix_number, protected } => {
+            Basis::LegacyFix { term, fix_number, protected } => {
                 let has_authority = [OWNER, MODERATOR].map(make_key).contains(&header.author) && term <= TERM;
                 (has_authority && header.video == VIDEOS[0]).then(|| (term, fix_number, protected, header.timestamp_ms, header.compute_id(&COMMUNITY)))
             }
-            Basis::Ordinary { .. } => None,
+            _ => None,
         };
         let (.., is_protected, _, best_fix_id) = edits.iter().filter_map(|edit| get_rank(&edit.header.payload)).max().unwrap();
         prop_assert_eq!(winner.get_fix_header().unwrap().payload.compute_id(&COMMUNITY), best_fix_id);
@@ -178,44 +192,68 @@ proptest! {
     }
 
     #[test]
-    fn version_strings_sort_like_versions(left in generate_version(), mut right in generate_version(), has_same_anchor: bool) {
-        if has_same_anchor {
-            right.anchor = left.anchor;
+    fn version_strings_sort_like_versions(left in generate_version(), mut right in generate_version(), equal_group_count in 0..4) {
+        if equal_group_count > 0 {
+            right.generation = left.generation;
+        }
+        if equal_group_count > 1 {
+            right.rank.anchor = left.rank.anchor;
+        }
+        if equal_group_count > 2 {
+            right.rank.fix = left.rank.fix;
         }
         prop_assert_eq!(left.to_string().cmp(&right.to_string()), left.cmp(&right));
     }
 
     #[test]
     fn successor_outranks_its_parent_whatever_the_clock(
-        steps in prop::collection::vec((any::<Option<bool>>(), 0..2u64, generate_counter()), 1..6)
+        steps in prop::collection::vec((any::<Option<bool>>(), generate_counter()), 1..6)
     ) {
-        let (mut parent, mut term) = (None::<VerifiedEdit>, 0);
-        for (protection, term_step, timestamp_ms) in steps {
-            term += term_step;
-            let kind = protection.map_or(EditKind::Ordinary, |protected| EditKind::Fix { term, protected });
-            let edit = make_identity(MODERATOR).sign_edit(&COMMUNITY, VIDEOS[0], parent.as_ref(), kind, Body::default(), timestamp_ms).unwrap();
+        let mut parent = None::<VerifiedEdit>;
+        for (protection, timestamp_ms) in steps {
+            let kind = protection.map_or(EditKind::Ordinary, |protected| EditKind::Fix { protected });
+            let edit = sign_successor(parent.as_ref(), kind, timestamp_ms).unwrap();
             prop_assert!(Some(edit.rank()) > parent.as_ref().map(VerifiedEdit::rank));
             parent = Some(edit);
         }
     }
+
+    #[test]
+    fn only_a_protected_fix_outranks_a_protected_fix_that_it_has_not_seen(
+        base_protection: bool,
+        fix_timestamp_ms in 0..3u64,
+        steps in prop::collection::vec((any::<bool>(), generate_counter()), 1..6)
+    ) {
+        let mut parent = sign_successor(None, EditKind::Fix { protected: base_protection }, 1).unwrap();
+        let fix = sign_successor(Some(&parent), EditKind::Fix { protected: true }, fix_timestamp_ms).unwrap();
+        for (is_fix, timestamp_ms) in steps {
+            let kind = if is_fix { EditKind::Fix { protected: false } } else { EditKind::Ordinary };
+            parent = sign_successor(Some(&parent), kind, timestamp_ms).unwrap();
+            prop_assert!(parent.rank() < fix.rank());
+        }
+    }
+}
+
+/// Halves `timestamp_ms`, so that no `fix_time` is exhausted.
+fn sign_successor(
+    parent: Option<&VerifiedEdit>,
+    kind: EditKind,
+    timestamp_ms: u64,
+) -> Result<VerifiedEdit, bifrost_record::RecordError> {
+    let context = SigningContext::new(Authority::Charter, timestamp_ms.div_ceil(2));
+    make_identity(OWNER).sign_edit(
+        &COMMUNITY,
+        VIDEOS[0],
+        parent,
+        kind,
+        Body::default(),
+        context,
+    )
 }
 
 #[test]
 fn exhausted_counters_give_an_error_and_are_reset_from_above() {
-    let sign_successor = |parent: &VerifiedEdit, kind| {
-        make_identity(MODERATOR).sign_edit(
-            &COMMUNITY,
-            VIDEOS[0],
-            Some(parent),
-            kind,
-            Body::default(),
-            0,
-        )
-    };
-    let make_fix_kind = |term| EditKind::Fix {
-        term,
-        protected: false,
-    };
+    let make_fix_kind = |protected| EditKind::Fix { protected };
     for (basis, exhausted_kind, resetting_kind) in [
         (
             Basis::Ordinary {
@@ -223,22 +261,29 @@ fn exhausted_counters_give_an_error_and_are_reset_from_above() {
                 edit_number: u64::MAX,
             },
             EditKind::Ordinary,
-            make_fix_kind(1),
+            make_fix_kind(false),
         ),
         (
             Basis::Fix {
-                term: 1,
+                anchor: None,
                 fix_number: u64::MAX,
-                protected: true,
+                protected: false,
             },
-            make_fix_kind(1),
-            make_fix_kind(2),
+            make_fix_kind(false),
+            make_fix_kind(true),
         ),
     ] {
-        let parent = sign_raw_edit(MODERATOR, VIDEOS[0], basis, None, u64::MAX, Body::default())
-            .verify(&COMMUNITY)
+        let draft = EditDraft::new(VIDEOS[0], None, exhausted_kind, Body::default(), 0).unwrap();
+        let context = SigningContext::new(Authority::Charter, u64::MAX);
+        let parent = make_identity(OWNER)
+            .sign_draft(&COMMUNITY, EditDraft { basis, ..draft }, context)
             .unwrap();
-        assert!(sign_successor(&parent, exhausted_kind).is_err());
-        assert!(sign_successor(&parent, resetting_kind).unwrap().rank() > parent.rank());
+        assert!(sign_successor(Some(&parent), exhausted_kind, 0).is_err());
+        assert!(
+            sign_successor(Some(&parent), resetting_kind, 0)
+                .unwrap()
+                .rank()
+                > parent.rank()
+        );
     }
 }

@@ -1,4 +1,4 @@
-//! The role table is a function of the set of records.
+//! Records of format 1 give the roles that they always gave, in any order.
 
 use bifrost_record::{Insertion, Role, RoleTable, VerifiedAuthority};
 
@@ -29,7 +29,7 @@ fn generate_records() -> impl Strategy<Value = Vec<VerifiedAuthority>> {
                 1 => sign_survivor_list(signer / 2, vec![earlier_id]),
                 2 => sign_block(signer, Target::Key(make_key(subject))),
                 3 => sign_block(signer, Target::Invite(INVITES[number as usize % 2])),
-                4 => sign_revocation(signer, earlier_id),
+                4 => sign_withdrawal(signer, earlier_id),
                 _ => sign_grant(signer, subject, INVITES.get(number as usize).copied()),
             };
             records.push(record.verify(&COMMUNITY).unwrap());
@@ -41,7 +41,11 @@ fn generate_records() -> impl Strategy<Value = Vec<VerifiedAuthority>> {
 /// States the rules on the plain list of records, with no index.
 fn compute_expected_role(records: &[VerifiedAuthority], key: PeerId) -> Role {
     let owner = make_key(OWNER);
-    let owner_records = || records.iter().filter(|record| record.get_signer() == owner);
+    let owner_records = || {
+        records
+            .iter()
+            .filter(|record| record.get_signer() == Some(owner))
+    };
     let rosters = owner_records().filter_map(|record| match &**record {
         AuthorityRecord::Roster(roster) => Some((
             (roster.payload.term, record.id()),
@@ -52,10 +56,12 @@ fn compute_expected_role(records: &[VerifiedAuthority], key: PeerId) -> Role {
     let moderators = rosters.max().map_or(&[][..], |(_, moderators)| moderators);
     let is_in_force = |record: &&VerifiedAuthority| {
         let is_listed = owner_records().any(|other| matches!(&**other, AuthorityRecord::SurvivorList(list) if list.payload.records.contains(&record.id())));
-        record.get_signer() == owner || moderators.contains(&record.get_signer()) || is_listed
+        record.get_signer() == Some(owner)
+            || moderators.contains(&record.get_signer().unwrap())
+            || is_listed
     };
     let is_revoked = |record: &VerifiedAuthority| {
-        records.iter().filter(is_in_force).any(|other| matches!(&**other, AuthorityRecord::Revocation(revocation) if revocation.payload.record == record.id()))
+        records.iter().filter(is_in_force).any(|other| matches!(&**other, AuthorityRecord::Withdrawal(withdrawal) if withdrawal.payload.record == record.id()))
     };
     let (mut invites, mut targets) = (Vec::new(), Vec::new());
     for record in records
@@ -67,7 +73,7 @@ fn compute_expected_role(records: &[VerifiedAuthority], key: PeerId) -> Role {
             AuthorityRecord::Grant(grant) if grant.payload.member == key => {
                 invites.push(grant.payload.invite)
             }
-            AuthorityRecord::Block(block) => targets.push(block.payload.target),
+            AuthorityRecord::LegacyBlock(block) => targets.push(block.payload.target),
             _ => {}
         }
     }
@@ -97,7 +103,7 @@ proptest! {
         let mut stored_records = Vec::new();
         // Reconciliation offers a record again if it was unauthorized when it first arrived.
         for record in shuffled_records.iter().chain(&shuffled_records) {
-            if table.insert(record.clone()) == Insertion::Added {
+            if let Insertion::Added(_) = table.insert(record.clone()) {
                 stored_records.push(record.clone());
             }
             let restarted_table = RoleTable::from_records(make_key(OWNER), stored_records.clone());

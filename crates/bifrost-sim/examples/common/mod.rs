@@ -15,6 +15,7 @@ pub fn write_edits(
     make_text: impl Fn(u64) -> String,
 ) {
     let unix_ms = START_UNIX_MS + simulation.get_time().as_millis() as u64;
+    let context = simulation.get_signing_context(side[0], unix_ms);
     let sign_edit = |number| {
         let video = make_video(number);
         let parent = simulation
@@ -23,7 +24,7 @@ pub fn write_edits(
         let (community, kind) = (simulation.get_community(), EditKind::Ordinary);
         let body = make_body(&make_text(number));
         let author = simulation.get_identity(side[0]);
-        let edit = author.sign_edit(&community, video, parent.as_ref(), kind, body, unix_ms);
+        let edit = author.sign_edit(&community, video, parent.as_ref(), kind, body, context);
         edit.expect("the body is within the limits")
     };
     let edits: Vec<_> = numbers.map(sign_edit).collect();

@@ -361,7 +361,7 @@ fn altered_edit_is_not_retained() {
             None,
             EditKind::Ordinary,
             make_body("a"),
-            1,
+            simulation.get_signing_context(3, 1),
         )
         .unwrap();
     let mut altered_edit = Edit::clone(&edit);

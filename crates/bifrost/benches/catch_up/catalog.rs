@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use bifrost_protocol::store::{Store, StoreReader, Table, Write};
 use bifrost_record::{
-    Body, CommunityId, EditKind, EndorsementKind, Grant, Identity, Policy, VerifiedAuthority,
-    VerifiedEdit, VideoId, encode,
+    Authority, Body, CommunityId, EditKind, EndorsementKind, Grant, Identity, Policy, RoleTable,
+    VerifiedAuthority, VerifiedEdit, VideoId, encode,
 };
 use bifrost_store::{OpenedStore, StoreOptions};
 use bifrost_trace::workload::Workload;
@@ -29,6 +29,7 @@ pub struct Authors {
     community: CommunityId,
     identities: Vec<(Identity, Role)>,
     members: Vec<Identity>,
+    roles: RoleTable,
 }
 
 /// The open stores of several peers, which all get the same writes.
@@ -45,10 +46,28 @@ impl Authors {
             .map(|(index, spec)| (make_identity(index), spec.role))
             .collect();
         let members = identities.iter().filter(|(_, role)| *role == Role::Member);
+        let members: Vec<_> = members.map(|(identity, _)| identity.clone()).collect();
+        let grants = members.par_iter().map(|member| {
+            let grant = Grant {
+                issuer: owner.peer_id(),
+                authority: Authority::Charter,
+                member: member.peer_id(),
+                invite: None,
+                rate: Policy::default().member_rate,
+                reason: String::new(),
+                timestamp_ms: 0,
+            };
+            VerifiedAuthority::from(
+                owner
+                    .sign(&community, grant)
+                    .expect("the owner is the issuer"),
+            )
+        });
         Self {
+            roles: RoleTable::from_records(owner.peer_id(), grants.collect()),
             owner,
             community,
-            members: members.map(|(identity, _)| identity.clone()).collect(),
+            members,
             identities,
         }
     }
@@ -61,22 +80,16 @@ impl Authors {
         stores: &mut Stores,
     ) -> Result<()> {
         let unix_ms = read_unix_ms() - SEED_AGE_MS;
-        let grants = self.members.par_iter().map(|member| {
-            let grant = Grant {
-                issuer: self.owner.peer_id(),
-                member: member.peer_id(),
-                invite: None,
-                rate: Policy::default().member_rate,
-                timestamp_ms: unix_ms,
-            };
-            let record = VerifiedAuthority::from(self.owner.sign(&self.community, grant)?);
-            Ok(Write::Metadata {
+        let grants = self
+            .roles
+            .get_records()
+            .values()
+            .map(|record| Write::Metadata {
                 table: Table::Authority,
                 key: record.id().0.to_vec(),
-                value: Some(encode(&*record)),
-            })
-        });
-        stores.write_all(&grants.collect::<Result<Vec<_>>>()?);
+                value: Some(encode(&**record)),
+            });
+        stores.write_all(&Vec::from_iter(grants));
         for first_index in (0..video_count).step_by(BATCH_SIZE) {
             let batch = first_index..video_count.min(first_index + BATCH_SIZE);
             let writes = batch.into_par_iter().map(|index| {
@@ -84,7 +97,8 @@ impl Authors {
                 let (video, body) = (seed.video.parse()?, make_body(&seed.description));
                 let author = &self.members[index % self.members.len()];
                 let kind = EditKind::Ordinary;
-                let edit = author.sign_edit(&self.community, video, None, kind, body, unix_ms)?;
+                let context = self.roles.get_signing_context(&author.peer_id(), unix_ms);
+                let edit = author.sign_edit(&self.community, video, None, kind, body, context)?;
                 Ok(Write::Winner { edit, unix_ms })
             });
             stores.write_all(&writes.collect::<Result<Vec<_>>>()?);
@@ -150,11 +164,18 @@ impl Authors {
                 ((identity, _), _) => (identity, EditKind::Ordinary),
             };
             let (body, unix_ms) = (make_body(description), read_unix_ms());
+            let context = self.roles.get_signing_context(&author.peer_id(), unix_ms);
             let mut edit =
-                author.sign_edit(&self.community, video, parent.as_ref(), kind, body, unix_ms)?;
+                author.sign_edit(&self.community, video, parent.as_ref(), kind, body, context)?;
             if self.identities[peer].1 == Role::Guest {
                 let endorser = &self.members[edit.id().get_prefix() as usize % self.members.len()];
-                edit = endorser.endorse_edit(&self.community, &edit, EndorsementKind::Allowance);
+                let context = self.roles.get_signing_context(&endorser.peer_id(), unix_ms);
+                edit = endorser.endorse_edit(
+                    &self.community,
+                    &edit,
+                    EndorsementKind::Allowance,
+                    context,
+                )?;
             }
             winners.insert(video, edit.clone());
             edits.push(edit);

@@ -31,11 +31,14 @@ fn get_authority_bytes(simulation: &Simulation, index: usize) -> u64 {
 }
 
 fn sign_grant(simulation: &Simulation, issuer: usize, member: PeerId) -> AuthorityRecord {
+    let authority = simulation.get_signing_context(issuer, 1).authority;
     let issuer = simulation.get_identity(issuer);
     let grant = Grant {
         issuer: issuer.peer_id(),
+        authority,
         member,
         invite: None,
+        reason: String::new(),
         rate: Policy::default().member_rate,
         timestamp_ms: 1,
     };
@@ -84,7 +87,7 @@ fn commands_need_the_right_role() {
         Err(CommandError::NotOwner)
     );
     assert_eq!(
-        simulation.call(1, |peer| peer.set_policy(Policy::default())),
+        simulation.call(1, |peer| peer.set_policy(Policy::default().into(), "")),
         Err(CommandError::NotOwner)
     );
     assert!(
@@ -95,7 +98,7 @@ fn commands_need_the_right_role() {
     let record = sign_grant(&simulation, 2, guest);
     assert!(matches!(
         simulation.call(0, |peer| peer.submit_authority_record(record.clone())),
-        Err(CommandError::UnauthorizedSigner(_))
+        Err(CommandError::UnauthorizedSigner)
     ));
     assert!(simulation.inject_message(
         2,

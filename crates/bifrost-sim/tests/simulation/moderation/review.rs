@@ -181,7 +181,7 @@ fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
     use bifrost_protocol::Channel;
     use bifrost_protocol::moderation::ModerationMessage;
     use bifrost_protocol::routing::{RoutedContent, RoutingMessage};
-    use bifrost_record::{EditKind, Identity};
+    use bifrost_record::{Authority, EditKind, Identity, SigningContext};
 
     let mut simulation = start_community(Blueprint::with_roles(5, 1, 1, 1).with_catalog(1));
     let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
@@ -195,7 +195,7 @@ fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
             None,
             EditKind::Ordinary,
             make_body("Spam"),
-            0,
+            SigningContext::new(Authority::Guest, 0),
         );
         let content = RoutedContent::Moderation(ModerationMessage::Submit(Box::new(Edit::clone(
             &edit.unwrap(),

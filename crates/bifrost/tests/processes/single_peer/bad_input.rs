@@ -2,11 +2,13 @@
 
 use std::net::{TcpListener, UdpSocket};
 
-use bifrost_record::{Body, CommunityId, Edit, EditKind, Identity, Record, Signature};
+use bifrost_record::{
+    Authority, Body, CommunityId, Edit, EditKind, Identity, Record, Signature, SigningContext,
+};
 
 use super::*;
 
-fn sign_edit(identity: &Identity, community: &CommunityId) -> Edit {
+fn sign_edit(identity: &Identity, authority: Authority, community: &CommunityId) -> Edit {
     let body = Body {
         title: "signed elsewhere".to_owned(),
         ..Body::default()
@@ -14,7 +16,14 @@ fn sign_edit(identity: &Identity, community: &CommunityId) -> Edit {
     let video = VIDEO_ID.parse().unwrap();
     Edit::clone(
         &identity
-            .sign_edit(community, video, None, EditKind::Ordinary, body, 1)
+            .sign_edit(
+                community,
+                video,
+                None,
+                EditKind::Ordinary,
+                body,
+                SigningContext::new(authority, 1),
+            )
             .unwrap(),
     )
 }
@@ -28,9 +37,9 @@ fn only_an_authentic_valid_record_is_taken() {
     let peer = TestPeer::start_founder();
     let membership = bifrost_node::load(&peer.get_path("data")).unwrap();
     let community = membership.ticket.charter.community_id();
-    let edit = sign_edit(&membership.identity, &community);
+    let edit = sign_edit(&membership.identity, Authority::Charter, &community);
     let record = encode_record(edit.clone());
-    let stranger_edit = sign_edit(&Identity::from_seed([1; 32]), &community);
+    let stranger_edit = sign_edit(&Identity::from_seed([1; 32]), Authority::Guest, &community);
     let change_edit = |change: &dyn Fn(&mut Edit)| {
         let mut edit = edit.clone();
         change(&mut edit);
@@ -48,7 +57,11 @@ fn only_an_authentic_valid_record_is_taken() {
         ),
         (change_edit(&|edit| edit.body.title.push('!')), "body hash"),
         (
-            encode_record(sign_edit(&membership.identity, &CommunityId([2; 32]))),
+            encode_record(sign_edit(
+                &membership.identity,
+                Authority::Charter,
+                &CommunityId([2; 32]),
+            )),
             "another community",
         ),
         (encode_record(stranger_edit.clone()), "no current member"),

@@ -1,0 +1,496 @@
+//! Validity under record format 2, compared with the rules stated on the plain list of records.
+
+use bifrost_record::{
+    Appointment, EditDraft, EditKind, EndorsementKind, IdPage, IdPrefix128, Insertion,
+    MAX_CARRIED_HEADER_COUNT, MAX_IDS_PER_PAGE, MAX_RECORD_BYTES, PartKind, PolicyChange,
+    PolicyFields, Record, RecordError, Reinstatement, Revocation, RevocationCommand, RoleTable,
+    SignedPart, UNBOUNDED_MS, Validity, VerifiedAuthority, VerifiedEdit,
+};
+
+use crate::*;
+
+const KEY_COUNT: u8 = 5;
+const INVITE: InviteId = InviteId([1; 16]);
+const VIDEO: VideoId = VideoId::V2([1; 32]);
+
+/// Role records and edits by few signers, which name each other.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    pub records: Vec<VerifiedAuthority>,
+    pub edits: Vec<VerifiedEdit>,
+    authorities: Vec<(u8, Authority)>,
+}
+
+fn make_revocation(issuer: u8, authority: Authority, target: Target) -> Revocation {
+    Revocation {
+        issuer: make_key(issuer),
+        authority,
+        target,
+        from_ms: 0,
+        until_ms: UNBOUNDED_MS,
+        kept_pages: Vec::new(),
+        revoked_pages: Vec::new(),
+        command: RevocationCommand::Block,
+        reason: "spam".to_owned(),
+        timestamp_ms: 0,
+    }
+}
+
+fn choose_item<T: Clone>(items: &[T], choice: u8) -> Option<T> {
+    items.get(usize::from(choice) % items.len().max(1)).cloned()
+}
+
+impl History {
+    fn add_record<T: Payload>(&mut self, signer: u8, payload: T) -> IdPrefix128
+    where
+        VerifiedAuthority: From<bifrost_record::Verified<T>>,
+    {
+        let record = make_identity(signer).sign(&COMMUNITY, payload).unwrap();
+        let id = record.id().into();
+        self.records.push(record.into());
+        id
+    }
+
+    fn add_pages(&mut self, ids: Vec<IdPrefix128>) -> Vec<IdPrefix128> {
+        let pages = IdPage::split_ids(ids);
+        self.records.extend(pages.iter().cloned().map(Into::into));
+        pages.iter().map(|page| page.compute_id().into()).collect()
+    }
+
+    /// Mostly returns a key with an authority of its own.
+    fn choose_signer(&self, choice: u8) -> (u8, Authority) {
+        let (key, authority) =
+            choose_item(&self.authorities, choice).unwrap_or((OWNER, Authority::Charter));
+        match choice / 16 {
+            0..3 => (OWNER, Authority::Charter),
+            3 => (choice % KEY_COUNT, authority),
+            _ => (key, authority),
+        }
+    }
+
+    fn add_step(&mut self, [kind, signer, first, second, third, fourth]: [u8; 6]) {
+        let (signer, authority) = self.choose_signer(signer);
+        let (issuer, timestamp_ms, reason) =
+            (make_key(signer), u64::from(fourth % 4), String::new());
+        match kind % 10 {
+            0 => {
+                let (owner, subject) = (make_key(OWNER), 1 + first % 2);
+                let moderator = make_key(subject);
+                let id = self.add_record(
+                    OWNER,
+                    Appointment {
+                        owner,
+                        moderator,
+                        reason,
+                        timestamp_ms,
+                    },
+                );
+                self.authorities.push((subject, Authority::Appointment(id)));
+            }
+            1 | 2 => {
+                let (subject, invite) = (2 + first % 3, (second < 128).then_some(INVITE));
+                let (member, rate) = (make_key(subject), Policy::default().member_rate);
+                let id = self.add_record(
+                    signer,
+                    Grant {
+                        issuer,
+                        authority,
+                        member,
+                        invite,
+                        rate,
+                        reason,
+                        timestamp_ms,
+                    },
+                );
+                self.authorities.push((subject, Authority::Grant(id)));
+            }
+            3 | 4 => self.add_revocation(signer, authority, [first, second, third, fourth]),
+            5 => {
+                let revocations = self
+                    .records
+                    .iter()
+                    .filter(|record| record.as_revocation().is_some());
+                let revocation = choose_item(
+                    &Vec::from_iter(revocations.map(|record| record.id())),
+                    first,
+                )
+                .unwrap_or_default();
+                let until_ms = (second < 128).then_some(timestamp_ms);
+                self.add_record(
+                    signer,
+                    Reinstatement {
+                        issuer,
+                        authority,
+                        revocation,
+                        until_ms,
+                        reason,
+                        timestamp_ms,
+                    },
+                );
+            }
+            _ => self.add_edit(
+                signer,
+                SigningContext::new(authority, timestamp_ms),
+                [first, second],
+            ),
+        }
+    }
+
+    fn add_revocation(&mut self, signer: u8, authority: Authority, choices: [u8; 4]) {
+        let [target, kept_mask, revoked_mask, interval] = choices;
+        let target = match (target / 32, self.choose_signer(target).1) {
+            (0, _) => Target::Invite(INVITE),
+            (1, _) => Target::GuestAllowance,
+            (2..5, Authority::Grant(id)) => Target::Grant(id),
+            (2..5, Authority::Appointment(id)) => Target::Appointment(id),
+            _ => Target::Key(make_key(target % KEY_COUNT)),
+        };
+        let parts = self
+            .edits
+            .iter()
+            .flat_map(|edit| edit.get_headers().list_parts());
+        let ids: Vec<IdPrefix128> = (parts.map(|part| part.compute_id()))
+            .chain(self.records.iter().map(VerifiedAuthority::id))
+            .map(Into::into)
+            .collect();
+        let [kept_pages, revoked_pages] = [kept_mask, revoked_mask].map(|mask| {
+            let is_listed = |id: &IdPrefix128| mask < 160 && id.0[0] % 3 == mask % 3;
+            self.add_pages(ids.iter().copied().filter(is_listed).collect())
+        });
+        let revocation = Revocation {
+            from_ms: u64::from(interval % 2),
+            until_ms: if interval < 128 { 3 } else { UNBOUNDED_MS },
+            kept_pages,
+            revoked_pages,
+            timestamp_ms: u64::from(interval % 4),
+            ..make_revocation(signer, authority, target)
+        };
+        self.add_record(signer, revocation);
+    }
+
+    fn add_edit(&mut self, signer: u8, context: SigningContext, [parent, variant]: [u8; 2]) {
+        let (is_by_guest, protected) = (variant % 4 == 0, variant > 200);
+        let (author, authority) = if is_by_guest {
+            (KEY_COUNT - 1, Authority::Guest)
+        } else {
+            (signer, context.authority)
+        };
+        let kind = if variant % 4 == 1 {
+            EditKind::Fix { protected }
+        } else {
+            EditKind::Ordinary
+        };
+        let parent = choose_item(&self.edits, parent);
+        let mut draft = EditDraft::new(VIDEO, parent.as_ref(), kind, Body::default(), 0).unwrap();
+        if variant < 64 {
+            draft.original = self
+                .edits
+                .iter()
+                .find(|edit| edit.author() == make_key(author));
+        }
+        let author_context = SigningContext {
+            authority,
+            ..context
+        };
+        let mut edit = make_identity(author)
+            .sign_draft(&COMMUNITY, draft, author_context)
+            .unwrap();
+        if is_by_guest {
+            let kind =
+                [EndorsementKind::Paid, EndorsementKind::Allowance][usize::from(variant / 4 % 2)];
+            edit = make_identity(signer)
+                .endorse_edit(&COMMUNITY, &edit, kind, context)
+                .unwrap();
+        }
+        self.edits.push(edit);
+    }
+
+    fn find_record(&self, id: IdPrefix128) -> Option<&VerifiedAuthority> {
+        self.records.iter().find(|record| id == record.id().into())
+    }
+
+    /// Returns whether `record` is in force, and with `needs_owner` whether it is the owner's.
+    fn is_in_force(&self, record: &VerifiedAuthority, needs_owner: bool) -> bool {
+        record.get_signer() == Some(make_key(OWNER))
+            || !needs_owner
+                && record
+                    .get_part(record.id())
+                    .is_some_and(|part| self.is_authorized(&part))
+    }
+
+    fn is_authorized(&self, part: &SignedPart<'_>) -> bool {
+        let mut targets = vec![Target::Key(part.signer)];
+        if part.kind == PartKind::Endorsement(EndorsementKind::Allowance) {
+            targets.push(Target::GuestAllowance);
+        }
+        let has_authority = match part.authority {
+            Authority::Guest | Authority::Unnamed => part.kind == PartKind::Edit,
+            Authority::Charter => part.signer == make_key(OWNER),
+            Authority::Appointment(id) => {
+                targets.push(Target::Appointment(id));
+                matches!(&**self.find_record(id).unwrap(), AuthorityRecord::Appointment(signed) if signed.payload.moderator == part.signer)
+            }
+            Authority::Grant(id) => {
+                let record = self.find_record(id).unwrap();
+                let grant = record.as_grant().unwrap();
+                targets.extend(
+                    grant
+                        .invite
+                        .map(Target::Invite)
+                        .into_iter()
+                        .chain([Target::Grant(id)]),
+                );
+                grant.member == part.signer
+                    && !part.kind.needs_moderator()
+                    && self.is_in_force(record, false)
+            }
+        };
+        has_authority
+            && !self
+                .records
+                .iter()
+                .any(|record| self.is_covered(part, &targets, record))
+    }
+
+    fn is_covered(
+        &self,
+        part: &SignedPart<'_>,
+        targets: &[Target],
+        record: &VerifiedAuthority,
+    ) -> bool {
+        let Some(revocation) = record
+            .as_revocation()
+            .filter(|revocation| targets.contains(&revocation.target))
+        else {
+            return false;
+        };
+        let needs_owner = part.kind.needs_moderator();
+        let limits = self.records.iter().filter_map(|other| match &**other {
+            AuthorityRecord::Reinstatement(signed) if signed.payload.revocation == record.id() => {
+                self.is_in_force(other, needs_owner)
+                    .then_some(signed.payload.until_ms)
+            }
+            _ => None,
+        });
+        let Some(Some(until_ms)) = limits.chain([Some(revocation.until_ms)]).min() else {
+            return false;
+        };
+        let is_listed = |page: &IdPrefix128| matches!(&**self.find_record(*page).unwrap(), AuthorityRecord::IdPage(page) if page.0.contains(&part.compute_id().into()));
+        self.is_in_force(
+            record,
+            needs_owner || revocation.target == Target::Key(make_key(OWNER)),
+        ) && (revocation.revoked_pages.iter().any(is_listed)
+            || (revocation.from_ms..until_ms).contains(&part.timestamp_ms)
+                && !revocation.kept_pages.iter().any(is_listed))
+    }
+
+    fn is_valid(&self, edit: &VerifiedEdit) -> bool {
+        (edit.is_fix() || !edit.is_protected())
+            && edit
+                .get_headers()
+                .list_parts()
+                .all(|part| self.is_authorized(&part))
+    }
+}
+
+pub fn generate_history() -> impl Strategy<Value = History> {
+    prop::collection::vec(any::<[u8; 6]>(), 10..40).prop_map(|steps| {
+        let mut history = History::default();
+        steps.into_iter().for_each(|step| history.add_step(step));
+        history
+    })
+}
+
+/// Inserts `record`, and checks that the result names every edit whose validity changed.
+fn insert_and_check(
+    table: &mut RoleTable,
+    record: &VerifiedAuthority,
+    edits: &[VerifiedEdit],
+) -> bool {
+    let previous = table.clone();
+    let Insertion::Added(change) = table.insert(record.clone()) else {
+        return false;
+    };
+    assert!(table.get_epoch() >= previous.get_epoch());
+    for edit in edits {
+        let [was_valid, is_valid] =
+            [&previous, &*table].map(|table| table.check_edit(edit).is_valid_if_stored());
+        let is_named = edit.get_headers().list_parts().any(|part| {
+            change.keys.contains(&part.signer)
+                || change.affects_allowance
+                    && part.kind == PartKind::Endorsement(EndorsementKind::Allowance)
+        });
+        match (was_valid, is_valid) {
+            (true, false) => assert!(
+                is_named && change.may_invalidate && table.get_epoch() > previous.get_epoch()
+            ),
+            (false, true) => assert!(is_named && change.may_validate),
+            _ => {}
+        }
+    }
+    true
+}
+
+proptest! {
+    #![proptest_config(make_config(512))]
+
+    #[test]
+    fn every_order_of_arrival_gives_the_expected_validity(
+        (history, shuffled_records) in generate_history().prop_flat_map(|history| (Just(history.clone()), Just(history.records).prop_shuffle()))
+    ) {
+        let mut table = RoleTable::new(make_key(OWNER));
+        let mut stored_records = Vec::new();
+        // Reconciliation offers a record again if it was unauthorized when it first arrived.
+        for record in (0..4).flat_map(|_| &shuffled_records) {
+            if insert_and_check(&mut table, record, &history.edits) {
+                stored_records.push(record.clone());
+                let restarted_table = RoleTable::from_records(make_key(OWNER), stored_records.clone());
+                prop_assert_eq!((restarted_table.get_digest(), restarted_table.get_epoch()), (table.get_digest(), table.get_epoch()));
+                prop_assert_eq!(restarted_table.list_roles(), table.list_roles());
+            }
+        }
+        let loaded_table = RoleTable::from_records(make_key(OWNER), history.records.clone());
+        prop_assert_eq!((table.get_digest(), table.get_epoch()), (loaded_table.get_digest(), loaded_table.get_epoch()));
+        prop_assert!(table.get_missing_pages().is_empty());
+        for record in history.records.iter().filter(|record| record.get_signer().is_some()) {
+            prop_assert_eq!(table.get_records().contains_key(&record.id()), history.is_in_force(record, false));
+        }
+        for edit in &history.edits {
+            prop_assert_eq!(table.check_edit(edit) == Validity::Valid, history.is_valid(edit));
+        }
+    }
+}
+
+fn sign_owner_edit(roles: &RoleTable, now_ms: u64) -> VerifiedEdit {
+    let context = roles.get_signing_context(&make_key(OWNER), now_ms);
+    make_identity(OWNER)
+        .sign_edit(
+            &COMMUNITY,
+            VIDEO,
+            None,
+            EditKind::Ordinary,
+            Body::default(),
+            context,
+        )
+        .unwrap()
+}
+
+#[test]
+fn revocation_withholds_until_its_last_page_and_signers_avoid_its_interval() {
+    let (mut history, mut roles) = (History::default(), RoleTable::new(make_key(OWNER)));
+    let edits = Vec::from_iter((0..20).map(|now_ms| sign_owner_edit(&roles, now_ms)));
+    let other_ids =
+        (0..2 * MAX_IDS_PER_PAGE).map(|index| RecordId(blake3::hash(&index.to_be_bytes()).into()));
+    let kept_ids = edits[..10].iter().map(VerifiedEdit::id).chain(other_ids);
+    let revocation = Revocation {
+        kept_pages: history.add_pages(kept_ids.map(Into::into).collect()),
+        until_ms: 100,
+        ..make_revocation(OWNER, Authority::Charter, Target::Key(make_key(OWNER)))
+    };
+    history.add_record(OWNER, revocation);
+    assert_eq!(
+        roles.insert(history.records[0].clone()),
+        Insertion::Unauthorized
+    );
+    for record in history.records[1..].iter().rev() {
+        roles.insert(record.clone());
+        assert!(
+            edits
+                .iter()
+                .all(|edit| roles.check_edit(edit) == Validity::Withheld)
+        );
+        assert_eq!(roles.get_epoch(), 0);
+    }
+    roles.insert(history.records[0].clone());
+    let validities = Vec::from_iter(edits.iter().map(|edit| roles.check_edit(edit)));
+    assert_eq!(
+        validities,
+        [[Validity::Valid; 10], [Validity::Revoked; 10]].concat()
+    );
+    assert_eq!(
+        roles.check_edit(&sign_owner_edit(&roles, 50)),
+        Validity::Valid
+    );
+}
+
+#[test]
+fn latest_change_of_each_policy_field_applies() {
+    let mut history = History::default();
+    let rate = bifrost_record::Rate {
+        per_minute: 1,
+        burst: 2,
+    };
+    for (timestamp_ms, endorsement_price_bytes, member_rate) in
+        [(2, Some(7), None), (1, Some(5), Some(rate))]
+    {
+        let fields = PolicyFields {
+            endorsement_price_bytes,
+            member_rate,
+            guest_allowance: None,
+        };
+        history.add_record(
+            OWNER,
+            PolicyChange {
+                owner: make_key(OWNER),
+                fields,
+                reason: String::new(),
+                timestamp_ms,
+            },
+        );
+    }
+    let expected_policy = Policy {
+        endorsement_price_bytes: 7,
+        member_rate: rate,
+        ..Policy::default()
+    };
+    assert_eq!(
+        RoleTable::from_records(make_key(OWNER), history.records).get_policy(),
+        expected_policy
+    );
+}
+
+#[test]
+fn largest_reapplication_fits_a_record_and_the_next_is_refused() {
+    use bifrost_record::{
+        MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES, MAX_TAG_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES,
+    };
+    let body = Body {
+        title: "a".repeat(MAX_TITLE_BYTES),
+        tags: Vec::from_iter((0..MAX_TAG_COUNT).map(|index| format!("{index:0MAX_TAG_BYTES$}"))),
+        synopsis: "a".repeat(MAX_SYNOPSIS_BYTES),
+        summary: "a".repeat(MAX_SUMMARY_BYTES),
+        deleted: false,
+    };
+    let sign_reapplication = |parent: Option<&VerifiedEdit>| {
+        let draft = EditDraft::new(VIDEO, parent, EditKind::Ordinary, body.clone(), 0)?;
+        let draft = EditDraft {
+            original: parent,
+            generation: u64::MAX,
+            ..draft
+        };
+        let edit = make_identity(1).sign_draft(
+            &COMMUNITY,
+            draft,
+            SigningContext::new(Authority::Guest, u64::MAX),
+        )?;
+        let context = SigningContext::new(Authority::Grant(IdPrefix128::default()), u64::MAX);
+        make_identity(2).endorse_edit(&COMMUNITY, &edit, EndorsementKind::Paid, context)
+    };
+    let mut edit = sign_reapplication(None).unwrap();
+    while edit.carried.len() < MAX_CARRIED_HEADER_COUNT {
+        edit = sign_reapplication(Some(&edit)).unwrap();
+    }
+    // An anchor and the largest edit_number add 41 bytes to each header.
+    let margin_bytes = 41 * (MAX_CARRIED_HEADER_COUNT + 1);
+    assert!(
+        Record::Edit(Box::new(Edit::clone(&edit))).to_bytes().len() + margin_bytes
+            <= MAX_RECORD_BYTES
+    );
+    assert!(matches!(
+        sign_reapplication(Some(&edit)),
+        Err(RecordError::TooLarge { .. })
+    ));
+    let mut stripped_edit = Edit::clone(&edit);
+    stripped_edit.carried.pop();
+    assert!(stripped_edit.verify(&COMMUNITY).is_err());
+}
