@@ -43,6 +43,7 @@ struct SearchQuery {
 struct SearchDocument {
     results: Vec<VersionDocument>,
     next_offset: Option<usize>,
+    approximate: bool,
 }
 
 /// A query that is an infohash or a magnet link finds that video, if it has a description.
@@ -64,7 +65,7 @@ async fn search_videos(
             if winner.is_some() || !is_word {
                 return Ok(SearchPage {
                     winners: winner.into_iter().skip(query.offset).collect(),
-                    next_offset: None,
+                    ..SearchPage::default()
                 });
             }
         }
@@ -77,10 +78,12 @@ async fn search_videos(
     let SearchPage {
         winners,
         next_offset,
+        is_approximate,
     } = page.await?;
     Ok(Json(SearchDocument {
         results: describe_winners(&winners),
         next_offset,
+        approximate: is_approximate,
     }))
 }
 

@@ -22,7 +22,8 @@ export function renderTitleLink(version) {
 
 /** @param {string[]} tags */
 export function renderTags(tags) {
-  const links = tags.map((tag) => h("a", { class: "tag", href: `#/search?q=${encodeURIComponent(tag)}` }, tag));
+  const formatTagQuery = (/** @type {string} */ tag) => encodeURIComponent(`tag:"${tag.replaceAll('"', '""')}"`);
+  const links = tags.map((tag) => h("a", { class: "tag", href: `#/search?q=${formatTagQuery(tag)}` }, tag));
   return h("div", { class: "tags" }, links);
 }
 

@@ -58,7 +58,7 @@ async function renderNoResults(query) {
     ? renderEmptyState("This video has no description", h("a", { href: `#${videoPath}/edit` }, "Write one"))
     : renderEmptyState(
         "No results",
-        "Try fewer words. To describe a new video, paste its magnet link or choose its torrent file.",
+        "Try fewer words, or a prefix such as water*. To describe a new video, paste its magnet link or choose its torrent file.",
       );
 }
 
@@ -66,13 +66,14 @@ async function renderNoResults(query) {
 export async function renderSearchPage(page) {
   const query = page.query.get("q") ?? "";
   const load = async () => {
-    /** @type {{results: Version[], next_offset: number | null}} */
+    /** @type {{results: Version[], next_offset: number | null, approximate: boolean}} */
     const reply = await fetchJson("/v1/search", {
       q: query || " ",
       offset: getOffset(page),
       limit: RESULT_COUNT,
     });
     return [
+      reply.approximate && renderNotice("accent", "No description matches exactly. These have similar words."),
       reply.results.length
         ? h("ol", { class: "card list" }, reply.results.map(renderResult))
         : await renderNoResults(query),

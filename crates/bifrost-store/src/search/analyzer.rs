@@ -1,29 +1,54 @@
 //! Splits text in any script into search terms.
 //!
-//! Case, width and optional diacritics are ignored. Scripts that are written without spaces are
-//! indexed as single characters and as overlapping pairs, which needs no dictionary.
+//! Words that only punctuation separates are indexed both apart and joined. Scripts that are written
+//! without spaces are indexed as single characters and as overlapping pairs, which needs no
+//! dictionary. A term's position is the number of letters before it, so that a phrase matches
+//! however its words are joined.
 
 use bifrost_record::Body;
-use unicode_normalization::UnicodeNormalization;
-use unicode_normalization::char::is_combining_mark;
+
+use super::folding::{fold_text, is_letter, is_unspaced};
 
 /// Longer words are compared by this many leading bytes.
 const MAX_TERM_BYTES: usize = 64;
-
 /// The number of tiers; see [`Analysis::get_tier`].
 pub(super) const TIER_COUNT: usize = 3;
+/// The tier of the title and the tags. It alone has whole tags, and completes and corrects words.
+pub(super) const TAG_TIER: usize = 1;
+/// Starts the term of a whole tag. No word contains it.
+const TAG_MARKER: char = '#';
+/// The character that encodes position 0. The million code points from it are all valid.
+const FIRST_POSITION_CODE: u32 = 0x10000;
 
-/// The terms of a description, each followed by a space.
+/// The terms of a description. Each is encoded as one character for its position, its text, and a
+/// space; see [`decode_terms`].
+#[derive(Default)]
 pub(super) struct Analysis {
-    terms: String,
-    /// The length of `terms` after the title, after the tags, and after the synopsis.
-    tier_ends: [usize; TIER_COUNT],
+    /// The whole tags, then the words of the title, of the tags and of the synopsis.
+    encoded_terms: String,
+    tier_ranges: [std::ops::Range<usize>; TIER_COUNT],
+    next_position: u32,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Purpose {
-    Document,
-    Query,
+/// What precedes a word, from the weakest separation to the strongest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Separator {
+    /// Also the period between two letters of an acronym.
+    Apostrophe,
+    Hyphen,
+    Punctuation,
+    /// Also the start of the text, and both ends of an unspaced run.
+    Space,
+}
+
+/// A word, or a run of an unspaced script.
+pub(super) struct Word<'a> {
+    pub text: &'a str,
+    pub separator: Separator,
+    pub is_unspaced: bool,
+    /// The number of letters in all previous words.
+    pub position: u32,
+    letter_count: u32,
 }
 
 impl Analysis {
@@ -33,168 +58,160 @@ impl Analysis {
 
     /// Analyzes the first `tier_count` tiers, and leaves the others empty.
     pub fn from_first_tiers(body: &Body, tier_count: usize) -> Self {
-        let mut terms = String::new();
+        let mut analysis = Self::default();
+        if body.deleted {
+            return analysis;
+        }
+        for tag in body.tags.iter().filter(|_| tier_count > TAG_TIER) {
+            analysis.append_term(0, &make_tag_term(tag));
+        }
+        let title_start = analysis.encoded_terms.len();
         let tiers = [
             std::slice::from_ref(&body.title),
             &body.tags,
             std::slice::from_ref(&body.synopsis),
         ];
-        let mut tier_ends = [0; TIER_COUNT];
-        for (texts, tier_end) in tiers.iter().zip(&mut tier_ends).take(tier_count) {
-            for text in texts.iter().filter(|_| !body.deleted) {
-                append_terms(text, Purpose::Document, &mut terms);
-            }
-            *tier_end = terms.len();
+        for (tier, texts) in tiers.into_iter().enumerate().take(tier_count) {
+            texts.iter().for_each(|text| analysis.append_text(text));
+            let start = if tier == TAG_TIER { 0 } else { title_start };
+            analysis.tier_ranges[tier] = start..analysis.encoded_terms.len();
         }
-        Self { terms, tier_ends }
+        analysis
     }
 
-    /// Returns the terms of the title (0), of the title and the tags (1), or of all text (2).
+    /// Returns the encoded terms of the title (0), of the title and the tags (1), or of all text (2).
     pub fn get_tier(&self, tier: usize) -> &str {
-        &self.terms[..self.tier_ends[tier]]
+        &self.encoded_terms[self.tier_ranges[tier].clone()]
     }
 
-    pub fn contains_all(&self, terms: &[String]) -> bool {
-        (terms.iter()).all(|term| self.terms.split(' ').any(|own_term| own_term == term))
+    /// Returns the positions and terms of `tier`, in the order of their positions.
+    pub fn list_terms(&self, tier: usize) -> impl Iterator<Item = (u32, &str)> {
+        decode_terms(self.get_tier(tier))
+    }
+
+    fn append_text(&mut self, text: &str) {
+        let folded_text = fold_text(text);
+        let words = split_words(&folded_text);
+        for (index, word) in words.iter().enumerate() {
+            let position = self.next_position + word.position;
+            if word.is_unspaced {
+                // A pair also spans a separator, which a query may leave out.
+                let next_run = words.get(index + 1).filter(|next| next.is_unspaced);
+                let next_characters = next_run.map_or("", |next| next.text).chars();
+                let mut successors = word.text.chars().skip(1).chain(next_characters);
+                for (position, character) in (position..).zip(word.text.chars()) {
+                    self.append_term(position, character.encode_utf8(&mut [0; 4]));
+                    if let Some(successor) = successors.next() {
+                        self.append_term(position, &String::from_iter([character, successor]));
+                    }
+                }
+            } else {
+                self.append_term(position, truncate_term(word.text));
+                self.append_compounds(position, &words[index..]);
+            }
+        }
+        // The gap keeps a phrase from spanning two texts.
+        self.next_position +=
+            (words.last()).map_or(0, |word| word.position + word.letter_count + 1);
+    }
+
+    /// Appends the compounds that start with `words[0]`, one for each strength of separator.
+    fn append_compounds(&mut self, position: u32, words: &[Word]) {
+        let mut word_count = 1;
+        for strongest in [
+            Separator::Apostrophe,
+            Separator::Hyphen,
+            Separator::Punctuation,
+        ] {
+            let is_joined = |word: &&Word| word.separator <= strongest;
+            if is_joined(&&words[0]) {
+                return;
+            }
+            let added_count = words[word_count..].iter().take_while(is_joined).count();
+            if added_count > 0 {
+                word_count += added_count;
+                self.append_term(position, &join_words(&words[..word_count]));
+            }
+        }
+    }
+
+    fn append_term(&mut self, position: u32, term: &str) {
+        let code = char::from_u32(FIRST_POSITION_CODE + position);
+        self.encoded_terms.push(code.unwrap_or(char::MAX));
+        self.encoded_terms.push_str(term);
+        self.encoded_terms.push(' ');
     }
 }
 
-/// Returns the distinct terms that a description must contain in order to match `query`.
-pub(super) fn analyze_query(query: &str) -> Vec<String> {
-    let mut text = String::new();
-    append_terms(query, Purpose::Query, &mut text);
-    let mut terms = Vec::from_iter(text.split_terminator(' ').map(str::to_owned));
-    terms.sort_unstable();
-    terms.dedup();
-    terms
+/// Returns the positions and terms in the result of [`Analysis::get_tier`].
+pub(super) fn decode_terms(encoded_terms: &str) -> impl Iterator<Item = (u32, &str)> {
+    encoded_terms.split([' ']).filter_map(|entry| {
+        let mut characters = entry.chars();
+        let position = u32::from(characters.next()?) - FIRST_POSITION_CODE;
+        Some((position, characters.as_str()))
+    })
 }
 
-fn append_terms(text: &str, purpose: Purpose, terms: &mut String) {
-    let is_ascii_separator =
-        |character: char| character.is_ascii() && !character.is_ascii_alphanumeric();
-    for chunk in text
-        .split(is_ascii_separator)
-        .filter(|chunk| !chunk.is_empty())
-    {
-        if chunk.is_ascii() {
-            let start = terms.len();
-            append_term(chunk, terms);
-            terms[start..].make_ascii_lowercase();
+/// Returns the term of a whole tag. It keeps symbols, so that `C++` differs from `C#`.
+pub(super) fn make_tag_term(tag: &str) -> String {
+    let mut term = fold_text(tag);
+    term.retain(|character| !character.is_whitespace() && !"'-._".contains(character));
+    term.insert(0, TAG_MARKER);
+    term
+}
+
+pub(super) fn is_tag_term(term: &str) -> bool {
+    term.starts_with(TAG_MARKER)
+}
+
+/// Returns the tier in which a search of `tier` looks `term` up.
+pub(super) fn select_tier(tier: usize, term: &str) -> usize {
+    if is_tag_term(term) { TAG_TIER } else { tier }
+}
+
+pub(super) fn truncate_term(term: &str) -> &str {
+    &term[..term.floor_char_boundary(MAX_TERM_BYTES)]
+}
+
+pub(super) fn join_words(words: &[Word]) -> String {
+    truncate_term(&String::from_iter(words.iter().map(|word| word.text))).to_owned()
+}
+
+/// Splits the result of [`fold_text`].
+pub(super) fn split_words(folded_text: &str) -> Vec<Word<'_>> {
+    let mut words: Vec<Word> = Vec::new();
+    let (mut remainder, mut separator, mut position) = (folded_text, Separator::Space, 0);
+    while let Some(first_character) = remainder.chars().next() {
+        if !is_letter(first_character) {
+            separator = separator.max(match first_character {
+                '\'' | '`' => Separator::Apostrophe,
+                '-' => Separator::Hyphen,
+                _ if first_character.is_whitespace() => Separator::Space,
+                _ => Separator::Punctuation,
+            });
+            remainder = &remainder[first_character.len_utf8()..];
             continue;
         }
-        let characters = fold_text(chunk);
-        let is_letter =
-            |character: &char| character.is_alphanumeric() || is_combining_mark(*character);
-        let words = characters.split(|character| !is_letter(character));
-        for run in words
-            .flat_map(|word| word.chunk_by(|left, right| is_unspaced(*left) == is_unspaced(*right)))
-        {
-            let window_lengths: &[usize] = match (is_unspaced(run[0]), purpose) {
-                (false, _) => &[run.len()],
-                (true, Purpose::Document) => &[1, 2],
-                (true, Purpose::Query) => &[run.len().min(2)],
-            };
-            for window in window_lengths
-                .iter()
-                .flat_map(|length| run.windows(*length))
-            {
-                append_term(&String::from_iter(window), terms);
+        let is_unspaced_run = is_unspaced(first_character);
+        let is_end = |character| !is_letter(character) || is_unspaced(character) != is_unspaced_run;
+        let text;
+        (text, remainder) = remainder.split_at(remainder.find(is_end).unwrap_or(remainder.len()));
+        let letter_count = text.chars().count() as u32;
+        if let Some(previous) = words.last() {
+            if is_unspaced_run || previous.is_unspaced {
+                separator = Separator::Space;
+            } else if separator < Separator::Space && letter_count + previous.letter_count == 2 {
+                separator = Separator::Apostrophe;
             }
         }
+        words.push(Word {
+            text,
+            separator,
+            is_unspaced: is_unspaced_run,
+            position,
+            letter_count,
+        });
+        (separator, position) = (Separator::Apostrophe, position + letter_count);
     }
-}
-
-fn append_term(term: &str, terms: &mut String) {
-    terms.push_str(&term[..term.floor_char_boundary(MAX_TERM_BYTES)]);
-    terms.push(' ');
-}
-
-/// The round trip through upper case folds ß to ss, final sigma to sigma, and dotless i to i.
-fn fold_text(text: &str) -> Vec<char> {
-    let characters = text
-        .nfkd()
-        .filter(|character| !is_optional_mark(*character));
-    let folded = characters
-        .flat_map(char::to_uppercase)
-        .flat_map(char::to_lowercase);
-    folded.nfc().collect()
-}
-
-/// Returns whether writers often leave `character` out. The marks of Indic scripts and of kana
-/// distinguish words, and are kept.
-fn is_optional_mark(character: char) -> bool {
-    matches!(
-        character,
-        '\u{ad}' // Soft hyphen
-            | '\u{300}'..='\u{36f}' // Latin, Greek and Cyrillic diacritics
-            | '\u{591}'..='\u{5bd}' | '\u{5bf}' | '\u{5c1}' | '\u{5c2}' | '\u{5c7}' // Hebrew points
-            | '\u{640}' | '\u{64b}'..='\u{65f}' | '\u{670}' // Arabic elongation and vowels
-            | '\u{200d}' | '\u{fe00}'..='\u{fe0f}' // Joiner and variation selectors
-    )
-}
-
-/// Returns whether the script of `character` does not separate all words by spaces.
-fn is_unspaced(character: char) -> bool {
-    matches!(
-        character,
-        '\u{e00}'..='\u{fff}' // Thai, Lao and Tibetan
-            | '\u{1000}'..='\u{109f}' // Myanmar
-            | '\u{1780}'..='\u{17ff}' // Khmer
-            | '\u{3005}'..='\u{312f}' // Kana and Bopomofo
-            | '\u{3400}'..='\u{9fff}' | '\u{20000}'..='\u{3ffff}' // Han
-            | '\u{ac00}'..='\u{d7af}' // Hangul, which attaches particles to words
-    )
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn is_match(title: &str, query: &str) -> bool {
-        let body = Body {
-            title: title.into(),
-            ..Body::default()
-        };
-        let terms = analyze_query(query);
-        !terms.is_empty() && Analysis::from_body(&body).contains_all(&terms)
-    }
-
-    #[test]
-    fn queries_match_across_scripts_and_spellings() {
-        let cases = [
-            ("The Miller's Daughter (1931)", "1931 MILLER"),
-            ("Café Müller", "cafe muller"),
-            ("Die Straße", "STRASSE"),
-            ("İstanbul Kanatlarımın Altında", "istanbul ALTINDA"),
-            ("Ёжик в тумане", "ежик ТУМАНЕ"),
-            ("Ο θίασος", "ΘΙΑΣΟΣ"),
-            ("東京の夜と朝", "東京"),
-            ("東京の夜と朝", "夜"),
-            ("ＤＶＤ版ｶﾞﾗｽの城", "dvd ガラス"),
-            ("서울에서 온 편지", "서울"),
-            ("เรื่องของแม่น้ำ", "แม่น้ำ"),
-            ("كِتَابُ البحر", "كتاب"),
-            ("שָׁלוֹם", "שלום"),
-            ("नदी की कहानी", "कहानी"),
-            ("rock—paper…scissors", "paper"),
-        ];
-        for (title, query) in cases {
-            assert!(is_match(title, query), "{query:?} does not find {title:?}");
-        }
-    }
-
-    #[test]
-    fn different_words_do_not_match() {
-        let cases = [
-            ("Miller", "mill"),
-            ("Miller", "miller daughter"),
-            ("京都の東", "東京"),
-            ("ガラス", "カラス"),
-            ("काम", "कम"),
-            ("Miller", "?!"),
-        ];
-        for (title, query) in cases {
-            assert!(!is_match(title, query), "{query:?} finds {title:?}");
-        }
-    }
+    words
 }

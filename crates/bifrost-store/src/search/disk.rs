@@ -6,28 +6,24 @@ use std::sync::Arc;
 use bifrost_protocol::store::Change;
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
-use tantivy::collector::TopDocs;
 use tantivy::directory::MmapDirectory;
 use tantivy::indexer::IndexWriterOptions;
-use tantivy::query::{BooleanQuery, BoostQuery, Occur, Query, TermQuery, TermSetQuery};
+use tantivy::query::TermSetQuery;
 use tantivy::schema::{
     FAST, Field, INDEXED, IndexRecordOption, Schema, TextFieldIndexing, TextOptions,
 };
-use tantivy::{Index, IndexWriter, ReloadPolicy, Score, Searcher, TantivyError, Term};
+use tantivy::{Index, IndexWriter, ReloadPolicy, Searcher, TantivyError, Term};
 
 use super::SearchError;
-use super::analyzer::TIER_COUNT;
+use super::analyzer::{TIER_COUNT, select_tier};
 use super::document::{DocumentSource, TermTokenizer, WinnerDocument};
 use crate::staging::Shared;
 
 /// Raise this when the analyzer changes; an index of another version is built again.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// The field by which documents are deleted. The two halves of the key follow it.
 const KEY_FIELD: Field = Field::from_field_id(TIER_COUNT as u32);
-const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
-/// Pruning by score visits every term at every block of 128 postings of any term, and such a visit
-/// costs about half as much as testing one document of the rarest term.
-const PRUNING_COST_DIVISOR: u64 = 256;
+pub(super) const KEY_HALF_NAMES: [&str; 2] = ["key_high", "key_low"];
 const TOKENIZER_NAME: &str = "whitespace";
 /// Limit on the memory of one indexing thread. Less gives smaller segments, and so more merging.
 const MAX_THREAD_BYTES: usize = 24_000_000;
@@ -163,70 +159,17 @@ impl DiskWriter {
 }
 
 pub(super) fn make_term(tier: usize, text: &str) -> Term {
-    Term::from_field_text(get_tier_field(tier), text)
+    Term::from_field_text(get_tier_field(select_tier(tier, text)), text)
 }
 
-/// Returns the best `limit` documents that have all `terms` in `tier`, best first.
-pub(super) fn search_tier(
-    searcher: &Searcher,
-    tier: usize,
-    terms: &[String],
-    limit: usize,
-) -> tantivy::Result<Vec<(Score, VideoKey)>> {
-    let terms = Vec::from_iter(terms.iter().map(|text| make_term(tier, text)));
-    let frequencies = terms.iter().map(|term| searcher.doc_freq(term));
-    let frequencies = frequencies.collect::<tantivy::Result<Vec<_>>>()?;
-    let rarest_frequency = frequencies.iter().copied().min().unwrap_or(0);
-    if rarest_frequency == 0 {
-        return Ok(Vec::new());
-    }
-    let pruning_cost = frequencies.iter().sum::<u64>() * terms.len() as u64 / PRUNING_COST_DIVISOR;
-    let make_clause = |term| -> (Occur, Box<dyn Query>) {
-        (
-            Occur::Must,
-            Box::new(TermQuery::new(term, IndexRecordOption::WithFreqs)),
-        )
-    };
-    let mut query: Box<dyn Query> = Box::new(BooleanQuery::new(
-        terms.into_iter().map(make_clause).collect(),
-    ));
-    if rarest_frequency < pruning_cost {
-        // The wrapper keeps all scores, and makes the library follow the rarest term unpruned.
-        query = Box::new(BoostQuery::new(query, 1.0));
-    }
-    let mut hits = searcher.search(&query, &TopDocs::with_limit(limit).order_by_score())?;
-    // Opening a column costs more than reading a value, so it is done once per segment.
-    let mut order = Vec::from_iter(0..hits.len());
-    order.sort_by_key(|index| hits[*index].1);
-    let mut keys = vec![0; hits.len()];
-    for indices in
-        order.chunk_by(|left, right| hits[*left].1.segment_ord == hits[*right].1.segment_ord)
-    {
-        let segment = searcher.segment_reader(hits[indices[0]].1.segment_ord);
-        for name in KEY_HALF_NAMES {
-            let column = segment.fast_fields().u64(name)?;
-            for index in indices {
-                let half = column.first(hits[*index].1.doc_id).unwrap_or(0);
-                keys[*index] = keys[*index] << 64 | u128::from(half);
-            }
-        }
-    }
-    Ok(hits
-        .drain(..)
-        .zip(keys)
-        .map(|((score, _), key)| (score, VideoKey(key)))
-        .collect())
-}
-
-fn get_tier_field(tier: usize) -> Field {
+pub(super) fn get_tier_field(tier: usize) -> Field {
     Field::from_field_id(tier as u32)
 }
 
-/// Without positions the index is less than half as large; in return there are no phrase queries.
 fn build_schema() -> Schema {
     let indexing = TextFieldIndexing::default()
         .set_tokenizer(TOKENIZER_NAME)
-        .set_index_option(IndexRecordOption::WithFreqs);
+        .set_index_option(IndexRecordOption::WithFreqsAndPositions);
     let mut builder = Schema::builder();
     for name in ["title", "title_and_tags", "all_text"] {
         builder.add_text_field(

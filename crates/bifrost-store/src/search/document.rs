@@ -4,7 +4,6 @@
 //! the queue needs no memory for text, and all threads share the reading and the analysis.
 
 use std::iter::Empty;
-use std::str::SplitTerminator;
 use std::sync::{Arc, OnceLock};
 
 use bifrost_protocol::store::StoreError;
@@ -13,7 +12,7 @@ use tantivy::schema::document::{ReferenceValue, ReferenceValueLeaf};
 use tantivy::schema::{Field, Value};
 use tantivy::tokenizer::{Token, TokenStream, Tokenizer};
 
-use super::analyzer::{Analysis, TIER_COUNT};
+use super::analyzer::{Analysis, TIER_COUNT, decode_terms};
 use super::read_intact_winner;
 use crate::staging::Shared;
 
@@ -43,7 +42,7 @@ pub(super) struct FieldValue<'a>(ReferenceValueLeaf<'a>);
 pub(super) struct TermTokenizer(Token);
 
 pub(super) struct TermStream<'a> {
-    terms: SplitTerminator<'a, [char; 1]>,
+    terms: Box<dyn Iterator<Item = (u32, &'a str)> + 'a>,
     token: &'a mut Token,
 }
 
@@ -105,7 +104,7 @@ impl Tokenizer for TermTokenizer {
     fn token_stream<'a>(&'a mut self, text: &'a str) -> TermStream<'a> {
         self.0.reset();
         TermStream {
-            terms: text.split_terminator([' ']),
+            terms: Box::new(decode_terms(text)),
             token: &mut self.0,
         }
     }
@@ -113,10 +112,10 @@ impl Tokenizer for TermTokenizer {
 
 impl TokenStream for TermStream<'_> {
     fn advance(&mut self) -> bool {
-        let Some(term) = self.terms.next() else {
+        let Some((position, term)) = self.terms.next() else {
             return false;
         };
-        self.token.position = self.token.position.wrapping_add(1);
+        self.token.position = position as usize;
         self.token.text.clear();
         self.token.text.push_str(term);
         true

@@ -5,8 +5,13 @@
 //! memory and no file.
 
 mod analyzer;
+mod correction;
 mod disk;
+mod disk_query;
 mod document;
+mod folding;
+mod intersection;
+mod query;
 mod updater;
 mod view;
 
@@ -21,7 +26,8 @@ use parking_lot::{Condvar, Mutex};
 use crate::StoredEdit;
 use crate::database::Database;
 use crate::staging::Shared;
-use analyzer::{Analysis, analyze_query};
+use analyzer::{Analysis, TAG_TIER, TIER_COUNT};
+use query::{Condition, Query};
 pub(crate) use updater::get_index_path;
 use view::View;
 
@@ -89,6 +95,18 @@ pub struct SearchPage {
     pub winners: Vec<StoredEdit>,
     /// The `offset` of the next page, if there is one.
     pub next_offset: Option<usize>,
+    /// Whether nothing matches the query as typed, so that `winners` match similar words.
+    pub is_approximate: bool,
+}
+
+/// The result of a lookup in the index.
+struct Matches {
+    keys: Vec<VideoKey>,
+    /// What the winners of `keys` matched when they were indexed.
+    condition: Condition,
+    is_approximate: bool,
+    /// `None` if the index is complete.
+    progress: Option<IndexProgress>,
 }
 
 #[derive(Default)]
@@ -147,21 +165,28 @@ pub(crate) fn search_winners(
     } else if result_count > MAX_SEARCH_RESULT_COUNT {
         return Err(SearchError::TooManyResults { result_count });
     }
-    let terms = analyze_query(query);
-    if terms.is_empty() {
+    let query = Query::parse(query);
+    if query.is_empty() {
         return Ok(SearchPage::default());
     }
-    let (keys, progress) = find_keys(shared, &terms, result_count + 1, Instant::now() + timeout)?;
+    let Matches {
+        keys,
+        condition,
+        is_approximate,
+        progress,
+    } = find_matches(shared, &query, result_count + 1, Instant::now() + timeout)?;
     let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
     let keys = &keys[offset.min(keys.len())..result_count.min(keys.len())];
     shared.database.prefetch_winners(keys);
     let mut winners = Vec::new();
     for key in keys {
         // The winner may have changed since the lookup.
-        let winner = read_intact_winner(&shared.database, *key)?;
-        winners.extend(
-            winner.filter(|winner| Analysis::from_body(&winner.edit.body).contains_all(&terms)),
-        );
+        winners.extend(read_match(
+            &shared.database,
+            *key,
+            &condition,
+            TIER_COUNT - 1,
+        )?);
     }
     match progress {
         Some(progress) => Err(SearchError::Indexing {
@@ -171,6 +196,7 @@ pub(crate) fn search_winners(
         None => Ok(SearchPage {
             winners,
             next_offset: has_next_page.then_some(result_count),
+            is_approximate,
         }),
     }
 }
@@ -187,12 +213,12 @@ pub(crate) fn prepare_search(shared: &Arc<Shared>) -> Result<(), SearchError> {
 
 /// Searches a view that includes every winner that was durable at the time of the call. At
 /// `deadline` it searches the view that exists, and returns the progress too.
-fn find_keys(
+fn find_matches(
     shared: &Arc<Shared>,
-    terms: &[String],
+    query: &Query,
     limit: usize,
     deadline: Instant,
-) -> Result<(Vec<VideoKey>, Option<IndexProgress>), SearchError> {
+) -> Result<Matches, SearchError> {
     let (last_position, total_count) = {
         let state = shared.state.lock();
         (
@@ -208,7 +234,7 @@ fn find_keys(
         if let Some(view) = &mut state.view
             && view.catch_up(&shared.database, last_position)?
         {
-            return Ok((view.find_keys(terms, limit)?, None));
+            return search_complete_view(&shared.database, view, query, limit);
         }
         state.is_update_due = true;
         search.update_requested.notify_one();
@@ -231,13 +257,59 @@ fn find_keys(
         indexed_count,
         total_count,
     };
-    let mut keys = Vec::new();
+    let (mut keys, condition) = (Vec::new(), query.build_exact_condition());
     for view in state.title_view.iter().chain(&state.view) {
-        let mut view_keys = view.find_keys(terms, limit)?;
+        let mut view_keys = view.find_keys(&shared.database, &condition, limit)?;
         view_keys.retain(|key| !keys.contains(key));
         keys.extend(view_keys);
     }
-    Ok((keys, Some(progress)))
+    Ok(Matches {
+        keys,
+        condition,
+        is_approximate: false,
+        progress: Some(progress),
+    })
+}
+
+/// Searches for `query` as typed and, if that finds nothing, for similar words.
+fn search_complete_view(
+    database: &Database,
+    view: &View,
+    query: &Query,
+    limit: usize,
+) -> Result<Matches, SearchError> {
+    let find = |condition, is_approximate: bool| {
+        let keys = view.find_keys(database, &condition, limit)?;
+        Ok(Matches {
+            is_approximate: is_approximate && !keys.is_empty(),
+            keys,
+            condition,
+            progress: None,
+        })
+    };
+    let matches = find(query.build_exact_condition(), false)?;
+    if matches.keys.is_empty()
+        && let Some(condition) = correction::build_approximate_condition(view, query)?
+    {
+        return find(condition, true);
+    }
+    Ok(matches)
+}
+
+/// Returns the winner of `key` if it matches `condition` in `tier`.
+fn read_match(
+    database: &Database,
+    key: VideoKey,
+    condition: &Condition,
+    tier: usize,
+) -> Result<Option<StoredEdit>, StoreError> {
+    let is_match = |winner: &StoredEdit| {
+        condition.is_match(
+            &Analysis::from_first_tiers(&winner.edit.body, (tier + 1).max(TAG_TIER + 1)),
+            tier,
+        )
+    };
+    Ok(read_intact_winner(database, key)?.filter(is_match))
 }
 
 fn record_usage(shared: &Shared, state: &mut SearchState) {

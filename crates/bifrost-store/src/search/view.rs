@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, HashSet};
 use bifrost_protocol::store::StoreError;
 use bifrost_record::VideoKey;
 use tantivy::fieldnorm::FieldNormReader;
-use tantivy::query::Bm25Weight;
+use tantivy::query::{Bm25Weight, DfaWrapper};
 use tantivy::{Score, Searcher};
+use tantivy_fst::Automaton;
 
-use super::analyzer::{Analysis, TIER_COUNT};
-use super::{SearchError, analyze_changes, disk};
+use super::analyzer::{Analysis, TAG_TIER, TIER_COUNT, is_tag_term, select_tier};
+use super::query::{Condition, PREFIX_SCORE, score_length};
+use super::{SearchError, analyze_changes, disk, disk_query, read_match};
 use crate::database::Database;
 
 /// Limit on the winners in memory: about 20 MB.
@@ -28,8 +30,11 @@ pub(super) struct View {
     searcher: Option<Searcher>,
     /// Each entry hides the document of the same key on disk.
     recent: BTreeMap<VideoKey, Document>,
-    /// All winners up to this position are included.
+    /// All current winners up to this position are included.
     position: u64,
+    /// Whether so are the videos whose winner up to `position` was replaced before it was listed.
+    /// The disk index alone can lack them.
+    is_complete: bool,
 }
 
 struct Document {
@@ -38,6 +43,10 @@ struct Document {
     /// For each distinct term of each tier, its hash and its frequency. Sorted.
     entries: Box<[u64]>,
     term_counts: [u32; TIER_COUNT],
+    /// The words of the title and the tags, each preceded by a space.
+    words: Box<str>,
+    /// The length of the title's part of `words`.
+    title_bytes: usize,
 }
 
 impl View {
@@ -47,6 +56,7 @@ impl View {
             searcher: Some(searcher),
             recent: BTreeMap::new(),
             position,
+            is_complete: false,
         }
     }
 
@@ -70,12 +80,12 @@ impl View {
         database: &Database,
         last_position: u64,
     ) -> Result<bool, StoreError> {
-        if self.position >= last_position {
+        if self.is_complete && self.position >= last_position {
             return Ok(true);
         }
         let capacity = MAX_RECENT_COUNT - self.recent.len();
-        let mut changes = database.list_changes(self.position, capacity + 1)?;
-        changes.retain(|change| change.position <= last_position);
+        // An edit moves its video to the end of the list, so the changes past `last_position` count too.
+        let changes = database.list_changes(self.position, capacity + 1)?;
         if changes.len() > capacity {
             return Ok(false);
         }
@@ -84,20 +94,63 @@ impl View {
             self.recent
                 .insert(change.winner.key, Document::from_analysis(&analysis));
         }
-        self.position = last_position;
+        self.position = self.position.max(last_position);
+        self.is_complete = true;
         Ok(true)
     }
 
-    /// Returns the best `limit` videos that contain all `terms`: by tier, then by BM25 score.
-    pub fn find_keys(&self, terms: &[String], limit: usize) -> Result<Vec<VideoKey>, SearchError> {
+    /// Returns about how many descriptions have `term` in the title or the tags.
+    pub fn count_documents(&self, term: &str) -> tantivy::Result<u64> {
+        let disk_count = match &self.searcher {
+            Some(searcher) => searcher.doc_freq(&disk::make_term(TAG_TIER, term))?,
+            None => 0,
+        };
+        Ok(disk_count + self.count_recent_documents(TAG_TIER, term))
+    }
+
+    /// Returns the words of titles and tags that `automaton` accepts, with their frequencies.
+    pub fn count_accepted_terms(
+        &self,
+        automaton: &DfaWrapper,
+    ) -> tantivy::Result<BTreeMap<String, u32>> {
+        let mut counts = BTreeMap::<String, u32>::new();
+        for segment in self.searcher.iter().flat_map(Searcher::segment_readers) {
+            let postings = segment.inverted_index(disk::get_tier_field(TAG_TIER))?;
+            let mut terms = postings.terms().search(automaton).into_stream()?;
+            while let Some((term, info)) = terms.next() {
+                *counts
+                    .entry(String::from_utf8_lossy(term).into())
+                    .or_default() += info.doc_freq;
+            }
+        }
+        let documents = self.recent.values();
+        for word in documents.flat_map(|document| document.words.split([' '])) {
+            let state = word.bytes().try_fold(automaton.start(), |state, byte| {
+                Some(automaton.accept(&state, byte)).filter(|state| automaton.can_match(state))
+            });
+            if state.is_some_and(|state| automaton.is_match(&state)) {
+                *counts.entry(word.to_owned()).or_default() += 1;
+            }
+        }
+        counts.retain(|term, _| !is_tag_term(term));
+        Ok(counts)
+    }
+
+    /// Returns the best `limit` videos that match `condition`: by tier, then by BM25 score.
+    pub fn find_keys(
+        &self,
+        database: &Database,
+        condition: &Condition,
+        limit: usize,
+    ) -> Result<Vec<VideoKey>, SearchError> {
         let (mut keys, mut found_keys) = (Vec::new(), HashSet::new());
         for tier in 0..TIER_COUNT {
             if keys.len() >= limit {
                 break;
             }
             // A tier contains the previous one, so `limit` hits have enough new ones.
-            let mut hits = self.search_disk(tier, terms, limit)?;
-            hits.extend(self.search_recent(tier, terms)?);
+            let mut hits = self.search_disk(tier, condition, limit)?;
+            hits.extend(self.search_recent(database, tier, condition, limit)?);
             hits.sort_by(|left, right| right.0.total_cmp(&left.0));
             let tier_keys = hits.into_iter().take(limit).map(|(_, key)| key);
             keys.extend(tier_keys.filter(|key| found_keys.insert(*key)));
@@ -109,7 +162,7 @@ impl View {
     fn search_disk(
         &self,
         tier: usize,
-        terms: &[String],
+        condition: &Condition,
         limit: usize,
     ) -> tantivy::Result<Vec<(Score, VideoKey)>> {
         let Some(searcher) = &self.searcher else {
@@ -117,7 +170,7 @@ impl View {
         };
         let mut hit_limit = limit + self.recent.len().min(8);
         loop {
-            let mut hits = disk::search_tier(searcher, tier, terms, hit_limit)?;
+            let mut hits = disk_query::search_tier(searcher, tier, condition, hit_limit)?;
             let is_complete = hits.len() < hit_limit;
             hits.retain(|(_, key)| !self.recent.contains_key(key));
             if is_complete || hits.len() >= limit {
@@ -129,29 +182,61 @@ impl View {
 
     fn search_recent(
         &self,
+        database: &Database,
         tier: usize,
-        terms: &[String],
-    ) -> tantivy::Result<Vec<(Score, VideoKey)>> {
-        let hashes = Vec::from_iter(terms.iter().map(|term| hash_term(tier, term)));
-        let has_all_terms =
-            |document: &Document| hashes.iter().all(|hash| document.get_frequency(*hash) > 0);
-        let matches = Vec::from_iter(
-            self.recent
-                .iter()
-                .filter(|(_, document)| has_all_terms(document)),
-        );
-        if matches.is_empty() {
+        condition: &Condition,
+        limit: usize,
+    ) -> Result<Vec<(Score, VideoKey)>, SearchError> {
+        let mut candidates = Vec::from_iter(&self.recent);
+        candidates
+            .retain(|(_, document)| condition.evaluate(&|leaf| document.can_match(tier, leaf)));
+        if candidates.is_empty() {
             return Ok(Vec::new());
         }
-        let weights = terms.iter().map(|term| self.compute_weight(tier, term));
-        let weights = weights.collect::<tantivy::Result<Vec<_>>>()?;
-        let score_match = |(key, document): (&VideoKey, &Document)| {
-            let norm = FieldNormReader::fieldnorm_to_id(document.term_counts[tier]);
-            let scores = (weights.iter().zip(&hashes))
-                .map(|(weight, hash)| weight.score(norm, document.get_frequency(*hash)));
-            (scores.sum(), *key)
+        let (mut weights, mut prefixes) = (Vec::new(), condition.list_leaves());
+        for term in prefixes.iter().flat_map(|leaf| leaf.list_required_terms()) {
+            let tier = select_tier(tier, term);
+            weights.push((
+                tier,
+                hash_term(tier, term),
+                self.compute_weight(tier, term)?,
+            ));
+        }
+        prefixes.retain(|leaf| matches!(leaf, Condition::Prefix(_)));
+        let score_candidate = |(key, document): (&VideoKey, &Document)| {
+            let get_norm =
+                |tier: usize| FieldNormReader::fieldnorm_to_id(document.term_counts[tier]);
+            let term_scores = (weights.iter()).map(|(tier, hash, weight)| {
+                weight.score(get_norm(*tier), document.get_frequency(*hash))
+            });
+            let prefix_scores = (prefixes
+                .iter()
+                .filter(|prefix| document.can_match(tier, prefix)))
+            .map(|_| PREFIX_SCORE);
+            let length_score = prefixes.first().map(|_| score_length(get_norm(tier)));
+            (
+                term_scores.chain(prefix_scores).chain(length_score).sum(),
+                *key,
+            )
         };
-        Ok(matches.into_iter().map(score_match).collect())
+        let mut candidates: Vec<(Score, _)> = candidates.into_iter().map(score_candidate).collect();
+        candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
+        let (mut hits, has_phrase) = (Vec::new(), condition.has_phrase());
+        for (score, key) in candidates {
+            if hits.len() < limit
+                && (!has_phrase || read_match(database, key, condition, tier)?.is_some())
+            {
+                hits.push((score, key));
+            }
+        }
+        Ok(hits)
+    }
+
+    fn count_recent_documents(&self, tier: usize, term: &str) -> u64 {
+        let (documents, hash) = (self.recent.values(), hash_term(tier, term));
+        documents
+            .filter(|document| document.get_frequency(hash) > 0)
+            .count() as u64
     }
 
     /// Uses the statistics of the disk index if there is one, so that all scores are comparable.
@@ -159,15 +244,11 @@ impl View {
         if let Some(searcher) = &self.searcher {
             return Bm25Weight::for_terms(searcher, &[disk::make_term(tier, term)]);
         }
-        let (documents, hash) = (self.recent.values(), hash_term(tier, term));
-        let match_count = documents
-            .clone()
-            .filter(|document| document.get_frequency(hash) > 0)
-            .count();
+        let documents = self.recent.values();
         let term_count: u32 = documents.map(|document| document.term_counts[tier]).sum();
         let mean_length = term_count as Score / self.recent.len() as Score;
         Ok(Bm25Weight::for_one_term(
-            match_count as u64,
+            self.count_recent_documents(tier, term),
             self.recent.len() as u64,
             mean_length,
         ))
@@ -179,8 +260,8 @@ impl Document {
         let mut hashes = Vec::new();
         let term_counts = std::array::from_fn(|tier| {
             let length_before = hashes.len();
-            let terms = analysis.get_tier(tier).split_terminator(' ');
-            hashes.extend(terms.map(|term| hash_term(tier, term)));
+            let terms = analysis.list_terms(tier);
+            hashes.extend(terms.map(|(_, term)| hash_term(tier, term)));
             (hashes.len() - length_before) as u32
         });
         hashes.sort_unstable();
@@ -190,10 +271,37 @@ impl Document {
         }
         let runs = hashes.chunk_by(|left, right| left == right);
         let entries = runs.map(|run| run[0] | (run.len() as u64).min(FREQUENCY_MASK));
+        let list_words = |tier| {
+            let words = analysis
+                .list_terms(tier)
+                .filter(|(_, term)| !is_tag_term(term));
+            words.flat_map(|(_, word)| [" ", word])
+        };
         Self {
+            words: list_words(TAG_TIER).collect(),
+            title_bytes: list_words(0).map(str::len).sum(),
             filter,
             entries: entries.collect(),
             term_counts,
+        }
+    }
+
+    /// The result is exact except for a phrase, whose positions are not kept.
+    fn can_match(&self, tier: usize, leaf: &Condition) -> bool {
+        let has_term =
+            |term: &str| self.get_frequency(hash_term(select_tier(tier, term), term)) > 0;
+        match leaf {
+            Condition::Term(term) => has_term(term),
+            Condition::Phrase(terms) => terms.iter().all(|(_, term)| has_term(term)),
+            Condition::Prefix(prefix) => {
+                let words = if tier == 0 {
+                    &self.words[..self.title_bytes]
+                } else {
+                    &self.words
+                };
+                words.contains(prefix) && words.split(' ').any(|word| word.starts_with(prefix))
+            }
+            Condition::All(_) | Condition::Any(_) => false,
         }
     }
 

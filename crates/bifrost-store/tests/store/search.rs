@@ -266,8 +266,15 @@ fn index_resumes_after_a_restart_and_is_rebuilt_if_corrupt() {
         writer_lock.try_lock().is_ok() && !directory.path().join("search/titles").exists()
     });
 
-    for corrupt_extension in ["none", "idx", "term", "json"] {
+    for corrupt_extension in ["none", "idx", "term", "json", "format 1"] {
         let copy = copy_store(directory.path());
+        if corrupt_extension == "format 1" {
+            let path = copy.path().join("search/meta.json");
+            let text = std::fs::read_to_string(&path).unwrap();
+            let old_text = text.replace(r#"format_version\":2"#, r#"format_version\":1"#);
+            assert_ne!(old_text, text);
+            std::fs::write(path, old_text.replace(": \"position\"", ": \"freq\"")).unwrap();
+        }
         for path in list_files(&copy.path().join("search")) {
             if path
                 .extension()
@@ -279,6 +286,87 @@ fn index_resumes_after_a_restart_and_is_rebuilt_if_corrupt() {
         let opened = open_store(copy.path(), u64::MAX);
         assert_eq!(search_titles(&opened, "4321"), [""; 0]);
         assert_eq!(search_titles(&opened, "renamed"), ["Renamed"]);
+        assert_eq!(search_titles(&opened, "\"film 4320\""), ["Film 4320"]);
         assert_eq!(search_titles(&opened, "shelf21").len(), 89);
+    }
+}
+
+/// Checks the operators and the second try. The catalog has `filler_count` other videos.
+fn assert_query_language(filler_count: u32) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let bodies = [
+        make_body("Harold Potter", "Sci-Fi", "A house by the sea."),
+        make_body("Waterside Down", "film noir", "The sea by a house."),
+        make_body("Waters", "noir", "A sci-fi parody."),
+        make_body("Nightowl", "", ""),
+    ];
+    write_bodies(&mut opened, (0..).zip(bodies));
+    let make_filler = |number| {
+        (
+            number + 10,
+            make_body("Filler", "", "By the house, the sea"),
+        )
+    };
+    write_bodies(&mut opened, (0..filler_count).map(make_filler));
+    let cases: [(&str, &[&str], bool); 16] = [
+        ("\"house by the sea\"", &["Harold Potter"], false),
+        ("\"sea by the house\"", &[], false),
+        ("water*", &["Waters", "Waterside Down"], false),
+        ("scifi", &["Harold Potter", "Waters"], false),
+        ("tag:scifi", &["Harold Potter"], false),
+        ("tag:noir parody", &["Waters"], false),
+        ("tag:noir", &["Waters"], false),
+        ("night-owl", &["Nightowl"], false),
+        ("Harold Poter", &["Harold Potter"], true),
+        ("Hraold house", &["Harold Potter"], true),
+        ("Watersi", &["Waterside Down", "Waters"], true),
+        ("Wattersied", &["Waterside Down"], true),
+        ("night owl", &["Nightowl"], true),
+        ("haroldpotter", &["Harold Potter"], true),
+        ("\"Poter\"", &[], false),
+        ("tag:noor", &[], false),
+    ];
+    for (query, expected_titles, is_approximate) in cases {
+        assert_eq!(search_titles(&opened, query), expected_titles, "{query}");
+        let page = opened.reader.search(query, 0, 1, TIMEOUT).unwrap();
+        assert_eq!(page.is_approximate, is_approximate, "{query}");
+    }
+}
+
+#[test]
+fn phrases_prefixes_tags_and_typos_are_found_in_memory() {
+    assert_query_language(100);
+}
+
+#[test]
+fn phrases_prefixes_tags_and_typos_are_found_on_disk() {
+    assert_query_language(LARGE_VIDEO_COUNT);
+}
+
+#[test]
+fn video_is_found_while_it_is_being_edited() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let reader = opened.reader.clone();
+    for round in 0..60 {
+        let word = format!("word{round}");
+        let make_videos =
+            |tag| Vec::from_iter((0..40).map(|number| (number, make_body(&word, tag, ""))));
+        write_bodies(&mut opened, make_videos("old"));
+        let last_position = reader.get_summary().last_position;
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| write_bodies(&mut opened, make_videos("new")));
+            // The search starts once an edit is readable, which precedes the update of the totals.
+            let is_unchanged = || {
+                let changes = reader.list_recent_changes(None, 1).unwrap();
+                changes
+                    .iter()
+                    .all(|change| change.position <= last_position + round % 3)
+            };
+            while is_unchanged() && !writer.is_finished() {}
+            let page = reader.search(&word, 0, 100, TIMEOUT).unwrap();
+            assert_eq!(page.winners.len(), 40, "{word}");
+        });
     }
 }

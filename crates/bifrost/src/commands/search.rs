@@ -21,6 +21,9 @@ const PROGRESS_TEMPLATE: &str = "Indexing {prefix} {wide_bar} {human_pos}/{human
 
 /// Find descriptions that contain all the given words, best first
 ///
+/// A query may also have a '"quoted phrase"', a prefix such as 'water*', and a whole tag such as
+/// tag:drama or tag:"film noir". If nothing matches, similar words are tried.
+///
 /// The first search of a large catalog waits until the peer has built its index, and meanwhile
 /// shows the matches so far on standard error.
 #[derive(clap::Args)]
@@ -47,7 +50,7 @@ impl Search {
             offset,
             is_local,
         } = self;
-        let mut text = words.join(" ");
+        let mut text = Vec::from_iter(words.into_iter().map(quote_tag_argument)).join(" ");
         if text.to_ascii_lowercase().ends_with(".torrent") && Path::new(&text).is_file() {
             let video = parse_video_argument(&text).map_err(|message| {
                 Failure::InvalidInput.with_message(format!("{text}: {message}"))
@@ -60,6 +63,14 @@ impl Search {
             &get_when_indexed(&context.connect()?, &path, context.is_json)?,
             format_results,
         )
+    }
+}
+
+/// Restores the quotation marks that the shell removed from `tag:"film noir"`.
+fn quote_tag_argument(argument: String) -> String {
+    match argument.strip_prefix("tag:") {
+        Some(tag) if tag.contains(' ') && !tag.contains(['"', ':']) => format!("tag:\"{tag}\""),
+        _ => argument,
     }
 }
 
@@ -110,10 +121,13 @@ fn format_result(result: &Value) -> String {
 }
 
 fn format_results(page: &Value) -> String {
-    let lines: String = list_items(&page["results"])
-        .iter()
-        .map(format_result)
-        .collect();
+    let mut lines = String::from_iter(list_items(&page["results"]).iter().map(format_result));
+    if page["approximate"] == true {
+        lines.insert_str(
+            0,
+            "No description matches exactly. These have similar words:\n",
+        );
+    }
     match page["next_offset"].as_u64() {
         Some(offset) => format!("{lines}For more results, pass --offset {offset}."),
         None if lines.is_empty() => "No description matches.".to_owned(),

@@ -102,7 +102,7 @@ impl Stress {
         keyword: usize,
         keywords: &BTreeMap<String, usize>,
     ) -> Result<()> {
-        let path = format!("/v1/search?q=keyword{keyword}&limit=100");
+        let path = format!("/v1/search?q=%22keyword{keyword}%22&limit=100");
         let (status, reply) = self.send_request(peer, Method::GET, &path, None).await?;
         let list_videos = |name: &str| -> BTreeSet<_> {
             let results = reply[name].as_array().into_iter().flatten();

@@ -52,6 +52,33 @@ fn search_ranks_pages_and_follows_edits() {
 }
 
 #[test]
+fn search_command_takes_operators_and_reports_a_second_try() {
+    let peer = TestPeer::start_founder();
+    peer.run_edit(&[
+        "edit",
+        VIDEO_ID,
+        "--title",
+        "Miller's Harbor",
+        "--tags",
+        "film noir",
+    ]);
+    peer.run_edit(&["edit", OTHER_VIDEO_ID, "--title", "Harbor film noir"]);
+    for query in [
+        "millers",
+        "\"millers harbor\"",
+        "mil*",
+        "tag:film noir",
+        "milers",
+    ] {
+        let page = peer.run_json(&["search", query]);
+        assert_eq!(list_titles(&page), ["Miller's Harbor"], "{query}");
+        assert_eq!(page["approximate"], query == "milers");
+    }
+    let output = peer.run_command(&["search", "milers"]).stdout;
+    assert!(String::from_utf8(output).unwrap().contains("similar words"));
+}
+
+#[test]
 fn words_of_32_letters_are_searched_and_not_taken_for_an_infohash() {
     let peer = TestPeer::start_founder();
     let queries = [
