@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::parse_video_id;
 use crate::problem::Problem;
 use crate::state::ApiState;
+use crate::video_aliases::resolve_alias;
 
 /// A JSON body, whatever the `Content-Type`. An empty body counts as `{}`.
 pub(crate) struct JsonBody<T>(pub T);
@@ -49,7 +50,8 @@ impl FromRequestParts<ApiState> for VideoPath {
 
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, Problem> {
         let path = Path::<String>::from_request_parts(parts, state).await;
-        Ok(Self(parse_video_id(&path.map_err(Problem::bad_request)?)?))
+        let video = parse_video_id(&path.map_err(Problem::bad_request)?)?;
+        Ok(Self(resolve_alias(state, video).await?))
     }
 }
 

@@ -67,7 +67,7 @@ fn is_loopback_host(host: &str) -> bool {
         && (host.parse::<Authority>()).is_ok_and(|authority| is_loopback_name(authority.host()))
 }
 
-fn check_token(headers: &HeaderMap, expected_token: &str) -> Result<(), Problem> {
+pub(crate) fn check_token(headers: &HeaderMap, expected_token: &str) -> Result<(), Problem> {
     let is_authorized = (headers.get(header::AUTHORIZATION))
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))

@@ -7,14 +7,17 @@ mod catalog_file;
 mod documents;
 mod extract;
 mod guard;
+mod limits;
 mod problem;
 mod routes;
 mod server;
 mod state;
 mod torrent_file;
+mod upload;
+mod video_aliases;
 mod video_id;
 
 pub use routes::Target;
 pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint, withdraw_endpoint_file};
-pub use torrent_file::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohash};
+pub use torrent_file::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohashes};
 pub use video_id::{InvalidVideoId, parse_video_id};

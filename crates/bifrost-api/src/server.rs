@@ -8,12 +8,12 @@ use std::path::Path;
 
 use axum::extract::DefaultBodyLimit;
 use axum::middleware;
-use axum::serve::ListenerExt;
 use bifrost_node::{NodeError, NodeHandle};
 use bifrost_qbittorrent::AdapterHandle;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{Limits, MAX_BODY_BYTES, serve_connections};
 use crate::state::ApiState;
 use crate::{guard, problem, routes};
 
@@ -22,9 +22,6 @@ pub const ENDPOINT_FILE_NAME: &str = "api.json";
 
 /// The endpoint file of a stopped peer. It keeps a disk block allocated for the next start.
 const SPARE_FILE_NAME: &str = ".api.json.spare";
-
-/// Limit on a buffered request body. The largest description, fully escaped, takes 140 KB.
-const MAX_BODY_BYTES: usize = 1 << 20;
 
 /// Where the API listens, and the bearer token that it requires.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,6 +126,7 @@ impl ApiListener {
 
     /// Answers requests until the returned future is dropped.
     pub async fn serve(self, node: NodeHandle) -> io::Result<()> {
+        let token = self.endpoint.token.as_str().into();
         let state = ApiState::new(node, self.endpoint.token);
         let router = routes::create_router()
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -142,12 +140,6 @@ impl ApiListener {
         let service = axum::Router::new()
             .fallback_service(router)
             .layer(middleware::map_response(problem::convert_plain_error));
-        let listener = self.listener.tap_io(|stream| {
-            // With Nagle's algorithm, an event could wait 40 ms for a delayed acknowledgement.
-            if let Err(error) = stream.set_nodelay(true) {
-                tracing::debug!(%error, "cannot set TCP_NODELAY");
-            }
-        });
-        axum::serve(listener, service.into_make_service()).await
+        serve_connections(self.listener, service, token, Limits::default()).await
     }
 }

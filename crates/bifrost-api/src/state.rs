@@ -15,6 +15,7 @@ use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::problem::{ApiResult, Problem};
 
@@ -69,13 +70,14 @@ impl ApiState {
         Ok(self.0.node.call(function).await?)
     }
 
-    /// Runs `function` on a thread that may block, so that events are not delayed.
+    /// Runs `function` on a thread that may block, so that events are not delayed. It does not start
+    /// if the client disconnects first.
     pub async fn read_blocking<T: Send + 'static, E: Into<Problem> + Send + 'static>(
         &self,
         function: impl FnOnce(&CatalogReader) -> Result<T, E> + Send + 'static,
     ) -> ApiResult<T> {
         let reader = self.get_reader().clone();
-        let task = tokio::task::spawn_blocking(move || function(&reader));
+        let task = AbortOnDropHandle::new(tokio::task::spawn_blocking(move || function(&reader)));
         task.await.map_err(Problem::internal)?.map_err(Into::into)
     }
 

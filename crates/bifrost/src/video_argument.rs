@@ -1,11 +1,9 @@
 //! A video id on the command line: any spelling that the API takes, or a `.torrent` file.
 
 use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
-use anyhow::ensure;
-use bifrost_api::{MAX_TORRENT_BYTES, compute_infohash};
+use bifrost_api::compute_infohashes;
 use bifrost_record::VideoId;
 
 /// The `value_parser` of every video argument.
@@ -20,13 +18,5 @@ pub fn parse_video_argument(text: &str) -> Result<VideoId, String> {
 }
 
 fn read_torrent_file(path: &Path) -> anyhow::Result<VideoId> {
-    let mut bytes = Vec::new();
-    File::open(path)?
-        .take(MAX_TORRENT_BYTES as u64 + 1)
-        .read_to_end(&mut bytes)?;
-    ensure!(
-        bytes.len() <= MAX_TORRENT_BYTES,
-        "it exceeds {MAX_TORRENT_BYTES} bytes"
-    );
-    Ok(compute_infohash(&bytes)?)
+    Ok(compute_infohashes(File::open(path)?)?[0])
 }

@@ -13,6 +13,7 @@ use bifrost_record::VideoKey;
 use bifrost_store::CatalogReader;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::catalog_file::Format;
 use crate::extract::Readable;
@@ -67,7 +68,7 @@ async fn run_blocking<T: Send + 'static>(
     reader: CatalogReader,
     read: impl FnOnce(&CatalogReader) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    tokio::task::spawn_blocking(move || read(&reader)).await?
+    AbortOnDropHandle::new(tokio::task::spawn_blocking(move || read(&reader))).await?
 }
 
 fn read_page(reader: &CatalogReader, format: Format, keys: Vec<VideoKey>) -> io::Result<Vec<u8>> {

@@ -6,25 +6,25 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
-use std::io::{self, Read};
+use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, header};
 use axum::routing::post;
 use axum::{Json, Router};
 use bifrost_protocol::custody::{ImportOutcome, ImportRow, MAX_BATCH_EDITS, SubmitError};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::catalog_file::{FileError, Format};
-use crate::problem::{ApiResult, Problem};
+use crate::problem::ApiResult;
 use crate::state::ApiState;
+use crate::upload::{create_file_problem, spawn_parser};
 
 /// Chunks that are signed at once; one per worker thread of the peer.
 const CONCURRENT_CHUNK_COUNT: usize = 4;
@@ -38,9 +38,6 @@ const STORE_RETRY_DELAY: Duration = Duration::from_millis(5);
 const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The least wait for the grant's rate, so that batches are not single rows.
 const MIN_RATE_DELAY: Duration = Duration::from_secs(1);
-
-/// Imports run one at a time, which bounds their threads and memory.
-static IMPORT_SLOT: Semaphore = Semaphore::const_new(1);
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new().route("/v1/import", post(import_catalog))
@@ -91,16 +88,13 @@ async fn import_catalog(
 ) -> ApiResult<Json<ImportReport>> {
     state.wait_until_ready().await?;
     state.call(|peer| peer.check_import_allowed()).await??;
-    let _slot = IMPORT_SLOT.acquire().await.map_err(Problem::internal)?;
     let is_csv = (headers.get(header::CONTENT_TYPE))
         .is_some_and(|value| value.as_bytes().starts_with(b"text/csv"));
     let format = query.format.or(is_csv.then_some(Format::Csv));
-    let input = SyncIoBridge::new(StreamReader::new(
-        body.into_data_stream().map_err(io::Error::other),
-    ));
     let (sender, mut receiver) = mpsc::channel(1);
-    let parser =
-        tokio::task::spawn_blocking(move || parse_file(format.unwrap_or_default(), input, &sender));
+    let parser = spawn_parser(body, move |input| {
+        parse_file(format.unwrap_or_default(), input, &sender)
+    });
     let mut results = stream::poll_fn(move |context| receiver.poll_recv(context))
         .map(|chunk| import_chunk(&state, chunk))
         .buffered(CONCURRENT_CHUNK_COUNT);
@@ -113,7 +107,7 @@ async fn import_catalog(
         import_result = result;
     }
     drop(results);
-    let parse_result = parser.await.map_err(Problem::internal)?;
+    let parse_result = parser.await?;
     let durability_result = state.wait_until_durable().await.map_err(|problem| {
         problem.with_advice("the counts include rows that are not on disk, so repeat the import")
     });
@@ -124,10 +118,6 @@ async fn import_catalog(
         Ok(()) => Ok(Json(report)),
         Err(problem) => Err(problem.with_extensions(report)),
     }
-}
-
-fn create_file_problem(detail: impl ToString) -> Problem {
-    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_file", detail)
 }
 
 fn parse_file(
@@ -158,8 +148,6 @@ fn parse_file(
     chunk.should_push = is_first_chunk && chunk.rows.len() <= MAX_PUSHED_ROWS;
     // The receiver is gone only if the import has already failed.
     let _ = sender.blocking_send(chunk);
-    // Most clients read the reply only after sending the whole body.
-    io::copy(&mut input, &mut io::sink())?;
     result
 }
 

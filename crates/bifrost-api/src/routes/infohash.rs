@@ -1,26 +1,44 @@
 //! Turns a `.torrent` file into the video id that all other calls take. The file is not kept.
 
-use axum::body::Bytes;
-use axum::extract::DefaultBodyLimit;
+use axum::body::{Body, HttpBody};
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use http_body_util::Limited;
 use serde_json::{Value, json};
 
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
-use crate::{MAX_TORRENT_BYTES, compute_infohash};
+use crate::upload::{create_file_problem, spawn_parser};
+use crate::video_aliases::{resolve_alias, store_aliases};
+use crate::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohashes};
 
 pub(super) fn create_router() -> Router<ApiState> {
-    let handler = post(identify_torrent).layer(DefaultBodyLimit::max(MAX_TORRENT_BYTES));
-    Router::new().route("/v1/infohash", handler)
+    Router::new().route("/v1/infohash", post(identify_torrent))
 }
 
-async fn identify_torrent(torrent: Bytes) -> ApiResult<Json<Value>> {
-    let task = tokio::task::spawn_blocking(move || compute_infohash(&torrent));
-    let video = task.await.map_err(Problem::internal)?.map_err(|error| {
-        let detail = format!("the file is not a torrent: {error}");
-        Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_file", detail)
-    })?;
+async fn identify_torrent(State(state): State<ApiState>, body: Body) -> ApiResult<Json<Value>> {
+    if body.size_hint().lower() > MAX_TORRENT_BYTES as u64 {
+        return Err(InvalidTorrent::TooLarge.into());
+    }
+    // The scanner has the exact limit. This one ends the discarding of what follows.
+    let body = Body::new(Limited::new(body, 2 * MAX_TORRENT_BYTES));
+    let ids = spawn_parser(body, |input| compute_infohashes(input)).await??;
+    let first_id = ids[0];
+    store_aliases(&state, ids).await?;
+    let video = resolve_alias(&state, first_id).await?;
     Ok(Json(json!({ "video_id": video.to_string() })))
+}
+
+impl From<InvalidTorrent> for Problem {
+    fn from(error: InvalidTorrent) -> Self {
+        let detail = format!("the file is not a torrent: {error}");
+        match error {
+            InvalidTorrent::TooLarge => {
+                Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail)
+            }
+            _ => create_file_problem(detail),
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Full-text search.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
@@ -9,6 +9,7 @@ use axum::{Json, Router};
 use bifrost_store::{SearchError, SearchPage, StoredEdit};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 
 use crate::documents::VersionDocument;
 use crate::extract::Readable;
@@ -24,6 +25,9 @@ const INDEXING_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_AWAITED_VIDEO_COUNT: u64 = 50_000;
 /// How long a call waits with a larger catalog, before it answers with partial results.
 const PARTIAL_RESULT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The blocking threads that searches may occupy. The others stay free for other calls.
+static SEARCH_THREADS: Semaphore = Semaphore::const_new(2);
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -53,7 +57,10 @@ async fn search_videos(
     _: Readable,
 ) -> ApiResult<Json<SearchDocument>> {
     let limit = (query.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).clamp(1, MAX_PAGE_LENGTH);
+    let received_at = Instant::now();
+    let permit = SEARCH_THREADS.acquire().await.map_err(Problem::internal)?;
     let page = state.read_blocking(move |reader| {
+        let _permit = permit;
         if let Ok(video) = parse_video_id(&query.q) {
             let winner = (reader.get_winner(&video)?).filter(|winner| !winner.edit.body.deleted);
             // A word of 32 letters is also valid base32.
@@ -73,7 +80,12 @@ async fn search_videos(
             ..=MAX_AWAITED_VIDEO_COUNT => INDEXING_TIMEOUT,
             _ => PARTIAL_RESULT_TIMEOUT,
         };
-        reader.search(&query.q, query.offset, limit, timeout)
+        reader.search(
+            &query.q,
+            query.offset,
+            limit,
+            timeout.saturating_sub(received_at.elapsed()),
+        )
     });
     let SearchPage {
         winners,

@@ -7,6 +7,7 @@ mod commands;
 mod formats;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod limits;
 mod openapi;
 mod qbittorrent;
 mod reputation;
@@ -76,7 +77,10 @@ impl TestPeer {
     }
 
     fn start_with(&mut self, arguments: &[&str]) {
-        let mut command = self.build_command(arguments);
+        self.start_command(self.build_command(arguments));
+    }
+
+    fn start_command(&mut self, mut command: Command) {
         command.arg("--stop-on-stdin-close").stdin(Stdio::piped());
         self.process = Some(command.stderr(Stdio::null()).spawn().unwrap());
         let path = self.get_path("data/api.json");

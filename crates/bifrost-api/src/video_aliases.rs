@@ -1,0 +1,57 @@
+//! The other ids of the version 2 and hybrid torrents whose files this peer has read.
+//!
+//! Only the file proves that two infohashes belong together, so neither a magnet link nor another
+//! peer can add an alias.
+
+use bifrost_protocol::custody::SubmitError;
+use bifrost_protocol::store::Table;
+use bifrost_record::VideoId;
+
+use crate::problem::ApiResult;
+use crate::state::ApiState;
+
+/// The value has all ids of the torrent in hex, separated by spaces.
+fn encode_key(video: VideoId) -> Vec<u8> {
+    format!("alias/{video}").into_bytes()
+}
+
+fn list_aliases(state: &ApiState, video: VideoId) -> ApiResult<Vec<VideoId>> {
+    let value = (state.get_reader()).get_metadata(Table::Application, &encode_key(video))?;
+    let text = String::from_utf8(value.unwrap_or_default()).unwrap_or_default();
+    Ok(text.split_whitespace().flat_map(str::parse).collect())
+}
+
+/// Records that `ids` name one torrent, and returns once that is on disk.
+pub(crate) async fn store_aliases(state: &ApiState, ids: Vec<VideoId>) -> ApiResult<()> {
+    // The last id is written last.
+    let [_, .., last_id] = ids[..] else {
+        return Ok(());
+    };
+    if list_aliases(state, last_id)? == ids {
+        return Ok(());
+    }
+    let value = String::from_iter(ids.iter().map(|id| format!("{id} "))).into_bytes();
+    let write = state.call(move |peer| {
+        (ids.into_iter())
+            .all(|id| peer.try_set_application_value(&encode_key(id), Some(value.clone())))
+    });
+    if !write.await? {
+        return Err(SubmitError::StoreBusy.into());
+    }
+    state.wait_until_durable().await
+}
+
+/// Returns `video` if it has a description or no alias, else the alias that has a description, else
+/// the id under which a new one is published.
+pub(crate) async fn resolve_alias(state: &ApiState, video: VideoId) -> ApiResult<VideoId> {
+    let aliases = list_aliases(state, video)?;
+    let Some(&first_id) = aliases.first() else {
+        return Ok(video);
+    };
+    for id in [video].into_iter().chain(aliases) {
+        if state.get_winner(id).await?.is_some() {
+            return Ok(id);
+        }
+    }
+    Ok(first_id)
+}
