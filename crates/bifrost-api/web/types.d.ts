@@ -160,6 +160,11 @@ interface ReviewItem {
 interface RollbackPreview {
   since_ms: number;
   total_count: number;
+  removed_count: number;
+  role_record_count: number;
+  needs_confirmation: boolean;
+  inherited_count: number;
+  inherited: { remaining: Version; revoked: Version }[];
   reverts: {
     winner: Version;
     restored: Version | null;
@@ -168,7 +173,9 @@ interface RollbackPreview {
 }
 
 interface Rollback {
-  rollback_id: number;
+  rollback_id: string;
+  moderator: string;
+  undone: boolean;
   targets: string[];
   reason: string;
   created_at_ms: number;
@@ -194,6 +201,8 @@ interface Invite {
   blocked: boolean;
 }
 
+type LoggedRate = { per_minute: number; burst: number } | null | undefined;
+
 interface LogEntry {
   action: string;
   moderator: string;
@@ -201,6 +210,11 @@ interface LogEntry {
   target?: string | null;
   targets?: string[];
   moderators?: string[];
+  policy?: { endorsement_price_bytes: number | null; guest_allowance: LoggedRate; member_rate: LoggedRate };
+  reverted_count?: number;
+  block?: boolean;
+  revocation_id?: string;
+  undone?: boolean;
   author?: string;
   reason?: string;
 }

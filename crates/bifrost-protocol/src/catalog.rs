@@ -115,10 +115,12 @@ impl Peer {
                     .max(self.get_usable_generation(&edit));
                 if has_fallen {
                     self.metrics.add("winners", "restored", 1);
+                    self.offer_in_flight_winner(edit.key());
                 }
                 self.stage_version(&edit, generation);
             }
             Replacement::Absence(video) => {
+                self.offer_in_flight_winner(video.compute_key());
                 let generation = previous.generation + 1;
                 self.write(Write::Absence {
                     key: video.compute_key(),

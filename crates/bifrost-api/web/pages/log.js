@@ -14,10 +14,19 @@ import {
 } from "../components/elements.js";
 import { createLiveRegion, isRoleChange } from "../components/live.js";
 import { h } from "../dom.js";
+import { formatBytes, formatCount } from "../format.js";
+import { renderUndoButton } from "./rollback.js";
 
 /** @type {Record<string, string>} */
 const ACTION_TEXTS = {
   roster: "Set the policy and the moderators",
+  policy: "Changed the policy",
+  appoint: "Appointed the moderator",
+  dismiss: "Removed the moderator",
+  close: "Closed",
+  reopen: "Reopened",
+  undo: "Undid an action against",
+  upgrade: "Listed the edits that stay valid of",
   grant: "Granted membership to",
   revoke: "Revoked the membership of",
   block: "Blocked",
@@ -27,18 +36,33 @@ const ACTION_TEXTS = {
   reject: "Rejected",
 };
 
+/** Returns the values that an action set, or its size. @param {LogEntry} entry */
+function formatDetails({ policy, reverted_count, block }) {
+  const formatRate = (/** @type {string} */ name, /** @type {LoggedRate} */ rate) =>
+    rate && `${name} ${rate.per_minute} a minute, burst ${rate.burst}`;
+  const details = [
+    policy?.endorsement_price_bytes && `endorsement price ${formatBytes(policy.endorsement_price_bytes)}`,
+    formatRate("guest allowance", policy?.guest_allowance),
+    formatRate("member rate", policy?.member_rate),
+    reverted_count !== undefined && formatCount(reverted_count, "description"),
+    block && "with a block",
+  ].filter(Boolean);
+  return details.length > 0 && ` (${details.join("; ")})`;
+}
+
 /** @param {LogEntry} entry */
 function renderEntryRow(entry) {
   const targets = entry.targets ?? entry.moderators ?? (entry.target ? [entry.target] : []);
   const subject = entry.author
     ? [" ", h("a", { href: `#/edits/${entry.target}` }, "an edit"), " by ", renderPeer(entry.author)]
     : targets.map((target) => [" ", renderTarget(target)]);
-  const action = [ACTION_TEXTS[entry.action] ?? entry.action, subject];
+  const action = [ACTION_TEXTS[entry.action] ?? entry.action, subject, formatDetails(entry)];
   return [
     renderTime(entry.timestamp_ms),
     renderPeer(entry.moderator),
     action,
     entry.reason ? h("bdi", {}, entry.reason) : null,
+    entry.revocation_id && entry.action !== "upgrade" && renderUndoButton(entry.revocation_id, entry.undone ?? false),
   ];
 }
 
@@ -52,7 +76,10 @@ export async function renderLogPage(page) {
     });
     return [
       entries.length
-        ? renderTable(["When", "Moderator", "Action", "Reason"], entries.slice(0, PAGE_LENGTH).map(renderEntryRow))
+        ? renderTable(
+            ["When", "Moderator", "Action", "Reason", "Actions"],
+            entries.slice(0, PAGE_LENGTH).map(renderEntryRow),
+          )
         : renderEmptyState("No entries", "No moderator has acted yet."),
       renderPager(page, entries.length > PAGE_LENGTH),
     ];
@@ -60,7 +87,7 @@ export async function renderLogPage(page) {
   return [
     renderHeading(
       "Moderation log",
-      "The community's role changes, and the reviews and rollbacks that this peer knows.",
+      "The community's role changes and rollbacks, and the reviews that this peer knows.",
     ),
     await createLiveRegion(page, load, { isRelevant: isRoleChange }),
   ];

@@ -2,11 +2,11 @@
 
 import { fetchJson, sendJson, session } from "../api.js";
 import {
-  openDialog,
   openReasonDialog,
   renderButton,
   renderField,
   renderFilters,
+  renderIdInput,
   renderSelect,
 } from "../components/controls.js";
 import {
@@ -40,18 +40,15 @@ function openRoleDialog(peerId, currentRole) {
     session.status.is_owner ? { moderator: "Moderator", ...roles } : roles,
     currentRole,
   );
-  const input = h("input", {
-    name: "peer",
-    value: peerId,
-    required: true,
-    placeholder: "64 hex digits",
-    autocomplete: "off",
-  });
-  openReasonDialog("Set role", [renderField("Peer id", input), renderField("Role", select)], (reason) =>
-    sendJson("PUT", `/v1/roles/${encodeURIComponent(input.value.trim())}`, {
-      role: select.value,
-      reason,
-    }),
+  const input = renderIdInput("peer", ["key"], { value: peerId, required: true });
+  openReasonDialog(
+    "Set role",
+    [renderField("Peer id", input), renderField("Role", select, "With a lower role, the key’s earlier edits stay.")],
+    (reason) =>
+      sendJson("PUT", `/v1/roles/${encodeURIComponent(input.value.trim())}`, {
+        role: select.value,
+        reason,
+      }),
   );
 }
 
@@ -73,7 +70,7 @@ export function renderBlockButton(target, isBlocked) {
   return isBlocked
     ? renderButton(
         "Unblock",
-        () => openDialog("Unblock", renderEffect("accept"), () => sendJson("DELETE", path)),
+        () => openReasonDialog("Unblock", renderEffect("accept"), (reason) => sendJson("DELETE", path, { reason })),
         "small",
       )
     : renderButton(

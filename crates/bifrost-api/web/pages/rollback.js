@@ -1,11 +1,13 @@
 // Rollbacks, each started from its preview.
 
-import { fetchJson, sendJson } from "../api.js";
+import { fetchJson, isModerator, sendJson } from "../api.js";
 import {
+  openReasonDialog,
   renderButton,
   renderCheckbox,
   renderField,
   renderForm,
+  renderIdInput,
   renderSelect,
   renderSubmitButton,
 } from "../components/controls.js";
@@ -17,6 +19,7 @@ import {
   renderCard,
   renderHeading,
   renderNotice,
+  renderPeer,
   renderProgress,
   renderTable,
   renderTarget,
@@ -52,11 +55,36 @@ function renderRevert({ winner, restored, history_incomplete }) {
   );
 }
 
+/** @param {RollbackPreview["inherited"][number]} text */
+function renderInheritedText({ remaining, revoked }) {
+  const link = h("a", { href: `#/edits/${revoked.edit_id}` }, "The revoked edit");
+  return h("li", {}, h("div", { class: "row" }, renderTitleLink(remaining), renderByline(remaining), link));
+}
+
+/** Lists what the reverts do not show. @param {RollbackPreview} preview */
+function renderWarnings({ removed_count, role_record_count, inherited_count, inherited }) {
+  return [
+    removed_count > 0 && renderNotice("warning", `${formatCount(removed_count, "description")} would be deleted.`),
+    role_record_count > 0 &&
+      renderNotice("warning", `${formatCount(role_record_count, "role change")} by the targets would be undone too.`),
+    inherited_count > 0 && [
+      renderNotice(
+        "warning",
+        `In ${formatCount(inherited_count, "description")}, a later edit kept the targets’ text, which therefore stays. `,
+        "Undo the revoked edit to remove it.",
+      ),
+      h("ol", { class: "card list" }, inherited.map(renderInheritedText)),
+    ],
+  ];
+}
+
 /**
  * @param {RollbackPreview} preview @param {{ targets: string[], trust_timestamps: boolean }} scope
  * @param {HTMLElement} container
  */
-function renderPreview({ since_ms, total_count, reverts }, scope, container) {
+function renderPreview(preview, scope, container) {
+  const { since_ms, total_count, reverts, needs_confirmation } = preview;
+  const confirmation = h("input", { name: "confirm", type: "checkbox", required: true });
   const reason = h("input", {
     name: "reason",
     dir: "auto",
@@ -69,10 +97,11 @@ function renderPreview({ since_ms, total_count, reverts }, scope, container) {
       since_ms,
       reason: reason.value,
       block: block.checked,
+      confirm: confirmation.checked,
     });
     setChildren(
       container,
-      renderNotice("success", "The rollback has started. It also reverts such edits that arrive late."),
+      renderNotice("success", "The rollback is signed. Every peer now restores the earlier versions."),
     );
     container.focus();
     requestResync();
@@ -81,6 +110,7 @@ function renderPreview({ since_ms, total_count, reverts }, scope, container) {
     start,
     renderField("Reason", reason, "Optional. It appears in the moderation log."),
     renderCheckbox(block, "Also block the targets"),
+    needs_confirmation && renderCheckbox(confirmation, `Yes, change ${formatCount(total_count, "description")}`),
     renderActions(renderSubmitButton("Roll back", "danger")),
   );
   return [
@@ -90,32 +120,39 @@ function renderPreview({ since_ms, total_count, reverts }, scope, container) {
       `${formatCount(total_count, "description")} would change`,
       total_count > reverts.length && `; the first ${reverts.length} follow`,
     ),
+    renderWarnings(preview),
     reverts.length > 0 && h("ol", { class: "card list" }, reverts.map(renderRevert)),
     renderCard(null, form),
   ];
 }
 
+/** Offers to cancel a rollback, a block or a demotion. @param {string} id @param {boolean} isUndone */
+export function renderUndoButton(id, isUndone) {
+  if (isUndone) return renderBadge("undone");
+  const effect = h("p", {}, "The roles and the edits that this action revoked become valid again.");
+  const undo = () =>
+    openReasonDialog("Undo", effect, (reason) => sendJson("POST", `/v1/revocations/${id}/undo`, { reason }));
+  return isModerator() && h("span", { "data-key": id }, renderButton("Undo", undo, "small"));
+}
+
 /** @param {Rollback} rollback */
 function renderRollbackRow(rollback) {
-  const stop = () => sendJson("DELETE", `/v1/rollbacks/${rollback.rollback_id}`).then(requestResync);
   return [
     rollback.targets.map((target) => [renderTarget(target), " "]),
-    renderTime(rollback.created_at_ms),
+    [renderPeer(rollback.moderator), " ", renderTime(rollback.created_at_ms)],
     h("bdi", {}, rollback.reason),
     rollback.reverted_count,
     rollback.complete ? renderBadge("complete", "success") : renderBadge("running", "warning"),
-    h("span", { "data-key": rollback.rollback_id }, renderButton("Stop", stop, "small")),
+    renderUndoButton(rollback.rollback_id, rollback.undone),
   ];
 }
 
 /** @param {Page} page */
 export async function renderRollbackPage(page) {
-  const targetsInput = h("input", {
-    name: "targets",
+  const targetsInput = renderIdInput("targets", ["key", "invite"], {
     required: true,
     value: page.query.get("targets"),
     placeholder: "Peer ids, invite ids, or “allowance”",
-    autocomplete: "off",
   });
   const period = renderSelect("period", PERIODS, "168");
   const trustTimestamps = h("input", { name: "trust_timestamps", type: "checkbox" });
@@ -124,11 +161,7 @@ export async function renderRollbackPage(page) {
     const targets = targetsInput.value.split(/[\s,]+/).filter(Boolean);
     const scope = { targets, trust_timestamps: trustTimestamps.checked };
     const since_ms = Math.max(0, Date.now() - Number(period.value) * HOUR_MS);
-    const notice = renderNotice(
-      "accent",
-      renderProgress("Preview", 0, 0),
-      "Reading the edits of the period. A shorter one is faster.",
-    );
+    const notice = renderNotice("accent", renderProgress("Preview", 0, 0), "Reading the targets’ edits.");
     setChildren(previewElement, notice);
     const path = `/v1/rollbacks/preview?limit=${PAGE_LENGTH}`;
     const preview = await sendJson("POST", path, { ...scope, since_ms }).finally(() => notice.remove());
@@ -149,11 +182,11 @@ export async function renderRollbackPage(page) {
   form.addEventListener("input", () => setChildren(previewElement));
   const loadRollbacks = async () => {
     const { rollbacks } = await fetchJson("/v1/rollbacks");
-    const columns = ["Targets", "Started", "Reason", "Reverted", "State", "Late arrivals"];
+    const columns = ["Targets", "Ordered by", "Reason", "Reverted", "State", "Actions"];
     return (
       rollbacks.length > 0 && [
-        h("h2", {}, "Rollbacks of this peer"),
-        renderTable(columns, rollbacks.map(renderRollbackRow)),
+        h("h2", {}, "Earlier rollbacks"),
+        renderTable(columns, rollbacks.reverse().map(renderRollbackRow)),
       ]
     );
   };

@@ -266,6 +266,7 @@ impl Peer {
             return false;
         }
         if let Insertion::Added(change) = Arc::make_mut(&mut self.roles).insert(record.clone()) {
+            self.expect_in_flight_edits(record);
             self.revalidate_catalog(&change);
         }
         self.write_metadata(Table::Authority, &id.0, Some(encode(&**record)));

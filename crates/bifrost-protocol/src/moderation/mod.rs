@@ -13,6 +13,7 @@
 
 mod absence;
 mod decision;
+mod in_flight;
 mod log;
 mod rate;
 mod review;
@@ -63,6 +64,8 @@ pub(crate) enum ModerationTimer {
 #[derive(Default)]
 pub(crate) struct ModerationState {
     rates: rate::RateState,
+    /// How many more revoked winners this peer may offer for review.
+    in_flight_limit: usize,
     queue: review::ReviewQueue,
     submissions: submission::SubmissionState,
     decisions: decision::DecisionState,

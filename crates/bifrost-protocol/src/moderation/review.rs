@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, PeerId, Role, Validity, VerifiedEdit, VideoId, decode, encode};
+use bifrost_record::{Edit, EditId, PeerId, Role, VerifiedEdit, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{ModerationMessage, QUEUE_PREFIX, make_key};
@@ -246,10 +246,7 @@ impl Peer {
     pub(super) fn add_to_review_queue(&mut self, edit: &VerifiedEdit) {
         let id = edit.id();
         let is_new = self.has_review_capacity(&id, &edit.author())
-            && matches!(
-                self.roles.check_edit(edit),
-                Validity::Pending | Validity::Proposal
-            )
+            && self.roles.is_reviewable(edit)
             && self.get_review_decision(&id) == Ok(None)
             && self.reader.get_winner(edit.key()).is_ok_and(|winner| {
                 // An outranked pending edit may have been endorsed. A proposal cannot have been.

@@ -76,7 +76,7 @@ impl Peer {
     /// Offers `edit`, which this peer retains, for review until it is decided or outranked.
     pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
         let validity = self.roles.check_edit(edit);
-        if !matches!(validity, Validity::Pending | Validity::Proposal)
+        if !self.roles.is_reviewable(edit)
             || self.is_submitted(&edit.id())
             || self
                 .get_review_decision(&edit.id())

@@ -259,12 +259,6 @@ impl RoleTable {
         self.invite_use_counts.get(invite).copied().unwrap_or(0)
     }
 
-    /// Returns a grant of `peer` that lost its force when its issuer was removed.
-    pub fn find_suspended_grant(&self, peer: &PeerId) -> Option<&Grant> {
-        let records = self.suspended.as_map().values();
-        (records.filter_map(|record| record.as_grant())).find(|grant| grant.member == *peer)
-    }
-
     /// Returns whether a grant or an appointment, ended or not, names `peer`.
     pub fn was_ever_member(&self, peer: &PeerId) -> bool {
         *peer == self.owner

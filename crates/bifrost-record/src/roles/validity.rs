@@ -70,6 +70,22 @@ impl RoleTable {
         self.evaluate_edit(headers).revocation
     }
 
+    /// Returns whether `edit` belongs in the review queue: it is pending, a proposal, or revoked by
+    /// a block or a demotion whose issuer lacked it.
+    pub fn is_reviewable(&self, edit: &VerifiedEdit) -> bool {
+        let evaluation = self.evaluate_edit(edit.get_headers());
+        match evaluation
+            .revocation
+            .and_then(|id| self.get_revocation(&id))
+        {
+            Some(status) => !matches!(
+                status.revocation.command,
+                crate::RevocationCommand::Rollback { .. }
+            ),
+            None => matches!(evaluation.validity, Validity::Pending | Validity::Proposal),
+        }
+    }
+
     /// Returns who answers for `edit`. Validity, rates, floods and rollbacks all follow this rule.
     pub fn get_provenance(&self, edit: &VerifiedEdit) -> Provenance {
         self.evaluate_header(edit.get_headers()).provenance
@@ -95,11 +111,6 @@ impl RoleTable {
     pub fn is_under_target(&self, part: &SignedPart<'_>, target: Target) -> bool {
         let is_match = |authority| self.list_targets(part, authority).contains(&Some(target));
         is_match(part.authority) || self.list_legacy_authorities(part).any(is_match)
-    }
-
-    /// Returns whether a revocation covers `part`, or the grant that it is signed under.
-    pub fn is_part_revoked(&self, part: &SignedPart<'_>) -> bool {
-        self.check_part(part).validity == Validity::Revoked
     }
 
     fn find_unrevoked_context(

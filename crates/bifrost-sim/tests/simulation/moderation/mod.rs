@@ -7,6 +7,7 @@ mod invites;
 mod provenance;
 mod replication;
 mod review;
+mod revocations;
 mod rollback;
 mod suspects;
 

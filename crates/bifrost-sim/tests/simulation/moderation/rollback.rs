@@ -26,7 +26,7 @@ pub(crate) fn make_rollback(target: Target, is_blocking: bool) -> RollbackReques
     }
 }
 
-fn get_preview(
+pub(super) fn get_preview(
     simulation: &mut Simulation,
     request: &RollbackRequest,
 ) -> Result<RollbackPreview, CommandError> {
@@ -67,7 +67,7 @@ pub(crate) fn start_rollback_at(
     panic!("the rollback was not signed within 60 s");
 }
 
-fn get_unix_ms(simulation: &Simulation) -> u64 {
+pub(super) fn get_unix_ms(simulation: &Simulation) -> u64 {
     START_UNIX_MS + simulation.get_time().as_millis() as u64
 }
 
@@ -81,7 +81,11 @@ fn start_moderator(simulation: &mut Simulation) {
 }
 
 /// Submits each title at its author, after the previous one has spread.
-fn submit_chain(simulation: &mut Simulation, video_number: u64, edits: &[(usize, &str)]) {
+pub(super) fn submit_chain(
+    simulation: &mut Simulation,
+    video_number: u64,
+    edits: &[(usize, &str)],
+) {
     for (author, title) in edits {
         let edit = submit_edit(simulation, *author, video_number, title);
         simulation.wait_until_shown(seconds(10), &edit);

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::*;
 
 /// Runs `bifrost` against `peer`. `command_line` is split at spaces.
-fn run_command(cluster: &Cluster, peer: usize, command_line: &str) -> Result<Output> {
+pub(super) fn run_command(cluster: &Cluster, peer: usize, command_line: &str) -> Result<Output> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_bifrost"));
     command
         .args(command_line.split(' '))
@@ -16,13 +16,13 @@ fn run_command(cluster: &Cluster, peer: usize, command_line: &str) -> Result<Out
     Ok(tokio::task::block_in_place(|| command.output())?)
 }
 
-fn read_text(cluster: &Cluster, peer: usize, command_line: &str) -> Result<String> {
+pub(super) fn read_text(cluster: &Cluster, peer: usize, command_line: &str) -> Result<String> {
     let output = run_command(cluster, peer, command_line)?;
     ensure!(output.status.success(), "{command_line}: {output:?}");
     Ok(String::from_utf8(output.stdout)?)
 }
 
-fn read_json(cluster: &Cluster, peer: usize, command_line: &str) -> Result<Value> {
+pub(super) fn read_json(cluster: &Cluster, peer: usize, command_line: &str) -> Result<Value> {
     Ok(serde_json::from_str(&read_text(
         cluster,
         peer,
@@ -31,7 +31,7 @@ fn read_json(cluster: &Cluster, peer: usize, command_line: &str) -> Result<Value
 }
 
 /// Waits until the command's reply has `expected` at the JSON `pointer`, at each of `peers`.
-async fn wait_until_value(
+pub(super) async fn wait_until_value(
     cluster: &Cluster,
     peers: impl IntoIterator<Item = usize>,
     command_line: &str,
@@ -53,7 +53,12 @@ async fn wait_until_value(
 }
 
 #[track_caller]
-fn assert_exit_code(cluster: &Cluster, peer: usize, command_line: &str, expected_code: i32) {
+pub(super) fn assert_exit_code(
+    cluster: &Cluster,
+    peer: usize,
+    command_line: &str,
+    expected_code: i32,
+) {
     let output = run_command(cluster, peer, command_line).unwrap();
     assert_eq!(
         output.status.code(),
@@ -62,7 +67,7 @@ fn assert_exit_code(cluster: &Cluster, peer: usize, command_line: &str, expected
     );
 }
 
-async fn publish_title(
+pub(super) async fn publish_title(
     cluster: &Cluster,
     peer: usize,
     video_number: usize,
@@ -247,11 +252,6 @@ async fn one_command_blocks_an_invite_and_restores_its_descriptions() -> Result<
         6,
     );
 
-    read_text(
-        &cluster,
-        0,
-        &format!("rollback --cancel {}", rollback["rollback_id"]),
-    )?;
     read_text(&cluster, 0, &format!("unblock {invite_id}"))?;
     wait_until_value(&cluster, 0..5, &role_command, "/role", json!("member")).await?;
     let log = read_text(&cluster, 0, "log")?;

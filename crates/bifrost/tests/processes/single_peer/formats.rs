@@ -12,7 +12,7 @@ use super::TestPeer;
 
 const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
-fn get_sample_path(release: &str, name: &str) -> PathBuf {
+pub(super) fn get_sample_path(release: &str, name: &str) -> PathBuf {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats");
     directory.join(release).join(name)
 }
@@ -26,8 +26,8 @@ fn read_ticket_text(release: &str) -> String {
     text.trim().to_owned()
 }
 
-fn copy_data_directory(release: &str) -> TestPeer {
-    let (peer, source) = (TestPeer::create(), get_sample_path(release, "data"));
+pub(super) fn copy_sample_directory(release: &str, name: &str) -> TestPeer {
+    let (peer, source) = (TestPeer::create(), get_sample_path(release, name));
     for entry in walkdir::WalkDir::new(&source) {
         let path = entry.unwrap().into_path();
         let destination = peer
@@ -43,7 +43,7 @@ fn copy_data_directory(release: &str) -> TestPeer {
 }
 
 /// A later release may add members to an object.
-fn assert_contains(actual: &Value, expected: &Value, path: &str) {
+pub(super) fn assert_contains(actual: &Value, expected: &Value, path: &str) {
     match (actual, expected) {
         (Value::Object(_), Value::Object(members)) => {
             for (name, value) in members {
@@ -62,7 +62,7 @@ fn assert_contains(actual: &Value, expected: &Value, path: &str) {
 #[test]
 fn released_data_directory_gives_the_same_replies() {
     for release in RELEASES {
-        let mut peer = copy_data_directory(release);
+        let mut peer = copy_sample_directory(release, "data");
         peer.start();
         let mut expected_replies = read_expected_replies(release);
         // Release 0.1.0 derived its digest from a sum, which chosen edits can make collide.
@@ -77,7 +77,7 @@ fn released_data_directory_gives_the_same_replies() {
 
 /// Returns the `catalog_digest` of the released store when no checkpoint contributes to it.
 fn compute_digest_from_log(release: &str) -> Value {
-    let mut peer = copy_data_directory(release);
+    let mut peer = copy_sample_directory(release, "data");
     fs::remove_file(peer.get_path("data/store/checkpoint")).unwrap();
     peer.start();
     peer.get_digest()
@@ -86,7 +86,7 @@ fn compute_digest_from_log(release: &str) -> Value {
 #[test]
 fn released_role_records_verify_and_custody_is_kept() {
     for release in RELEASES {
-        let peer = copy_data_directory(release);
+        let peer = copy_sample_directory(release, "data");
         let ticket: Ticket = read_ticket_text(release).parse().unwrap();
         let (directory, community) = (peer.get_path("data/store"), ticket.charter.community_id());
         let store =

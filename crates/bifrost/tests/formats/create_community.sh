@@ -1,0 +1,63 @@
+#!/bin/bash
+# Writes the data directories of three peers of a community with a history of moderation, and the
+# replies that all its peers give. Usage: create_community.sh BIFROST OUTPUT_DIRECTORY.
+# Needs jq and IPv6 loopback. Never rewrite a directory: later releases must open them all.
+set -euo pipefail
+bifrost=$(realpath "$1")
+mkdir "$2"
+output_directory=$(realpath "$2")
+cd "$(mktemp -d)"
+trap 'jobs -p | xargs -r kill; wait; rm -r "$PWD"' EXIT
+
+run_command() { "$bifrost" --data-dir "$1" --json "${@:2}"; }
+get_key() { run_command "$1" status | jq -r .peer_id; }
+# Runs a command, and lets its effect spread.
+run_step() { run_command "$@" >/dev/null && sleep 1; }
+# Arguments: the peer, the command, the video's number, further options.
+run_edit() { run_step "$1" "$2" "$(printf %040x "$3")" "${@:4}"; }
+
+run_command owner init --name "Film Club"
+# The test listens on IPv4, so it cannot send packets to the addresses that the stores remember.
+"$bifrost" run --data-dir owner --listen '[::1]:0' --port-mapping false &
+for peer in moderator removed member blocked vandal demoted guest promoted; do
+    case $peer in guest | promoted | removed) role=guest ;; *) role=member ;; esac
+    run_command $peer join "$(run_command owner invite --role $role | jq -r .ticket)"
+    "$bifrost" run --data-dir $peer --listen '[::1]:0' --port-mapping false &
+done
+sleep 10
+run_step owner role "$(get_key moderator)" moderator
+run_step owner role "$(get_key removed)" moderator
+run_step owner policy --allowance-per-minute 90
+for number in 1 2 3 4 5 6 7; do run_edit member edit $number --title "Film $number" --tags drama; done
+
+run_edit moderator fix 1 --title "Protected by a moderator"
+run_edit removed fix 2 --title "Protected by the removed moderator"
+run_edit removed fix 3 --title "Unprotected by the removed moderator"
+run_edit removed unprotect 3
+run_step removed role "$(get_key promoted)" member
+run_edit promoted edit 3 --add-tag restored
+run_edit removed edit 8 --title "Created by the removed moderator"
+run_edit blocked edit 4 --title "Edited before a plain block"
+run_edit demoted edit 5 --title "Edited before a demotion"
+run_edit guest edit 6 --title "Edited by a guest"
+run_edit vandal edit 7 --title Spam
+run_edit vandal edit 9 --title Spam
+run_step removed block "$(get_key blocked)" -m "plain block"
+run_step moderator rollback "$(run_command owner role "$(get_key vandal)" | jq -r .invite_id)" --block -m leaked
+run_step moderator role "$(get_key demoted)" guest
+run_step owner role "$(get_key removed)" guest
+run_edit member edit 1 --add-tag proposed
+run_edit guest edit 2 --synopsis "Proposed by a guest."
+sleep 15
+
+run_command owner export >"$output_directory/winners.jsonl"
+run_command owner roles | jq .roles >"$output_directory/roles.json"
+run_command moderator review | jq '[.items[].edit.edit_id]' >"$output_directory/proposals.json"
+run_command owner status | jq .catalog_digest >"$output_directory/digest.json"
+jobs -p | xargs kill
+wait
+for peer in owner moderator member; do
+    # After a clean stop, the 512 KiB `wal` holds only copies.
+    rm $peer/store/wal $peer/.api.json.spare
+    cp -r $peer "$output_directory"
+done

@@ -1,0 +1,70 @@
+//! The warnings and the confirmation of a rollback, its log entry, and its undo.
+
+use anyhow::{Result, ensure};
+use bifrost_trace::Role;
+use serde_json::json;
+
+use super::scenario::{Scenario, run_scenario};
+use super::webdriver::retry_until_ok;
+
+const OWNER: usize = 0;
+const VANDAL: usize = 1;
+const MEMBER: usize = 2;
+const IMPORTED_COUNT: usize = 1001;
+
+#[test]
+fn large_rollback_is_previewed_confirmed_and_undone() -> Result<()> {
+    let roles = [(Role::Moderator, 1), (Role::Member, 3)];
+    run_scenario(&roles, &[publish_spam, confirm_rollback, undo_rollback])
+}
+
+fn wait_for_video_count(scenario: &Scenario, imported_count: usize) -> Result<()> {
+    retry_until_ok(|| {
+        for peer in [OWNER, MEMBER] {
+            let status = scenario.call_api(peer, "GET", "/v1/status", None)?;
+            ensure!(
+                status["video_count"] == scenario.seeds.len() + imported_count,
+                "{status}"
+            );
+        }
+        Ok(())
+    })
+}
+
+fn publish_spam(scenario: &Scenario) -> Result<()> {
+    scenario.patch_video(VANDAL, 0, json!({ "title": "Casino" }))?;
+    scenario.wait_for_winner(MEMBER, 0, |winner| winner["title"] == "Casino")?;
+    scenario.patch_video(MEMBER, 0, json!({ "tags": ["noir"] }))?;
+    scenario.wait_for_winner(OWNER, 0, |winner| winner["tags"] == json!(["noir"]))?;
+    let path = scenario.cluster.get_work_directory().join("spam.csv");
+    let rows = (0..IMPORTED_COUNT).map(|number| format!("{number:040x},Spam\n"));
+    std::fs::write(
+        &path,
+        format!("video_id,title\n{}", String::from_iter(rows)),
+    )?;
+    scenario.run_command(VANDAL, &["import", &path.to_string_lossy()])?;
+    wait_for_video_count(scenario, IMPORTED_COUNT)
+}
+
+fn confirm_rollback(scenario: &Scenario) -> Result<()> {
+    let route = format!("/rollback?targets={}", scenario.cluster.get_peer_id(VANDAL));
+    let browser = scenario.show_route(OWNER, &route)?;
+    browser.press_control("Preview")?;
+    scenario.check_layout("rollback-warnings", "a later edit kept the targets’ text")?;
+    browser.type_text("reason", "Link spam")?;
+    browser.press_control("Roll back")?;
+    let rollbacks = scenario.call_api(OWNER, "GET", "/v1/rollbacks", None)?;
+    ensure!(rollbacks["rollbacks"] == json!([]), "{rollbacks}");
+    browser.type_text("confirm", " ")?;
+    browser.press_control("Roll back")?;
+    wait_for_video_count(scenario, 0)
+}
+
+fn undo_rollback(scenario: &Scenario) -> Result<()> {
+    let browser = scenario.show_route(OWNER, "/log")?;
+    scenario.check_layout("log-undo", "Link spam")?;
+    browser.press_control("Undo")?;
+    browser.type_text("reason", "Wrong key\n")?;
+    browser.wait_for_text("undone")?;
+    wait_for_video_count(scenario, IMPORTED_COUNT)
+}

@@ -1,0 +1,148 @@
+//! Confirming, logging and undoing revocations, and closing invites, on the command line.
+
+use serde_json::json;
+
+use super::moderation::{
+    assert_exit_code, publish_title, read_json, read_text, run_command, wait_until_value,
+};
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_of_an_import_is_confirmed_logged_everywhere_and_undone() -> Result<()> {
+    const VIDEO_COUNT: usize = 1001;
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 3)]).await?;
+    let path = cluster.get_work_directory().join("catalog.jsonl");
+    let format_row = |number| {
+        format!(
+            "{}\n",
+            json!({ "video_id": make_video_id(number), "title": "Film" })
+        )
+    };
+    std::fs::write(&path, String::from_iter((0..VIDEO_COUNT).map(format_row)))?;
+    read_text(&cluster, 0, &format!("import {}", path.display()))?;
+    wait_until_value(&cluster, 0..4, "status", "/video_count", json!(VIDEO_COUNT)).await?;
+
+    let command = format!(
+        "rollback {} --since all -m wrong-file",
+        cluster.get_peer_id(0)
+    );
+    let refusal = run_command(&cluster, 0, &command)?;
+    assert_eq!(refusal.status.code(), Some(5));
+    assert!(String::from_utf8(refusal.stderr)?.contains("changes 1001 descriptions"));
+    assert_eq!(read_json(&cluster, 0, "rollback")?["rollbacks"], json!([]));
+    let id = read_json(&cluster, 0, &format!("{command} --yes"))?["rollback_id"].clone();
+    wait_until_value(&cluster, 0..4, "status", "/video_count", json!(0)).await?;
+    wait_until_value(
+        &cluster,
+        0..4,
+        "log",
+        "/entries/0/revocation_id",
+        id.clone(),
+    )
+    .await?;
+    let entry = &read_json(&cluster, 3, "log")?["entries"][0];
+    assert_eq!(entry["moderator"], cluster.get_peer_id(0));
+    let line = read_text(&cluster, 3, "log --limit 1")?;
+    assert!(
+        line.contains("1001 reverted") && line.contains("wrong-file"),
+        "{line}"
+    );
+
+    let undo_command = format!(
+        "rollback --undo {} -m right-file",
+        &id.as_str().unwrap()[..8]
+    );
+    assert_exit_code(&cluster, 1, &undo_command, 6);
+    assert_exit_code(
+        &cluster,
+        0,
+        &format!("rollback --undo {}", "0".repeat(64)),
+        4,
+    );
+    read_text(&cluster, 0, &undo_command)?;
+    wait_until_value(&cluster, 0..4, "status", "/video_count", json!(VIDEO_COUNT)).await?;
+    wait_until_value(
+        &cluster,
+        0..4,
+        "rollback",
+        "/rollbacks/0/undone",
+        json!(true),
+    )
+    .await?;
+    wait_until_value(
+        &cluster,
+        0..4,
+        "log",
+        "/entries/0/reason",
+        json!("right-file"),
+    )
+    .await?;
+    cluster.wait_for_convergence(TIMEOUT).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_log_states_who_did_what_and_why() -> Result<()> {
+    let cluster = launch_cluster(&[(Role::Moderator, 2), (Role::Member, 2)]).await?;
+    let [owner, moderator, member] = [0, 1, 2].map(|peer| cluster.get_peer_id(peer));
+    let invite_id = read_json(&cluster, 0, &format!("role {member}"))?["invite_id"].clone();
+    let invite_id = invite_id.as_str().unwrap();
+    let steps = [
+        (
+            format!("role {moderator} blocked"),
+            format!("dismiss   {moderator}"),
+        ),
+        (
+            "policy --allowance-per-minute 61".to_owned(),
+            "guest_allowance = 61".to_owned(),
+        ),
+        (
+            "policy --endorsement-price 7MB".to_owned(),
+            "bytes = 7000000".to_owned(),
+        ),
+        (
+            format!("invites --close {invite_id}"),
+            format!("close     {invite_id}"),
+        ),
+    ];
+    for (index, (command, _)) in steps.iter().enumerate() {
+        read_text(&cluster, 0, &format!("{command} -m reason-{index}"))?;
+        wait_until_value(
+            &cluster,
+            [3],
+            "log",
+            "/entries/0/reason",
+            json!(format!("reason-{index}")),
+        )
+        .await?;
+    }
+    let log = read_text(&cluster, 3, "log")?;
+    for (index, (_, text)) in steps.iter().enumerate() {
+        let parts = [&owner[..6], text, &format!("reason-{index}")];
+        assert!(
+            log.lines()
+                .any(|line| parts.iter().all(|part| line.contains(part))),
+            "{log}"
+        );
+    }
+    assert!(read_text(&cluster, 3, "invites")?.contains(", closed"));
+    assert_eq!(
+        read_json(&cluster, 3, &format!("role {member}"))?["role"],
+        "member"
+    );
+
+    publish_title(&cluster, 2, 0, "Film").await?;
+    publish_title(&cluster, 3, 0, "The Film").await?;
+    let preview = read_text(&cluster, 0, &format!("rollback {member} --preview"))?;
+    assert!(
+        preview.contains("a later edit kept revoked text: 1"),
+        "{preview}"
+    );
+    let winner = read_json(&cluster, 0, &format!("show {}", make_video_id(0)))?;
+    let path = format!("/v1/blocks/{}", winner["edit_id"].as_str().unwrap());
+    let result = cluster
+        .get_client(0)?
+        .call_json("PUT".parse()?, &path, None)
+        .await;
+    assert!(result.is_err_and(|error| format!("{error:#}").contains("the id of an edit")));
+    Ok(())
+}
