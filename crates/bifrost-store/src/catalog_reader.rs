@@ -102,12 +102,13 @@ impl CatalogReader {
     }
 
     /// Lists the winner, then the history from the most recently stored, up to `limit` in all.
+    /// A restoration is a version of its own.
     pub fn list_versions(
         &self,
         video: &VideoId,
         limit: usize,
     ) -> Result<Vec<StoredEdit>, StoreError> {
-        (self.shared.database).list_versions(video.compute_key(), limit)
+        (self.shared.database).list_versions(video.compute_key(), limit, VerifiedEdit::version_id)
     }
 
     /// Lists the first `limit` winners with a key above `after_key`, in key order.

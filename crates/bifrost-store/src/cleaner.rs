@@ -1,11 +1,11 @@
 //! Reclaims log space: copies what is still needed out of a segment, which is then deleted.
 
 use bifrost_protocol::store::StoreError;
-use bifrost_record::CommunityId;
+use bifrost_record::{CommunityId, VideoKey};
 
 use crate::StoreOptions;
 use crate::engine::{Batch, Engine};
-use crate::frame::{Frame, PackedEdit, WinnerEntry};
+use crate::frame::{Frame, PackedEdit, ShortId, WinnerEntry};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
 use crate::principals::list_copy_keys;
@@ -207,27 +207,42 @@ fn apply_decision(
             for key in list_copy_keys(&edit, community, position) {
                 transaction.delete_entry(key);
             }
-            let mut ids = Vec::new();
-            for id in edit.compute_version(community)?.list_ids() {
-                if transaction.get_entry(Key::Edit(id))? == Some(location) {
-                    ids.push(id);
-                }
-            }
-            if let Some(id) = ids.first()
-                && transaction
-                    .get_entry::<Location>(Key::Retained(*id))?
-                    .is_some()
-            {
-                batch.append_frame(&mut Frame::Retained {
-                    edit,
-                    previous: None,
-                })?;
-            }
-            for id in ids {
-                batch.transaction.delete_entry(Key::Edit(id));
-            }
+            let (key, version) = (edit.compute_key(), edit.compute_version(community)?);
+            release_ids(batch, key, version.list_ids(), location, || edit)?;
         }
         Decision::Discard => {}
+    }
+    Ok(())
+}
+
+/// Removes the references from `ids`, an edit's id and then its restoration's, to the evicted copy at
+/// `location`. `pack_edit` supplies the edit if it is pinned.
+fn release_ids(
+    batch: &mut Batch,
+    key: VideoKey,
+    ids: impl Iterator<Item = ShortId>,
+    location: Location,
+    pack_edit: impl FnOnce() -> PackedEdit,
+) -> Result<(), StoreError> {
+    let winner = batch
+        .transaction
+        .get_entry::<WinnerEntry>(Key::Winner(key))?;
+    let mut pack_edit = Some(pack_edit);
+    for id in ids {
+        if batch.transaction.get_entry(Key::Edit(id))? != Some(location) {
+            continue;
+        }
+        let is_pinned = (batch.transaction.get_entry::<Location>(Key::Retained(id))?).is_some();
+        if is_pinned && let Some(pack_edit) = pack_edit.take() {
+            batch.append_frame(&mut Frame::Retained {
+                edit: pack_edit(),
+                previous: None,
+            })?;
+        }
+        match winner.filter(|winner| winner.version.list_ids().any(|other| other == id)) {
+            Some(winner) => batch.transaction.put_entry(Key::Edit(id), &winner.location),
+            None => batch.transaction.delete_entry(Key::Edit(id)),
+        }
     }
     Ok(())
 }

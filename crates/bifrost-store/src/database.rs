@@ -111,17 +111,16 @@ impl Database {
         }
     }
 
-    /// Leaves out versions in the history that are corrupt. A restoration is a version of its own.
+    /// Leaves out versions in the history that are corrupt. `get_id` tells which versions are the same.
     pub fn list_versions(
         &self,
         key: VideoKey,
         limit: usize,
+        get_id: fn(&VerifiedEdit) -> EditId,
     ) -> Result<Vec<StoredEdit>, StoreError> {
         let mut versions = Vec::from_iter(self.get_winner(key)?);
-        let mut listed_ids: HashSet<_> = versions
-            .iter()
-            .map(|stored| stored.edit.version_id())
-            .collect();
+        let mut listed_ids: HashSet<_> =
+            versions.iter().map(|stored| get_id(&stored.edit)).collect();
         let index = self.get_index();
         let history = Key::History(key, 1)..=Key::History(key, u64::MAX);
         for entry in index.scan_entries::<HistoryEntry>(history).rev() {
@@ -132,7 +131,7 @@ impl Database {
             match self.read_edit(Key::History(key, position), |entry: &HistoryEntry| {
                 entry.location
             }) {
-                Ok(Some(stored)) if listed_ids.insert(stored.edit.version_id()) => {
+                Ok(Some(stored)) if listed_ids.insert(get_id(&stored.edit)) => {
                     versions.push(stored)
                 }
                 Ok(_) | Err(StoreError::Corrupt(_)) => {}

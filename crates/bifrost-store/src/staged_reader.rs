@@ -148,7 +148,9 @@ impl StoreReader for Shared {
                 _ => None,
             })
             .collect();
-        let mut stored_versions = self.database.list_versions(key, limit.saturating_add(1))?;
+        let mut stored_versions =
+            self.database
+                .list_versions(key, limit.saturating_add(1), VerifiedEdit::id)?;
         // The durable winner belongs in the history if a staged one supersedes it.
         stored_versions.sort_by_key(|stored| std::cmp::Reverse(stored.position));
         versions.extend(stored_versions.into_iter().map(|stored| stored.edit));

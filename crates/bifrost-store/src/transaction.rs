@@ -205,7 +205,13 @@ impl<'a> Transaction<'a> {
             Some(previous) if previous_short_id.is_none() || previous_short_id == short_id => {
                 self.totals.add_garbage(previous.location)
             }
-            Some(previous) => self.add_history(key, previous.position, previous.location, None),
+            Some(previous) => {
+                self.add_history(key, previous.position, previous.location, None);
+                // The id of a restored edit may refer to an older copy, which is evicted sooner.
+                if let [id, _] = Vec::from_iter(previous.version.list_ids())[..] {
+                    self.put_entry(Key::Edit(id), &previous.location);
+                }
+            }
             None => {}
         }
         for id in entry.version.list_ids() {
@@ -276,7 +282,7 @@ impl<'a> Transaction<'a> {
         );
     }
 
-    fn put_entry(&mut self, key: Key, value: &impl Serialize) {
+    pub fn put_entry(&mut self, key: Key, value: &impl Serialize) {
         self.add_mutation(key, Some(encode(value).into()));
     }
 

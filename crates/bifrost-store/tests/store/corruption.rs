@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use bifrost_protocol::store::{Store, StoreError, Write, truncate_version};
+use bifrost_protocol::store::{Principal, Store, StoreError, WinnerVersion, Write};
 use bifrost_record::VerifiedEdit;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -42,7 +42,7 @@ fn select_old_winner(model: &Model) -> VerifiedEdit {
     let winners = model
         .winners
         .values()
-        .filter(|(_, edit)| edit.parent().is_some());
+        .filter(|(_, edit)| edit.parent().is_some() && !edit.is_restoration());
     winners
         .min_by_key(|(write_number, _)| *write_number)
         .unwrap()
@@ -69,7 +69,7 @@ fn corrupt_winner_is_reported_keeps_its_version_and_can_be_written_again() {
     assert_eq!(reader.list_corrupt_winners(), [edit.key()]);
     assert_eq!(
         reader.get_winner_version(edit.key()),
-        Ok(Some(truncate_version(edit.rank())))
+        Ok(WinnerVersion::from_edit(&edit))
     );
 
     // Custody must not rest on the corrupt copy.
@@ -131,7 +131,15 @@ fn flipped_bit_outside_the_log_loses_nothing() {
                     .chain(&model.retained);
                 let is_readable = |edit: &VerifiedEdit| {
                     reader.get_edit(&edit.id()).is_ok()
+                        && reader.get_version(&edit.version_id()).is_ok()
                         && reader.list_versions(edit.key(), 99).is_ok()
+                        && reader
+                            .list_principal_videos(
+                                Principal::Key(edit.author()),
+                                *ALL_KEYS.start(),
+                                usize::MAX,
+                            )
+                            .is_ok()
                 };
                 edits.into_iter().all(is_readable)
                     && reader.list_changes(0, usize::MAX).is_ok()

@@ -110,10 +110,10 @@ fn one_intact_copy_of_the_dictionary_suffices_and_none_is_an_error() {
 }
 
 #[test]
-fn version_2_store_is_upgraded_when_it_trains_a_dictionary() {
+fn version_2_store_is_upgraded_and_trains_a_dictionary() {
     let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(3, 300));
     drop(open_training_store(directory.path()));
-    // Rank 2 differs in its number, and in having no dictionary file.
+    // Version 2 differs in its number, and in having no dictionary file.
     let format = fs::read(directory.path().join("format")).unwrap();
     let content = [&[2], &format[1..format.len() / 2 - 4]].concat();
     let copy = [&content[..], &crc32fast::hash(&content).to_le_bytes()].concat();
@@ -123,8 +123,7 @@ fn version_2_store_is_upgraded_when_it_trains_a_dictionary() {
     let mut opened = open_training_store(directory.path());
     model.commit_writes(&mut opened, 50);
     opened.handle.close(TIMEOUT).unwrap();
-    assert_eq!(read_format_version(directory.path()), 2);
+    assert_eq!(read_format_version(directory.path()), 4);
     write_across_training(directory.path(), &mut model);
-    assert_eq!(read_format_version(directory.path()), 3);
     model.assert_durable_reads(&open_training_store(directory.path()));
 }

@@ -39,13 +39,17 @@ fn log_stays_within_the_budget_and_keeps_recent_history() {
         recent_bytes += encode::<Edit>(edit).len() as u64 + 100;
         if recent_bytes <= SMALL_BUDGET_BYTES / 8 {
             assert_eq!(
-                opened.reader.get_edit(&edit.id()).unwrap().as_ref(),
+                opened.reader.get_edit(&edit.version_id()).unwrap().as_ref(),
                 Some(edit)
             );
         }
     }
     let is_evicted = |edit: &&bifrost_record::VerifiedEdit| {
-        opened.reader.get_edit(&edit.id()).unwrap().is_none()
+        opened
+            .reader
+            .get_edit(&edit.version_id())
+            .unwrap()
+            .is_none()
     };
     assert!(model.history.iter().filter(is_evicted).count() > model.history.len() / 2);
 }
@@ -89,7 +93,7 @@ fn archive_keeps_all_history_across_a_restart() {
         assert!(opened.reader.get_metrics().history_bytes > 2 * SMALL_BUDGET_BYTES);
         for edit in &model.history {
             assert_eq!(
-                opened.reader.get_edit(&edit.id()).unwrap().as_ref(),
+                opened.reader.get_edit(&edit.version_id()).unwrap().as_ref(),
                 Some(edit)
             );
         }

@@ -1,9 +1,11 @@
 //! A seeded sequence of writes, and the state that each prefix of it must produce.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use bifrost_protocol::store::{
-    CatalogChecksum, Fingerprint, Store, StoreReader, Table, WinnerSummary, Write,
+    CatalogChecksum, Fingerprint, Principal, Store, StoreReader, Table, WinnerSummary,
+    WinnerVersion, Write,
 };
 use bifrost_record::{Body, EditKind, Identity, VerifiedEdit, VideoId, VideoKey};
 use bifrost_store::OpenedStore;
@@ -23,6 +25,9 @@ pub struct Model {
     pub write_count: u64,
     /// Each winner, with the number of the write that stored it.
     pub winners: BTreeMap<VideoKey, (u64, VerifiedEdit)>,
+    /// The generation of each video whose winner was removed.
+    pub absences: BTreeMap<VideoKey, u64>,
+    is_last_change_an_absence: bool,
     /// Versions that are not winners, in the order in which they became history.
     pub history: Vec<VerifiedEdit>,
     pub retained: Vec<VerifiedEdit>,
@@ -37,6 +42,8 @@ impl Model {
             video_count,
             write_count: 0,
             winners: BTreeMap::new(),
+            absences: BTreeMap::new(),
+            is_last_change_an_absence: false,
             history: Vec::new(),
             retained: Vec::new(),
             metadata: BTreeMap::new(),
@@ -45,6 +52,16 @@ impl Model {
 
     /// Returns the next write, and applies it to the model. Write number `n` is at `n` seconds.
     pub fn generate_write(&mut self) -> Write {
+        let write = self.apply_random_write();
+        match write {
+            Write::Winner { .. } => self.is_last_change_an_absence = false,
+            Write::Absence { .. } => self.is_last_change_an_absence = true,
+            _ => {}
+        }
+        write
+    }
+
+    fn apply_random_write(&mut self) -> Write {
         self.write_count += 1;
         let unix_ms = self.write_count * 1000;
         let number = self.rng.random_range(0..self.video_count).to_be_bytes();
@@ -59,6 +76,7 @@ impl Model {
                 Write::Retain { edit }
             }
             (22..24, Some(edit)) => {
+                let edit = edit.with_generation(edit.signed_generation());
                 self.retained.push(edit.clone());
                 Write::Retain { edit }
             }
@@ -71,8 +89,31 @@ impl Model {
                 self.winners.insert(key, (self.write_count, edit.clone()));
                 Write::Winner { edit, unix_ms }
             }
+            (33..36, Some(winner)) => {
+                let earlier = self.history.iter().rfind(|edit| edit.key() == key);
+                let edit = earlier
+                    .unwrap_or(&winner)
+                    .with_generation(winner.generation() + 1);
+                self.history.push(winner);
+                self.winners.insert(key, (self.write_count, edit.clone()));
+                Write::Winner { edit, unix_ms }
+            }
+            (36..39, Some(winner)) => {
+                let generation = winner.generation() + 1;
+                self.history.push(winner);
+                self.winners.remove(&key);
+                self.absences.insert(key, generation);
+                Write::Absence {
+                    key,
+                    generation,
+                    unix_ms,
+                }
+            }
             (_, winner) => {
-                let edit = self.sign_edit(video, winner.as_ref());
+                let mut edit = self.sign_edit(video, winner.as_ref());
+                if let Some(generation) = self.absences.remove(&key) {
+                    edit = edit.with_generation(generation);
+                }
                 self.history.extend(winner);
                 self.winners.insert(key, (self.write_count, edit.clone()));
                 Write::Winner { edit, unix_ms }
@@ -111,9 +152,44 @@ impl Model {
         );
         for (key, (_, edit)) in &self.winners {
             assert_eq!(reader.get_winner(*key).unwrap().as_ref(), Some(edit));
+            assert_eq!(
+                reader.get_winner_version(*key),
+                Ok(WinnerVersion::from_edit(edit))
+            );
         }
+        for (&key, &generation) in &self.absences {
+            assert_eq!(reader.get_winner(key), Ok(None));
+            assert_eq!(
+                reader.get_winner_version(key),
+                Ok(WinnerVersion {
+                    generation,
+                    rank: None
+                })
+            );
+        }
+        let author_videos = BTreeMap::from_iter(self.authors.iter().map(|author| {
+            let principal = Principal::Key(author.peer_id());
+            (
+                author.peer_id(),
+                reader
+                    .list_principal_videos(principal, VideoKey(0), usize::MAX)
+                    .unwrap(),
+            )
+        }));
         for edit in (self.winners.values().map(|(_, edit)| edit)).chain(&self.retained) {
-            assert_eq!(reader.get_edit(&edit.id()).unwrap().as_ref(), Some(edit));
+            assert_eq!(
+                reader.get_version(&edit.version_id()).unwrap().as_ref(),
+                Some(edit)
+            );
+            assert_eq!(
+                reader.get_edit(&edit.id()),
+                Ok(edit.select_version(&edit.id()))
+            );
+            assert!(
+                author_videos[&edit.author()]
+                    .binary_search(&edit.key())
+                    .is_ok()
+            );
         }
 
         let mut by_write_number = Vec::from_iter(self.winners.values());
@@ -127,7 +203,11 @@ impl Model {
             cursor = last.position;
         }
         assert_eq!(changes, Vec::from_iter(expected_changes));
-        assert_eq!(reader.get_last_position(), cursor);
+        let expected_order = match self.is_last_change_an_absence {
+            true => Ordering::Greater,
+            false => Ordering::Equal,
+        };
+        assert_eq!(reader.get_last_position().cmp(&cursor), expected_order);
 
         for prefix_bits in [0, 3, 16] {
             let get_prefix =
@@ -138,7 +218,7 @@ impl Model {
                 expected
                     .entry(get_prefix(winner.key))
                     .or_default()
-                    .replace_winner(None, winner.short_id);
+                    .replace_winner(None, Some(winner.short_id));
             }
             for (prefix, fingerprint) in expected {
                 assert_eq!(reader.get_fingerprint(prefix_bits, prefix), fingerprint);
@@ -198,10 +278,7 @@ impl Model {
             ..Body::default()
         };
         let kind = match parent.is_some() && self.rng.random_ratio(1, 10) {
-            true => EditKind::Fix {
-                term: 1,
-                protected: false,
-            },
+            true => EditKind::Fix { protected: false },
             false => EditKind::Ordinary,
         };
         // Earlier writes rank higher, so that a later edit without a parent belongs in the history.

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 
-use bifrost_protocol::store::{Store, VersionSummary, Write, truncate_version};
+use bifrost_protocol::store::{Store, VersionKind, VersionSummary, Write};
 use bifrost_record::CommunityId;
 use bifrost_store::{CatalogReader, OpenError, StoreOptions};
 
@@ -47,15 +47,19 @@ fn versions_and_recent_changes_are_listed_newest_first() {
     let reader = opened.store.get_reader();
     for _ in ["staged", "durable"] {
         for (key, (_, winner)) in &model.winners {
-            let history = stored_edits
-                .iter()
-                .rev()
-                .filter(|edit| edit.key() == *key && *edit != winner);
-            let expected = Vec::from_iter([winner].into_iter().chain(history).take(12).cloned());
+            let history = stored_edits.iter().rev().filter(|edit| edit.key() == *key);
+            let mut listed_ids = BTreeSet::new();
+            let versions = [winner]
+                .into_iter()
+                .chain(history)
+                .filter(|edit| listed_ids.insert(edit.id()));
+            let expected = Vec::from_iter(versions.take(12).cloned());
             assert_eq!(reader.list_versions(*key, 12).unwrap(), expected);
             let mut visited_ids = Vec::new();
             let mut visit = |summary: VersionSummary| {
-                visited_ids.push(summary.version.id);
+                if summary.kind != VersionKind::Retained {
+                    visited_ids.push(summary.rank.id);
+                }
                 ControlFlow::Continue(())
             };
             reader.visit_versions(*key, &mut visit).unwrap();
@@ -64,10 +68,6 @@ fn versions_and_recent_changes_are_listed_newest_first() {
             assert_eq!(
                 BTreeSet::from_iter(visited_ids),
                 stored.map(|edit| edit.id()).collect()
-            );
-            assert_eq!(
-                reader.get_winner_version(*key),
-                Ok(Some(truncate_version(winner.rank())))
             );
         }
         for second in [0, 450, 480, 499, 501] {
