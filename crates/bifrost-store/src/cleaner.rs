@@ -1,20 +1,28 @@
 //! Reclaims log space: copies what is still needed out of a segment, which is then deleted.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
 use bifrost_protocol::store::StoreError;
 use bifrost_record::{CommunityId, VideoKey};
 
-use crate::StoreOptions;
+use crate::codec::Effort;
+use crate::database::Database;
 use crate::engine::{Batch, Engine};
-use crate::frame::{Frame, PackedEdit, ShortId, WinnerEntry};
+use crate::frame::{Frame, PackedEdit, ShortId, WinnerEntry, shorten_id};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
-use crate::principals::list_copy_keys;
-use crate::staging::Shared;
+use crate::pack::{Pack, build_packs};
+use crate::principals::{list_copy_keys, list_pack_keys};
+use crate::staging::{Shared, list_ids};
 use crate::totals::SegmentUsage;
 use crate::transaction::Transaction;
+use crate::{StoreOptions, StoredEdit};
 
 /// The frames examined per commit. New edits wait for at most one such commit.
 const STEP_FRAME_COUNT: usize = 256;
+/// An archive has no budget, so this bounds the share of its disk that is garbage.
+const ARCHIVE_MIN_FREE_RATIO: f64 = 0.25;
 
 /// A segment to clean.
 #[derive(Clone, Copy)]
@@ -38,6 +46,8 @@ enum Decision {
         edit: PackedEdit,
         position: u64,
     },
+    /// Removes the versions of a pack from the history.
+    EvictPack(Pack),
     Discard,
 }
 
@@ -47,8 +57,12 @@ pub(crate) fn select_victim(engine: &Engine, options: &StoreOptions) -> Option<V
     let threshold_bytes = engine.get_history_budget(options) / 16 * 15;
     let evicts_history = engine.is_history_limited == Some(true)
         && engine.totals.sum_obsolete_bytes() > threshold_bytes;
+    let is_archive = engine.is_history_limited == Some(false);
     let compute_free_ratio = |usage: &SegmentUsage| {
-        let free_bytes = usage.garbage_bytes + u64::from(evicts_history) * usage.old_history_bytes;
+        let free_bytes = match is_archive {
+            true => usage.garbage_bytes.max(usage.packable_bytes / 2),
+            false => usage.garbage_bytes + u64::from(evicts_history) * usage.old_history_bytes,
+        };
         free_bytes as f64 / usage.total_bytes.max(1) as f64
     };
     let (segment, free_ratio) = (engine
@@ -57,7 +71,11 @@ pub(crate) fn select_victim(engine: &Engine, options: &StoreOptions) -> Option<V
         .range(..engine.totals.log_end.segment))
     .map(|(segment, usage)| (*segment, compute_free_ratio(usage)))
     .max_by(|left, right| left.1.total_cmp(&right.1))?;
-    let min_free_ratio = if evicts_history { 0.0 } else { 0.5 };
+    let min_free_ratio = match (evicts_history, is_archive) {
+        (true, _) => 0.0,
+        (false, true) => ARCHIVE_MIN_FREE_RATIO,
+        (false, false) => 0.5,
+    };
     (free_ratio > min_free_ratio).then_some(Victim {
         segment,
         evicts_history,
@@ -87,17 +105,40 @@ impl Cleaner {
                 None => is_finished = true,
             }
         }
-        // Cold index blocks are read before the lock is taken.
-        for (_, frame) in &frames {
-            if let Frame::Winner { edit, .. } = frame {
-                shared.database.get_winner_entry(edit.compute_key())?;
+        // Cold index blocks are read, and packs are compressed, before the lock is taken.
+        let mut superseded_keys = BTreeSet::new();
+        for (location, frame) in &frames {
+            if let Frame::Winner { edit, .. } | Frame::History { edit, .. } = frame {
+                let key = edit.compute_key();
+                let winner = shared.database.get_winner_entry(key)?;
+                if winner.is_none_or(|winner| winner.location != *location) {
+                    superseded_keys.insert(key);
+                }
+            }
+        }
+        let mut packs = Vec::new();
+        if shared.engine.lock().is_history_limited == Some(false) {
+            for key in superseded_keys {
+                packs.extend(build_packs(&shared.database, key)?);
             }
         }
         let mut engine = shared.engine.lock();
         let evicts_history = self.victim.evicts_history && engine.is_history_limited == Some(true);
         let community = &shared.database.community;
+        let (sequence, step) = (
+            &shared.database.packing_sequence,
+            u64::from(!packs.is_empty()),
+        );
+        sequence.fetch_add(step, Ordering::SeqCst);
         // Relocations change no winner, so the fingerprints stay.
-        engine.commit_batch(&shared.database, &shared.options, |batch| {
+        let result = engine.commit_batch(&shared.database, &shared.options, |batch| {
+            for pack in packs {
+                batch.append_frame(&mut Frame::Pack {
+                    pack,
+                    epoch: None,
+                    previous: Vec::new(),
+                })?;
+            }
             frames.into_iter().try_for_each(|(location, frame)| {
                 let decision = decide_frame(
                     &batch.transaction,
@@ -106,9 +147,11 @@ impl Cleaner {
                     frame,
                     evicts_history,
                 )?;
-                apply_decision(batch, community, location, decision)
+                apply_decision(batch, &shared.database, location, decision)
             })
-        })?;
+        });
+        sequence.fetch_add(step, Ordering::SeqCst);
+        result?;
         if is_finished {
             engine.totals.segments.remove(&self.victim.segment);
         }
@@ -135,7 +178,7 @@ fn decide_frame(
         Frame::Winner { .. } | Frame::Absence { .. } => {
             winner.is_some_and(|entry| entry.location == location)
         }
-        Frame::History { .. } => false,
+        Frame::History { .. } | Frame::Pack { .. } => false,
         Frame::Pin { id, .. } => is_indexed(Key::Retained(*id))?,
         Frame::Retained { edit, .. } => is_indexed(Key::Retained(edit.compute_id(community)))?,
         Frame::Metadata { table, key, .. } => is_indexed(Key::Metadata(*table, key))?,
@@ -157,6 +200,22 @@ fn decide_frame(
     if is_needed {
         return Ok(Decision::Copy(frame));
     }
+    if let Frame::Pack { pack, previous, .. } = frame {
+        let entry = transaction.get_entry::<HistoryEntry>(Key::Pack(pack.key, pack.position))?;
+        return Ok(match entry {
+            Some(entry) if entry.location != location => Decision::Discard,
+            Some(HistoryEntry { epoch, .. })
+                if !evicts_history || transaction.totals.is_recent(epoch) =>
+            {
+                Decision::Copy(Frame::Pack {
+                    pack,
+                    epoch: Some(epoch),
+                    previous,
+                })
+            }
+            _ => Decision::EvictPack(pack),
+        });
+    }
     let (Frame::Winner {
         edit,
         position,
@@ -175,7 +234,7 @@ fn decide_frame(
     let entry =
         transaction.get_entry::<HistoryEntry>(Key::History(edit.compute_key(), position))?;
     Ok(match entry.filter(|entry| entry.location == location) {
-        // A winner that was written again still has the index entries of its principals.
+        // A frame that was packed or written again still has the index entries of its principals.
         None if entry.is_none() && winner.is_none_or(|winner| winner.position != position) => {
             Decision::Evict { edit, position }
         }
@@ -194,7 +253,9 @@ fn decide_frame(
 
 fn apply_decision(
     batch: &mut Batch,
-    community: &CommunityId,
+    Database {
+        community, codec, ..
+    }: &Database,
     location: Location,
     decision: Decision,
 ) -> Result<(), StoreError> {
@@ -209,6 +270,21 @@ fn apply_decision(
             }
             let (key, version) = (edit.compute_key(), edit.compute_version(community)?);
             release_ids(batch, key, version.list_ids(), location, || edit)?;
+        }
+        Decision::EvictPack(pack) => {
+            let versions = pack.unpack(community)?;
+            batch
+                .transaction
+                .delete_entry(Key::Pack(pack.key, pack.position));
+            for key in list_pack_keys(&pack, &versions) {
+                batch.transaction.delete_entry(key);
+            }
+            for StoredEdit { edit, .. } in &versions {
+                let ids = list_ids(edit).map(|id| shorten_id(&id));
+                release_ids(batch, pack.key, ids, location, || {
+                    PackedEdit::pack(edit, codec, Effort::Normal)
+                })?;
+            }
         }
         Decision::Discard => {}
     }

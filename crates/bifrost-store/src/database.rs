@@ -1,19 +1,19 @@
 //! Reads of durable state: a lookup in the index, then a checksummed read from the log.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use bifrost_protocol::store::{Change, MetadataEntry, StoreError, Table, WinnerSummary};
 use bifrost_record::{CommunityId, EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Mutex, RwLock};
-use serde::de::DeserializeOwned;
 
 use crate::StoredEdit;
 use crate::codec::BodyCodec;
 use crate::frame::{Frame, WinnerEntry, shorten_id};
-use crate::index::{ChangeEntry, HistoryEntry, Index, Key, get_key_suffix};
+use crate::index::{ChangeEntry, Index, Key, get_key_suffix};
 use crate::log::{Location, Log};
 use crate::read_filter::ReadFilter;
 
@@ -35,6 +35,8 @@ pub(crate) struct Database {
     index: RwLock<Arc<Index>>,
     pub corrupt_winners: Mutex<BTreeSet<VideoKey>>,
     pub read_filter: ReadFilter,
+    /// Counts the starts and the ends of the commits of packs, so it is odd during one.
+    pub packing_sequence: AtomicU64,
 }
 
 impl Database {
@@ -46,6 +48,7 @@ impl Database {
             index: RwLock::new(Arc::new(index)),
             corrupt_winners: Mutex::default(),
             read_filter: ReadFilter::default(),
+            packing_sequence: AtomicU64::new(0),
         }
     }
 
@@ -62,8 +65,8 @@ impl Database {
     }
 
     pub fn get_winner(&self, key: VideoKey) -> Result<Option<StoredEdit>, StoreError> {
-        let winner = self.read_edit(Key::Winner(key), |entry: &WinnerEntry| entry.location);
-        let winner = winner.and_then(|winner| match winner {
+        let winner = self.read_edits(Key::Winner(key));
+        let winner = winner.and_then(|mut winner| match winner.pop() {
             Some(winner) if winner.edit.key() != key => Err(report_wrong_frame()),
             winner => Ok(winner),
         });
@@ -102,44 +105,16 @@ impl Database {
     /// Prefers the version in the catalog, which has the endorsement that made it valid.
     pub fn get_version(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
         let read_copy = |key| {
-            let copy = self.read_edit(key, |location: &Location| *location)?;
-            Ok(copy.and_then(|stored| stored.edit.select_version(id)))
+            let copies = self.read_edits(key)?;
+            Ok(copies
+                .iter()
+                .rev()
+                .find_map(|stored| stored.edit.select_version(id)))
         };
         match read_copy(Key::Edit(shorten_id(id))) {
             Ok(Some(edit)) => Ok(Some(edit)),
             other => read_copy(Key::Retained(shorten_id(id)))?.map_or(other, |edit| Ok(Some(edit))),
         }
-    }
-
-    /// Leaves out versions in the history that are corrupt. `get_id` tells which versions are the same.
-    pub fn list_versions(
-        &self,
-        key: VideoKey,
-        limit: usize,
-        get_id: fn(&VerifiedEdit) -> EditId,
-    ) -> Result<Vec<StoredEdit>, StoreError> {
-        let mut versions = Vec::from_iter(self.get_winner(key)?);
-        let mut listed_ids: HashSet<_> =
-            versions.iter().map(|stored| get_id(&stored.edit)).collect();
-        let index = self.get_index();
-        let history = Key::History(key, 1)..=Key::History(key, u64::MAX);
-        for entry in index.scan_entries::<HistoryEntry>(history).rev() {
-            if versions.len() >= limit {
-                break;
-            }
-            let position = u64::from_be_bytes(get_key_suffix(&entry?.0));
-            match self.read_edit(Key::History(key, position), |entry: &HistoryEntry| {
-                entry.location
-            }) {
-                Ok(Some(stored)) if listed_ids.insert(get_id(&stored.edit)) => {
-                    versions.push(stored)
-                }
-                Ok(_) | Err(StoreError::Corrupt(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        versions.truncate(limit);
-        Ok(versions)
     }
 
     pub fn list_winners(
@@ -213,9 +188,7 @@ impl Database {
     }
 
     pub fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        match self.read_frame(Key::Metadata(table as u8, key), |location: &Location| {
-            *location
-        })? {
+        match self.read_frame(Key::Metadata(table as u8, key))? {
             None => Ok(None),
             Some(Frame::Metadata { value, .. }) => Ok(Some(value.into())),
             Some(_) => Err(report_wrong_frame()),
@@ -255,36 +228,32 @@ impl Database {
         Ok(entries)
     }
 
-    fn read_edit<T: DeserializeOwned>(
-        &self,
-        key: Key,
-        get_location: fn(&T) -> Location,
-    ) -> Result<Option<StoredEdit>, StoreError> {
-        let frame = self.read_frame(key, get_location)?;
-        let Some((edit, position, stored_at_ms)) =
-            frame.map(Frame::into_edit).transpose()?.flatten()
-        else {
-            return Ok(None);
+    /// Returns the edits in the frame of `key`, oldest first. Only a pack has more than one.
+    pub fn read_edits(&self, key: Key) -> Result<Vec<StoredEdit>, StoreError> {
+        let edit = match self.read_frame(key)? {
+            Some(Frame::Pack { pack, .. }) => return pack.unpack(&self.community),
+            Some(frame) => frame.into_edit()?,
+            None => None,
         };
-        Ok(Some(StoredEdit {
-            edit: edit.unpack(&self.community, &self.codec)?,
+        let Some((edit, position, stored_at_ms)) = edit else {
+            return Ok(Vec::new());
+        };
+        let edit = edit.unpack(&self.community, &self.codec)?;
+        Ok(vec![StoredEdit {
+            edit,
             position,
             stored_at_ms,
-        }))
+        }])
     }
 
-    /// Reads the frame of `key`. The cleaner may move it between the lookup and the read.
-    pub fn read_frame<T: DeserializeOwned>(
-        &self,
-        key: Key,
-        get_location: fn(&T) -> Location,
-    ) -> Result<Option<Frame>, StoreError> {
+    /// Reads the frame of `key`, whose value must start with a [`Location`]. The cleaner may move
+    /// the frame between the lookup and the read.
+    pub fn read_frame(&self, key: Key) -> Result<Option<Frame>, StoreError> {
         let mut failure = None;
         loop {
-            let Some(entry) = self.get_index().get_entry(key)? else {
+            let Some(location) = self.get_index().get_entry::<Location>(key)? else {
                 return Ok(None);
             };
-            let location = get_location(&entry);
             match failure {
                 Some((failed_location, error)) if failed_location == location => return Err(error),
                 _ => match self.log.read_frame(location) {

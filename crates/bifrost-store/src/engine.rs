@@ -178,6 +178,11 @@ impl Checkpoint {
             .ok_or_else(|| StoreError::Corrupt("checksum mismatch in the checkpoint".into()))?;
         checkpoint.lacks_checksum = checksum.is_none();
         checkpoint.totals.checksum = checksum.unwrap_or_default();
+        let packable_sizes = decode_checksummed::<(Self, u32, CatalogChecksum, Vec<u64>)>(&bytes);
+        let mut packable_sizes = packable_sizes.into_iter().flat_map(|(.., sizes)| sizes);
+        for usage in checkpoint.totals.segments.values_mut() {
+            usage.packable_bytes = packable_sizes.next().unwrap_or(usage.old_history_bytes);
+        }
         Ok(checkpoint)
     }
 
@@ -193,7 +198,18 @@ impl Checkpoint {
     /// Flushes the sealed memtables, then replaces the file.
     pub fn write_file(&self, log: &Log, index: &Index) -> Result<(), StoreError> {
         index.flush_memtables()?;
-        let bytes = encode_checksummed(&(self, CatalogChecksum::VERSION, &self.totals.checksum));
+        let packable_sizes = Vec::from_iter(
+            self.totals
+                .segments
+                .values()
+                .map(|usage| usage.packable_bytes),
+        );
+        let bytes = encode_checksummed(&(
+            self,
+            CatalogChecksum::VERSION,
+            &self.totals.checksum,
+            packable_sizes,
+        ));
         replace_file(&log.directory, CHECKPOINT_FILE_NAME, &bytes).map_err(convert_io_error)
     }
 

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{BodyCodec, Effort};
 use crate::database::report_wrong_frame;
 use crate::error::convert_decode_error;
+use crate::index::HistoryEntry;
 use crate::log::Location;
+use crate::pack::Pack;
 use crate::short_version::ShortVersion;
 
 /// The first half of an edit id.
@@ -65,6 +67,15 @@ pub(crate) enum Frame {
         stored_at_ms: u64,
         previous: Option<WinnerEntry>,
     },
+    /// Replaces the earlier frames of its versions.
+    Pack {
+        pack: Pack,
+        /// As in `History`.
+        epoch: Option<u64>,
+        /// The entries of those frames. Without them, a replay counts the frames as history, not as garbage.
+        #[serde(skip)]
+        previous: Vec<HistoryEntry>,
+    },
 }
 
 /// An edit with a compressed body.
@@ -112,7 +123,9 @@ impl Frame {
             } => Ok(Some((edit, position, stored_at_ms))),
             Self::Retained { edit, .. } => Ok(Some((edit, 0, 0))),
             Self::Pin { .. } | Self::Absence { .. } => Ok(None),
-            Self::Metadata { .. } | Self::MetadataDeletion { .. } => Err(report_wrong_frame()),
+            Self::Metadata { .. } | Self::MetadataDeletion { .. } | Self::Pack { .. } => {
+                Err(report_wrong_frame())
+            }
         }
     }
 
@@ -174,7 +187,7 @@ impl Frame {
 }
 
 impl PackedEdit {
-    fn pack(edit: &VerifiedEdit, codec: &BodyCodec, effort: Effort) -> Self {
+    pub fn pack(edit: &VerifiedEdit, codec: &BodyCodec, effort: Effort) -> Self {
         Self {
             header: edit.header.clone(),
             carried: edit.carried.clone(),

@@ -53,6 +53,8 @@ pub(crate) enum Key<'a> {
     History(VideoKey, u64),
     /// [`Location`] of a table's value.
     Metadata(u8, &'a [u8]),
+    /// [`HistoryEntry`] of the pack that ends at a position. It sorts among the `History` keys.
+    Pack(VideoKey, u64),
     /// No value. The last field is the low half of the copy's position, or 0 for retained edits.
     Principal(PrincipalTag, VideoKey, u32),
     /// [`Location`] of a retained edit, or of its pin.
@@ -102,6 +104,7 @@ impl Key<'_> {
                 join(&[b"h", &key.0.to_be_bytes(), &position.to_be_bytes()])
             }
             Self::Metadata(table, key) => join(&[b"m", &[table], key]),
+            Self::Pack(key, position) => join(&[&Self::History(key, position).encode(), &[0]]),
             Self::Principal(tag, key, copy) => {
                 join(&[b"p", &tag, &key.0.to_be_bytes(), &copy.to_be_bytes()])
             }
@@ -183,6 +186,27 @@ impl Index {
         self.tree.range(keys, NEWEST, None).map(|guard| {
             let (key, value) = self.check_result(guard.into_inner())?;
             Ok((key, decode_value(&value)?))
+        })
+    }
+
+    /// Iterates over the `History` and `Pack` keys of `video`, newest first, and then over the
+    /// `Retained` keys of its retained edits.
+    pub fn scan_history(
+        &self,
+        video: VideoKey,
+    ) -> impl Iterator<Item = Result<Key<'static>, StoreError>> {
+        let prefix_length = Key::History(video, 0).encode().len();
+        let entries =
+            self.scan_entries::<()>(Key::History(video, 0)..=Key::History(video, u64::MAX));
+        entries.rev().map(move |entry| {
+            let (encoded_key, ()) = entry?;
+            let (prefix, suffix) = encoded_key.split_at(prefix_length);
+            let position = u64::from_be_bytes(get_key_suffix(prefix));
+            Ok(match suffix {
+                [] => Key::History(video, position),
+                [_] => Key::Pack(video, position),
+                id => Key::Retained(get_key_suffix(id)),
+            })
         })
     }
 

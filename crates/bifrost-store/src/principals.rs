@@ -1,10 +1,14 @@
 //! The index from each principal to the videos of which it signed a part of a stored edit.
 
+use std::collections::BTreeSet;
+
 use bifrost_protocol::store::{Principal, StoreError, list_dated_principals};
 use bifrost_record::{CommunityId, VideoKey};
 
+use crate::StoredEdit;
 use crate::frame::{Frame, PackedEdit};
 use crate::index::{Index, Key, get_key_suffix};
+use crate::pack::Pack;
 
 /// The first bytes of a principal's key. Principals that share them only cost each other reads.
 pub(crate) type PrincipalTag = [u8; 8];
@@ -30,6 +34,21 @@ pub(crate) fn list_copy_keys(
     list_dated_principals(edit.get_headers(community))
         .map(|(principal, _)| Key::Principal(get_tag(principal), key, position as u32))
         .collect()
+}
+
+/// Lists the index keys of the principals of the `versions` of `pack`.
+pub(crate) fn list_pack_keys(pack: &Pack, versions: &[StoredEdit]) -> Vec<Key<'static>> {
+    let principals = versions
+        .iter()
+        .flat_map(|stored| list_dated_principals(stored.edit.get_headers()));
+    let tags: BTreeSet<_> = principals
+        .map(|(principal, _)| get_tag(principal))
+        .collect();
+    // The complement distinguishes the pack from the earlier frame of its last version.
+    (tags
+        .into_iter()
+        .map(|tag| Key::Principal(tag, pack.key, !pack.position as u32)))
+    .collect()
 }
 
 /// See `StoreReader::list_principal_videos`.

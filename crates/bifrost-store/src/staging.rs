@@ -218,7 +218,8 @@ impl State {
     }
 }
 
-fn list_ids(edit: &VerifiedEdit) -> impl Iterator<Item = EditId> {
+/// Lists the id of `edit`, and then that of its restoration if it is one.
+pub(crate) fn list_ids(edit: &VerifiedEdit) -> impl Iterator<Item = EditId> {
     std::iter::once(edit.id()).chain(edit.is_restoration().then(|| edit.version_id()))
 }
 

@@ -35,6 +35,9 @@ pub(crate) struct SegmentUsage {
     pub old_history_bytes: u64,
     /// History of the current and the previous epoch, indexed by the epoch's parity.
     recent_history_bytes: [u64; 2],
+    /// History that the cleaner has not yet tried to pack. The checkpoint file holds this last.
+    #[serde(skip)]
+    pub packable_bytes: u64,
 }
 
 /// The fingerprints of all key prefixes, or differences between such fingerprints.
@@ -68,14 +71,32 @@ impl Totals {
 
     /// Counts a frame as history that was superseded in `epoch`.
     pub fn add_history(&mut self, location: Location, epoch: u64) {
-        let is_recent = self.is_recent(epoch);
-        match self.segments.get_mut(&location.address.segment) {
-            Some(usage) if is_recent => {
-                usage.recent_history_bytes[epoch as usize % 2] += location.length;
-            }
-            Some(usage) => usage.old_history_bytes += location.length,
-            None => {}
+        if let Some(history_bytes) = self.get_history_bytes(location, epoch) {
+            *history_bytes += location.length;
         }
+    }
+
+    /// Undoes [`Self::add_history`] for a frame that a pack replaces.
+    pub fn convert_history_to_garbage(&mut self, location: Location, epoch: u64) {
+        if let Some(history_bytes) = self.get_history_bytes(location, epoch) {
+            *history_bytes = history_bytes.saturating_sub(location.length);
+        }
+        self.add_garbage(location);
+    }
+
+    pub fn add_packable(&mut self, location: Location) {
+        if let Some(usage) = self.segments.get_mut(&location.address.segment) {
+            usage.packable_bytes += location.length;
+        }
+    }
+
+    fn get_history_bytes(&mut self, location: Location, epoch: u64) -> Option<&mut u64> {
+        let is_recent = self.is_recent(epoch);
+        let usage = self.segments.get_mut(&location.address.segment)?;
+        Some(match is_recent {
+            true => &mut usage.recent_history_bytes[epoch as usize % 2],
+            false => &mut usage.old_history_bytes,
+        })
     }
 
     /// Returns the epoch of a version of `length` bytes that is superseded now.

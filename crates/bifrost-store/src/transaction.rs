@@ -8,11 +8,14 @@ use lsm_tree::Slice;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::frame::{Frame, WinnerEntry};
+use crate::StoredEdit;
+use crate::frame::{Frame, WinnerEntry, shorten_id};
 use crate::index::{ChangeEntry, HistoryEntry, Index, Key, Mutation, decode_value};
 use crate::log::Location;
-use crate::principals::list_frame_keys;
+use crate::pack::Pack;
+use crate::principals::{list_frame_keys, list_pack_keys};
 use crate::short_version::ShortVersion;
+use crate::staging::list_ids;
 use crate::totals::{Replacement, Totals};
 
 /// Changes that no reader sees yet. Dropping the transaction discards them.
@@ -74,6 +77,12 @@ impl<'a> Transaction<'a> {
                 *previous = self.get_entry(Key::Winner(*key))?
             }
             Frame::History { .. } => {}
+            Frame::Pack { pack, previous, .. } => {
+                previous.clear();
+                for key in list_replaced_keys(&pack.unpack(&self.community)?) {
+                    previous.extend(self.get_entry(key)?);
+                }
+            }
             Frame::Pin { id, previous } => *previous = self.get_entry(Key::Retained(*id))?,
             Frame::Retained { edit, previous } => {
                 let id = edit.compute_id(&self.community);
@@ -97,7 +106,7 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    /// Applies a resolved `frame`. Reads nothing, so it is idempotent on the index.
+    /// Applies a resolved `frame`. It is idempotent on the index.
     pub fn apply_frame(&mut self, frame: &Frame, location: Location) -> Result<(), StoreError> {
         self.totals.add_frame(location);
         let is_relocated_winner = matches!(frame, Frame::Winner { position, previous: Some(previous), .. } if previous.position == *position);
@@ -148,7 +157,11 @@ impl<'a> Transaction<'a> {
                 for id in edit.compute_version(&self.community)?.list_ids() {
                     self.put_entry(Key::Edit(id), &location);
                 }
-                self.add_history(edit.compute_key(), *position, location, *epoch);
+                self.add_history(
+                    Key::History(edit.compute_key(), *position),
+                    location,
+                    *epoch,
+                );
                 self.totals.last_position = self.totals.last_position.max(*position);
                 None
             }
@@ -157,6 +170,18 @@ impl<'a> Transaction<'a> {
                 self.put_entry(Key::Retained(id), &location);
                 self.put_entry(Key::RetainedByVideo(edit.compute_key(), id), &());
                 *previous
+            }
+            Frame::Pack {
+                pack,
+                epoch,
+                previous,
+            } => {
+                for entry in previous {
+                    self.totals
+                        .convert_history_to_garbage(entry.location, entry.epoch);
+                }
+                self.add_pack(pack, location, *epoch)?;
+                None
             }
             Frame::Pin { id, previous } => {
                 self.put_entry(Key::Retained(*id), &location);
@@ -206,7 +231,11 @@ impl<'a> Transaction<'a> {
                 self.totals.add_garbage(previous.location)
             }
             Some(previous) => {
-                self.add_history(key, previous.position, previous.location, None);
+                self.add_history(
+                    Key::History(key, previous.position),
+                    previous.location,
+                    None,
+                );
                 // The id of a restored edit may refer to an older copy, which is evicted sooner.
                 if let [id, _] = Vec::from_iter(previous.version.list_ids())[..] {
                     self.put_entry(Key::Edit(id), &previous.location);
@@ -264,22 +293,41 @@ impl<'a> Transaction<'a> {
         (self.totals, self.replacements)
     }
 
-    fn add_history(
+    fn add_pack(
         &mut self,
-        key: VideoKey,
-        position: u64,
+        pack: &Pack,
         location: Location,
         epoch: Option<u64>,
-    ) {
+    ) -> Result<(), StoreError> {
+        let versions = pack.unpack(&self.community)?;
+        self.add_history(Key::Pack(pack.key, pack.position), location, epoch);
+        for id in versions.iter().flat_map(|stored| list_ids(&stored.edit)) {
+            self.put_entry(Key::Edit(shorten_id(&id)), &location);
+        }
+        for key in list_pack_keys(pack, &versions) {
+            self.put_entry(key, &());
+        }
+        // The last key is the pack's own.
+        for key in list_replaced_keys(&versions).rev().skip(1) {
+            if self.get_entry::<()>(key)?.is_some() {
+                self.delete_entry(key);
+            }
+        }
+        self.totals.last_position = self.totals.last_position.max(pack.position);
+        Ok(())
+    }
+
+    /// `epoch` is `None` for a frame that the cleaner has not copied.
+    fn add_history(&mut self, key: Key, location: Location, epoch: Option<u64>) {
+        if let (Key::History(..), None) = (key, epoch) {
+            self.totals.add_packable(location);
+        }
         let epoch = epoch.unwrap_or_else(|| {
             self.totals
                 .assign_epoch(location.length, self.max_epoch_bytes)
         });
         self.totals.add_history(location, epoch);
-        self.put_entry(
-            Key::History(key, position),
-            &HistoryEntry { location, epoch },
-        );
+        self.put_entry(key, &HistoryEntry { location, epoch });
     }
 
     pub fn put_entry(&mut self, key: Key, value: &impl Serialize) {
@@ -292,4 +340,11 @@ impl<'a> Transaction<'a> {
             .insert(key.clone(), self.mutations.len());
         self.mutations.push((key, value));
     }
+}
+
+/// Lists the keys under which `versions` may have been stored, alone or as the end of a pack.
+fn list_replaced_keys(versions: &[StoredEdit]) -> impl DoubleEndedIterator<Item = Key<'static>> {
+    versions.iter().flat_map(|stored| {
+        [Key::History, Key::Pack].map(|make_key| make_key(stored.edit.key(), stored.position))
+    })
 }

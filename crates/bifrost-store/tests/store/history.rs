@@ -1,8 +1,12 @@
 //! The history budget, and the reclaiming of space.
 
-use bifrost_protocol::store::{Store, Table, Write};
-use bifrost_record::{Edit, encode};
+use std::ops::ControlFlow;
+
+use bifrost_protocol::store::{Store, Table, VersionSummary, Write};
+use bifrost_record::{Body, Edit, EditKind, Identity, VerifiedEdit, VideoId, encode};
 use bifrost_store::StoreOptions;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::model::Model;
 use crate::{
@@ -97,6 +101,90 @@ fn archive_keeps_all_history_across_a_restart() {
                 Some(edit)
             );
         }
+    }
+}
+
+#[test]
+fn archive_packs_small_edits_and_serves_them_after_an_index_rebuild() {
+    const EDIT_COUNT: usize = 1500;
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+    opened.store.write(Write::SetArchive(true));
+    let (author, video) = (Identity::from_seed([1; 32]), VideoId::V1([1; 20]));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut body = Body {
+        synopsis: (0..2000).map(|_| rng.random_range('a'..='z')).collect(),
+        ..Body::default()
+    };
+    let mut expected: Vec<(VerifiedEdit, u64)> = Vec::new();
+    for number in 0..EDIT_COUNT {
+        body.synopsis
+            .replace_range(number..number + 6, &format!("{number:06}"));
+        let (parent, unix_ms) = (expected.last().map(|(edit, _)| edit), rng.random());
+        let edit = author.sign_edit(
+            &COMMUNITY,
+            video,
+            parent,
+            EditKind::Ordinary,
+            body.clone(),
+            1,
+        );
+        let edit = edit.unwrap().with_generation(number as u64 / 500);
+        expected.push((edit.clone(), unix_ms));
+        opened.store.write(Write::Winner { edit, unix_ms });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    wait_until("the history is packed", || {
+        measure_log_bytes(directory.path()) < 200 * EDIT_COUNT as u64
+    });
+    opened.handle.close(TIMEOUT).unwrap();
+    for _ in ["reopened", "rebuilt"] {
+        let opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+        let versions = opened.reader.list_versions(&video, usize::MAX).unwrap();
+        let versions = versions
+            .into_iter()
+            .map(|stored| (stored.edit, stored.stored_at_ms));
+        assert!(versions.rev().eq(expected.iter().cloned()));
+        for (edit, _) in expected.iter().step_by(20) {
+            assert_eq!(
+                opened.reader.get_edit(&edit.version_id()),
+                Ok(Some(edit.clone()))
+            );
+        }
+        drop(opened);
+        std::fs::remove_dir_all(directory.path().join("index-0")).unwrap();
+    }
+}
+
+#[test]
+fn former_archive_evicts_its_packs_and_keeps_retained_edits() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+    let mut model = Model::new(4, 20);
+    opened.store.write(Write::SetArchive(true));
+    model.commit_writes(&mut opened, 1500);
+    wait_until("segments are packed", || {
+        opened.reader.get_metrics().cleaned_segment_count > 20
+    });
+    opened.store.write(Write::SetArchive(false));
+    model.commit_writes(&mut opened, 1500);
+    wait_until("history is within the budget", || {
+        opened.reader.get_metrics().history_bytes <= SMALL_BUDGET_BYTES
+    });
+    model.assert_durable_reads(&opened);
+    let reader = opened.store.get_reader();
+    for edit in &model.retained {
+        let mut is_visited = false;
+        let mut visit = |version: VersionSummary| {
+            is_visited |= version.rank.id == edit.id();
+            ControlFlow::Continue(())
+        };
+        reader.visit_versions(edit.key(), &mut visit).unwrap();
+        assert!(
+            is_visited,
+            "a restoration would miss the retained edit {}",
+            edit.id()
+        );
     }
 }
 

@@ -1,0 +1,132 @@
+//! Reads of all stored versions of one video.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
+
+use bifrost_protocol::store::{StoreError, VersionKind, VersionSummary};
+use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+
+use crate::StoredEdit;
+use crate::database::{Database, report_wrong_frame};
+use crate::frame::Frame;
+use crate::index::{Index, Key};
+
+impl Database {
+    pub fn get_winner_summary(&self, key: VideoKey) -> Result<Option<VersionSummary>, StoreError> {
+        let summaries = self.read_summaries(Key::Winner(key), key, VersionKind::Winner);
+        // The full read registers a corrupt winner for repair.
+        Ok(summaries.inspect_err(|_| drop(self.get_winner(key)))?.pop())
+    }
+
+    /// Visits the history from the most recently stored, then the retained edits, without corrupt
+    /// versions. It decompresses no body outside a pack.
+    pub fn visit_history(
+        &self,
+        key: VideoKey,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        for history_key in self.scan_history(&self.get_index(), key) {
+            let history_key = history_key?;
+            let kind = match history_key {
+                Key::Retained(_) => VersionKind::Retained,
+                _ => VersionKind::History,
+            };
+            let summaries = ignore_corruption(self.read_summaries(history_key, key, kind))?;
+            if summaries
+                .into_iter()
+                .rev()
+                .try_for_each(&mut *visit)
+                .is_break()
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves out versions in the history that are corrupt. `get_id` tells which versions are the same.
+    pub fn list_versions(
+        &self,
+        key: VideoKey,
+        limit: usize,
+        get_id: fn(&VerifiedEdit) -> EditId,
+    ) -> Result<Vec<StoredEdit>, StoreError> {
+        let mut versions = Vec::from_iter(self.get_winner(key)?);
+        let mut listed_ids: HashSet<_> =
+            versions.iter().map(|stored| get_id(&stored.edit)).collect();
+        for history_key in self.scan_history(&self.get_index(), key) {
+            let history_key = history_key?;
+            if versions.len() >= limit {
+                break;
+            } else if matches!(history_key, Key::Retained(_)) {
+                continue;
+            }
+            let newest_first = self.read_history(history_key)?.into_iter().rev();
+            versions.extend(newest_first.filter(|stored| listed_ids.insert(get_id(&stored.edit))));
+        }
+        versions.truncate(limit);
+        Ok(versions)
+    }
+
+    /// Returns the versions in the frame of `key`, oldest first; none if it is corrupt.
+    pub fn read_history(&self, key: Key) -> Result<Vec<StoredEdit>, StoreError> {
+        ignore_corruption(self.read_edits(key))
+    }
+
+    /// A concurrent commit can move versions into a pack that the scan has passed, so the packs are
+    /// then listed again.
+    fn scan_history(
+        &self,
+        index: &Index,
+        key: VideoKey,
+    ) -> impl Iterator<Item = Result<Key<'static>, StoreError>> {
+        let idle_sequence = self.packing_sequence.load(Ordering::SeqCst) & !1;
+        let second_scan = std::iter::once_with(move || {
+            (self.packing_sequence.load(Ordering::SeqCst) != idle_sequence)
+                .then(|| index.scan_history(key))
+        });
+        let packs = second_scan
+            .flatten()
+            .flatten()
+            .filter(|key| matches!(key, Ok(Key::Pack(..)) | Err(_)));
+        index.scan_history(key).chain(packs)
+    }
+
+    fn read_summaries(
+        &self,
+        index_key: Key,
+        key: VideoKey,
+        kind: VersionKind,
+    ) -> Result<Vec<VersionSummary>, StoreError> {
+        let summarize =
+            |stored: StoredEdit| VersionSummary::from_edit(&stored.edit, kind, stored.stored_at_ms);
+        let edit = match self.read_frame(index_key)? {
+            Some(Frame::Pack { pack, .. }) => {
+                return Ok(pack
+                    .unpack(&self.community)?
+                    .into_iter()
+                    .map(summarize)
+                    .collect());
+            }
+            Some(frame) => frame.into_edit()?,
+            None => None,
+        };
+        match edit {
+            Some((edit, ..)) if edit.compute_key() != key => Err(report_wrong_frame()),
+            Some((edit, _, stored_at_ms)) => Ok(vec![edit.into_summary(
+                self.community,
+                kind,
+                stored_at_ms,
+            )?]),
+            None => Ok(Vec::new()),
+        }
+    }
+}
+
+fn ignore_corruption<T>(result: Result<Vec<T>, StoreError>) -> Result<Vec<T>, StoreError> {
+    match result {
+        Err(StoreError::Corrupt(_)) => Ok(Vec::new()),
+        result => result,
+    }
+}

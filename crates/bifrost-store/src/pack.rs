@@ -1,0 +1,168 @@
+//! Packs: superseded versions of one video in one frame, each stored as its difference to the others.
+//!
+//! The bodies are compressed together, and the hashes that follow from them are left out. A pack
+//! refers to no other frame, so losing one frame loses nothing else.
+
+use bifrost_protocol::store::StoreError;
+use bifrost_record::{
+    Body, BodyHash, CarriedHeader, CommunityId, Edit, EditHeader, Endorsement, Payload, RecordId,
+    Signed, VideoKey, encode,
+};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::StoredEdit;
+use crate::database::Database;
+use crate::error::convert_decode_error;
+use crate::index::Key;
+
+/// A video is packed once it has this many versions outside packs.
+const MIN_LOOSE_VERSION_COUNT: usize = 4;
+/// Limit on the versions in a pack, all of which a read of one of them decodes.
+const MAX_VERSION_COUNT: usize = 64;
+/// A pack with fewer versions is merged into the next one. Each pack costs one whole body.
+const SEALED_VERSION_COUNT: usize = 32;
+const COMPRESSION_LEVEL: i32 = 9;
+
+/// The payload of [`crate::frame::Frame::Pack`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pack {
+    pub key: VideoKey,
+    /// The position of the last version.
+    pub position: u64,
+    headers: Bytes,
+    bodies: Bytes,
+}
+
+/// A version without its body. The body's hash and the endorsed id are zero.
+#[derive(Serialize, Deserialize)]
+struct PackedHeaders {
+    header: Signed<EditHeader>,
+    /// Whether the parent is the preceding version. The header then names none.
+    follows_parent: bool,
+    carried: Vec<CarriedHeader>,
+    endorsement: Option<Signed<Endorsement>>,
+    generation: u64,
+    /// From the position of the preceding version.
+    position_offset: u64,
+    /// From the header's timestamp.
+    stored_at_offset_ms: i64,
+}
+
+impl Pack {
+    /// Packs `versions`, which belong to `key` and are in the order of their positions.
+    fn new(key: VideoKey, versions: &[StoredEdit]) -> Self {
+        let (mut previous_id, mut position) = (None, 0);
+        let pack_headers = |stored: &StoredEdit| {
+            let edit = &stored.edit;
+            let (mut header, mut endorsement) = (edit.header.clone(), edit.endorsement.clone());
+            header.payload.body_hash = BodyHash([0; 32]);
+            if let Some(endorsement) = &mut endorsement {
+                endorsement.payload.edit = RecordId([0; 32]);
+            }
+            let preceding_id = previous_id.replace(edit.id());
+            PackedHeaders {
+                follows_parent: (header
+                    .payload
+                    .parent
+                    .take_if(|id| Some(*id) == preceding_id))
+                .is_some(),
+                stored_at_offset_ms: stored
+                    .stored_at_ms
+                    .wrapping_sub(header.payload.timestamp_ms)
+                    as i64,
+                header,
+                carried: edit.carried.clone(),
+                endorsement,
+                generation: edit.generation(),
+                position_offset: stored.position
+                    - std::mem::replace(&mut position, stored.position),
+            }
+        };
+        Self {
+            key,
+            headers: compress(&Vec::from_iter(versions.iter().map(pack_headers))),
+            bodies: compress(&Vec::from_iter(
+                versions.iter().map(|stored| &stored.edit.body),
+            )),
+            position,
+        }
+    }
+
+    /// Returns the versions in the order of their positions.
+    pub fn unpack(&self, community: &CommunityId) -> Result<Vec<StoredEdit>, StoreError> {
+        let (mut previous_id, mut position) = (None, 0);
+        let unpack_version = |(packed, body): (PackedHeaders, Body)| {
+            let (mut header, mut endorsement) = (packed.header, packed.endorsement);
+            header.payload.body_hash = body.compute_hash();
+            if packed.follows_parent {
+                header.payload.parent = previous_id;
+            }
+            if let Some(endorsement) = &mut endorsement {
+                endorsement.payload.edit = header.payload.compute_id(community);
+            }
+            let stored_at_ms =
+                (header.payload.timestamp_ms).wrapping_add_signed(packed.stored_at_offset_ms);
+            let edit = Edit {
+                header,
+                body,
+                carried: packed.carried,
+                endorsement,
+            };
+            let edit = (edit.restore_from_storage(community)).map_err(convert_decode_error)?;
+            previous_id = Some(edit.id());
+            position += packed.position_offset;
+            Ok(StoredEdit {
+                edit: edit.with_generation(packed.generation),
+                position,
+                stored_at_ms,
+            })
+        };
+        (decompress(&self.headers)?
+            .into_iter()
+            .zip(decompress(&self.bodies)?))
+        .map(unpack_version)
+        .collect()
+    }
+}
+
+/// Returns the packs that replace the newest history of `key`, if it has enough. Reads only.
+pub(crate) fn build_packs(database: &Database, key: VideoKey) -> Result<Vec<Pack>, StoreError> {
+    let (mut loose_keys, mut pack_key) = (Vec::new(), None);
+    for history_key in database.get_index().scan_history(key) {
+        match history_key? {
+            loose_key @ Key::History(..) => loose_keys.push(loose_key),
+            other_key => {
+                pack_key = matches!(other_key, Key::Pack(..)).then_some(other_key);
+                break;
+            }
+        }
+    }
+    if loose_keys.len() < MIN_LOOSE_VERSION_COUNT {
+        return Ok(Vec::new());
+    }
+    let mut versions = pack_key.map_or(Ok(Vec::new()), |key| database.read_history(key))?;
+    if versions.len() >= SEALED_VERSION_COUNT {
+        versions.clear();
+    }
+    let mut packs = Vec::new();
+    while let Some(loose_key) = loose_keys.pop() {
+        versions.extend(database.read_history(loose_key)?);
+        if versions.len() >= MAX_VERSION_COUNT || loose_keys.is_empty() && !versions.is_empty() {
+            packs.push(Pack::new(key, &std::mem::take(&mut versions)));
+        }
+    }
+    Ok(packs)
+}
+
+fn compress(values: &impl Serialize) -> Bytes {
+    zstd::bulk::compress(&encode(values), COMPRESSION_LEVEL)
+        .expect("compression into a buffer of the bound's size succeeds")
+        .into()
+}
+
+fn decompress<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, StoreError> {
+    let encoded = zstd::decode_all(bytes).map_err(convert_decode_error)?;
+    postcard::from_bytes(&encoded).map_err(convert_decode_error)
+}
