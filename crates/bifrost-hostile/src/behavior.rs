@@ -7,7 +7,7 @@ use bifrost_protocol::message::Message;
 use bifrost_protocol::overlay::{OverlayMessage, PeerLoad, Probe};
 use bifrost_protocol::store::{Store, StoreReader, Write, WriteSequence};
 use bifrost_protocol::sync::SyncMessage;
-use bifrost_record::{decode, encode};
+use bifrost_record::{RoleTable, decode, encode};
 use bifrost_sim::store::MemoryStore;
 use bytes::Bytes;
 
@@ -52,6 +52,10 @@ impl Store for DiscardingStore {
 
     fn is_accepting_writes(&self) -> bool {
         self.inner.is_accepting_writes()
+    }
+
+    fn set_read_filter(&mut self, roles: Option<Arc<RoleTable>>) {
+        self.inner.set_read_filter(roles);
     }
 }
 

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use bifrost_protocol::store::{Store, Write, WriteSequence};
 use bifrost_record::{
-    Body, CommunityId, EditKind, Identity, RecordId, VerifiedEdit, VideoId, VideoKey, encode,
+    Authority, Body, CommunityId, EditKind, Identity, RecordId, SigningContext, VerifiedEdit,
+    VideoId, VideoKey, encode,
 };
 use bifrost_store::{OpenedStore, StoreOptions};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
@@ -417,7 +418,7 @@ fn sign_edit(video: VideoId, parent: Option<&VerifiedEdit>, body: Body) -> Verif
         parent,
         EditKind::Ordinary,
         body,
-        get_unix_ms(),
+        SigningContext::new(Authority::Charter, get_unix_ms()),
     ))
     .expect("generated descriptions are within the limits")
 }

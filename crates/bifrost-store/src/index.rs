@@ -73,7 +73,7 @@ pub(crate) struct ChangeEntry {
     pub stored_at_seconds: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct HistoryEntry {
     pub location: Location,
     /// The history epoch in which the version was superseded.

@@ -59,7 +59,7 @@ enum Action {
     AskNeighbors,
     /// `replacement` succeeds the winner with the version `previous`.
     Replace {
-        previous: WinnerVersion,
+        previous: Box<WinnerVersion>,
         replacement: Replacement,
     },
 }
@@ -202,8 +202,8 @@ impl Peer {
                 Ok(Action::Replace {
                     previous,
                     replacement,
-                }) if !is_outdated && self.reader.get_winner_version(key) == Ok(previous) => {
-                    self.replace_winner(previous, replacement, 0);
+                }) if !is_outdated && self.reader.get_winner_version(key) == Ok(*previous) => {
+                    self.replace_winner(*previous, replacement, 0);
                     self.restoration.has_restored = true;
                     self.restoration.suspends_sync_until = self.now + SUSPENSION_DURATION;
                 }
@@ -284,7 +284,7 @@ fn examine_video(
         (None, None) => return Ok(Action::None),
     };
     Ok(Action::Replace {
-        previous,
+        previous: Box::new(previous),
         replacement,
     })
 }

@@ -1,6 +1,6 @@
 //! Finds the highest stored edit of a video that is not revoked. It reads headers only.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -61,7 +61,7 @@ pub(crate) fn search_versions(
     needs_history: bool,
     mut limit: usize,
 ) -> Result<Remaining, StoreError> {
-    let mut ancestors = HashMap::new();
+    let mut ancestors = BTreeMap::new();
     let (mut winner_id, mut revoked_winner) = (None, None);
     let mut best: Option<VersionSummary> = None;
     let mut is_truncated = false;
@@ -132,7 +132,7 @@ pub fn read_version(
 }
 
 /// A gap in the edit numbers counts as incomplete, because a vandal can name any parent.
-fn has_complete_ancestry(ancestors: &HashMap<EditId, Ancestor>, winner_id: EditId) -> bool {
+fn has_complete_ancestry(ancestors: &BTreeMap<EditId, Ancestor>, winner_id: EditId) -> bool {
     let mut version = &ancestors[&winner_id];
     while !version.is_valid {
         let Some(parent_id) = version.parent else {

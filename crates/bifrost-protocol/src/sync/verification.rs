@@ -198,7 +198,7 @@ fn verify_responses(
 
 #[cfg(test)]
 mod tests {
-    use bifrost_record::{Body, EditKind, Identity, VideoId};
+    use bifrost_record::{Authority, Body, EditKind, Identity, SigningContext, VideoId};
 
     use super::*;
 
@@ -214,7 +214,7 @@ mod tests {
                 None,
                 EditKind::Ordinary,
                 Body::default(),
-                1,
+                SigningContext::new(Authority::Charter, 1),
             );
             Edit::clone(&edit.unwrap())
         };

@@ -25,7 +25,7 @@ fn sign_successor(simulation: &Simulation, parent: &VerifiedEdit) -> VerifiedEdi
         Some(parent),
         EditKind::Ordinary,
         body,
-        START_UNIX_MS,
+        simulation.get_signing_context(1, START_UNIX_MS),
     ))
     .unwrap()
 }

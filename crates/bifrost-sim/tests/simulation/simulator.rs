@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bifrost_protocol::store::{Store, StoreReader, Table, WinnerSummary, Write, WriteSequence};
-use bifrost_record::{CommunityId, EditKind, Identity, VerifiedEdit, VideoKey};
+use bifrost_record::{
+    Authority, CommunityId, EditKind, Identity, SigningContext, VerifiedEdit, VideoKey,
+};
 use bifrost_sim::replay::{ReplayOptions, apply_setting, replay_trace};
 use bifrost_sim::store::{MemoryStore, SeedCatalog};
 use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
@@ -44,7 +46,7 @@ fn sign_edit(video_number: u64, parent: Option<&VerifiedEdit>) -> VerifiedEdit {
             parent,
             EditKind::Ordinary,
             body,
-            0,
+            SigningContext::new(Authority::Charter, 0),
         )
         .unwrap()
 }

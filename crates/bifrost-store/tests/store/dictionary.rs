@@ -59,7 +59,14 @@ fn dictionary_shrinks_descriptions_that_share_text() {
                 ..Body::default()
             };
             let video = VideoId::V1([number; 20]);
-            let edit = author.sign_edit(&COMMUNITY, video, None, EditKind::Ordinary, body, 1);
+            let edit = author.sign_edit(
+                &COMMUNITY,
+                video,
+                None,
+                EditKind::Ordinary,
+                body,
+                crate::make_context(1),
+            );
             let edit = edit.unwrap();
             opened.store.write(Write::Winner { edit, unix_ms: 1 });
         }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use bifrost_protocol::store::{Store, Write};
-use bifrost_record::{Body, EditKind, Identity, VerifiedEdit, VideoId};
+use bifrost_record::{Authority, Body, EditKind, Identity, SigningContext, VerifiedEdit, VideoId};
 use bifrost_store::StoreOptions;
 
 use crate::{COMMUNITY, TIMEOUT, copy_store, open_store, wait_until};
@@ -21,7 +21,14 @@ fn sign_sample_edit(number: u8) -> VerifiedEdit {
     };
     let video = VideoId::V1([number; 20]);
     Identity::from_seed([1; 32])
-        .sign_edit(&COMMUNITY, video, None, EditKind::Ordinary, body, 1)
+        .sign_edit(
+            &COMMUNITY,
+            video,
+            None,
+            EditKind::Ordinary,
+            body,
+            SigningContext::new(Authority::Unnamed, 1),
+        )
         .unwrap()
 }
 

@@ -127,7 +127,7 @@ fn archive_packs_small_edits_and_serves_them_after_an_index_rebuild() {
             parent,
             EditKind::Ordinary,
             body.clone(),
-            1,
+            crate::make_context(1),
         );
         let edit = edit.unwrap().with_generation(number as u64 / 500);
         expected.push((edit.clone(), unix_ms));

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use bifrost_record::CommunityId;
+use bifrost_record::{Authority, CommunityId, SigningContext};
 use bifrost_store::{OpenedStore, StoreOptions};
 
 const COMMUNITY: CommunityId = CommunityId([1; 32]);
@@ -31,6 +31,10 @@ fn make_options(history_budget_bytes: u64) -> StoreOptions {
         history_budget_bytes,
         ..StoreOptions::default()
     }
+}
+
+fn make_context(timestamp_ms: u64) -> SigningContext {
+    SigningContext::new(Authority::Charter, timestamp_ms)
 }
 
 fn open_store(directory: &Path, history_budget_bytes: u64) -> OpenedStore {

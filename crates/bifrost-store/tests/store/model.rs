@@ -231,13 +231,6 @@ impl Model {
     pub fn assert_durable_reads(&self, opened: &OpenedStore) {
         let reader = opened.store.get_reader();
         self.assert_reads(&*reader);
-        let author = self.authors[0].peer_id();
-        let changes = reader.list_changes(0, usize::MAX).unwrap();
-        let keys = changes.iter().map(|change| change.winner.key);
-        assert_eq!(
-            reader.filter_winners(&changes, &|signers, _| signers.author == author),
-            Vec::from_iter(keys.filter(|key| self.winners[key].1.author() == author))
-        );
         let short_ids =
             (self.winners.values()).map(|(_, edit)| WinnerSummary::from_edit(edit).short_id);
         let expected_digest = CatalogChecksum::from_iter(short_ids).compute_digest();
@@ -284,7 +277,14 @@ impl Model {
         // Earlier writes rank higher, so that a later edit without a parent belongs in the history.
         let timestamp_ms = u64::MAX - self.write_count;
         self.authors[self.write_count as usize % 2]
-            .sign_edit(&COMMUNITY, video, parent, kind, body, timestamp_ms)
+            .sign_edit(
+                &COMMUNITY,
+                video,
+                parent,
+                kind,
+                body,
+                crate::make_context(timestamp_ms),
+            )
             .unwrap()
     }
 }

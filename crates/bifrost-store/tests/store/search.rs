@@ -33,7 +33,7 @@ fn write_bodies(opened: &mut OpenedStore, bodies: impl IntoIterator<Item = (u32,
             parent.as_ref(),
             EditKind::Ordinary,
             body,
-            0,
+            crate::make_context(0),
         );
         opened.store.write(Write::Winner {
             edit: edit.unwrap(),

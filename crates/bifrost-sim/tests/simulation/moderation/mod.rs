@@ -6,6 +6,7 @@ mod fixes;
 mod invites;
 mod provenance;
 mod replication;
+mod restoration;
 mod review;
 mod rollback;
 mod suspects;

@@ -259,7 +259,7 @@ fn peers_that_share_one_slow_source_are_current_when_ready() {
             parent.as_ref(),
             kind,
             body,
-            START_UNIX_MS,
+            simulation.get_signing_context(0, START_UNIX_MS),
         );
         edit.unwrap()
     };

@@ -30,7 +30,15 @@ fn list_candidates(simulation: &Simulation, videos: &[VideoId]) -> (Node, Vec<Ca
             let (video, body) = (videos[0], make_body("Chosen"));
             let (community, time) = (simulation.get_community(), START_UNIX_MS + offset_ms);
             let author = simulation.get_identity(1);
-            (author.sign_edit(&community, video, None, EditKind::Ordinary, body, time)).unwrap()
+            (author.sign_edit(
+                &community,
+                video,
+                None,
+                EditKind::Ordinary,
+                body,
+                simulation.get_signing_context(1, time),
+            ))
+            .unwrap()
         };
         let edits: Vec<_> = (0..VERSIONS_PER_VIDEO).map(sign_version).collect();
         let get_id = |index: usize| WinnerSummary::from_edit(&edits[index]).short_id;

@@ -27,7 +27,7 @@ fn start_community(blueprint: Blueprint) -> Simulation {
 }
 
 /// Signs, as peer `author`, the successors of peer `holder`'s winners of `videos`.
-fn sign_successors(
+pub(crate) fn sign_successors(
     simulation: &Simulation,
     author: usize,
     holder: usize,
@@ -47,7 +47,7 @@ fn sign_successors(
             parent.as_ref(),
             kind,
             body,
-            START_UNIX_MS,
+            simulation.get_signing_context(author, START_UNIX_MS),
         );
         edit.unwrap()
     };
@@ -55,7 +55,7 @@ fn sign_successors(
 }
 
 /// Writes `edits` to the store of peer `index` as winners, without the peer's knowledge.
-fn write_winners(simulation: &Simulation, index: usize, edits: &[VerifiedEdit]) {
+pub(crate) fn write_winners(simulation: &Simulation, index: usize, edits: &[VerifiedEdit]) {
     let mut store = simulation.get_store(index).clone();
     let unix_ms = START_UNIX_MS + simulation.get_time().as_millis() as u64;
     for edit in edits.iter().cloned() {

@@ -1,0 +1,331 @@
+//! How each peer applies a revocation: restorations, generations and vouchers.
+
+use bifrost_protocol::Channel;
+use bifrost_protocol::message::Message;
+use bifrost_protocol::restoration::GenerationClaim;
+use bifrost_protocol::store::{StoreReader, WinnerVersion};
+use bifrost_protocol::sync::message::{Request, SyncMessage};
+use bifrost_record::{EditDraft, EditKind, RecordId, Target};
+use bifrost_sim::START_UNIX_MS;
+
+use super::rollback::{make_rollback, start_rollback};
+use super::*;
+use crate::sync::{sign_successors, write_winners};
+
+const VANDAL: usize = 1;
+/// The epoch after one revocation by the owner.
+const FIRST_EPOCH: u64 = 1 << 32;
+
+/// Gives `holders` the successors, by `author`, of the first holder's winners of `videos`.
+fn store_successors(
+    simulation: &Simulation,
+    author: usize,
+    holders: impl IntoIterator<Item = usize>,
+    videos: std::ops::Range<u64>,
+) -> Vec<VerifiedEdit> {
+    let holders = Vec::from_iter(holders);
+    let edits = sign_successors(simulation, author, holders[0], videos);
+    for holder in holders {
+        write_winners(simulation, holder, &edits);
+    }
+    edits
+}
+
+fn roll_back_vandal(simulation: &mut Simulation) -> RecordId {
+    let target = Target::Key(simulation.get_peer_id(VANDAL));
+    start_rollback(simulation, &make_rollback(target, true)).unwrap()
+}
+
+fn get_version(simulation: &Simulation, index: usize, video_number: u64) -> WinnerVersion {
+    let key = make_video(video_number).compute_key();
+    simulation.get_store(index).get_winner_version(key).unwrap()
+}
+
+/// Waits until every active peer shows `edit` under `generation`.
+#[track_caller]
+fn wait_until_restored(simulation: &mut Simulation, edit: &VerifiedEdit, generation: u64) {
+    let expected = Some(edit.with_generation(generation));
+    simulation.wait_until(seconds(300), "the restoration", |simulation| {
+        (simulation.list_active_peers())
+            .all(|index| simulation.get_shown(index, edit.video()) == expected)
+    });
+    wait_until_converged(simulation);
+    assert_no_version_decreased(simulation);
+}
+
+#[test]
+fn peers_derive_one_restoration_without_a_message_and_later_edits_sign_its_generation() {
+    let mut simulation = start_community(Blueprint::with_roles(1, 1, 5, 2).with_catalog(300));
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    store_successors(&simulation, VANDAL, 0..8, 0..300);
+    let spam = store_successors(&simulation, VANDAL, 0..8, 0..300);
+    let revocation = roll_back_vandal(&mut simulation);
+    wait_until_restored(&mut simulation, &original, 1);
+    simulation.run_for(seconds(30));
+    for kind in [
+        "references",
+        "changes",
+        "edits",
+        "range",
+        "remaining",
+        "voucher",
+    ] {
+        assert_eq!(
+            sum_counter(&simulation, "sync_response_bytes", kind),
+            0,
+            "{kind}"
+        );
+    }
+    assert_eq!(sum_counter(&simulation, "winners", "staged"), 8 * 300);
+
+    let successor = submit_edit(&mut simulation, 2, 1, "After the rollback");
+    assert_eq!(successor.signed_generation(), 1);
+    wait_until_restored(&mut simulation, &successor, 1);
+
+    simulation
+        .call(0, |peer| peer.undo_revocation(&revocation, "a mistake"))
+        .unwrap();
+    wait_until_restored(&mut simulation, &spam[0], 1);
+}
+
+#[test]
+fn video_without_a_valid_edit_leaves_the_digest_and_keeps_its_generation() {
+    let mut simulation = start_community(Blueprint::with_members(2, 5).with_catalog(3));
+    let initial_checksum = simulation.get_store(0).get_checksum();
+    store_successors(&simulation, VANDAL, 0..5, 3..4);
+    roll_back_vandal(&mut simulation);
+    simulation.run_for(seconds(5));
+    for index in 0..5 {
+        assert_eq!(simulation.get_shown(index, make_video(3)), None);
+        assert_eq!(simulation.get_store(index).get_checksum(), initial_checksum);
+        let mut events = simulation.list_events(index);
+        assert!(events.any(|(_, event)| matches!(event, Event::Removed { generation: 1, .. })));
+    }
+    // A peer that never saw the video signs generation 0.
+    simulation.wipe(4);
+    simulation.start(4);
+    simulation.wait_until_ready();
+    let edit = submit_edit(&mut simulation, 4, 3, "An honest description");
+    assert_eq!(edit.signed_generation(), 0);
+    wait_until_restored(&mut simulation, &edit, 1);
+}
+
+#[test]
+fn kill_after_any_write_of_a_revalidation_gives_the_same_versions() {
+    const VICTIM: usize = 3;
+    let mut resumed_count = 0;
+    for kept_count in 0.. {
+        let mut simulation = start_community(Blueprint::with_members(3, 4).with_catalog(4));
+        store_successors(&simulation, VANDAL, 0..4, 0..6);
+        simulation.set_disk_full(VICTIM, true);
+        roll_back_vandal(&mut simulation);
+        simulation.run_for(seconds(1));
+        if kept_count > simulation.get_store(VICTIM).count_staged_writes() {
+            break;
+        }
+        simulation.kill_keeping_writes(VICTIM, kept_count);
+        simulation.set_disk_full(VICTIM, false);
+        simulation.partition(&[vec![0, 1, 2], vec![VICTIM]]);
+        simulation.start(VICTIM);
+        if simulation.get_peer(VICTIM).get_roles().get_epoch() == FIRST_EPOCH {
+            let store = simulation.get_store(VICTIM);
+            for key in (0..6).map(|number| make_video(number).compute_key()) {
+                let is_spam =
+                    (store.get_durable_winner(key)).is_some_and(|edit| edit.generation() == 0);
+                assert_eq!(store.is_winner_withheld(key), is_spam);
+            }
+            resumed_count += usize::from(simulation.get_peer(VICTIM).is_revalidating());
+        } else {
+            simulation.heal();
+        }
+        simulation.run_for(seconds(30));
+        assert!(!simulation.get_peer(VICTIM).is_revalidating());
+        for number in 0..6 {
+            let version = get_version(&simulation, VICTIM, number);
+            assert_eq!(
+                version,
+                get_version(&simulation, 0, number),
+                "kept_count is {kept_count}"
+            );
+            assert_eq!(
+                (version.generation, version.rank.is_some()),
+                (1, number < 4)
+            );
+        }
+    }
+    assert!(resumed_count > 6, "resumed_count is {resumed_count}");
+}
+
+#[test]
+fn peer_that_missed_the_spam_and_a_newcomer_have_the_generation_once_they_are_ready() {
+    let mut simulation = start_community(Blueprint::with_members(4, 8).with_catalog(200));
+    simulation.stop(6);
+    simulation.wipe(7);
+    store_successors(&simulation, VANDAL, 0..6, 0..100);
+    roll_back_vandal(&mut simulation);
+    simulation.run_for(seconds(5));
+    for index in [6, 7] {
+        simulation.start(index);
+        simulation.wait_until_ready();
+        for number in 0..200 {
+            let version = get_version(&simulation, index, number);
+            assert_eq!(version.generation, u64::from(number < 100));
+        }
+    }
+    wait_until_converged(&mut simulation);
+}
+
+#[test]
+fn peer_that_lacks_the_best_remaining_edit_shows_nothing_older() {
+    let mut simulation = start_community(Blueprint::with_members(5, 6).with_catalog(1));
+    // Peer 5 lacks the honest edit of an old video and of a new one.
+    let honest = store_successors(&simulation, 2, 0..5, 0..2);
+    store_successors(&simulation, VANDAL, 0..6, 0..2);
+    roll_back_vandal(&mut simulation);
+    wait_until_restored(&mut simulation, &honest[0], 1);
+    wait_until_restored(&mut simulation, &honest[1], 1);
+    let events = simulation.list_events(5);
+    let changes =
+        events.filter(|(_, event)| matches!(event, Event::Shown(_) | Event::Removed { .. }));
+    assert_eq!(changes.count(), 2);
+    assert_eq!(simulation.get_counter(5, "remaining_edits", "fetched"), 2);
+}
+
+#[test]
+fn revoked_winner_is_withheld_until_silent_neighbors_time_out() {
+    let mut simulation = start_community(Blueprint::with_members(6, 4).with_catalog(1));
+    let honest = store_successors(&simulation, 2, 0..3, 0..1).remove(0);
+    store_successors(&simulation, VANDAL, 0..4, 0..1);
+    simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
+    roll_back_vandal(&mut simulation);
+    simulation.run_for(seconds(2));
+    assert!(simulation.get_store(3).is_winner_withheld(honest.key()));
+    let request = make_request(0, "Built on revoked text");
+    assert!(
+        simulation
+            .call(3, |peer| peer.submit_edit(request))
+            .is_err()
+    );
+    simulation.wait_until(seconds(300), "a local restoration", |simulation| {
+        !simulation.get_store(3).is_winner_withheld(honest.key())
+    });
+    assert_eq!(get_title(&simulation, 3, 0), "Video 0");
+    simulation.clear_filter();
+    wait_until_restored(&mut simulation, &honest, 1);
+}
+
+#[test]
+fn restoration_does_not_bury_a_higher_edit_from_the_other_side_of_a_partition() {
+    let mut simulation = start_community(Blueprint::with_members(7, 6).with_catalog(1));
+    simulation.partition(&[vec![0, 1, 2], vec![3, 4, 5]]);
+    let honest = submit_edit(&mut simulation, 3, 0, "Honest");
+    for _ in 0..3 {
+        store_successors(&simulation, VANDAL, 0..3, 0..1);
+    }
+    roll_back_vandal(&mut simulation);
+    simulation.run_for(seconds(30));
+    assert_eq!(get_title(&simulation, 2, 0), "Video 0");
+    simulation.heal();
+    wait_until_restored(&mut simulation, &honest, 1);
+}
+
+#[test]
+fn generation_that_only_a_guest_derived_converges_at_the_epoch() {
+    let mut simulation = start_community(Blueprint::with_roles(8, 1, 2, 2).with_catalog(1));
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    simulation.partition(&[vec![0, 1, 2, 3], vec![4]]);
+    store_successors(&simulation, VANDAL, [4], 0..1);
+    roll_back_vandal(&mut simulation);
+    simulation.run_for(seconds(1));
+    simulation.heal();
+    wait_until_restored(&mut simulation, &original, FIRST_EPOCH);
+}
+
+#[test]
+fn guest_without_a_member_as_a_neighbor_gets_a_voucher_through_another_guest() {
+    let mut simulation = start_community(Blueprint::with_roles(9, 1, 1, 2).with_catalog(600));
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    simulation.stop(3);
+    store_successors(&simulation, VANDAL, 0..3, 0..600);
+    roll_back_vandal(&mut simulation);
+    wait_until_restored(&mut simulation, &original, 1);
+    simulation.partition(&[vec![0, 1], vec![3]]);
+    simulation.start(3);
+    wait_until_restored(&mut simulation, &original, 1);
+    assert!(simulation.get_counter(0, "vouchers", "signed") >= 3);
+    assert_eq!(
+        simulation.get_counter(3, "winners", "generation_raised"),
+        600
+    );
+}
+
+#[test]
+fn claims_of_a_guest_change_a_version_once_in_an_epoch() {
+    let mut simulation = start_community(Blueprint::with_roles(10, 1, 1, 1).with_catalog(2));
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    roll_back_vandal(&mut simulation);
+    for generation in [1, 2, 3, FIRST_EPOCH, FIRST_EPOCH + 1, u64::MAX] {
+        let claims = [(0, generation), (1, FIRST_EPOCH + 1)].map(|(number, generation)| {
+            let key = make_video(number).compute_key();
+            GenerationClaim { key, generation }
+        });
+        let request = Request::Voucher {
+            claims: claims.into(),
+            relay_count: 0,
+        };
+        let message = SyncMessage::Request {
+            id: u32::MAX,
+            request,
+        };
+        assert!(simulation.inject_message(2, 0, Channel::Control, message));
+        simulation.run_for(seconds(1));
+    }
+    wait_until_restored(&mut simulation, &original, FIRST_EPOCH);
+    assert_eq!(simulation.get_counter(0, "winners", "staged"), 1);
+}
+
+#[test]
+fn signed_generation_counts_only_once_the_epoch_has_reached_it() {
+    let mut simulation = start_community(Blueprint::with_members(11, 5));
+    let edits = [(0, 5), (1, u64::MAX)].map(|(number, generation)| {
+        let draft = EditDraft::new(
+            make_video(number),
+            None,
+            EditKind::Ordinary,
+            make_body("Early"),
+            0,
+        );
+        let draft = EditDraft {
+            generation,
+            ..draft.unwrap()
+        };
+        let context = simulation.get_signing_context(2, START_UNIX_MS);
+        let edit =
+            simulation
+                .get_identity(2)
+                .sign_draft(&simulation.get_community(), draft, context);
+        let edit = Edit::clone(&edit.unwrap());
+        simulation
+            .call(2, |peer| peer.submit_foreign_edit(edit))
+            .unwrap()
+    });
+    wait_until_restored(&mut simulation, &edits[0], 0);
+    roll_back_vandal(&mut simulation);
+    simulation.wipe(4);
+    simulation.start(4);
+    wait_until_restored(&mut simulation, &edits[0], 5);
+    wait_until_restored(&mut simulation, &edits[1], 0);
+}
+
+#[test]
+fn revoked_winner_that_is_corrupt_is_replaced_by_the_restoration_of_the_neighbors() {
+    let mut simulation = start_community(Blueprint::with_members(12, 5).with_catalog(1));
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    store_successors(&simulation, VANDAL, 0..5, 0..1);
+    simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
+    simulation.get_store(4).corrupt_winner(original.key());
+    roll_back_vandal(&mut simulation);
+    simulation.run_for(seconds(2));
+    simulation.clear_filter();
+    wait_until_restored(&mut simulation, &original, 1);
+}
