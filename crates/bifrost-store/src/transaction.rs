@@ -80,7 +80,7 @@ impl<'a> Transaction<'a> {
             Frame::Pack { pack, previous, .. } => {
                 previous.clear();
                 for key in list_replaced_keys(&pack.unpack(&self.community)?) {
-                    previous.extend(self.get_entry(key)?);
+                    previous.extend(self.get_entry::<HistoryEntry>(key)?);
                 }
             }
             Frame::Pin { id, previous } => *previous = self.get_entry(Key::Retained(*id))?,

@@ -1,8 +1,8 @@
-//! Measures the rollback of a leaked invite on real processes.
+//! Measures a rollback, a block or the removal of a moderator on real processes.
 //!
-//! The stores of stopped peers get a catalog and a flood of rewrites, with honest edits in between.
-//! Peer 0 then runs `bifrost rollback INVITE_ID --block` while new edits arrive. The run prints one
-//! JSON line. `docs/moderation.md` has the command and its results.
+//! The stores of stopped peers get a catalog, and a flood of rewrites under a leaked invite with
+//! honest edits in between. Peer 0 then runs the command while new edits arrive. The run prints one
+//! JSON line. `docs/storage.md` has the commands and their results.
 
 #[expect(dead_code, reason = "the module belongs to another benchmark")]
 #[path = "catch_up/catalog.rs"]
@@ -16,8 +16,8 @@ use anyhow::{Result, ensure};
 use bifrost_protocol::store::{Table, Write};
 use bifrost_protocol::sync::make_checkpoint;
 use bifrost_record::{
-    CommunityId, EditKind, Grant, Identity, InviteId, Policy, VerifiedAuthority, VerifiedEdit,
-    encode,
+    Authority, Body, CommunityId, EditKind, Grant, Identity, InviteId, Policy, SigningContext,
+    VerifiedAuthority, VerifiedEdit, VideoId, encode,
 };
 use bifrost_testbed::cluster::{
     Cluster, ClusterOptions, describe_peers, poll_until, read_process_usage,
@@ -29,6 +29,8 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use reqwest::Method;
 use serde_json::json;
 
 use catalog::{Stores, make_body, read_unix_ms};
@@ -40,6 +42,12 @@ const VANDAL_COUNT: usize = 500;
 const SPAM_INTERVAL_MS: u64 = 12;
 /// The share of honest edits in the flood: 300 a minute.
 const HONEST_RATIO: f64 = 0.06;
+/// The peer whose removal is measured.
+const SECOND_MODERATOR: usize = 1;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long live edits are timed after the catalogs have converged.
+const OBSERVATION_DURATION: Duration = Duration::from_secs(5);
+const SIGNING_BATCH_LENGTH: usize = 50_000;
 const LIVE_EDIT_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Parser)]
@@ -52,6 +60,17 @@ struct Arguments {
     /// Edits in the flood
     #[arg(long, default_value_t = 100_000)]
     edits: usize,
+    /// Further videos, with only a title, that the flood does not touch
+    #[arg(long, default_value_t = 0)]
+    other_videos: usize,
+    /// Further members, who are the authors of those videos
+    #[arg(long, default_value_t = 100)]
+    other_members: usize,
+    /// How many of those videos have a fix by the second moderator
+    #[arg(long, default_value_t = 0)]
+    fixes: usize,
+    #[arg(long, value_enum, default_value_t = Command::Rollback)]
+    command: Command,
     /// What the moderator's peer has of the flood
     #[arg(long, value_enum, default_value_t = Moderator::Online)]
     moderator: Moderator,
@@ -64,15 +83,22 @@ struct Arguments {
     /// JSON Lines file of {"title", "tags", "synopsis"} that replaces the synthetic text
     #[arg(long)]
     corpus: Option<PathBuf>,
-    /// Print the number of new winners at each peer, every 2 seconds
-    #[arg(long)]
-    progress: bool,
     /// The bifrost executable to measure
     #[arg(long, default_value = env!("CARGO_BIN_EXE_bifrost"))]
     binary: PathBuf,
     /// Set by `cargo bench`. Without it, as under `cargo test`, nothing runs
     #[arg(long, hide = true)]
     bench: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Command {
+    /// Roll back and block the leaked invite
+    Rollback,
+    /// Block the leaked invite
+    Block,
+    /// Block the second moderator
+    Removal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -89,7 +115,7 @@ struct Flood {
     /// The grants and the catalog.
     initial_writes: Vec<Write>,
     edit_writes: Vec<Write>,
-    /// The last honest version of each video.
+    /// The version of each video after the command.
     expected: Vec<VerifiedEdit>,
 }
 
@@ -115,32 +141,36 @@ async fn main() -> Result<()> {
 
     let initial_cpu_us = sum_cpu_us(&cluster, arguments.peers);
     let started_at = Instant::now();
-    let roll_back = async {
-        let invite = LEAKED_INVITE.to_string();
-        (cluster.run_subcommand(0, "rollback", &[&invite, "--block"])).await?;
-        let command_seconds = started_at.elapsed().as_secs_f64();
-        cluster.wait_for_convergence(SETUP_TIMEOUT).await?;
-        anyhow::Ok((command_seconds, started_at.elapsed().as_secs_f64()))
+    let run_command = async {
+        let seconds = time_command(&cluster, &arguments, started_at).await?;
+        tokio::time::sleep(OBSERVATION_DURATION).await;
+        anyhow::Ok(seconds)
     };
     let mut delays_ms = Vec::new();
     let seconds = tokio::select! {
-        seconds = roll_back => Some(seconds?),
+        seconds = run_command => Some(seconds?),
         Err(error) = time_live_edits(&cluster, arguments.peers, &mut delays_ms) => return Err(error),
-        Err(error) = print_progress(&cluster, arguments.peers), if arguments.progress => return Err(error),
         () = tokio::time::sleep(Duration::from_secs(arguments.timeout_s)) => None,
     };
     let bytes: Vec<_> = (0..arguments.peers)
         .map(|peer| emulator.take_byte_counts(peer))
         .collect();
     let cpu_us = sum_cpu_us(&cluster, arguments.peers) - initial_cpu_us;
-    let progress = cluster.run_subcommand(0, "rollback", &["--json"]).await?;
-    let progress: serde_json::Value = serde_json::from_slice(&progress)?;
+    let counters = cluster
+        .get_client(arguments.peers - 1)?
+        .get_counters()
+        .await?;
+    let restored = counters
+        .iter()
+        .find(|(name, _)| name.contains("winners") && name.contains("\"restored\""));
     delays_ms.sort_unstable();
     let report = json!({
         "moderator": format!("{:?}", arguments.moderator),
-        "command_seconds": seconds.map(|seconds| seconds.0),
-        "converged_seconds": seconds.map(|seconds| seconds.1),
-        "reverted_count": progress["rollbacks"][0]["reverted_count"],
+        "command": format!("{:?}", arguments.command),
+        "command_seconds": seconds.map(|seconds| seconds[0]),
+        "blocked_everywhere_seconds": seconds.map(|seconds| seconds[1]),
+        "converged_seconds": seconds.map(|seconds| seconds[2]),
+        "restored_count": restored.map_or(0, |(_, count)| *count as u64),
         "wrong_count": count_wrong_descriptions(&cluster, arguments.peers - 1, &expected).await?,
         "live_edit_count": delays_ms.len(),
         "live_edit_median_ms": delays_ms.get(delays_ms.len() / 2),
@@ -153,6 +183,60 @@ async fn main() -> Result<()> {
     });
     println!("{report}");
     Ok(())
+}
+
+/// Returns the seconds until the command has ended, until all peers refuse the target's records, and
+/// until all have applied the revocation and have one digest.
+async fn time_command(
+    cluster: &Cluster,
+    arguments: &Arguments,
+    started_at: Instant,
+) -> Result<[f64; 3]> {
+    let (invite, vandal) = (
+        LEAKED_INVITE.to_string(),
+        make_identity(0).peer_id().to_string(),
+    );
+    let moderator = cluster.get_peer_id(SECOND_MODERATOR).to_string();
+    let (name, options, blocked_key) = match arguments.command {
+        Command::Rollback => ("rollback", vec![&*invite, "--block", "--yes"], &vandal),
+        Command::Block => ("block", vec![&*invite], &vandal),
+        Command::Removal => ("role", vec![&*moderator, "blocked"], &moderator),
+    };
+    let run_command = async {
+        cluster.run_subcommand(0, name, &options).await?;
+        anyhow::Ok(started_at.elapsed().as_secs_f64())
+    };
+    let wait_for_all_peers = async |path: &str, field: &str, expected: serde_json::Value| {
+        for peer in 0..arguments.peers {
+            poll_until(SETUP_TIMEOUT, POLL_INTERVAL, || async {
+                let document = cluster
+                    .get_client(peer)?
+                    .call_json(Method::GET, path, None)
+                    .await?;
+                ensure!(
+                    document[field] == expected,
+                    "{path} of peer {peer} is {document}"
+                );
+                Ok(())
+            })
+            .await?;
+        }
+        anyhow::Ok(started_at.elapsed().as_secs_f64())
+    };
+    let observe = async {
+        let blocked_seconds = wait_for_all_peers(
+            &format!("/v1/roles/{blocked_key}"),
+            "role",
+            json!("blocked"),
+        )
+        .await?;
+        wait_for_all_peers("/v1/status", "is_revalidating", json!(false)).await?;
+        cluster.wait_for_convergence(SETUP_TIMEOUT).await?;
+        anyhow::Ok((blocked_seconds, started_at.elapsed().as_secs_f64()))
+    };
+    let (command_seconds, (blocked_seconds, converged_seconds)) =
+        tokio::try_join!(run_command, observe)?;
+    Ok([command_seconds, blocked_seconds, converged_seconds])
 }
 
 fn sum_cpu_us(cluster: &Cluster, peer_count: usize) -> u64 {
@@ -175,6 +259,7 @@ async fn prepare_stores(cluster: &Cluster, arguments: &Arguments) -> Result<Vec<
         Stores::open(directories.collect(), community)
     };
     let mut stores = open_stores(&peers)?;
+    write_other_videos(cluster, &community, arguments, &mut stores)?;
     stores.write_all(&flood.initial_writes);
     stores.close()?;
     let mut stores = open_stores(&peers[usize::from(arguments.moderator != Moderator::Online)..])?;
@@ -190,6 +275,88 @@ async fn prepare_stores(cluster: &Cluster, arguments: &Arguments) -> Result<Vec<
     Ok(flood.expected)
 }
 
+/// The first [`VANDAL_COUNT`] numbers are those of the vandals.
+fn make_identity(number: usize) -> Identity {
+    Identity::from_seed(ChaCha8Rng::seed_from_u64(number as u64).random())
+}
+
+/// Returns a member, its authority, and the write of its grant.
+fn sign_grant(
+    owner: &Identity,
+    community: &CommunityId,
+    number: usize,
+    timestamp_ms: u64,
+) -> Result<((Identity, Authority), Write)> {
+    let member = make_identity(number);
+    let grant = Grant {
+        issuer: owner.peer_id(),
+        authority: Authority::Charter,
+        member: member.peer_id(),
+        invite: (number < VANDAL_COUNT).then_some(LEAKED_INVITE),
+        rate: Policy::default().member_rate,
+        reason: String::new(),
+        timestamp_ms,
+    };
+    let record = VerifiedAuthority::from(owner.sign(community, grant)?);
+    let write = Write::Metadata {
+        table: Table::Authority,
+        key: record.id().0.to_vec(),
+        value: Some(encode(&*record)),
+    };
+    Ok(((member, Authority::Grant(record.id().into())), write))
+}
+
+fn write_other_videos(
+    cluster: &Cluster,
+    community: &CommunityId,
+    arguments: &Arguments,
+    stores: &mut Stores,
+) -> Result<()> {
+    let owner = bifrost_node::load(&cluster.get_data_directory(0))?;
+    let moderator = bifrost_node::load(&cluster.get_data_directory(SECOND_MODERATOR))?.identity;
+    let unix_ms = read_unix_ms() - 86_400_000;
+    let roles =
+        bifrost_protocol::authority::load_role_table(&*stores.get_reader(), &owner.ticket.charter)?;
+    let moderator_context = roles.get_signing_context(&moderator.peer_id(), unix_ms);
+    let (members, grants): (Vec<_>, Vec<_>) = (0..arguments.other_members)
+        .into_par_iter()
+        .map(|index| sign_grant(&owner.identity, community, VANDAL_COUNT + index, unix_ms))
+        .collect::<Result<_>>()?;
+    stores.write_all(&grants);
+    let sign_video = |number: usize| {
+        let video = VideoId::V1(ChaCha8Rng::seed_from_u64(number as u64).random());
+        let body = Body {
+            title: format!("Video {number}"),
+            ..Body::default()
+        };
+        let (member, authority) = &members[number % members.len()];
+        let (author, kind, context) = match number < arguments.fixes {
+            true => (
+                &moderator,
+                EditKind::Fix { protected: true },
+                moderator_context,
+            ),
+            false => (
+                member,
+                EditKind::Ordinary,
+                SigningContext::new(*authority, unix_ms),
+            ),
+        };
+        let edit = author.sign_edit(community, video, None, kind, body, context)?;
+        Ok(Write::Winner { edit, unix_ms })
+    };
+    for first in (0..arguments.other_videos).step_by(SIGNING_BATCH_LENGTH) {
+        let numbers = first..arguments.other_videos.min(first + SIGNING_BATCH_LENGTH);
+        stores.write_all(
+            &numbers
+                .into_par_iter()
+                .map(sign_video)
+                .collect::<Result<Vec<_>>>()?,
+        );
+    }
+    Ok(())
+}
+
 fn sign_flood(owner: &Identity, community: &CommunityId, arguments: &Arguments) -> Result<Flood> {
     let workload = Workload::generate(&WorkloadOptions {
         corpus: arguments.corpus.clone(),
@@ -197,25 +364,10 @@ fn sign_flood(owner: &Identity, community: &CommunityId, arguments: &Arguments) 
     })?;
     let start_ms = read_unix_ms() - SPAM_INTERVAL_MS * arguments.edits as u64;
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let vandals: Vec<_> = (0..VANDAL_COUNT)
-        .map(|_| Identity::from_seed(rng.random()))
-        .collect();
-    let mut initial_writes = vec![make_checkpoint(start_ms)];
-    for vandal in &vandals {
-        let grant = Grant {
-            issuer: owner.peer_id(),
-            member: vandal.peer_id(),
-            invite: Some(LEAKED_INVITE),
-            rate: Policy::default().member_rate,
-            timestamp_ms: start_ms,
-        };
-        let record = VerifiedAuthority::from(owner.sign(community, grant)?);
-        initial_writes.push(Write::Metadata {
-            table: Table::Authority,
-            key: record.id().0.to_vec(),
-            value: Some(encode(&*record)),
-        });
-    }
+    let (vandals, mut initial_writes): (Vec<_>, Vec<_>) = (0..VANDAL_COUNT)
+        .map(|number| sign_grant(owner, community, number, start_ms))
+        .collect::<Result<_>>()?;
+    initial_writes.push(make_checkpoint(start_ms));
     let (mut winners, mut expected) = (BTreeMap::<_, VerifiedEdit>::new(), BTreeMap::new());
     let mut edit_writes = Vec::new();
     for number in 0..arguments.videos + arguments.edits {
@@ -225,10 +377,9 @@ fn sign_flood(owner: &Identity, community: &CommunityId, arguments: &Arguments) 
             false => (arguments.videos as f64).powf(rng.random()) as usize - 1,
         };
         let is_honest = is_seed || rng.random_bool(HONEST_RATIO);
-        let author = if is_honest {
-            owner
-        } else {
-            &vandals[number % VANDAL_COUNT]
+        let (author, authority) = match &vandals[number % VANDAL_COUNT] {
+            _ if is_honest => (owner, Authority::Charter),
+            (vandal, authority) => (vandal, *authority),
         };
         let unix_ms = match is_seed {
             true => start_ms - 60_000,
@@ -238,9 +389,16 @@ fn sign_flood(owner: &Identity, community: &CommunityId, arguments: &Arguments) 
         let parent = winners.get(&index);
         let video = parent.map_or_else(|| seed.video.parse(), |parent| Ok(parent.video()))?;
         let body = make_body(&seed.description);
-        let edit = author.sign_edit(community, video, parent, EditKind::Ordinary, body, unix_ms)?;
+        let edit = author.sign_edit(
+            community,
+            video,
+            parent,
+            EditKind::Ordinary,
+            body,
+            SigningContext::new(authority, unix_ms),
+        )?;
         winners.insert(index, edit.clone());
-        if is_honest {
+        if is_honest || arguments.command != Command::Rollback {
             expected.insert(index, edit.clone());
         }
         let writes = if is_seed {
@@ -290,32 +448,6 @@ async fn time_live_edits(
         tokio::time::sleep(LIVE_EDIT_INTERVAL).await;
     }
     Ok(())
-}
-
-/// The caller ends it.
-async fn print_progress(cluster: &Cluster, peer_count: usize) -> Result<()> {
-    let (started_at, mut initial_counts) = (Instant::now(), None);
-    loop {
-        let counts = try_join_all((0..peer_count).map(async |peer| {
-            let counters = cluster.get_client(peer)?.get_counters().await?;
-            let staged = counters
-                .iter()
-                .find(|(name, _)| name.contains("winners") && name.contains("\"staged\""));
-            anyhow::Ok(staged.map_or(0, |(_, count)| *count as u64))
-        }))
-        .await?;
-        let initial_counts = initial_counts.get_or_insert_with(|| counts.clone());
-        let new_counts = counts
-            .iter()
-            .zip(initial_counts)
-            .map(|(count, initial)| count - *initial);
-        eprintln!(
-            "{:.1?} {:?}",
-            started_at.elapsed(),
-            Vec::from_iter(new_counts)
-        );
-        tokio::time::sleep(Duration::from_secs(2)).await;
-    }
 }
 
 async fn count_wrong_descriptions(

@@ -23,6 +23,7 @@ pub struct Model {
     authors: [Identity; 2],
     video_count: u32,
     pub write_count: u64,
+    pub removes_winners: bool,
     /// Each winner, with the number of the write that stored it.
     pub winners: BTreeMap<VideoKey, (u64, VerifiedEdit)>,
     /// The generation of each video whose winner was removed.
@@ -41,6 +42,7 @@ impl Model {
             authors: [3, 4].map(|byte| Identity::from_seed([byte; 32])),
             video_count,
             write_count: 0,
+            removes_winners: true,
             winners: BTreeMap::new(),
             absences: BTreeMap::new(),
             is_last_change_an_absence: false,
@@ -98,7 +100,7 @@ impl Model {
                 self.winners.insert(key, (self.write_count, edit.clone()));
                 Write::Winner { edit, unix_ms }
             }
-            (36..39, Some(winner)) => {
+            (36..39, Some(winner)) if self.removes_winners => {
                 let generation = winner.generation() + 1;
                 self.history.push(winner);
                 self.winners.remove(&key);

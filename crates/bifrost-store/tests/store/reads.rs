@@ -135,6 +135,7 @@ fn concurrent_reader_never_fails_or_goes_back_while_the_log_is_cleaned() {
     let directory = tempfile::tempdir().unwrap();
     let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
     let mut model = Model::new(4, 60);
+    model.removes_winners = false;
     model.commit_writes(&mut opened, 200);
     let (reader, mut shown) = (opened.reader.clone(), model.winners.clone());
     let is_finished = AtomicBool::new(false);

@@ -108,7 +108,7 @@ impl Authors {
 
     /// Writes the edits among `events` that become winners, and returns the last of them.
     pub fn write_edits(&self, events: &[Event], stores: &mut Stores) -> Result<Vec<VerifiedEdit>> {
-        let reader = stores.0[0].store.get_reader();
+        let reader = stores.get_reader();
         let mut last_edits = Vec::new();
         for batch in events.chunks(BATCH_SIZE) {
             let mut groups = vec![Vec::new(); GROUP_COUNT];
@@ -185,6 +185,11 @@ impl Authors {
 }
 
 impl Stores {
+    /// Returns the reader of the first store.
+    pub fn get_reader(&self) -> std::sync::Arc<dyn StoreReader> {
+        self.0[0].store.get_reader()
+    }
+
     pub fn open(data_directories: Vec<PathBuf>, community: CommunityId) -> Result<Self> {
         let open_store = |directory: PathBuf| {
             let directory = directory.join(bifrost_node::STORE_DIRECTORY_NAME);
