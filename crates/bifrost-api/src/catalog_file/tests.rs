@@ -1,4 +1,4 @@
-use bifrost_record::{Body, CommunityId, EditKind, Identity, VideoId};
+use bifrost_record::{Authority, Body, CommunityId, EditKind, Identity, SigningContext, VideoId};
 use proptest::prelude::*;
 
 use super::*;
@@ -158,7 +158,7 @@ proptest! {
         let video = VideoId::V2([7; 32]);
         let body = Body { title: title.clone(), tags: tags.clone(), synopsis: synopsis.clone(), ..Body::default() };
         let edit = Identity::from_seed([1; 32])
-            .sign_edit(&CommunityId([2; 32]), video, None, EditKind::Ordinary, body, 0)
+            .sign_edit(&CommunityId([2; 32]), video, None, EditKind::Ordinary, body, SigningContext::new(Authority::Charter, 0))
             .unwrap();
         let expected_row = ImportRow { video, title, tags: Some(tags), synopsis: Some(synopsis) };
         for format in [Format::Jsonl, Format::Csv] {

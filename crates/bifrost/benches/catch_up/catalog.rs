@@ -151,13 +151,7 @@ impl Authors {
                 None => reader.get_winner(video.compute_key())?,
             };
             let (author, kind) = match (&self.identities[peer], &parent) {
-                ((_, Role::Moderator), Some(_)) => (
-                    &self.owner,
-                    EditKind::Fix {
-                        term: 0,
-                        protected: true,
-                    },
-                ),
+                ((_, Role::Moderator), Some(_)) => (&self.owner, EditKind::Fix { protected: true }),
                 ((_, Role::Moderator), None) => (&self.owner, EditKind::Ordinary),
                 // A proposal is no version.
                 (_, Some(parent)) if parent.is_protected() => continue,

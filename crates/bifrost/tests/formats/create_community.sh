@@ -7,7 +7,7 @@ bifrost=$(realpath "$1")
 mkdir "$2"
 output_directory=$(realpath "$2")
 cd "$(mktemp -d)"
-trap 'jobs -p | xargs -r kill; wait; rm -r "$PWD"' EXIT
+trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -r "$PWD"' EXIT
 
 run_command() { "$bifrost" --data-dir "$1" --json "${@:2}"; }
 get_key() { run_command "$1" status | jq -r .peer_id; }
