@@ -13,6 +13,8 @@ Usage: compare.sh [OPTION]... [-- OPTIONS OF bifrost-testbed generate]
   --runs N          runs of each system, each with its own trace; default: 3
   --first-seed N    seed of the first trace; default: 1
   --time-scale K    slows the network and the trace K times, to remove CPU contention; default: 1
+  --network NAME    ring, internet, fast-internet or six-regions; default: ring
+  --period-s A..B   one line for these seconds of each run; repeatable; default: the whole run
   --churn           2.5 times as many peers, of which 40% are online at a time
   --binary PATH     another build of bifrost
   --no-build        use the existing executables
@@ -21,7 +23,7 @@ USAGE
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 systems=bifrost,gossipsub,iroh-gossip payloads=description,260
-online_count=400 duration_s=30 run_count=3 first_seed=1 time_scale=1
+online_count=400 duration_s=30 run_count=3 first_seed=1 time_scale=1 network=ring periods=()
 has_churn=false should_build=true binary=$root/target/dist/bifrost
 while [ $# -gt 0 ]; do
     case $1 in
@@ -32,6 +34,8 @@ while [ $# -gt 0 ]; do
         --runs) run_count=$2; shift ;;
         --first-seed) first_seed=$2; shift ;;
         --time-scale) time_scale=$2; shift ;;
+        --network) network=$2; shift ;;
+        --period-s) periods+=(--period-s "$2"); shift ;;
         --binary) binary=$(realpath "$2"); shift ;;
         --churn) has_churn=true ;;
         --no-build) should_build=false ;;
@@ -51,6 +55,7 @@ driver=$root/benchmarks/target/release/compare-driver
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 trace=$work_directory/trace.jsonl
+replay_options=(--time-scale "$time_scale" --network "$network")
 
 # The network namespace has only loopback, and the PID namespace ends with its first process.
 # iroh tells its peers its listen address too. The rule makes that address unreachable, as it is
@@ -79,12 +84,17 @@ for ((seed = first_seed; seed < first_seed + run_count; seed++)); do
         case $system in
             gossipsub | iroh-gossip)
                 for group in $payload_groups; do
-                    run_isolated "$driver" replay "$system" "$trace" --payloads "$group" --time-scale "$time_scale"
+                    run_isolated "$driver" replay "$system" "$trace" --payloads "$group" "${replay_options[@]}" \
+                        --output-directory "$work_directory"
+                done
+                for payload in ${payloads//,/ }; do
+                    "$driver" summarize "$system" "$payload" "$work_directory/$payload.jsonl" "${periods[@]}"
                 done
                 ;;
             *)
-                run_isolated "$testbed" replay "$trace" --binary "$binary" --time-scale "$time_scale" |
-                    tail -n 1 | "$driver" summarize "$system" edit
+                run_isolated "$testbed" replay "$trace" --binary "$binary" "${replay_options[@]}" \
+                    --history "$work_directory/edit.jsonl" >/dev/null
+                "$driver" summarize "$system" edit "$work_directory/edit.jsonl" "${periods[@]}"
                 ;;
         esac
     done

@@ -1,13 +1,13 @@
 //! The running nodes of one library, behind the emulator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bifrost_testbed::cluster::ProcessUsage;
-use bifrost_testbed::emulator::{AddressPlan, Emulator};
-use bifrost_trace::PeerSpec;
+use bifrost_testbed::emulator::{AddressPlan, Emulator, ShardLayout};
+use bifrost_testbed::history::RunInfo;
 use clap::ValueEnum;
 use node_io::{Config, Request};
 use rand::SeedableRng;
@@ -28,6 +28,9 @@ const WARM_UP_INTERVAL: Duration = Duration::from_millis(200);
 const WARM_UP_PAYLOAD_BYTES: usize = 2048;
 /// Time without messages before and after the warm-up, for handshakes and messages in flight.
 const SETTLE_TIME: Duration = Duration::from_secs(2);
+
+/// The ids of the warm-up messages begin here, above those of any trace.
+const FIRST_WARM_UP_ID: u64 = 1 << 63;
 
 /// A library under comparison.
 #[derive(Clone, Copy, ValueEnum)]
@@ -53,6 +56,7 @@ impl Library {
     }
 }
 
+/// Every shard makes the same calls, and acts only on its own nodes.
 pub struct Overlay {
     pub emulator: Emulator,
     pub time_scale: u32,
@@ -63,7 +67,9 @@ pub struct Overlay {
     program: PathBuf,
     nodes: BTreeMap<usize, Node>,
     paused_nodes: BTreeMap<usize, Node>,
-    next_message_id: u64,
+    /// Of all shards.
+    online_peers: BTreeSet<usize>,
+    shard: Option<ShardLayout>,
     rng: StdRng,
 }
 
@@ -71,16 +77,22 @@ impl Overlay {
     /// Starts the online `peers` one by one in random order.
     pub async fn start(
         library: Library,
-        peers: &[PeerSpec],
-        time_scale: u32,
-        seed: u64,
+        run: &RunInfo,
+        shard: Option<ShardLayout>,
     ) -> Result<Self> {
+        let (peers, time_scale) = (&run.header.peers, run.time_scale as u32);
         let mut limit = getrlimit(Resource::Nofile);
         limit.current = limit.maximum;
         setrlimit(Resource::Nofile, limit)?;
         let (delivery_sender, deliveries) = unbounded_channel();
         let mut overlay = Self {
-            emulator: Emulator::start(peers, ADDRESSES, time_scale.into(), None)?,
+            emulator: Emulator::start(
+                peers,
+                run.generate_network(),
+                ADDRESSES,
+                run.time_scale,
+                shard.clone(),
+            )?,
             time_scale,
             deliveries,
             delivery_sender,
@@ -89,8 +101,9 @@ impl Overlay {
                 .with_file_name(format!("{}-node", library.get_name())),
             nodes: BTreeMap::new(),
             paused_nodes: BTreeMap::new(),
-            next_message_id: 0,
-            rng: StdRng::seed_from_u64(seed),
+            online_peers: BTreeSet::new(),
+            shard,
+            rng: StdRng::seed_from_u64(run.header.seed),
         };
         let mut online_peers: Vec<_> = (0..peers.len())
             .filter(|&peer| peers[peer].online)
@@ -104,14 +117,20 @@ impl Overlay {
         Ok(overlay)
     }
 
+    /// Returns how long [`Self::start`] and [`Self::warm_up`] take, with some slack.
+    pub fn estimate_setup_time(peer_count: usize, warm_up: Duration) -> Duration {
+        JOIN_INTERVAL * peer_count as u32 + warm_up + SETTLE_TIME * 3
+    }
+
     /// Publishes from random nodes for `duration`. Plumtree prunes its tree only with traffic.
     pub async fn warm_up(&mut self, duration: Duration) -> Result<()> {
         sleep(SETTLE_TIME).await;
         let period = WARM_UP_INTERVAL * self.time_scale;
         let peers = self.list_online_peers();
-        for _ in 0..duration.div_duration_f64(period) as usize {
+        for index in 0..duration.div_duration_f64(period) as u64 {
             let &author = peers.choose(&mut self.rng).context("no peer is online")?;
-            self.publish_message(author, WARM_UP_PAYLOAD_BYTES).await?;
+            self.publish_message(author, FIRST_WARM_UP_ID + index, WARM_UP_PAYLOAD_BYTES)
+                .await?;
             sleep(period).await;
         }
         sleep(SETTLE_TIME).await;
@@ -129,18 +148,30 @@ impl Overlay {
                 .collect(),
             time_scale: self.time_scale,
         };
-        let node = Node::start(&self.program, peer, &config, self.delivery_sender.clone()).await?;
-        self.nodes.insert(peer, node);
+        self.online_peers.insert(peer);
+        if self.is_local(peer) {
+            let node =
+                Node::start(&self.program, peer, &config, self.delivery_sender.clone()).await?;
+            self.nodes.insert(peer, node);
+        }
         Ok(())
     }
 
     /// Sends SIGKILL, whatever stop mode the trace gives.
     pub fn kill_node(&mut self, peer: usize) {
+        self.online_peers.remove(&peer);
         self.nodes.remove(&peer);
     }
 
     /// Freezes `peer` with its link down, or reverses that.
     pub fn set_paused(&mut self, peer: usize, is_paused: bool) -> Result<()> {
+        match is_paused {
+            true => self.online_peers.remove(&peer),
+            false => self.online_peers.insert(peer),
+        };
+        if !self.is_local(peer) {
+            return Ok(());
+        }
         let (source, destination, signal) = match is_paused {
             true => (&mut self.nodes, &mut self.paused_nodes, Signal::STOP),
             false => (&mut self.paused_nodes, &mut self.nodes, Signal::CONT),
@@ -154,10 +185,15 @@ impl Overlay {
         Ok(())
     }
 
-    /// Returns the id of the new message.
-    pub async fn publish_message(&mut self, author: usize, payload_bytes: usize) -> Result<u64> {
-        let message_id = self.next_message_id;
-        self.next_message_id += 1;
+    pub async fn publish_message(
+        &mut self,
+        author: usize,
+        message_id: u64,
+        payload_bytes: usize,
+    ) -> Result<()> {
+        if !self.is_local(author) {
+            return Ok(());
+        }
         let node = self
             .nodes
             .get_mut(&author)
@@ -166,12 +202,15 @@ impl Overlay {
             message_id,
             payload_bytes,
         })
-        .await?;
-        Ok(message_id)
+        .await
     }
 
     pub fn list_online_peers(&self) -> Vec<usize> {
-        self.nodes.keys().copied().collect()
+        self.online_peers.iter().copied().collect()
+    }
+
+    pub fn is_local(&self, peer: usize) -> bool {
+        (self.shard.as_ref()).is_none_or(|shard| shard.get_shard(peer) == shard.index)
     }
 
     /// Returns the cumulative usage of each online node.

@@ -32,6 +32,8 @@ pub struct PeerStatus {
 /// The member `sync` of a [`PeerStatus`].
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct SyncStatus {
+    /// The baseline commit lacks this field.
+    #[serde(default)]
     pub partners: Vec<String>,
 }
 
@@ -50,7 +52,7 @@ impl PeerStatus {
 }
 
 /// The status of an edit.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EditStatus {
     pub edit_id: String,
     pub version: String,

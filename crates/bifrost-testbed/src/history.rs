@@ -10,13 +10,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bifrost_trace::measure::LatencySummary;
+use bifrost_trace::network::{NetworkKind, NetworkModel};
 use bifrost_trace::{Description, Header};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::client::{EditStatus, VideoVersion};
+use crate::clock_offsets::estimate_clock_offsets_us;
 use crate::cluster::ProcessUsage;
-use crate::emulator::assign_shards;
+use crate::emulator::{EmulatorStatistics, assign_shards};
 
 /// How often the history is synced, which bounds what a power loss takes from it.
 const SYNC_INTERVAL: Duration = Duration::from_millis(200);
@@ -41,11 +43,20 @@ pub struct RunInfo {
     pub header: Header,
     pub peer_ids: Vec<String>,
     pub time_scale: f64,
+    #[serde(default)]
+    pub network: NetworkKind,
     pub shard_index: usize,
     pub shard_count: usize,
     /// How many of the shards run only sybils.
     #[serde(default)]
     pub sybil_shard_count: usize,
+}
+
+impl RunInfo {
+    /// Returns the network that the run emulated.
+    pub fn generate_network(&self) -> NetworkModel {
+        NetworkModel::generate(self.network, self.header.seed, &self.header.peers)
+    }
 }
 
 /// The periods after the trace in which the peers must converge.
@@ -238,6 +249,17 @@ pub enum Record {
     End,
 }
 
+impl From<EmulatorStatistics> for Record {
+    fn from(statistics: EmulatorStatistics) -> Self {
+        Self::Emulator {
+            lag: Box::new(statistics.lag.summarize()),
+            overflow_count: statistics.overflow_count,
+            oversize_count: statistics.oversize_count,
+            min_transit_us: statistics.min_transit_us,
+        }
+    }
+}
+
 /// Returns the key of `id`: 48 bits, which JSON tools read exactly.
 pub fn compute_version_key(id: &VideoVersion) -> VersionKey {
     hash_text(&format!("{} {} {}", id.video_id, id.edit_id, id.version))
@@ -401,16 +423,10 @@ impl History {
             "the histories are of different runs"
         );
 
-        let clock_offsets_us: Vec<_> = (0..runs.len())
-            .map(|shard| {
-                Some(
-                    (find_min_transit_us(&runs[shard].1, 0)?
-                        - find_min_transit_us(&runs[0].1, shard)?)
-                        / 2,
-                )
-            })
-            .map(|offset_us| offset_us.unwrap_or(0))
+        let min_transit_us: Vec<_> = (runs.iter())
+            .map(|(_, entries)| list_min_transit_us(entries, run.shard_count))
             .collect();
+        let clock_offsets_us = estimate_clock_offsets_us(&min_transit_us);
         let mut history = Self {
             run,
             entries: Vec::new(),
@@ -458,13 +474,17 @@ impl History {
     }
 }
 
-/// With symmetric paths, half the difference of the two directions' minima is the clock offset.
-fn find_min_transit_us(entries: &[Entry], source_shard: usize) -> Option<i64> {
-    let minima = entries.iter().filter_map(|entry| match &entry.record {
-        Record::Emulator { min_transit_us, .. } => *min_transit_us.get(source_shard)?,
-        _ => None,
-    });
-    minima.min()
+/// Returns the least transit time that `entries` record from each shard.
+fn list_min_transit_us(entries: &[Entry], shard_count: usize) -> Vec<Option<i64>> {
+    let mut minima = vec![None; shard_count];
+    for entry in entries {
+        if let Record::Emulator { min_transit_us, .. } = &entry.record {
+            for (minimum, transit_us) in minima.iter_mut().zip(min_transit_us) {
+                *minimum = transit_us.iter().chain(&*minimum).min().copied();
+            }
+        }
+    }
+    minima
 }
 
 /// Returns the well-formed entries of an interrupted history.

@@ -10,9 +10,11 @@
 //! Everything goes through the binary's command line and HTTP API. No code of the implementation
 //! is linked, so an ordering or validation bug there cannot hide itself here.
 
+pub mod arguments;
 pub mod audit;
 pub mod check;
 pub mod client;
+mod clock_offsets;
 pub mod cluster;
 pub mod emulator;
 pub mod history;

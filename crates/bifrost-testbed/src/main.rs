@@ -3,20 +3,23 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufWriter};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use bifrost_testbed::arguments::{parse_period_us, parse_shard, resolve_host};
 use bifrost_testbed::audit::{AuditOptions, Plan, run_audit};
 use bifrost_testbed::cluster::ClusterOptions;
 use bifrost_testbed::history::History;
 use bifrost_testbed::replay::shard::{PlanOptions, ShardOptions, prepare_plan, replay_shard};
 use bifrost_testbed::replay::{ReplayOptions, replay_trace};
-use bifrost_testbed::report::build_report;
+use bifrost_testbed::report::{Report, build_period_report, build_report};
 use bifrost_testbed::stress::{StressOptions, StressReport, check_history, run_stress};
+use bifrost_trace::network::{NetworkKind, NetworkModel};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
 use bifrost_trace::{Trace, read_trace_file, write_trace};
 use clap::{Args, Parser};
@@ -49,6 +52,16 @@ enum Command {
     Check {
         #[arg(required = true)]
         histories: Vec<PathBuf>,
+        /// Measure staleness and bytes only in these seconds of the trace, both multiples of 10
+        #[arg(long, value_name = "START..END", value_parser = parse_period_us)]
+        period_s: Option<Range<u64>>,
+    },
+    /// Print the region and the link rates of each peer of a trace, as JSON Lines
+    Hosts {
+        trace: PathBuf,
+        /// The network model
+        #[arg(long, value_enum, default_value_t)]
+        network: NetworkKind,
     },
     /// Run edits, moderation and faults on real processes, check them, and print one JSON object
     Audit {
@@ -114,6 +127,9 @@ struct ClusterArguments {
     /// Longest wait for each step of the setup, in seconds
     #[arg(long, default_value_t = 600)]
     setup_timeout_s: u64,
+    /// The emulated network; a shard takes its plan's
+    #[arg(long, value_enum, default_value_t)]
+    network: NetworkKind,
 }
 
 #[derive(Args)]
@@ -152,7 +168,7 @@ struct ReplayArguments {
     /// Time 0 of the trace in Unix seconds, equal for all shards
     #[arg(long, requires = "shard")]
     start_at: Option<u32>,
-    /// Add no delay between shards, because the real network has the model's
+    /// Add no delay, loss or rate limit between shards, because the real network has the model's
     #[arg(long, requires = "shard")]
     real_delays: bool,
 }
@@ -187,7 +203,23 @@ async fn run_command(command: Command) -> Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::Replay(arguments) => run_until_signal(run_replay(arguments)).await,
-        Command::Check { histories } => print_report(&History::read_files(&histories)?),
+        Command::Check {
+            histories,
+            period_s,
+        } => {
+            let period_us = period_s.unwrap_or(0..u64::MAX);
+            print_report(&build_period_report(
+                &History::read_files(&histories)?,
+                period_us,
+            ))
+        }
+        Command::Hosts { trace, network } => {
+            let header = load_trace(&trace)?.header;
+            for host in NetworkModel::generate(network, header.seed, &header.peers).get_hosts() {
+                println!("{}", serde_json::to_string(host)?);
+            }
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Audit {
             options,
             write_trace: Some(path),
@@ -295,7 +327,10 @@ async fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
             replay_shard(&arguments.trace, shard, options).await?;
             Ok(ExitCode::SUCCESS)
         }
-        None => print_report(&replay_trace(load_trace(&arguments.trace)?, options).await?),
+        None => {
+            let history = replay_trace(load_trace(&arguments.trace)?, options).await?;
+            print_report(&build_report(&history))
+        }
     }
 }
 
@@ -312,8 +347,7 @@ async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T>
     }
 }
 
-fn print_report(history: &History) -> Result<ExitCode> {
-    let report = build_report(history);
+fn print_report(report: &Report) -> Result<ExitCode> {
     for violation in &report.verdict.violations {
         eprintln!(
             "violation of {} at {} ms: {}",
@@ -346,19 +380,9 @@ impl ClusterArguments {
         Ok(ClusterOptions {
             work_directory: self.work_directory,
             run_arguments: self.run_arguments,
+            network: self.network,
             setup_timeout: Duration::from_secs(self.setup_timeout_s),
             ..ClusterOptions::new(binary)
         })
     }
-}
-
-fn resolve_host(text: &str) -> Result<SocketAddr> {
-    text.to_socket_addrs()?
-        .find(SocketAddr::is_ipv4)
-        .context("the host has no IPv4 address")
-}
-
-fn parse_shard(text: &str) -> Result<(usize, usize)> {
-    let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
-    Ok((index.parse()?, count.parse()?))
 }

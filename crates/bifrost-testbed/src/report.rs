@@ -1,6 +1,7 @@
 //! The result of a run: the checker's verdict and the measurements, all computed from its history.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 
 use bifrost_trace::Role;
 use bifrost_trace::measure::{
@@ -15,6 +16,9 @@ use crate::history::{History, ReadPurpose, Record};
 
 /// A guest's edit counts as pending if its reply said so and no peer showed it within this time.
 const ENDORSEMENT_TIMEOUT_US: f64 = 2e6;
+
+/// Bytes are sampled at each multiple of this time, so a measured period should end at one.
+pub const PERIOD_STEP_MS: u64 = 10_000;
 
 /// The last line that `replay` and `check` print.
 #[derive(Debug, Serialize)]
@@ -79,10 +83,15 @@ pub struct Failures {
 
 /// Checks and measures `history`.
 pub fn build_report(history: &History) -> Report {
+    build_period_report(history, 0..u64::MAX)
+}
+
+/// The same, but staleness and bytes cover only the trace times in `period_us`.
+pub fn build_period_report(history: &History, period_us: Range<u64>) -> Report {
     let index = Index::build(history);
     let mut report = Report {
         verdict: check_history(history),
-        measurements: measure_delivery(&index),
+        measurements: measure_delivery(&index, period_us),
         time_until_saved: LatencySummary::default(),
         save_overhead: SaveOverheadSummary::default(),
         time_until_ready: measure_time_until_ready(history),
@@ -238,7 +247,7 @@ fn list_sightings<'a>(index: &Index<'a>) -> Vec<Sighting<'a>> {
     sightings
 }
 
-fn measure_delivery(index: &Index) -> Measurements {
+fn measure_delivery(index: &Index, period_us: Range<u64>) -> Measurements {
     let history = index.history;
     let sightings = list_sightings(index);
     let mut first_shown_us = HashMap::new();
@@ -253,7 +262,8 @@ fn measure_delivery(index: &Index) -> Measurements {
         .map(|id| (id.edit_id.as_str(), &id.version))
         .collect();
     let mut sightings = sightings.iter().peekable();
-    let mut meter = Meter::<&str, &str>::new(&history.run.header);
+    let mut meter =
+        Meter::<&str, &str>::new(&history.run.header).with_network(history.run.generate_network());
     let mut end_us = 0;
     for entry in &history.entries {
         while let Some(sighting) = sightings.next_if(|sighting| sighting.t_us < entry.t_us) {
@@ -267,6 +277,7 @@ fn measure_delivery(index: &Index) -> Measurements {
         let t_us = unscale_time(history, entry.t_us);
         end_us = t_us;
         match entry.record {
+            Record::Bytes { .. } | Record::Submit { .. } if !period_us.contains(&t_us) => {}
             Record::Start { peer } => meter.record_arrival(t_us, peer, Arrival::Start),
             Record::Resume { peer } => meter.record_arrival(t_us, peer, Arrival::Resume),
             Record::Ready { peer, .. } => meter.record_ready(t_us, peer),

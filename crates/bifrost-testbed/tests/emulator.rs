@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bifrost_testbed::cluster::describe_peers;
 use bifrost_testbed::emulator::{AddressPlan, ByteCounts, Emulator, ShardLayout, assign_shards};
 use bifrost_trace::Role;
+use bifrost_trace::network::{NetworkKind, NetworkModel};
 
 struct Endpoints {
     addresses: AddressPlan,
@@ -54,6 +55,7 @@ fn packets_are_delayed_translated_and_counted() {
     let endpoints = Endpoints::bind(5);
     let emulator = Emulator::start(
         &describe_peers(&[(Role::Member, 5)]),
+        NetworkModel::build_ring(0..5),
         endpoints.addresses,
         2.0,
         None,
@@ -89,7 +91,14 @@ fn one_way_partition_loss_and_nat_drop_packets() {
     peers.iter_mut().for_each(|peer| peer.site = 0);
     peers[0].inbound = false;
     let endpoints = Endpoints::bind(5);
-    let emulator = Emulator::start(&peers, endpoints.addresses, 1.0, None).unwrap();
+    let emulator = Emulator::start(
+        &peers,
+        NetworkModel::build_ring(peers.iter().map(|peer| peer.site)),
+        endpoints.addresses,
+        1.0,
+        None,
+    )
+    .unwrap();
     emulator.set_partition(&[vec![1], vec![0]], true);
     emulator.set_loss(Some(2), 1.0);
     for peer in [1, 2, 4] {
@@ -125,7 +134,14 @@ fn shards_forward_between_all_pairs() {
             cluster_id: 7,
             adds_model_delay: false,
         };
-        Emulator::start(&peers, endpoints.addresses, 1.0, Some(layout)).unwrap()
+        Emulator::start(
+            &peers,
+            NetworkModel::build_ring(peers.iter().map(|peer| peer.site)),
+            endpoints.addresses,
+            1.0,
+            Some(layout),
+        )
+        .unwrap()
     });
     for source in 0..peers.len() {
         for destination in 0..peers.len() {
@@ -133,4 +149,32 @@ fn shards_forward_between_all_pairs() {
             endpoints.assert_next_packet(source, destination, "hello");
         }
     }
+}
+
+#[test]
+fn internet_model_queues_at_the_uplink_and_keeps_the_order() {
+    const PACKET_COUNT: u64 = 20;
+    let endpoints = Endpoints::bind(10);
+    let peers = describe_peers(&[(Role::Member, 10)]);
+    let model = NetworkModel::generate(NetworkKind::Internet, 1, &peers);
+    let is_lossless = |source: &usize| {
+        (0..10_000).all(|_| {
+            model
+                .draw_delay_us(*source, source + 1, &mut rand::rng())
+                .is_some()
+        })
+    };
+    let source = (0..9).find(is_lossless).unwrap();
+    let queue_us =
+        PACKET_COUNT * 8000 * 1_000_000 / model.get_hosts()[source].uplink_bits_per_second;
+    let min_delay = Duration::from_micros(queue_us + model.get_delay_us(source, source + 1));
+    let _emulator = Emulator::start(&peers, model, endpoints.addresses, 1.0, None).unwrap();
+    let sent_at = Instant::now();
+    for index in 0..PACKET_COUNT {
+        endpoints.send_text(source, source + 1, &format!("{index:1000}"));
+    }
+    for index in 0..PACKET_COUNT {
+        endpoints.assert_next_packet(source, source + 1, &format!("{index:1000}"));
+    }
+    assert!(sent_at.elapsed() >= min_delay);
 }

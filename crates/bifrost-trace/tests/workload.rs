@@ -145,3 +145,27 @@ fn invalid_line_is_reported_with_its_number_and_cause() {
         );
     }
 }
+
+#[test]
+fn frozen_peers_stop_editing_and_the_burst_lasts_until_the_end() {
+    let options = WorkloadOptions {
+        online_share: 1.0,
+        burst_multiplier: 10.0,
+        burst_at_s: Some(40),
+        freeze_at_s: Some(50),
+        ..WorkloadOptions::default()
+    };
+    let (mut frozen_peers, mut late_edit_count) = (Vec::new(), 0);
+    for event in generate_trace(&options).unwrap().events {
+        match event.action {
+            Action::Pause { peer } if event.t_ms == 50_000 => frozen_peers.push(peer),
+            Action::Edit { peer, .. } if event.t_ms > 50_000 => {
+                assert!(!frozen_peers.contains(&peer));
+                late_edit_count += 1;
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(frozen_peers.len(), 30);
+    assert!((400..600).contains(&late_edit_count), "{late_edit_count}");
+}

@@ -31,7 +31,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bifrost_trace::network::SITE_COUNT;
+use bifrost_trace::network::{NetworkKind, NetworkModel, SITE_COUNT};
 use bifrost_trace::{PeerSpec, Role, StopMode};
 use parking_lot::Mutex;
 use rustix::process::Signal;
@@ -57,6 +57,10 @@ pub struct ClusterOptions {
     pub work_directory: Option<PathBuf>,
     /// Extra arguments of `bifrost run`.
     pub run_arguments: Vec<OsString>,
+    /// The family of the emulated network.
+    pub network: NetworkKind,
+    /// Selects one network of that family. A replay takes the trace's seed instead.
+    pub network_seed: u64,
     /// Multiplies link delays.
     pub time_scale: f64,
     /// Start no process for sybil peers: another program binds their listen addresses.
@@ -75,6 +79,8 @@ impl ClusterOptions {
             binary: binary.into(),
             work_directory: None,
             run_arguments: Vec::new(),
+            network: NetworkKind::Ring,
+            network_seed: 0,
             time_scale: 1.0,
             has_external_sybils: false,
             member_invite_count: None,
@@ -170,7 +176,13 @@ impl Cluster {
         Ok(Self {
             process_group: ProcessGroup::create()?,
             peers: specs.iter().map(|_| Mutex::default()).collect(),
-            emulator: Emulator::start(specs, addresses, options.time_scale, shard.clone())?,
+            emulator: Emulator::start(
+                specs,
+                NetworkModel::generate(options.network, options.network_seed, specs),
+                addresses,
+                options.time_scale,
+                shard.clone(),
+            )?,
             options,
             specs: specs.to_vec(),
             shard,

@@ -8,6 +8,8 @@ use bifrost_trace::network::NAT_MAPPING_TIMEOUT_MS;
 
 /// A capped link drops packets that would queue for longer, like a home router's buffer.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// The same for a link whose rate comes from the network model.
+const MAX_MODEL_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
 /// IP bytes (UDP payload + 28) through one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,6 +23,9 @@ pub(super) struct Link {
     pub loss_ratio: f64,
     /// 0 means no cap.
     pub bits_per_second: u64,
+    /// The network model's rates, which the cap can only lower; 0 means no limit.
+    pub uplink_bits_per_second: u64,
+    pub downlink_bits_per_second: u64,
     pub byte_counts: ByteCounts,
     uplink_idle_at: Instant,
     downlink_idle_at: Instant,
@@ -34,6 +39,8 @@ impl Link {
             is_up: true,
             loss_ratio: 0.0,
             bits_per_second: 0,
+            uplink_bits_per_second: 0,
+            downlink_bits_per_second: 0,
             byte_counts: ByteCounts::default(),
             uplink_idle_at: now,
             downlink_idle_at: now,
@@ -58,6 +65,7 @@ impl Link {
         enqueue_packet(
             &mut self.uplink_idle_at,
             self.bits_per_second,
+            self.uplink_bits_per_second,
             ip_bytes,
             now,
         )
@@ -77,6 +85,7 @@ impl Link {
         let arrival = enqueue_packet(
             &mut self.downlink_idle_at,
             self.bits_per_second,
+            self.downlink_bits_per_second,
             ip_bytes,
             now,
         )?;
@@ -87,14 +96,20 @@ impl Link {
 
 fn enqueue_packet(
     idle_at: &mut Instant,
-    bits_per_second: u64,
+    cap_bits_per_second: u64,
+    model_bits_per_second: u64,
     ip_bytes: u64,
     now: Instant,
 ) -> Option<Instant> {
-    if bits_per_second == 0 {
+    let limits = [
+        (cap_bits_per_second, MAX_QUEUE_DELAY),
+        (model_bits_per_second, MAX_MODEL_QUEUE_DELAY),
+    ];
+    let lowest_limit = limits.into_iter().filter(|(rate, _)| *rate > 0).min();
+    let Some((bits_per_second, max_queue_delay)) = lowest_limit else {
         return Some(now);
-    }
-    if *idle_at > now + MAX_QUEUE_DELAY {
+    };
+    if *idle_at > now + max_queue_delay {
         return None;
     }
     *idle_at = now.max(*idle_at) + Duration::from_nanos(ip_bytes * 8_000_000_000 / bits_per_second);

@@ -19,7 +19,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bifrost_trace::PeerSpec;
 use bifrost_trace::measure::Distribution;
-use bifrost_trace::network::Partition;
+use bifrost_trace::network::{NetworkModel, Partition};
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, SockaddrIn, sockopt};
 use parking_lot::{Mutex, RwLock};
 
@@ -57,7 +57,7 @@ pub struct Emulator {
 struct Network {
     addresses: AddressPlan,
     time_scale: f64,
-    sites: Vec<usize>,
+    model: NetworkModel,
     /// Bound to the advertised addresses.
     sockets: Vec<UdpSocket>,
     tunnel: Option<(ShardLayout, UdpSocket)>,
@@ -71,6 +71,7 @@ impl Emulator {
     /// Starts forwarding. Delays are multiplied by `time_scale`, and caps are divided by it.
     pub fn start(
         peers: &[PeerSpec],
+        model: NetworkModel,
         addresses: AddressPlan,
         time_scale: f64,
         shard: Option<ShardLayout>,
@@ -88,16 +89,26 @@ impl Emulator {
             .map(|peer| bind_socket(addresses.get_advertised_address(peer), shard.is_some()))
             .collect::<Result<_>>()?;
         let now = Instant::now();
+        let has_model_rates = shard.as_ref().is_none_or(|shard| shard.adds_model_delay);
+        let links = (peers.iter().zip(model.get_hosts()))
+            .map(|(peer, host)| {
+                let mut link = Link::new(peer, now);
+                if has_model_rates {
+                    link.uplink_bits_per_second =
+                        scale_rate(host.uplink_bits_per_second, time_scale);
+                    link.downlink_bits_per_second =
+                        scale_rate(host.downlink_bits_per_second, time_scale);
+                }
+                Mutex::new(link)
+            })
+            .collect();
         let network = Arc::new(Network {
             addresses,
             time_scale,
-            sites: peers.iter().map(|peer| peer.site).collect(),
+            model,
             sockets,
             tunnel: shard.map(bind_tunnel).transpose()?,
-            links: peers
-                .iter()
-                .map(|peer| Mutex::new(Link::new(peer, now)))
-                .collect(),
+            links,
             partition: RwLock::default(),
             statistics_by_worker: (0..worker_count).map(|_| Mutex::default()).collect(),
             is_stopping: AtomicBool::new(false),
@@ -138,7 +149,7 @@ impl Emulator {
 
     /// Caps the link of `peer` (default: every peer) in each direction; 0 removes the cap.
     pub fn set_bandwidth(&self, peer: Option<usize>, bits_per_second: u64) {
-        let scaled_rate = (bits_per_second as f64 / self.network.time_scale).ceil() as u64;
+        let scaled_rate = scale_rate(bits_per_second, self.network.time_scale);
         self.update_links(peer, |link| link.bits_per_second = scaled_rate);
     }
 
@@ -182,6 +193,10 @@ impl Drop for Emulator {
             let _ = thread.join();
         }
     }
+}
+
+fn scale_rate(bits_per_second: u64, time_scale: f64) -> u64 {
+    (bits_per_second as f64 / time_scale).ceil() as u64
 }
 
 fn bind_tunnel(shard: ShardLayout) -> Result<(ShardLayout, UdpSocket)> {

@@ -1,7 +1,7 @@
 //! The forwarding loop. Each worker reads the sockets of some destinations, so packets between
 //! two peers stay in order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::IoSliceMut;
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use bifrost_trace::network::{IP_UDP_HEADER_BYTES, get_one_way_delay_us};
+use bifrost_trace::network::IP_UDP_HEADER_BYTES;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
@@ -24,8 +24,9 @@ const MAX_QUEUED_PACKET_COUNT: usize = 1 << 18;
 const MAX_BATCH_SIZE: usize = 32;
 /// How often an idle worker checks whether it should stop.
 const STOP_CHECK_INTERVAL_MS: u8 = 50;
-/// A tunnel frame starts with four 64-bit words: cluster id, send time, source and destination.
-const TUNNEL_HEADER_BYTES: usize = 32;
+/// A tunnel frame starts with two 64-bit words: the send time, then 32 bits of the cluster id with
+/// 16 of the source and 16 of the destination. The largest QUIC packet then still fits the MTU.
+const TUNNEL_HEADER_BYTES: usize = 16;
 const TIMER_TOKEN: u64 = u64::MAX;
 
 struct Packet {
@@ -55,6 +56,8 @@ pub(super) struct Worker {
     kernel_drop_counts: Vec<u32>,
     /// The arrival time of each socket's latest packet.
     last_arrivals: Vec<Instant>,
+    /// By source and destination, so that jitter reorders no packets between two peers.
+    last_due_times: HashMap<(usize, usize), Instant>,
     control_buffer: Vec<u8>,
 }
 
@@ -86,6 +89,7 @@ impl Worker {
             next_sequence_number: 0,
             kernel_drop_counts: vec![0; socket_count],
             last_arrivals: vec![Instant::now(); socket_count],
+            last_due_times: HashMap::new(),
             control_buffer: nix::cmsg_space!(nix::sys::time::TimeSpec, u32),
         })
     }
@@ -191,9 +195,10 @@ impl Worker {
         let Some((header, payload)) = frame.split_first_chunk::<TUNNEL_HEADER_BYTES>() else {
             return;
         };
-        let [cluster_id, sent_us, source, destination] =
+        let [sent_us, route] =
             std::array::from_fn(|index| u64::from_le_bytes(header.as_chunks().0[index]));
-        if cluster_id != shard.cluster_id
+        let (source, destination) = (route >> 16 & 0xffff, route & 0xffff);
+        if route >> 32 != shard.cluster_id >> 32
             || source.max(destination) >= self.network.sockets.len() as u64
         {
             return;
@@ -238,10 +243,19 @@ impl Worker {
             return;
         };
         let delay_us = match &network.tunnel {
-            Some((shard, _)) if !shard.adds_model_delay && !network.is_local(destination) => 0,
-            _ => get_one_way_delay_us(network.sites[source], network.sites[destination]),
+            Some((shard, _)) if !shard.adds_model_delay && !network.is_local(destination) => {
+                Some(0)
+            }
+            _ => (network.model).draw_delay_us(source, destination, &mut rand::rng()),
+        };
+        let Some(delay_us) = delay_us else {
+            return;
         };
         let due = departure + Duration::from_micros(delay_us).mul_f64(network.time_scale);
+        let last_due = self.last_due_times.entry((source, destination));
+        let due = *last_due
+            .and_modify(|time| *time = due.max(*time))
+            .or_insert(due);
         self.enqueue_packet(due, packet);
     }
 
@@ -321,12 +335,9 @@ impl Network {
             return;
         };
         let sent_us = get_unix_time().as_micros() as u64;
-        let header = [
-            shard.cluster_id,
-            sent_us,
-            packet.source as u64,
-            packet.destination as u64,
-        ];
+        let route =
+            shard.cluster_id >> 32 << 32 | (packet.source << 16 | packet.destination) as u64;
+        let header = [sent_us, route];
         let frame = [header.map(u64::to_le_bytes).as_flattened(), &packet.payload].concat();
         // An unreachable host is one of the faults under test, and amounts to packet loss.
         let _ = socket.send_to(&frame, shard.hosts[shard.get_shard(peer)]);

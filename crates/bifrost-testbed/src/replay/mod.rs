@@ -69,9 +69,10 @@ impl ReplayOptions {
         }
     }
 
-    fn get_cluster_options(&self) -> ClusterOptions {
+    fn get_cluster_options(&self, trace: &Trace) -> ClusterOptions {
         ClusterOptions {
             has_external_sybils: !self.hostile_command.is_empty(),
+            network_seed: trace.header.seed,
             ..self.cluster.clone()
         }
     }
@@ -92,7 +93,7 @@ pub async fn replay_trace(trace: Trace, options: ReplayOptions) -> Result<Histor
         trace.seeds.len()
     );
     let cluster = Cluster::launch(
-        options.get_cluster_options(),
+        options.get_cluster_options(&trace),
         &trace.header.peers,
         &trace.seeds,
     )
@@ -264,6 +265,7 @@ impl Replay {
     /// Runs the events from index `first_request` on, and the final phases.
     async fn run_events(self: &Arc<Self>, first_request: usize, is_restart: bool) -> Result<()> {
         self.spawn_task(self.clone().sample_periodically());
+        self.spawn_task(self.clone().sample_bytes_at_period_ends());
         self.spawn_task(self.clone().read_periodically());
         self.spawn_task(self.clone().probe_periodically());
         let mut actors = JoinSet::new();
@@ -308,6 +310,7 @@ impl Replay {
                 .map(|peer| self.cluster.get_peer_id(peer).to_owned())
                 .collect(),
             time_scale: self.options.cluster.time_scale,
+            network: self.options.cluster.network,
             shard_index: self.shard.index,
             shard_count: self.shard.count,
             sybil_shard_count: self.shard.sybil_shard_count,

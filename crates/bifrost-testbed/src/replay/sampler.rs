@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Replay;
 use crate::cluster::{ProcessUsage, read_process_usage};
 use crate::history::Record;
+use crate::report::PERIOD_STEP_MS;
 
 /// Bytes of a peer that arrived recently are sampled at every tick, to separate its catch-up.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -60,11 +61,11 @@ impl Replay {
         let mut has_final_sample = false;
         for tick in 1.. {
             // The last byte sample must fall inside the trace, or it is not counted.
-            let final_sample_at = end - TICK_INTERVAL / 4;
+            let final_sample_at = end - TICK_INTERVAL;
             if !has_final_sample && Instant::now() + TICK_INTERVAL >= final_sample_at {
                 sleep_until(final_sample_at).await;
                 peers.iter().for_each(|&peer| self.sample_bytes(peer));
-                self.record_emulator_statistics();
+                self.record(self.cluster.get_emulator().take_statistics().into());
                 self.sample_all_usage().await;
                 let increments = std::mem::take(&mut *self.counter_increments.lock());
                 self.record(Record::Counters { increments });
@@ -91,6 +92,18 @@ impl Replay {
                     "{} s: {online_count} honest peers online",
                     self.get_time_us() / 1_000_000
                 );
+            }
+        }
+    }
+
+    /// Lets a report of whole periods count exactly their bytes.
+    pub(super) async fn sample_bytes_at_period_ends(self: Arc<Self>) {
+        for end_ms in
+            (PERIOD_STEP_MS..self.trace.header.duration_ms).step_by(PERIOD_STEP_MS as usize)
+        {
+            sleep_until(self.get_origin() + self.scale_time(end_ms) - TICK_INTERVAL).await;
+            for peer in self.cluster.list_managed_peers() {
+                self.sample_bytes(peer);
             }
         }
     }
@@ -184,15 +197,5 @@ impl Replay {
         stream::iter(peers)
             .for_each_concurrent(SAMPLE_CONCURRENCY, |peer| self.sample_usage(peer))
             .await;
-    }
-
-    fn record_emulator_statistics(&self) {
-        let statistics = self.cluster.get_emulator().take_statistics();
-        self.record(Record::Emulator {
-            lag: Box::new(statistics.lag.summarize()),
-            overflow_count: statistics.overflow_count,
-            oversize_count: statistics.oversize_count,
-            min_transit_us: statistics.min_transit_us,
-        });
     }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use bifrost_trace::network::NetworkKind;
 use bifrost_trace::{Action, StopMode, Trace};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 
 use super::rollback::create_leaked_invite;
 use super::{Replay, ReplayOptions, ShardPosition, Submission};
-use crate::client::MemberInvite;
+use crate::client::{MemberInvite, Method, StatusCode, has_status};
 use crate::cluster::setup::SETUP_CONCURRENCY;
 use crate::cluster::{Cluster, ClusterOptions, disk};
 use crate::emulator::{AddressPlan, ShardLayout, assign_shards};
@@ -31,6 +32,8 @@ const TRACE_FILE: &str = "trace.jsonl";
 const SETUP_MARKER_FILE: &str = "setup-complete";
 /// A finished shard keeps running this long, so that its peers do not vanish under a slower one.
 const LINGER_TIME: Duration = Duration::from_secs(3);
+/// Limit on the whole data directories in a plan.
+const MAX_BOOTSTRAP_PEER_COUNT: usize = 8;
 
 /// The contents of `plan.json`.
 #[derive(Serialize, Deserialize)]
@@ -38,10 +41,11 @@ struct Plan {
     hosts: Vec<SocketAddr>,
     addresses: AddressPlan,
     cluster_id: u64,
+    network: NetworkKind,
     peer_ids: Vec<String>,
     guest_ticket: String,
     catalog_digest: String,
-    /// Per shard with honest peers, one peer whose whole data directory is in the plan, as that of
+    /// For each of the first shards, one peer whose whole data directory is in the plan, as that of
     /// peer 0 is. The others have only their identity, and download the catalog; that keeps the
     /// plan small.
     bootstrap_peers: Vec<usize>,
@@ -115,7 +119,14 @@ pub async fn prepare_plan(
             .find(|&peer| specs[peer].inbound)
             .unwrap_or(shard)
     };
-    let bootstrap_peers: Vec<_> = (0..honest_shard_count).map(find_bootstrap_peer).collect();
+    let bootstrap_peers: Vec<_> = (0..honest_shard_count.min(MAX_BOOTSTRAP_PEER_COUNT))
+        .map(find_bootstrap_peer)
+        .collect();
+    let options = ClusterOptions {
+        network_seed: trace.header.seed,
+        ..options
+    };
+    let network = options.network;
     let cluster = Cluster::launch_selected(options, specs, &trace.seeds, |peer| {
         bootstrap_peers.contains(&peer)
     })
@@ -123,6 +134,7 @@ pub async fn prepare_plan(
     let plan = Plan {
         addresses: cluster.get_emulator().get_addresses(),
         cluster_id: rand::random(),
+        network,
         peer_ids: (0..specs.len())
             .map(|peer| cluster.get_peer_id(peer).to_owned())
             .collect(),
@@ -210,6 +222,8 @@ pub async fn replay_shard(
     let cluster = Cluster::create(
         ClusterOptions {
             has_external_sybils: plan.has_external_sybils,
+            network: plan.network,
+            network_seed: trace.header.seed,
             ..options.cluster.clone()
         },
         &trace.header.peers,
@@ -286,10 +300,6 @@ pub async fn replay_shard(
 
 impl Replay {
     async fn rebuild_peers(&self, plan: &Plan, plan_directory: &Path) -> Result<()> {
-        let Some(&bootstrap_peer) = plan.bootstrap_peers.get(self.shard.index) else {
-            // This shard runs only external sybils.
-            return Ok(());
-        };
         let mut peers = self.cluster.list_managed_peers();
         for &peer in &peers {
             let source = plan_directory.join(format!("peers/{peer}"));
@@ -297,12 +307,21 @@ impl Replay {
         }
         // A power loss must only be able to take what the peers themselves failed to sync.
         disk::sync_directory(&self.cluster.get_work_directory().join("peers"))?;
-        let client = self.cluster.start_peer(bootstrap_peer).await?;
-        // It stays `syncing` until it has reached another peer, which is one of those below.
-        if let Ok(ticket) = client.create_invite("guest", plan.peer_ids.len()).await {
-            self.cluster.set_guest_ticket(ticket);
+        if let Some(&bootstrap_peer) = plan.bootstrap_peers.get(self.shard.index) {
+            let client = self.cluster.start_peer(bootstrap_peer).await?;
+            // Its copied directory counts as restored, but is current. Release 0.3.0 lacks the call.
+            if let Err(error) = client
+                .call_json(Method::POST, "/v1/assume-current", None)
+                .await
+                && !has_status(&error, StatusCode::NOT_FOUND)
+            {
+                return Err(error);
+            }
+            if let Ok(ticket) = client.create_invite("guest", plan.peer_ids.len()).await {
+                self.cluster.set_guest_ticket(ticket);
+            }
+            peers.retain(|&peer| peer != bootstrap_peer);
         }
-        peers.retain(|&peer| peer != bootstrap_peer);
         self.cluster
             .join_peers(&peers, &plan.catalog_digest, &HashMap::new())
             .await?;

@@ -11,7 +11,7 @@ mod traffic;
 
 pub use distribution::{Distribution, LatencySummary};
 pub use meter::{Arrival, EditClass, EditHandle, Meter};
-pub use report::{Measurements, TrafficSummary};
+pub use report::{Measurements, Miss, MissKind, TrafficSummary};
 pub use saving::{SaveOverhead, SaveOverheadSummary};
 
 /// A peer that goes offline sooner than this after a submission, without showing the edit, is

@@ -32,7 +32,7 @@ pub enum NetworkKind {
 }
 
 /// The position and the access link of one peer.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Host {
     pub region: usize,
     /// 0 means no limit.

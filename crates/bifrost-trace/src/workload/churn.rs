@@ -1,7 +1,7 @@
 //! When each peer is online: an alternating renewal process in steady state.
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
@@ -50,13 +50,26 @@ impl Schedule {
             end_ms: u64::MAX,
             departure: Departure::Pause,
         };
-        let periods_by_peer = peers
+        let mut periods_by_peer: Vec<Vec<_>> = peers
             .iter()
             .map(|peer| match has_churn && peer.role.is_honest() {
                 true => draw_periods(options, peer.online, &mut rng),
                 false => peer.online.then_some(permanent).into_iter().collect(),
             })
             .collect();
+        if let Some(freeze_ms) = options.freeze_at_s.map(|time_s| time_s * 1000) {
+            let frozen_count = (options.peer_count as f64 * options.freeze_share).round() as usize;
+            for peer in (1..options.peer_count).sample(&mut rng, frozen_count) {
+                let periods = &mut periods_by_peer[peer];
+                periods.retain(|period| period.start_ms < freeze_ms);
+                if let Some(period) = periods
+                    .last_mut()
+                    .filter(|period| period.end_ms > freeze_ms)
+                {
+                    (period.end_ms, period.departure) = (freeze_ms, Departure::Pause);
+                }
+            }
+        }
         Self {
             periods_by_peer,
             duration_ms: options.get_duration_ms(),

@@ -50,7 +50,10 @@ pub(super) fn generate_edits(
     let mut rng = create_rng(options.seed, Stream::Edits);
     let duration_ms = options.get_duration_ms();
     let burst_ms = BURST_MS.min(duration_ms / 3);
-    let burst_start_ms = (duration_ms - burst_ms) / 2;
+    let (burst_start_ms, burst_end_ms) = match options.burst_at_s {
+        Some(start_s) => (start_s * 1000, duration_ms),
+        None => ((duration_ms - burst_ms) / 2, (duration_ms + burst_ms) / 2),
+    };
     let burst_rate = options.edits_per_minute * (options.burst_multiplier - 1.0);
     let [moderators, members, guests] = [Role::Moderator, Role::Member, Role::Guest]
         .map(|role| AuthorPool::new(peers, role, &mut rng));
@@ -58,7 +61,7 @@ pub(super) fn generate_edits(
     times.extend(draw_arrival_times(
         burst_rate,
         burst_start_ms,
-        burst_start_ms + burst_ms,
+        burst_end_ms,
         &mut rng,
     ));
     times.sort_unstable();

@@ -44,6 +44,15 @@ pub struct WorkloadOptions {
     /// Multiplies the edit rate for one minute (at most a third of the trace) in the middle
     #[arg(long, default_value_t = 1.0)]
     pub burst_multiplier: f64,
+    /// Moves that burst, so that it lasts from this second until the end
+    #[arg(long)]
+    pub burst_at_s: Option<u64>,
+    /// At this second, `--freeze-share` of the honest peers freeze until the end
+    #[arg(long)]
+    pub freeze_at_s: Option<u64>,
+    /// Share of the honest peers that freeze; peer 0 never does
+    #[arg(long, default_value_t = 0.3)]
+    pub freeze_share: f64,
     /// Divides online and offline times (mean 40 minutes online); 0 disables churn
     #[arg(long, default_value_t = 1.0)]
     pub churn_multiplier: f64,
@@ -118,6 +127,19 @@ impl WorkloadOptions {
             ("--duration-s", self.duration_s as f64, 1.0, 1e7),
             ("--edits-per-minute", self.edits_per_minute, 0.0, 1e7),
             ("--burst-multiplier", self.burst_multiplier, 1.0, 1e3),
+            (
+                "--burst-at-s",
+                self.burst_at_s.unwrap_or(0) as f64,
+                0.0,
+                self.duration_s as f64,
+            ),
+            (
+                "--freeze-at-s",
+                self.freeze_at_s.unwrap_or(1) as f64,
+                1.0,
+                self.duration_s as f64,
+            ),
+            ("--freeze-share", self.freeze_share, 0.0, 1.0),
             ("--churn-multiplier", self.churn_multiplier, 0.0, 1e4),
             (
                 "--uploaders-per-peer",
