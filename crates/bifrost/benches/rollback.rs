@@ -30,7 +30,6 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use reqwest::Method;
 use serde_json::json;
 
 use catalog::{Stores, make_body, read_unix_ms};
@@ -211,7 +210,7 @@ async fn time_command(
             poll_until(SETUP_TIMEOUT, POLL_INTERVAL, || async {
                 let document = cluster
                     .get_client(peer)?
-                    .call_json(Method::GET, path, None)
+                    .call_json("GET".parse()?, path, None)
                     .await?;
                 ensure!(
                     document[field] == expected,
