@@ -7,6 +7,9 @@ use crate::{
     VideoId,
 };
 
+/// Limit on the `fix_time` that a clock sets, so that no clock can exhaust it.
+const MAX_CLOCK_FIX_TIME: u64 = 1 << 63;
+
 /// The signed part of an edit. Its hash is the edit's id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedHeader", into = "EncodedHeader")]
@@ -220,7 +223,8 @@ impl Basis {
                     _ => None,
                 };
                 Self::ProtectedFix {
-                    fix_time: increment(parent_fix_time, "fix_time")?.max(timestamp_ms),
+                    fix_time: increment(parent_fix_time, "fix_time")?
+                        .max(timestamp_ms.min(MAX_CLOCK_FIX_TIME)),
                 }
             }
             EditKind::Fix { protected: false } | EditKind::ReappliedFix => {

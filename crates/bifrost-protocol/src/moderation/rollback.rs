@@ -75,15 +75,16 @@ impl Peer {
                 principals: (request.targets.iter())
                     .flat_map(|target| list_target_principals(&peer.roles, *target))
                     .collect(),
-                from_ms: request.since_ms,
+                from_ms: effect.from_ms,
                 is_excluded: Arc::new(move |headers| is_revoked(&effect.roles, headers)),
             };
             peer.fetch_remaining_edits(effect.uncertain_keys, Some(exclusion), move |peer| {
                 // The second listing adds the fetched edits, and those that arrived meanwhile.
                 peer.list_period_records(request.targets.clone(), period, move |peer, lists| {
-                    finish(
-                        lists.and_then(|lists| peer.publish_rollback(&request, lists, video_count)),
-                    );
+                    finish(lists.and_then(|lists| {
+                        check_timestamps(&request, period, &lists)?;
+                        peer.publish_rollback(&request, lists, video_count)
+                    }));
                 });
             });
         });
@@ -108,9 +109,10 @@ impl Peer {
         self.list_period_records(request.targets.clone(), period, move |peer, lists| {
             let records = lists.and_then(|lists| {
                 check_timestamps(&request, period, &lists)?;
-                // Stored edits fare the same with a block, but the earlier edits that this peer is
-                // about to fetch would not be in its kept list.
-                peer.sign_rollback(&request, lists, false, 0)
+                // After an absence, this peer must fetch the target's earlier edits, which a block
+                // would cover. Stored edits fare the same with and without one.
+                let is_blocking = request.is_blocking && period.absence.is_none();
+                peer.sign_rollback(&request, lists, is_blocking, 0)
             });
             let records = match records {
                 Ok(records) => records,

@@ -12,6 +12,9 @@ use super::absence::Absence;
 use crate::authority::{RevocationScope, visit_target_parts};
 use crate::store::{StoreError, StoreReader};
 
+/// A record of the period that is dated further before it than this counts as backdated.
+const MAX_ARRIVAL_DELAY_MS: u64 = 60_000;
+
 /// The period of a rollback, in Unix milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Period {
@@ -32,7 +35,7 @@ pub(super) struct PeriodRecords {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Position {
     BeforePeriod,
-    /// It is dated before the period, and arrived in the catch-up after [`Period::absence`].
+    /// It is dated before the period, and this peer may have missed it during [`Period::absence`].
     Unconfirmed,
     InPeriod,
     /// It is dated in the period or later, and its arrival is unknown.
@@ -67,10 +70,12 @@ impl Period {
     ) -> Position {
         // The date of a grant is a moderator's, so it holds against a member that backdates.
         let is_dated_earlier = timestamp_ms.max(authorized_at_ms) < self.since_ms;
-        let is_from_catch_up = (self.absence).is_some_and(|absence| stored_at_ms <= absence.end_ms);
+        let is_from_catch_up = (self.absence).is_some_and(|absence| {
+            stored_at_ms <= absence.end_ms || stored_at_ms > self.requested_at_ms
+        });
         if (self.since_ms..=self.requested_at_ms).contains(&timestamp_ms) {
             Position::InPeriod
-        } else if !(1..=self.requested_at_ms).contains(&stored_at_ms) {
+        } else if stored_at_ms == 0 {
             match is_dated_earlier {
                 true => Position::DatedBeforePeriod,
                 false => Position::DatedInPeriod,
@@ -106,10 +111,15 @@ impl PeriodRecords {
     }
 
     /// Returns the scope that covers the records of the period, whose dates are `period_ms`. With
-    /// `is_blocking`, it also covers every record that this peer lacks.
+    /// `is_blocking`, or if the target backdates, it also covers the earlier dated records that this
+    /// peer lacks.
     pub fn into_scope(self, period_ms: Range<u64>, is_blocking: bool) -> RevocationScope {
+        let is_backdating = self.records.values().any(|(position, timestamp_ms)| {
+            *position == Position::InPeriod
+                && timestamp_ms.saturating_add(MAX_ARRIVAL_DELAY_MS) < period_ms.start
+        });
         // Honest members sign for the allowance, so their dates need no kept list.
-        let has_kept_list = is_blocking && self.target != Target::GuestAllowance;
+        let has_kept_list = (is_blocking || is_backdating) && self.target != Target::GuestAllowance;
         let from_ms = if has_kept_list { 0 } else { period_ms.start };
         let until_ms = if is_blocking {
             UNBOUNDED_MS
@@ -153,8 +163,9 @@ mod tests {
             (900, 150, 0, Position::InPeriod),
             (50, 110, 0, Position::Unconfirmed),
             (50, 110, 105, Position::InPeriod),
-            (50, 210, 0, Position::DatedBeforePeriod),
-            (50, 210, 105, Position::DatedInPeriod),
+            (50, 210, 0, Position::Unconfirmed),
+            (50, 0, 0, Position::DatedBeforePeriod),
+            (50, 0, 105, Position::DatedInPeriod),
             (900, 0, 0, Position::DatedInPeriod),
         ] {
             let position = PERIOD.find_position(timestamp_ms, stored_at_ms, authorized_at_ms);

@@ -50,6 +50,8 @@ pub(super) struct RollbackEffect {
     pub preview: RollbackPreview,
     /// The role table with the rollback.
     pub roles: RoleTable,
+    /// The start of the earliest revoked interval.
+    pub from_ms: u64,
     /// The videos with [`PlannedRevert::is_history_incomplete`].
     pub uncertain_keys: Vec<VideoKey>,
 }
@@ -63,6 +65,8 @@ impl RollbackEffect {
         records: Vec<VerifiedAuthority>,
         limit: usize,
     ) -> Result<Self, StoreError> {
+        let revocations = records.iter().filter_map(|record| record.as_revocation());
+        let from_ms = revocations.map(|revocation| revocation.from_ms).min();
         let mut roles = current_roles.clone();
         let (mut keys, mut principals) = (BTreeSet::new(), Vec::new());
         for record in records {
@@ -98,6 +102,7 @@ impl RollbackEffect {
         Ok(Self {
             preview,
             roles,
+            from_ms: from_ms.unwrap_or(0),
             uncertain_keys,
         })
     }

@@ -150,7 +150,7 @@ impl RoleTable {
                 let is_original = (headers.list_carried().chain([headers]))
                     .filter_map(|edit| edit.header.reapplication)
                     .any(|reapplication| reapplication.original == id);
-                evaluation.validity = match is_original {
+                evaluation.validity = match is_original && carried.endorsement.is_none() {
                     true => Validity::Valid,
                     false => Validity::Unauthorized,
                 };

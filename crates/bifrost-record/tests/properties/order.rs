@@ -234,13 +234,12 @@ proptest! {
     }
 }
 
-/// Halves `timestamp_ms`, so that no `fix_time` is exhausted.
 fn sign_successor(
     parent: Option<&VerifiedEdit>,
     kind: EditKind,
     timestamp_ms: u64,
 ) -> Result<VerifiedEdit, bifrost_record::RecordError> {
-    let context = SigningContext::new(Authority::Charter, timestamp_ms.div_ceil(2));
+    let context = SigningContext::new(Authority::Charter, timestamp_ms);
     make_identity(OWNER).sign_edit(
         &COMMUNITY,
         VIDEOS[0],

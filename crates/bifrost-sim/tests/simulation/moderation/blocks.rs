@@ -118,9 +118,17 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
     }
     let showing_count = pairs
         .iter()
-        .filter(|pair| simulation.is_showing(pair[0], &edits[1]))
+        .filter(|pair| {
+            list_shown(&simulation)
+                .any(|(index, edit)| index == pair[0] && edit.id() == edits[1].id())
+        })
         .count();
     assert_eq!(showing_count, if is_edit_on_fix { 4 } else { 0 });
+    assert!(
+        pairs
+            .iter()
+            .all(|pair| get_title(&simulation, pair[0], 0) == "Fixed")
+    );
 
     simulation.heal();
     wait_until_converged(&mut simulation);

@@ -381,6 +381,7 @@ fn traffic_returns_to_idle_although_a_blocked_peer_holds_refused_edits() {
     simulation.partition(&[vec![0, 1, 2], vec![3]]);
     for number in 0..1000 {
         submit_edit(&mut simulation, 3, number, "Spam");
+        simulation.run_for(Duration::from_millis(1));
     }
     let target = get_target(&simulation, 3);
     simulation

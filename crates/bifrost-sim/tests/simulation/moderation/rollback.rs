@@ -291,21 +291,19 @@ fn miss_start_of_period(stop_moderator: StopPeer) -> (Simulation, RollbackReques
 
 #[test]
 fn moderator_that_missed_the_start_of_the_period_refuses_unless_timestamps_are_trusted() {
-    // After a wipe, the unknown parent in video 2 can be the target's too.
-    let cases: [(StopPeer, _, _); 2] = [
-        (
-            Simulation::wipe,
-            "had not yet downloaded the catalog",
-            "for 3 of",
-        ),
-        (Simulation::stop, "was offline", "for 2 of"),
+    let cases: [(StopPeer, _); 2] = [
+        (Simulation::wipe, "had not yet downloaded the catalog"),
+        (Simulation::stop, "was offline"),
     ];
-    for (stop_moderator, cause, count) in cases {
+    for (stop_moderator, cause) in cases {
         let (mut simulation, mut request) = miss_start_of_period(stop_moderator);
         let error = start_rollback(&mut simulation, &request)
             .unwrap_err()
             .to_string();
-        assert!(error.contains(cause) && error.contains(count), "{error}");
+        assert!(
+            error.contains(cause) && error.contains("for 1 of"),
+            "{error}"
+        );
         assert!(get_preview(&mut simulation, &request).is_err());
         wait_until_role(&mut simulation, seconds(0), 2, Role::Member);
 
@@ -325,12 +323,17 @@ fn moderator_that_missed_the_start_of_the_period_refuses_unless_timestamps_are_t
 
 #[test]
 fn backdating_does_not_help_if_the_moderator_was_current_when_the_period_began() {
+    roll_back_backdated_edits(true);
+    roll_back_backdated_edits(false);
+}
+
+fn roll_back_backdated_edits(is_blocking: bool) {
     let mut simulation = start_community(Blueprint::with_members(7, 8).with_catalog(2));
     submit_chain(&mut simulation, 1, &[(2, "Earlier")]);
     simulation.run_for(seconds(60));
     let request = RollbackRequest {
         since_ms: get_unix_ms(&simulation),
-        ..make_rollback(Target::Key(simulation.get_peer_id(2)), true)
+        ..make_rollback(Target::Key(simulation.get_peer_id(2)), is_blocking)
     };
     submit_edit(&mut simulation, 3, 100, "New video");
     simulation.run_for(seconds(60));
