@@ -165,7 +165,11 @@ paths:
   /v1/import:
     post:
       summary: Publish a file of descriptions as ordinary edits
-      parameters: [&format { name: format, in: query, schema: { enum: [jsonl, csv], default: jsonl } }]
+      parameters:
+        - &format { name: format, in: query, schema: { enum: [jsonl, csv], default: jsonl } }
+        - { name: overwrite, in: query, description: Also replace descriptions that someone has edited, schema: { type: boolean } }
+        - { name: dry_run, in: query, description: Report the outcome and publish nothing, schema: { type: boolean } }
+        - { name: literal_quotes, in: query, description: Quotation marks in CSV are text, schema: { type: boolean } }
       requestBody: { required: true, content: &file { application/jsonl: {}, text/csv: {} } }
       responses:
         "200": { description: Every row was taken, content: { application/json: { schema: { $ref: "#/components/schemas/ImportReport" } } } }
@@ -603,7 +607,12 @@ components:
         created_count: *count
         updated_count: *count
         unchanged_count: *count
+        skipped_count: *count
         failed_count: *count
+        dry_run: *boolean
+        ignored_fields: { type: array, maxItems: 100, items: *string }
+        updated_lines: &line_numbers { type: array, maxItems: 1000, items: *count }
+        skipped_lines: *line_numbers
         errors: { type: array, maxItems: 1000, items: { type: object, properties: { line: *count, message: *string } } }
     KeyRole:
       type: object

@@ -51,7 +51,7 @@ impl FromRequestParts<ApiState> for VideoPath {
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, Problem> {
         let path = Path::<String>::from_request_parts(parts, state).await;
         let video = parse_video_id(&path.map_err(Problem::bad_request)?)?;
-        Ok(Self(resolve_alias(state, video).await?))
+        Ok(Self(resolve_alias(state.get_reader(), video)?))
     }
 }
 

@@ -4,6 +4,7 @@
 //! are read from durable state alone, so no reply shows a version that a crash could take back.
 
 mod catalog_file;
+mod description_input;
 mod documents;
 mod extract;
 mod guard;

@@ -4,8 +4,9 @@
 //! peer can add an alias.
 
 use bifrost_protocol::custody::SubmitError;
-use bifrost_protocol::store::Table;
+use bifrost_protocol::store::{StoreError, Table};
 use bifrost_record::VideoId;
+use bifrost_store::CatalogReader;
 
 use crate::problem::ApiResult;
 use crate::state::ApiState;
@@ -15,8 +16,8 @@ fn encode_key(video: VideoId) -> Vec<u8> {
     format!("alias/{video}").into_bytes()
 }
 
-fn list_aliases(state: &ApiState, video: VideoId) -> ApiResult<Vec<VideoId>> {
-    let value = (state.get_reader()).get_metadata(Table::Application, &encode_key(video))?;
+fn list_aliases(reader: &CatalogReader, video: VideoId) -> Result<Vec<VideoId>, StoreError> {
+    let value = reader.get_metadata(Table::Application, &encode_key(video))?;
     let text = String::from_utf8(value.unwrap_or_default()).unwrap_or_default();
     Ok(text.split_whitespace().flat_map(str::parse).collect())
 }
@@ -27,7 +28,7 @@ pub(crate) async fn store_aliases(state: &ApiState, ids: Vec<VideoId>) -> ApiRes
     let [_, .., last_id] = ids[..] else {
         return Ok(());
     };
-    if list_aliases(state, last_id)? == ids {
+    if list_aliases(state.get_reader(), last_id)? == ids {
         return Ok(());
     }
     let value = String::from_iter(ids.iter().map(|id| format!("{id} "))).into_bytes();
@@ -43,13 +44,14 @@ pub(crate) async fn store_aliases(state: &ApiState, ids: Vec<VideoId>) -> ApiRes
 
 /// Returns `video` if it has a description or no alias, else the alias that has a description, else
 /// the id under which a new one is published.
-pub(crate) async fn resolve_alias(state: &ApiState, video: VideoId) -> ApiResult<VideoId> {
-    let aliases = list_aliases(state, video)?;
+pub(crate) fn resolve_alias(reader: &CatalogReader, video: VideoId) -> Result<VideoId, StoreError> {
+    let aliases = list_aliases(reader, video)?;
     let Some(&first_id) = aliases.first() else {
         return Ok(video);
     };
     for id in [video].into_iter().chain(aliases) {
-        if state.get_winner(id).await?.is_some() {
+        // The caller reports or repairs a winner that cannot be read.
+        if !matches!(reader.get_winner(&id), Ok(None)) {
             return Ok(id);
         }
     }

@@ -30,12 +30,17 @@ pub fn parse_video_id(text: &str) -> Result<VideoId, InvalidVideoId> {
 fn parse_magnet_query(query: &str) -> Option<VideoId> {
     // A link that was copied from HTML source has `&amp;` between its parameters.
     let query = query.replace("&amp;", "&");
-    let mut videos: Vec<VideoId> = form_urlencoded::parse(query.as_bytes())
+    let videos: Vec<VideoId> = form_urlencoded::parse(query.as_bytes())
         .filter(|(key, value)| {
             (key == "xt" || key.starts_with("xt.")) && value.starts_with("urn:bt")
         })
         .map(|(_, value)| parse_infohash(&value.to_ascii_lowercase()))
         .collect::<Option<_>>()?;
+    select_video_id(videos)
+}
+
+/// Returns the id of the one torrent that `videos` can name. A hybrid one has two.
+pub(crate) fn select_video_id(mut videos: Vec<VideoId>) -> Option<VideoId> {
     videos.sort();
     videos.dedup();
     match videos[..] {

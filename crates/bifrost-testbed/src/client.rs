@@ -278,7 +278,7 @@ impl ApiClient {
             line["video_id"] = video_id.into();
             body += &format!("{line}\n");
         }
-        let request = self.build_request(Method::POST, "/v1/import");
+        let request = self.build_request(Method::POST, "/v1/import?overwrite=true");
         send_request(
             request
                 .header("content-type", "application/x-ndjson")

@@ -3,8 +3,6 @@
 //! A text that starts like a formula gets a leading apostrophe. Import trims cells and converts
 //! line endings, so a text that this would change is enclosed in apostrophes.
 
-use super::{TAG_SEPARATORS, split_tags};
-
 pub(super) fn encode_text(text: &str) -> String {
     if has_significant_space(text) {
         format!("'{text}'")
@@ -25,25 +23,6 @@ pub(super) fn decode_text(cell: &str) -> String {
             .replace("\r\n", "\n")
             .replace('\r', "\n"),
     }
-}
-
-/// Joins the tags with commas, or writes a JSON array if that would be ambiguous.
-pub(super) fn encode_tags(tags: &[String]) -> String {
-    let is_plain = |tag: &String| {
-        !tag.is_empty()
-            && tag == tag.trim()
-            && !tag.contains(TAG_SEPARATORS)
-            && !tag.starts_with('[')
-    };
-    encode_text(&match tags.iter().all(is_plain) {
-        true => tags.join(", "),
-        false => serde_json::json!(tags).to_string(),
-    })
-}
-
-pub(super) fn decode_tags(cell: &str) -> Vec<String> {
-    let text = decode_text(cell);
-    serde_json::from_str(&text).unwrap_or_else(|_| split_tags(&text))
 }
 
 fn is_formula(text: &str) -> bool {

@@ -1,18 +1,21 @@
 //! CSV with a header row, as spreadsheets and people write it.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io::{self, BufRead, Read};
 
 use bifrost_protocol::custody::ImportRow;
 use bifrost_record::VerifiedEdit;
 use csv::{ByteRecord, QuoteStyle, ReaderBuilder, Terminator, WriterBuilder};
 
-use super::csv_cell::{decode_tags, decode_text, encode_tags, encode_text};
-use super::{Field, FieldIndexes, FileError, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow};
+use super::csv_cell::{decode_text, encode_text};
+use super::csv_quoting::{ADVICE, check_quoting};
+use super::fields::{Field, FieldIndexes, parse_video_ids};
+use super::tag_list::{format_tags, parse_tags};
+use super::{FileError, FileReader, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow};
 use crate::parse_video_id;
 
 /// Without the byte order mark, Excel reads the file in a legacy encoding.
-pub(super) const PREAMBLE: &str = "\u{feff}video_id,title,tags,synopsis\r\n";
+pub(super) const PREAMBLE: &str = "\u{feff}video_id,title,tags,synopsis,edit_id\r\n";
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many lines may precede the header: a title, notes and empty rows.
 const MAX_HEADER_LINE: u64 = 30;
@@ -33,18 +36,19 @@ struct Header {
 /// Fails once a row is too long, because the parser would buffer any length.
 struct RowLimiter<'a, R> {
     input: R,
-    row_bytes: &'a Cell<usize>,
+    /// The input from the start of the current row, as far as it has been read.
+    raw_bytes: &'a RefCell<Vec<u8>>,
 }
 
 impl<R: Read> Read for RowLimiter<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.row_bytes.get() > MAX_ROW_BYTES {
+        if self.raw_bytes.borrow().len() > MAX_ROW_BYTES {
             return Err(io::Error::other(format!(
                 "the row exceeds {MAX_ROW_BYTES} bytes; is a quotation mark not closed?"
             )));
         }
         let byte_count = self.input.read(buffer)?;
-        self.row_bytes.set(self.row_bytes.get() + byte_count);
+        self.raw_bytes.borrow_mut().extend(&buffer[..byte_count]);
         Ok(byte_count)
     }
 }
@@ -62,23 +66,28 @@ pub(super) fn write_rows<'a>(
         writer.write_record([
             edit.video().to_string(),
             encode_text(&edit.body.title),
-            encode_tags(&edit.body.tags),
+            encode_text(&format_tags(&edit.body.tags)),
             encode_text(&edit.body.synopsis),
+            edit.id().to_string(),
         ])?;
     }
     writer.flush()
 }
 
 pub(super) fn read_rows(
+    file_reader: &mut FileReader,
     mut input: impl BufRead,
     mut visit: impl FnMut(u64, ParsedRow) -> bool,
 ) -> Result<(), FileError> {
     let (header, remainder) = find_header(&mut input)?;
-    let row_bytes = Cell::new(0);
-    let mut reader = create_parser(header.delimiter).from_reader(RowLimiter {
-        input: remainder.as_slice().chain(input).chain(END_MARKER),
-        row_bytes: &row_bytes,
-    });
+    file_reader.add_ignored_names(header.indexes.list_ignored_names(&header.names));
+    let (raw_bytes, has_quoting) = (RefCell::default(), !file_reader.has_literal_quotes);
+    let mut reader = create_parser(header.delimiter)
+        .quoting(has_quoting)
+        .from_reader(RowLimiter {
+            input: remainder.as_slice().chain(input).chain(END_MARKER),
+            raw_bytes: &raw_bytes,
+        });
     let mut record = ByteRecord::new();
     loop {
         let create_error = |reader_line: u64, message: String| FileError::Malformed {
@@ -86,7 +95,7 @@ pub(super) fn read_rows(
             message,
         };
         let first_line = reader.position().line();
-        row_bytes.set(0);
+        let first_byte = reader.position().byte();
         (reader.read_byte_record(&mut record))
             .map_err(|error| create_error(first_line, error.to_string()))?;
         let bytes = record.as_slice();
@@ -104,10 +113,16 @@ pub(super) fn read_rows(
         if is_unclosed {
             return Err(create_error(
                 reader_line,
-                "a quotation mark is not closed".to_owned(),
+                format!("a quotation mark is not closed; {ADVICE}"),
             ));
         }
-        if let Some(row) = header.parse_record(&record)
+        let raw_length = (reader.position().byte() - first_byte) as usize;
+        let row = header.parse_record(
+            &record,
+            has_quoting.then_some(&raw_bytes.borrow()[..raw_length]),
+        );
+        raw_bytes.borrow_mut().drain(..raw_length);
+        if let Some(row) = row
             && !visit(header.next_line + reader_line - 1, row)
         {
             return Ok(());
@@ -127,7 +142,7 @@ fn create_parser(delimiter: u8) -> ReaderBuilder {
 /// Reads up to the header row, which also determines the delimiter. Returns the bytes that were
 /// read past it, which a file without line feeds has.
 fn find_header(input: &mut impl BufRead) -> Result<(Header, Vec<u8>), FileError> {
-    let mut bytes = Vec::new();
+    let (mut bytes, mut error) = (Vec::new(), report_missing_header());
     for line in 1..=MAX_HEADER_LINE {
         if bytes.is_empty() {
             (input.by_ref().take(MAX_ROW_BYTES as u64)).read_until(b'\n', &mut bytes)?;
@@ -142,38 +157,44 @@ fn find_header(input: &mut impl BufRead) -> Result<(Header, Vec<u8>), FileError>
         let remainder = bytes.split_off((text_length + terminator_length).min(bytes.len()));
         for delimiter in DELIMITERS {
             let names = split_header(&bytes, delimiter);
-            let name_slices: Vec<&str> = names.iter().map(String::as_str).collect();
-            let field_count = name_slices
+            let field_count = names
                 .iter()
                 .filter_map(|name| Field::parse_name(name))
                 .count();
+            let find_indexes = || {
+                FieldIndexes::from_names(&names)
+                    .map_err(|message| FileError::Malformed { line, message })
+            };
+            // A row of data above the header would be lost silently.
+            if names.len() > 1 && names.iter().any(|name| parse_video_id(name).is_ok()) {
+                return Err(error);
+            }
             if field_count >= 2 {
                 let header = Header {
                     delimiter,
-                    indexes: FieldIndexes::from_names(&name_slices)
-                        .map_err(|message| FileError::Malformed { line, message })?,
+                    indexes: find_indexes()?,
                     names,
                     next_line: line + 1,
                     has_carriage_return: bytes.contains(&b'\r'),
                 };
                 return Ok((header, remainder));
             }
-            // A row of data above the header would be lost silently.
-            if names.len() > 1 && names.iter().any(|name| parse_video_id(name).is_ok()) {
-                return Err(report_missing_header());
+            // This is the header unless a better one follows.
+            if field_count == 1 && names.len() > 1 {
+                error = find_indexes().err().unwrap_or(error);
             }
         }
         bytes = remainder;
     }
-    Err(report_missing_header())
+    Err(error)
 }
 
 fn report_missing_header() -> FileError {
     FileError::Malformed {
         line: 1,
         message:
-            "there is no header row; expected the columns video_id, title, tags and synopsis, \
-                  as UTF-8 text separated by commas, semicolons or tabs"
+            "there is no header row; add a first line that names the columns, such as \
+                  video_id,title,tags,synopsis, in UTF-8 text separated by commas, semicolons or tabs"
                 .to_owned(),
     }
 }
@@ -191,8 +212,8 @@ fn split_header(line: &[u8], delimiter: u8) -> Vec<String> {
 }
 
 impl Header {
-    /// Returns `None` for an empty row or a repeated header.
-    fn parse_record(&self, record: &ByteRecord) -> Option<ParsedRow> {
+    /// Returns `None` for an empty row or a repeated header. `raw_row` is given if cells can be quoted.
+    fn parse_record(&self, record: &ByteRecord, raw_row: Option<&[u8]>) -> Option<ParsedRow> {
         let Ok(cells) = record
             .iter()
             .map(str::from_utf8)
@@ -201,18 +222,28 @@ impl Header {
             return Some(Err(NOT_UTF8_MESSAGE.to_owned()));
         };
         let video_cell = cells
-            .get(self.indexes.video_id)
+            .get(self.indexes.video_ids[0])
             .copied()
             .unwrap_or_default();
         let is_header =
             video_cell.len() < 32 && Field::parse_name(video_cell) == Some(Field::VideoId);
         let is_empty = cells.iter().all(|cell| cell.trim().is_empty());
-        (!is_header && !is_empty).then(|| self.parse_cells(video_cell, &cells))
+        (!is_header && !is_empty).then(|| {
+            raw_row.map_or(Ok(()), |raw_row| {
+                check_quoting(raw_row, &cells, self.delimiter)
+            })?;
+            self.parse_cells(&cells)
+        })
     }
 
-    fn parse_cells(&self, video_cell: &str, cells: &[&str]) -> ParsedRow {
-        let video = parse_video_id(video_cell.trim().trim_matches(['\'', '"', '=']));
-        let video = video.map_err(|error| error.to_string())?;
+    fn parse_cells(&self, cells: &[&str]) -> ParsedRow {
+        let id_cells = self
+            .indexes
+            .video_ids
+            .iter()
+            .filter_map(|index| cells.get(*index));
+        let video =
+            parse_video_ids(id_cells.map(|cell| cell.trim().trim_matches(['\'', '"', '='])))?;
         let named_count = (self.names.iter().rposition(|name| !name.trim().is_empty()))
             .map_or(0, |index| index + 1);
         if cells
@@ -230,8 +261,11 @@ impl Header {
         Ok(ImportRow {
             video,
             title: decode_text(get_cell(Some(self.indexes.title)).ok_or("title is absent")?),
-            tags: get_cell(self.indexes.tags).map(decode_tags),
+            tags: get_cell(self.indexes.tags)
+                .map(|cell| parse_tags(&decode_text(cell)))
+                .transpose()?,
             synopsis: get_cell(self.indexes.synopsis).map(decode_text),
+            base: get_cell(self.indexes.edit_id).and_then(|cell| cell.trim().parse().ok()),
         })
     }
 }

@@ -4,11 +4,20 @@ use std::io::{self, BufRead, Read};
 
 use bifrost_protocol::custody::ImportRow;
 use bifrost_record::VerifiedEdit;
-use serde_json::{Map, Value};
+use serde_json::Value;
 
-use super::{FieldIndexes, FileError, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow, split_tags};
+use super::fields::{FieldIndexes, parse_video_ids};
+use super::json_document::{describe_syntax_error, read_values};
+use super::tag_list::parse_tags;
+use super::{FileError, FileReader, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow};
 use crate::documents::VersionDocument;
-use crate::parse_video_id;
+
+/// Converts objects to rows.
+struct RowParser<'a> {
+    reader: &'a mut FileReader,
+    /// The names of the previous object, which the next one usually repeats.
+    layout: Option<(Vec<String>, FieldIndexes)>,
+}
 
 pub(super) fn write_rows<'a>(
     edits: impl Iterator<Item = &'a VerifiedEdit>,
@@ -22,20 +31,27 @@ pub(super) fn write_rows<'a>(
 }
 
 pub(super) fn read_rows(
+    reader: &mut FileReader,
     mut input: impl BufRead,
     mut visit: impl FnMut(u64, ParsedRow) -> bool,
 ) -> Result<(), FileError> {
-    let mut bytes = Vec::new();
+    let mut parser = RowParser {
+        reader,
+        layout: None,
+    };
+    let (mut bytes, mut is_first_value) = (Vec::new(), true);
     for line in 1.. {
         bytes.clear();
         (input.by_ref().take(MAX_ROW_BYTES as u64 + 1)).read_until(b'\n', &mut bytes)?;
         if bytes.is_empty() {
             break;
         }
-        if line == 1 && bytes.trim_ascii_start().starts_with(b"[") {
-            let message = "the file is a JSON array; expected one object per line, which `jq -c '.[]'` produces".to_owned();
-            return Err(FileError::Malformed { line, message });
+        let text = bytes.trim_ascii();
+        if is_first_value && (text.starts_with(b"[") || matches!(text, [b'{'] | [b'{', .., b'['])) {
+            let visit_value = |line, value| visit(line, parser.parse_row(value));
+            return read_values(bytes.as_slice().chain(input), line, visit_value);
         }
+        is_first_value &= text.is_empty();
         let should_continue = if bytes.len() > MAX_ROW_BYTES && !bytes.ends_with(b"\n") {
             input.skip_until(b'\n')?;
             visit(line, Err(format!("the line exceeds {MAX_ROW_BYTES} bytes")))
@@ -46,7 +62,9 @@ pub(super) fn read_rows(
             values.all(|value| {
                 visit(
                     line,
-                    value.map_err(describe_syntax_error).and_then(parse_row),
+                    value
+                        .map_err(describe_line_error)
+                        .and_then(|value| parser.parse_row(value)),
                 )
             })
         } else {
@@ -59,38 +77,73 @@ pub(super) fn read_rows(
     Ok(())
 }
 
-fn describe_syntax_error(error: serde_json::Error) -> String {
-    let message = error.to_string();
-    let reason = message.split(" at line ").next().unwrap_or_default();
+fn describe_line_error(error: serde_json::Error) -> String {
     format!(
-        "invalid JSON at column {}: {reason}; expected one whole object per line, or the format csv",
-        error.column()
+        "{}; expected one whole object per line, or the format csv",
+        describe_syntax_error(&error)
     )
 }
 
-fn parse_row(value: Value) -> ParsedRow {
-    let Value::Object(object) = value else {
-        return Err("the value is not an object; expected one JSON object per line".to_owned());
-    };
-    let indexes = FieldIndexes::from_names(&list_names(&object))?;
-    let mut values: Vec<Value> = object.into_iter().map(|(_, value)| value).collect();
-    let mut take_value = |index: Option<usize>| index.map_or(Value::Null, |i| values[i].take());
-    let video_id = parse_text("video_id", take_value(Some(indexes.video_id)))?;
-    Ok(ImportRow {
-        video: parse_video_id(&video_id.unwrap_or_default()).map_err(|error| error.to_string())?,
-        title: parse_text("title", take_value(Some(indexes.title)))?.ok_or("title is null")?,
-        tags: match take_value(indexes.tags) {
-            Value::String(text) => Some(split_tags(&text)),
-            value => serde_json::from_value(value).map_err(|_| "tags is not a list of strings")?,
-        },
-        synopsis: parse_text("synopsis", take_value(indexes.synopsis))?,
-    })
+impl RowParser<'_> {
+    fn parse_row(&mut self, value: Value) -> ParsedRow {
+        let Value::Object(object) = value else {
+            return Err("the value is not an object; expected one JSON object per row".to_owned());
+        };
+        let (names, mut values): (Vec<_>, Vec<_>) = object.into_iter().unzip();
+        self.layout
+            .take_if(|(previous_names, _)| *previous_names != names);
+        let (_, indexes) = match &mut self.layout {
+            Some(layout) => layout,
+            layout => {
+                let indexes = FieldIndexes::from_names(&names).map_err(|message| {
+                    match values.iter().position(|value| value[0].is_object()) {
+                        Some(index) => format!(
+                            "{message}; if the rows are in {:?}, import that array alone",
+                            format!("{:.40}", names[index])
+                        ),
+                        None => message,
+                    }
+                })?;
+                self.reader
+                    .add_ignored_names(indexes.list_ignored_names(&names));
+                layout.insert((names, indexes))
+            }
+        };
+        let video_ids = (indexes.video_ids.iter()).map(|index| match &values[*index] {
+            Value::String(text) => text.clone(),
+            Value::Null => String::new(),
+            value => format!("{value} (not a string)"),
+        });
+        let video = parse_video_ids(Vec::from_iter(video_ids).iter().map(String::as_str))?;
+        let mut take_value =
+            |index: Option<usize>| index.map_or(Value::Null, |index| values[index].take());
+        Ok(ImportRow {
+            video,
+            title: parse_text("title", take_value(Some(indexes.title)))?.ok_or("title is null")?,
+            tags: match take_value(indexes.tags) {
+                Value::Array(tags) => {
+                    let tags = tags
+                        .into_iter()
+                        .filter_map(|tag| parse_text("a tag", tag).transpose());
+                    Some(tags.collect::<Result<_, _>>()?)
+                }
+                value => parse_text("tags", value)?
+                    .as_deref()
+                    .map(parse_tags)
+                    .transpose()?,
+            },
+            synopsis: parse_text("synopsis", take_value(indexes.synopsis))?,
+            base: take_value(indexes.edit_id)
+                .as_str()
+                .and_then(|id| id.parse().ok()),
+        })
+    }
 }
 
-fn list_names(object: &Map<String, Value>) -> Vec<&str> {
-    object.keys().map(String::as_str).collect()
-}
-
+/// Converters write a title such as 1917 as a number. A fraction may have lost digits.
 fn parse_text(name: &str, value: Value) -> Result<Option<String>, String> {
-    serde_json::from_value(value).map_err(|_| format!("{name} is not a string"))
+    match value {
+        Value::Number(number) if !number.is_f64() => Ok(Some(number.to_string())),
+        value => serde_json::from_value(value).map_err(|_| format!("{name} is not a string")),
+    }
 }

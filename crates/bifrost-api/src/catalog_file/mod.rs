@@ -2,8 +2,13 @@
 
 mod csv_cell;
 mod csv_file;
+mod csv_quoting;
+mod fields;
+mod json_document;
 mod json_lines;
+mod tag_list;
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read};
 
 use bifrost_protocol::custody::ImportRow;
@@ -14,6 +19,7 @@ use serde::Deserialize;
 /// Limit on one row. The largest description, fully escaped, takes 140 KB.
 const MAX_ROW_BYTES: usize = 1 << 20;
 const READ_BUFFER_BYTES: usize = 64 * 1024;
+const MAX_IGNORED_NAME_COUNT: usize = 100;
 const NOT_UTF8_MESSAGE: &str = "the text is not UTF-8; save the file with the UTF-8 encoding";
 
 /// A file format.
@@ -21,6 +27,7 @@ const NOT_UTF8_MESSAGE: &str = "the text is not UTF-8; save the file with the UT
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Format {
     #[default]
+    #[serde(alias = "json")]
     Jsonl,
     Csv,
 }
@@ -37,22 +44,14 @@ pub(crate) enum FileError {
     Read(#[from] io::Error),
 }
 
-/// A field of a description.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Field {
-    VideoId,
-    Title,
-    Tags,
-    Synopsis,
-}
-
-/// The position of each [`Field`] among the names of a CSV header or a JSON object.
-#[derive(Debug)]
-struct FieldIndexes {
-    video_id: usize,
-    title: usize,
-    tags: Option<usize>,
-    synopsis: Option<usize>,
+/// Reads one file.
+#[derive(Default)]
+pub(crate) struct FileReader {
+    pub format: Format,
+    /// Whether quotation marks in CSV are text, as in most files that are separated by tabs.
+    pub has_literal_quotes: bool,
+    /// The first columns or members that were not imported.
+    pub ignored_names: BTreeSet<String>,
 }
 
 impl Format {
@@ -82,11 +81,13 @@ impl Format {
             Self::Csv => csv_file::write_rows(edits, output),
         }
     }
+}
 
+impl FileReader {
     /// Passes each row of `input` and its line number to `visit`, until that returns false.
     /// The input is UTF-8, or UTF-16 with a byte order mark.
     pub fn read_rows(
-        self,
+        &mut self,
         input: impl Read,
         visit: impl FnMut(u64, ParsedRow) -> bool,
     ) -> Result<(), FileError> {
@@ -95,77 +96,17 @@ impl Format {
             .strip_bom(true)
             .build(input);
         let input = BufReader::with_capacity(READ_BUFFER_BYTES, decoder);
-        match self {
-            Self::Jsonl => json_lines::read_rows(input, visit),
-            Self::Csv => csv_file::read_rows(input, visit),
+        match self.format {
+            Format::Jsonl => json_lines::read_rows(self, input, visit),
+            Format::Csv => csv_file::read_rows(self, input, visit),
         }
     }
-}
 
-impl Field {
-    const ALL: [(Self, &str); 4] = [
-        (Self::VideoId, "video_id"),
-        (Self::Title, "title"),
-        (Self::Tags, "tags"),
-        (Self::Synopsis, "synopsis"),
-    ];
-
-    /// Ignores letter case, spaces and punctuation.
-    fn parse_name(name: &str) -> Option<Self> {
-        let letters: String = name.chars().filter(|c| c.is_alphanumeric()).collect();
-        match letters.to_lowercase().as_str() {
-            "videoid" | "video" | "infohash" | "magnet" | "magnetlink" => Some(Self::VideoId),
-            "title" => Some(Self::Title),
-            "tags" => Some(Self::Tags),
-            "synopsis" | "description" => Some(Self::Synopsis),
-            _ => None,
-        }
+    fn add_ignored_names(&mut self, names: impl Iterator<Item = String>) {
+        let capacity = MAX_IGNORED_NAME_COUNT - self.ignored_names.len();
+        self.ignored_names.extend(names.take(capacity));
     }
 }
-
-impl FieldIndexes {
-    /// An exact name takes precedence over other spellings. Unknown names are ignored only when
-    /// no field is absent, because one of them could be that field, misspelled.
-    fn from_names(names: &[&str]) -> Result<Self, String> {
-        let fields: Vec<_> = names.iter().map(|name| Field::parse_name(name)).collect();
-        let unknown_name = (names.iter().zip(&fields))
-            .find(|(name, field)| field.is_none() && !name.trim().is_empty());
-        let [video_id, title, tags, synopsis] = Field::ALL.map(|(field, exact_name)| {
-            let mut indexes: Vec<_> = (0..names.len())
-                .filter(|index| fields[*index] == Some(field))
-                .collect();
-            let is_exact = |index: &usize| names[*index].trim().eq_ignore_ascii_case(exact_name);
-            if indexes.iter().any(is_exact) {
-                indexes.retain(is_exact);
-            }
-            match (&indexes[..], unknown_name) {
-                ([index], _) => Ok(Some(*index)),
-                ([], None) => Ok(None),
-                ([], Some((name, _))) => Err(format!(
-                    "{exact_name} is absent and {name:.40?} is unknown; rename or remove it"
-                )),
-                _ => Err(format!("{exact_name} appears more than once")),
-            }
-        });
-        Ok(Self {
-            video_id: video_id?.ok_or("video_id is absent")?,
-            title: title?.ok_or("title is absent")?,
-            tags: tags?,
-            synopsis: synopsis?,
-        })
-    }
-}
-
-/// Splits a typed list of tags at the first kind of separator that it contains.
-fn split_tags(text: &str) -> Vec<String> {
-    let separator = TAG_SEPARATORS.into_iter().find(|c| text.contains(*c));
-    (text.split(separator.unwrap_or(',')).map(str::trim))
-        .filter(|tag| !tag.is_empty())
-        .map(str::to_owned)
-        .collect()
-}
-
-const TAG_SEPARATORS: [char; 4] = [',', ';', '|', '\n'];
 
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,11 @@ const ID: &str = "0123456789abcdef0123456789abcdef01234567";
 
 fn read_all(format: Format, bytes: &[u8]) -> Result<Vec<(u64, ParsedRow)>, FileError> {
     let mut rows = Vec::new();
-    format.read_rows(bytes, |line, row| {
+    let mut reader = FileReader {
+        format,
+        ..FileReader::default()
+    };
+    reader.read_rows(bytes, |line, row| {
         rows.push((line, row));
         true
     })?;
@@ -20,6 +24,7 @@ fn create_expected_row() -> ImportRow {
         title: "Café".to_owned(),
         tags: Some(vec!["a".to_owned(), "b c".to_owned()]),
         synopsis: Some("x\ny".to_owned()),
+        base: None,
     }
 }
 
@@ -36,6 +41,9 @@ fn saved_and_typed_forms_give_the_same_row() {
         (Format::Csv, clean_csv.replace('\n', "\r\n").into_bytes()),
         (Format::Csv, clean_csv.replace('\n', "\r").into_bytes()),
         (Format::Csv, encode_utf16(&clean_csv)),
+        (Format::Csv, format!("#infohash;magnet;name;genres;plot\n{ID};magnet:?xt=urn:btih:{ID};\"Café\" ;['a', 'b c'];\"x\ny\"").into_bytes()),
+        (Format::Jsonl, format!("\n[{json}]").into_bytes()),
+        (Format::Jsonl, json.replace('{', "{\n").replace(',', ",\n").into_bytes()),
         (
             Format::Csv,
             format!("\u{feff}My films,,\n\n{clean_csv},,,\n\n").into_bytes(),
@@ -103,6 +111,10 @@ fn ambiguous_files_are_refused_with_the_cause() {
     let cases = [
         (format!("{ID},a\n"), "line 1: there is no header row"),
         (
+            format!("infohash;label\n{ID};a\n"),
+            "line 1: title is absent",
+        ),
+        (
             "video_id,title,tags,synopis\n".to_owned(),
             "synopsis is absent and \"synopis\" is unknown",
         ),
@@ -128,9 +140,93 @@ fn ambiguous_files_are_refused_with_the_cause() {
 }
 
 #[test]
-fn json_array_gets_one_message() {
-    let error = read_all(Format::Jsonl, b"[\n  {\n  }\n]").unwrap_err();
-    assert!(error.to_string().contains("JSON array"), "{error}");
+fn json_array_is_streamed_with_line_numbers() {
+    let row = format!("{{\n\"hash\": \"{ID}\", \"name\": 1917}},\n");
+    let row_count = 2 * MAX_ROW_BYTES / row.len();
+    let text = format!("[\n{}{{}}]", row.repeat(row_count));
+    let rows = read_all(Format::Jsonl, text.as_bytes()).unwrap();
+    assert_eq!(
+        (rows[1].0, rows[1].1.as_ref().unwrap().title.as_str()),
+        (4, "1917")
+    );
+    assert!(
+        rows[row_count]
+            .1
+            .as_ref()
+            .unwrap_err()
+            .contains("is absent")
+    );
+    let error = read_all(Format::Jsonl, format!("[\n{row}").as_bytes()).unwrap_err();
+    assert!(
+        error.to_string().starts_with("line 4: invalid JSON"),
+        "{error}"
+    );
+}
+
+#[test]
+fn quotation_marks_that_may_be_text_are_reported_or_kept() {
+    let cases: [(&[&str], &str); 4] = [
+        (&["\"Big\" Film"], "continues after its closing"),
+        (&["\"A \"Big\" Film\""], "continues after its closing"),
+        (
+            &["\"Open", "Plain", "Vinyl 12\""],
+            "encloses the following rows",
+        ),
+        (&[" \"Film\""], "space before its opening"),
+    ];
+    for (titles, expected_message) in cases {
+        let rows = String::from_iter(titles.iter().map(|title| format!("{ID}\t{title}\n")));
+        let text = format!("infohash\ttitle\n{rows}");
+        let [(2, Err(message))] = &read_all(Format::Csv, text.as_bytes()).unwrap()[..] else {
+            panic!("{titles:?} is not reported");
+        };
+        assert!(message.contains(expected_message), "{message}");
+        let mut reader = FileReader {
+            format: Format::Csv,
+            has_literal_quotes: true,
+            ..FileReader::default()
+        };
+        let mut literal_titles = Vec::new();
+        let add_title = |_, row: ParsedRow| {
+            literal_titles.push(row.unwrap().title);
+            true
+        };
+        reader.read_rows(text.as_bytes(), add_title).unwrap();
+        assert_eq!(literal_titles.join("|"), titles.join("|").trim());
+    }
+}
+
+#[test]
+fn printed_lists_of_tags_are_parsed_or_refused() {
+    let cases: [(&str, &[&str]); 7] = [
+        (
+            r#"['Drama', "Children's", 'a\xa0b']"#,
+            &["Drama", "Children's", "a\u{a0}b"],
+        ),
+        ("('a',)", &["a"]),
+        ("{a,b}", &["a", "b"]),
+        ("[a, b]", &["a", "b"]),
+        (r#""a, b", "c""#, &["a, b", "c"]),
+        ("[HD], [x264]", &["[HD]", "[x264]"]),
+        ("'80s, (1999)", &["'80s", "(1999)"]),
+    ];
+    for (text, expected_tags) in cases {
+        assert_eq!(tag_list::parse_tags(text).unwrap(), expected_tags);
+    }
+    let deep_list = format!("['a', {}]", "[".repeat(500_000));
+    for text in ["[{'id': 16}]", "['a' 'b']", "{a,\"b c\"}", &deep_list] {
+        assert!(tag_list::parse_tags(text).is_err(), "{text:.20}");
+    }
+}
+
+#[test]
+fn row_with_ids_of_two_videos_is_refused() {
+    let text = format!(
+        "infohash,magnet,title\n{ID},magnet:?xt=urn:btih:{},a",
+        "f".repeat(40)
+    );
+    let rows = read_all(Format::Csv, text.as_bytes()).unwrap();
+    assert!(rows[0].1.as_ref().unwrap_err().contains("different videos"));
 }
 
 #[test]
@@ -140,7 +236,7 @@ fn legacy_encodings_are_refused_not_garbled() {
     assert_eq!(rows, [(2, Err(NOT_UTF8_MESSAGE.to_owned()))]);
 }
 
-const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\]\r\n\taé]{0,6}";
+const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\](){}\\\\\r\n\taé]{0,6}";
 
 proptest! {
     #![proptest_config(ProptestConfig {
@@ -160,7 +256,7 @@ proptest! {
         let edit = Identity::from_seed([1; 32])
             .sign_edit(&CommunityId([2; 32]), video, None, EditKind::Ordinary, body, 0)
             .unwrap();
-        let expected_row = ImportRow { video, title, tags: Some(tags), synopsis: Some(synopsis) };
+        let expected_row = ImportRow { video, title, tags: Some(tags), synopsis: Some(synopsis), base: Some(edit.id()) };
         for format in [Format::Jsonl, Format::Csv] {
             let mut bytes = format.get_preamble().as_bytes().to_vec();
             format.write_rows([&edit].into_iter(), &mut bytes).unwrap();

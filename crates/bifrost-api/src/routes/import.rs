@@ -3,8 +3,8 @@
 //! A thread parses the request body into chunks, and the peer signs several chunks at once. The
 //! channel between them is short, so the upload advances at the speed of the import.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::BuildHasher;
 use std::io::Read;
 use std::sync::Arc;
@@ -15,16 +15,20 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, header};
 use axum::routing::post;
 use axum::{Json, Router};
-use bifrost_protocol::custody::{ImportOutcome, ImportRow, MAX_BATCH_EDITS, SubmitError};
+use bifrost_protocol::custody::{
+    ImportOptions, ImportOutcome, ImportRow, MAX_BATCH_EDITS, SubmitError,
+};
+use bifrost_store::CatalogReader;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-use crate::catalog_file::{FileError, Format};
+use crate::catalog_file::{FileError, FileReader, Format};
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 use crate::upload::{create_file_problem, spawn_parser};
+use crate::video_aliases::resolve_alias;
 
 /// Chunks that are signed at once; one per worker thread of the peer.
 const CONCURRENT_CHUNK_COUNT: usize = 4;
@@ -43,9 +47,14 @@ pub(super) fn create_router() -> Router<ApiState> {
     Router::new().route("/v1/import", post(import_catalog))
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct ImportQuery {
     format: Option<Format>,
+    overwrite: bool,
+    #[serde(alias = "dry-run", alias = "dryrun", alias = "dryRun")]
+    dry_run: bool,
+    literal_quotes: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -53,7 +62,14 @@ struct ImportReport {
     created_count: u64,
     updated_count: u64,
     unchanged_count: u64,
+    /// The rows that would replace an edit, and were left out.
+    skipped_count: u64,
     failed_count: u64,
+    dry_run: bool,
+    ignored_fields: BTreeSet<String>,
+    /// Like `errors`, these have only the first lines.
+    updated_lines: Vec<u64>,
+    skipped_lines: Vec<u64>,
     /// The first [`MAX_REPORTED_ERRORS`] failures.
     errors: Vec<LineError>,
 }
@@ -92,13 +108,23 @@ async fn import_catalog(
         .is_some_and(|value| value.as_bytes().starts_with(b"text/csv"));
     let format = query.format.or(is_csv.then_some(Format::Csv));
     let (sender, mut receiver) = mpsc::channel(1);
+    let mut file_reader = FileReader {
+        format: format.unwrap_or_default(),
+        has_literal_quotes: query.literal_quotes,
+        ..FileReader::default()
+    };
+    let catalog = state.get_reader().clone();
     let parser = spawn_parser(body, move |input| {
-        parse_file(format.unwrap_or_default(), input, &sender)
+        let result = parse_file(&mut file_reader, input, &catalog, &sender);
+        (result, file_reader.ignored_names)
     });
     let mut results = stream::poll_fn(move |context| receiver.poll_recv(context))
-        .map(|chunk| import_chunk(&state, chunk))
+        .map(|chunk| import_chunk(&state, &query, chunk))
         .buffered(CONCURRENT_CHUNK_COUNT);
-    let mut report = ImportReport::default();
+    let mut report = ImportReport {
+        dry_run: query.dry_run,
+        ..ImportReport::default()
+    };
     let mut import_result = Ok(());
     while import_result.is_ok()
         && let Some((outcomes, result)) = results.next().await
@@ -107,7 +133,8 @@ async fn import_catalog(
         import_result = result;
     }
     drop(results);
-    let parse_result = parser.await?;
+    let parse_result;
+    (parse_result, report.ignored_fields) = parser.await?;
     let durability_result = state.wait_until_durable().await.map_err(|problem| {
         problem.with_advice("the counts include rows that are not on disk, so repeat the import")
     });
@@ -121,14 +148,19 @@ async fn import_catalog(
 }
 
 fn parse_file(
-    format: Format,
-    mut input: impl Read,
+    file_reader: &mut FileReader,
+    input: impl Read,
+    catalog: &CatalogReader,
     sender: &mpsc::Sender<Chunk>,
 ) -> Result<(), FileError> {
     let mut duplicates = DuplicateFilter::default();
     let mut chunk = Chunk::default();
     let mut is_first_chunk = true;
-    let result = format.read_rows(&mut input, |line, row| {
+    let result = file_reader.read_rows(input, |line, row| {
+        let row = row.and_then(|row| {
+            let video = resolve_alias(catalog, row.video).map_err(|error| error.to_string())?;
+            Ok(ImportRow { video, ..row })
+        });
         let row = row.map_err(ImportOutcome::Failed);
         match row.and_then(|row| duplicates.check_row(line, row)) {
             Ok(row) => {
@@ -154,13 +186,18 @@ fn parse_file(
 /// Returns the outcomes by line, and the error that stopped the import, if any.
 async fn import_chunk(
     state: &ApiState,
+    query: &ImportQuery,
     chunk: Chunk,
 ) -> (Vec<(u64, ImportOutcome)>, ApiResult<()>) {
     let mut row_outcomes = Vec::new();
     let result = import_rows(
         state,
         chunk.rows.into(),
-        chunk.should_push,
+        ImportOptions {
+            should_push: chunk.should_push,
+            should_overwrite: query.overwrite,
+            is_dry_run: query.dry_run,
+        },
         &mut row_outcomes,
     )
     .await;
@@ -174,16 +211,14 @@ async fn import_chunk(
 async fn import_rows(
     state: &ApiState,
     rows: Arc<[ImportRow]>,
-    should_push: bool,
+    options: ImportOptions,
     outcomes: &mut Vec<ImportOutcome>,
 ) -> ApiResult<()> {
     let mut progressed_at = Instant::now();
     while outcomes.len() < rows.len() {
         let (rows, first_index) = (rows.clone(), outcomes.len());
         let import = state.call_deferred(move |peer, reply| {
-            peer.import_rows(rows, first_index, should_push, |_, result| {
-                reply.send(result)
-            });
+            peer.import_rows(rows, first_index, options, |_, result| reply.send(result));
         });
         match import.await? {
             Ok(new_outcomes) => outcomes.extend(new_outcomes),
@@ -225,9 +260,18 @@ impl DuplicateFilter {
 impl ImportReport {
     fn add_outcomes(&mut self, outcomes: Vec<(u64, ImportOutcome)>) {
         for (line, outcome) in outcomes {
+            let add_line = |count: &mut u64, lines: &mut Vec<u64>| {
+                *count += 1;
+                lines.extend((lines.len() < MAX_REPORTED_ERRORS).then_some(line));
+            };
             match outcome {
                 ImportOutcome::Created => self.created_count += 1,
-                ImportOutcome::Updated => self.updated_count += 1,
+                ImportOutcome::Updated => {
+                    add_line(&mut self.updated_count, &mut self.updated_lines)
+                }
+                ImportOutcome::Skipped => {
+                    add_line(&mut self.skipped_count, &mut self.skipped_lines)
+                }
                 ImportOutcome::Unchanged => self.unchanged_count += 1,
                 ImportOutcome::Failed(message) => {
                     self.failed_count += 1;
@@ -242,6 +286,9 @@ impl ImportReport {
     fn check_failures(&self) -> ApiResult<()> {
         match self.failed_count {
             0 => Ok(()),
+            count if self.dry_run => Err(create_file_problem(format!(
+                "{count} of the rows cannot be imported"
+            ))),
             count => Err(create_file_problem(format!(
                 "{count} of the rows could not be imported; all others were"
             ))),

@@ -27,7 +27,7 @@ async fn identify_torrent(State(state): State<ApiState>, body: Body) -> ApiResul
     let ids = spawn_parser(body, |input| compute_infohashes(input)).await??;
     let first_id = ids[0];
     store_aliases(&state, ids).await?;
-    let video = resolve_alias(&state, first_id).await?;
+    let video = resolve_alias(state.get_reader(), first_id)?;
     Ok(Json(json!({ "video_id": video.to_string() })))
 }
 

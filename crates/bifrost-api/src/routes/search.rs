@@ -16,6 +16,7 @@ use crate::extract::Readable;
 use crate::parse_video_id;
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
+use crate::video_aliases::resolve_alias;
 
 const DEFAULT_PAGE_LENGTH: usize = 20;
 const MAX_PAGE_LENGTH: usize = 100;
@@ -62,6 +63,7 @@ async fn search_videos(
     let page = state.read_blocking(move |reader| {
         let _permit = permit;
         if let Ok(video) = parse_video_id(&query.q) {
+            let video = resolve_alias(reader, video)?;
             let winner = (reader.get_winner(&video)?).filter(|winner| !winner.edit.body.deleted);
             // A word of 32 letters is also valid base32.
             let is_word = query

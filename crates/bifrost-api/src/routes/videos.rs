@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::description_input::prepare_request;
 use crate::documents::{EditStatusDocument, VersionDocument};
 use crate::extract::{JsonBody, LocalQuery, Readable, VideoPath};
 use crate::problem::{ApiResult, Problem};
@@ -147,7 +148,8 @@ async fn put_video(
         tags: body.tags.take().unwrap_or_default(),
         synopsis: body.synopsis.take().unwrap_or_default(),
     };
-    save_edit(&state, body.into_request(video, change)?, query, readable).await
+    let request = prepare_request(&state, body.into_request(video, change)?).await?;
+    save_edit(&state, request, query, readable).await
 }
 
 async fn patch_video(
@@ -166,7 +168,7 @@ async fn patch_video(
         tags: body.tags.take(),
         synopsis: body.synopsis.take(),
     };
-    let request = body.into_request(video, change)?;
+    let request = prepare_request(&state, body.into_request(video, change)?).await?;
     if is_empty {
         return Err(Problem::bad_request(
             "nothing to change; expected title, tags, synopsis or protect",

@@ -2,33 +2,12 @@
 
 use std::sync::Arc;
 
-use bifrost_record::{
-    Body, CommunityId, EditKind, Identity, Validity, VerifiedEdit, VideoId, encode,
-};
+use bifrost_record::{CommunityId, EditKind, Identity, Validity, VerifiedEdit, encode};
 
+use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
 use super::{MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Peer;
 use crate::store::StoreReader;
-
-/// One description to import. An absent field keeps its current value.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct ImportRow {
-    pub video: VideoId,
-    pub title: String,
-    pub tags: Option<Vec<String>>,
-    pub synopsis: Option<String>,
-}
-
-/// What became of an [`ImportRow`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ImportOutcome {
-    Created,
-    Updated,
-    /// The winner already has this title, these tags and this synopsis.
-    Unchanged,
-    /// The row was not imported, for this reason.
-    Failed(String),
-}
 
 /// The result of [`Peer::import_rows`]: the outcomes of the first rows, at least one.
 type ImportResult = Result<Vec<ImportOutcome>, SubmitError>;
@@ -42,32 +21,7 @@ struct RowSigner {
     community: CommunityId,
     reader: Arc<dyn StoreReader>,
     timestamp_ms: u64,
-}
-
-impl ImportRow {
-    /// Returns the total length of the given fields.
-    pub fn count_text_bytes(&self) -> usize {
-        let texts = self.tags.iter().flatten().chain(&self.synopsis);
-        self.title.len() + texts.map(String::len).sum::<usize>()
-    }
-
-    fn create_body(&self, current: Option<&Body>) -> Body {
-        let mut body = Body {
-            title: self.title.clone(),
-            tags: (self.tags.as_ref().or(current.map(|body| &body.tags)))
-                .cloned()
-                .unwrap_or_default(),
-            synopsis: (self
-                .synopsis
-                .as_ref()
-                .or(current.map(|body| &body.synopsis)))
-            .cloned()
-            .unwrap_or_default(),
-            ..Body::default()
-        };
-        body.normalize();
-        body
-    }
+    options: ImportOptions,
 }
 
 impl RowSigner {
@@ -90,29 +44,7 @@ impl RowSigner {
     }
 
     fn sign_row(&self, row: &ImportRow) -> SignedRow {
-        let winner = (self.reader.get_winner(row.video.compute_key()))
-            .map_err(|error| ImportOutcome::Failed(error.to_string()))?;
-        let body = row.create_body(winner.as_ref().map(|winner| &winner.body));
-        if let Some(winner) = &winner {
-            let current = &winner.body;
-            if (&current.title, &current.tags, &current.synopsis)
-                == (&body.title, &body.tags, &body.synopsis)
-                && !current.deleted
-            {
-                return Err(ImportOutcome::Unchanged);
-            }
-            // A column that a spreadsheet lost must not erase every title.
-            if body.title.is_empty() && !current.title.is_empty() {
-                let message = format!("title is empty, which would erase that of {}", row.video);
-                return Err(ImportOutcome::Failed(message));
-            }
-            if winner.is_protected() {
-                return Err(ImportOutcome::Failed(format!(
-                    "the description of {} is protected by a moderator's fix",
-                    row.video
-                )));
-            }
-        }
+        let (winner, body) = plan_row(&*self.reader, self.identity.peer_id(), row, self.options)?;
         self.identity
             .sign_edit(
                 &self.community,
@@ -129,12 +61,12 @@ impl RowSigner {
 impl Peer {
     /// Imports a prefix of `rows[first_index..]` as ordinary edits, signed in a job, and passes
     /// the outcomes to `finish` once the edits are staged. The caller repeats the call for the
-    /// remaining rows. With `should_push` each edit is pushed; otherwise neighbors pull them.
+    /// remaining rows.
     pub fn import_rows(
         &mut self,
         rows: Arc<[ImportRow]>,
         first_index: usize,
-        should_push: bool,
+        options: ImportOptions,
         finish: impl FnOnce(&mut Self, ImportResult) + Send + 'static,
     ) {
         if let Err(error) = self.check_import_capacity() {
@@ -150,11 +82,12 @@ impl Peer {
             community: self.community,
             reader: self.reader.clone(),
             timestamp_ms: self.unix_ms,
+            options,
         };
         self.run_job(
             move || signer.sign_rows(rows.get(first_index..).unwrap_or(&[]), max_edit_count),
             move |peer, signed_rows| {
-                let result = peer.stage_signed_rows(signed_rows, should_push);
+                let result = peer.stage_signed_rows(signed_rows, options.should_push);
                 finish(peer, result);
             },
         );

@@ -8,11 +8,13 @@ mod archive;
 mod custodian;
 mod guest_limit;
 mod import;
+mod import_plan;
 mod outbox;
 mod retained;
 mod selection;
 mod status;
 mod submit;
+mod text_rules;
 mod throttle;
 
 use std::collections::BTreeMap;
@@ -20,9 +22,10 @@ use std::collections::BTreeMap;
 use bifrost_record::{Edit, EditId, Payload, PeerId, RecordKind, Signature, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
-pub use import::{ImportOutcome, ImportRow};
+pub use import_plan::{ImportOptions, ImportOutcome, ImportRow};
 pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
 pub use submit::{Change, EditRequest, SubmitError};
+pub use text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
 
 use crate::message::Violation;
 use crate::packing::AddressedEdit;

@@ -447,6 +447,7 @@ fn member_paces_itself_to_its_grant() {
 /// Imports `batch_count` batches of 200 rows at peer 0.
 fn import_batches(simulation: &mut Simulation, batch_count: u64) {
     let create_row = |number| ImportRow {
+        base: None,
         video: make_video(number),
         title: format!("video {number}"),
         tags: None,
@@ -455,7 +456,7 @@ fn import_batches(simulation: &mut Simulation, batch_count: u64) {
     for batch in 0..batch_count {
         let rows: Arc<[_]> = (batch * 200..(batch + 1) * 200).map(create_row).collect();
         simulation.call(0, |peer| {
-            peer.import_rows(rows, 0, false, |_, result| {
+            peer.import_rows(rows, 0, Default::default(), |_, result| {
                 assert_eq!(result, Ok(vec![ImportOutcome::Created; 200]));
             });
         });

@@ -16,15 +16,27 @@ use crate::output::{escape_text, format_value, list_items};
 
 const PROGRESS_TEMPLATE: &str = "{wide_bar} {bytes} of {total_bytes}, {eta} left";
 const SPINNER_TEMPLATE: &str = "{spinner} {bytes}";
+const MAX_LISTED_LINE_COUNT: usize = 20;
 
-/// Publish the descriptions in a JSON Lines or CSV file; unchanged ones are skipped
+/// Publish the descriptions in a JSON, JSON Lines or CSV file
+///
+/// A description that someone has edited stays as it is, unless the row was exported from that version.
 #[derive(clap::Args)]
 pub struct Import {
     /// The file, or `-` for standard input
     file: PathBuf,
     /// The format [default: csv for *.csv, *.tsv and *.txt, otherwise jsonl]
-    #[arg(long, value_parser = ["jsonl", "csv"])]
+    #[arg(long, value_parser = ["jsonl", "json", "csv"])]
     format: Option<String>,
+    /// Also replace descriptions that someone has written, edited or deleted
+    #[arg(long = "overwrite")]
+    should_overwrite: bool,
+    /// Report what the import would do, and publish nothing
+    #[arg(long = "dry-run")]
+    is_dry_run: bool,
+    /// Read quotation marks in a CSV file as text, and not as the ends of a cell
+    #[arg(long = "literal-quotes")]
+    has_literal_quotes: bool,
 }
 
 /// Write all descriptions as JSON Lines or CSV
@@ -56,7 +68,10 @@ impl Import {
         let format = select_format(self.format, &self.file, &["csv", "tsv", "txt"]);
         let progress_bar = create_progress_bar(length)?;
         let mut input = progress_bar.wrap_read(input);
-        let path = format!("/v1/import?format={format}");
+        let path = format!(
+            "/v1/import?format={format}&overwrite={}&dry_run={}&literal_quotes={}",
+            self.should_overwrite, self.is_dry_run, self.has_literal_quotes
+        );
         let result =
             (client.send("POST", &path, SendBody::from_reader(&mut input))).and_then(read_json);
         progress_bar.finish_and_clear();
@@ -154,12 +169,34 @@ fn format_report(report: &Value) -> String {
             format_value(&error["message"])
         )
     });
-    format!(
-        "{}{} created, {} updated, {} unchanged, {} failed",
-        error_lines.collect::<String>(),
-        report["created_count"],
-        report["updated_count"],
-        report["unchanged_count"],
-        report["failed_count"],
-    )
+    let mut text = String::from_iter(error_lines);
+    let is_dry_run = report["dry_run"] == true;
+    let lists = [
+        ("ignored_fields", "Ignored fields", usize::MAX),
+        (
+            "updated_lines",
+            "Lines that update a description",
+            MAX_LISTED_LINE_COUNT,
+        ),
+        (
+            "skipped_lines",
+            "Lines skipped because someone has edited the description (--overwrite replaces it)",
+            MAX_LISTED_LINE_COUNT,
+        ),
+    ];
+    for (name, label, limit) in lists {
+        let items = list_items(&report[name]);
+        if !items.is_empty() && (is_dry_run || name != "updated_lines") {
+            let ellipsis = (items.len() > limit).then(|| "...".to_owned());
+            let items = Vec::from_iter(items.iter().take(limit).map(format_value).chain(ellipsis));
+            text += &format!("{label}: {}\n", items.join(", "));
+        }
+    }
+    if is_dry_run {
+        text += "This dry run published nothing. An import would give: ";
+    }
+    let format_count = |name| format!("{} {name}", report[format!("{name}_count")]);
+    text + &["created", "updated", "unchanged", "failed", "skipped"]
+        .map(format_count)
+        .join(", ")
 }

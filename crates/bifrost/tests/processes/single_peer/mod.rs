@@ -7,6 +7,7 @@ mod commands;
 mod formats;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod import;
 mod limits;
 mod openapi;
 mod qbittorrent;

@@ -1,0 +1,153 @@
+//! Decides what an import does with one row.
+
+use bifrost_record::{Body, EditId, PeerId, VerifiedEdit, VideoId};
+
+use super::text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
+use crate::store::StoreReader;
+
+/// The summary of a version whose text, and that of all its ancestors, came from imports.
+const IMPORTED_SUMMARY: &str = "Imported";
+/// The summary of an imported version on top of an edit, of which it may keep some text.
+const UPDATED_SUMMARY: &str = "Updated by an import";
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ImportOptions {
+    /// Pushes each edit. Otherwise neighbors pull them.
+    pub should_push: bool,
+    /// Also replaces descriptions that someone has edited.
+    pub should_overwrite: bool,
+    /// Computes the outcomes, and signs nothing.
+    pub is_dry_run: bool,
+}
+
+/// One description to import. An absent field keeps its current value.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ImportRow {
+    pub video: VideoId,
+    pub title: String,
+    pub tags: Option<Vec<String>>,
+    pub synopsis: Option<String>,
+    /// The version from which the row was exported. Its author has seen that text.
+    pub base: Option<EditId>,
+}
+
+/// What became of an [`ImportRow`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ImportOutcome {
+    Created,
+    Updated,
+    /// The winner already has this title, these tags and this synopsis.
+    Unchanged,
+    /// The row would replace an edit that its author may not have seen.
+    Skipped,
+    /// The row was not imported, for this reason.
+    Failed(String),
+}
+
+impl ImportRow {
+    /// Returns the total length of the given fields.
+    pub fn count_text_bytes(&self) -> usize {
+        let texts = self.tags.iter().flatten().chain(&self.synopsis);
+        self.title.len() + texts.map(String::len).sum::<usize>()
+    }
+
+    fn create_body(&self, current: Option<&Body>) -> Body {
+        let mut body = Body {
+            title: self.title.clone(),
+            tags: (self.tags.as_ref().or(current.map(|body| &body.tags)))
+                .cloned()
+                .unwrap_or_default(),
+            synopsis: (self
+                .synopsis
+                .as_ref()
+                .or(current.map(|body| &body.synopsis)))
+            .cloned()
+            .unwrap_or_default(),
+            ..Body::default()
+        };
+        body.normalize();
+        body
+    }
+}
+
+/// Returns the parent and the body of the edit that `importer` signs for `row`, or the row's final
+/// outcome if there is nothing to sign.
+pub(super) fn plan_row(
+    reader: &dyn StoreReader,
+    importer: PeerId,
+    row: &ImportRow,
+    options: ImportOptions,
+) -> Result<(Option<VerifiedEdit>, Body), ImportOutcome> {
+    let winner = reader
+        .get_winner(row.video.compute_key())
+        .map_err(create_failure)?;
+    let current = winner.as_ref().map(|winner| &winner.body);
+    let is_current = |body: &Body| {
+        current.is_some_and(|current| {
+            (
+                &current.title,
+                &current.tags,
+                &current.synopsis,
+                current.deleted,
+            ) == (&body.title, &body.tags, &body.synopsis, false)
+        })
+    };
+    let mut body = row.create_body(current);
+    // An exported description is unchanged even if it breaks the rules for new text.
+    if !is_current(&body) {
+        deduplicate_tags(&mut body.tags);
+    }
+    if is_current(&body) {
+        return Err(ImportOutcome::Unchanged);
+    } else if is_blank(&body.title) {
+        return Err(create_failure(BLANK_TITLE_MESSAGE));
+    }
+    body.check_limits().map_err(create_failure)?;
+    body.summary = IMPORTED_SUMMARY.to_owned();
+    if let Some(winner) = &winner {
+        if winner.is_protected() {
+            return Err(create_failure(format!(
+                "the description of {} is protected by a moderator's fix",
+                row.video
+            )));
+        }
+        if !is_unedited_import(reader, importer, winner)? {
+            // The second case is a file that is corrected and imported once more.
+            let is_own_update =
+                winner.author() == importer && winner.body.summary == UPDATED_SUMMARY;
+            let is_seen = row.base == Some(winner.id())
+                || is_own_update && row.base.is_some() && row.base == winner.parent();
+            if !is_seen && !options.should_overwrite {
+                return Err(ImportOutcome::Skipped);
+            }
+            body.summary = UPDATED_SUMMARY.to_owned();
+        }
+    }
+    match (options.is_dry_run, &winner) {
+        (false, _) => Ok((winner, body)),
+        (true, None) => Err(ImportOutcome::Created),
+        (true, Some(_)) => Err(ImportOutcome::Updated),
+    }
+}
+
+/// Returns whether an import created the description, and only imports of `importer` changed it.
+fn is_unedited_import(
+    reader: &dyn StoreReader,
+    importer: PeerId,
+    winner: &VerifiedEdit,
+) -> Result<bool, ImportOutcome> {
+    let is_imported =
+        |edit: &VerifiedEdit| edit.body.summary == IMPORTED_SUMMARY && !edit.body.deleted;
+    let Some(parent_id) = winner.parent() else {
+        return Ok(is_imported(winner));
+    };
+    // An import that was merged with a concurrent edit has that edit as its parent.
+    Ok(is_imported(winner)
+        && winner.author() == importer
+        && (reader.get_edit(&parent_id).map_err(create_failure)?)
+            .is_some_and(|parent| is_imported(&parent)))
+}
+
+fn create_failure(reason: impl ToString) -> ImportOutcome {
+    ImportOutcome::Failed(reason.to_string())
+}

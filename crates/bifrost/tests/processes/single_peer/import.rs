@@ -1,0 +1,94 @@
+//! What an import may replace, and the rules that it shares with single edits.
+
+use super::*;
+
+/// Imports `text` as CSV, and returns the counts of created, updated and skipped rows.
+fn import_csv(peer: &TestPeer, text: &str, options: &[&str]) -> [u64; 3] {
+    std::fs::write(peer.get_path("rows.csv"), text).unwrap();
+    let arguments = [&["import", "rows.csv"], options].concat();
+    let digest = peer.get_digest();
+    let mut preview = peer.run_json(&[&arguments[..], &["--dry-run"]].concat());
+    assert_eq!(peer.get_digest(), digest);
+    preview["dry_run"] = json!(false);
+    assert_eq!(peer.run_json(&arguments), preview);
+    ["created_count", "updated_count", "skipped_count"].map(|name| preview[name].as_u64().unwrap())
+}
+
+fn import_title(peer: &TestPeer, title: &str, options: &[&str]) -> [u64; 3] {
+    import_csv(
+        peer,
+        &format!("video_id,title,synopsis\n{VIDEO_ID},{title},old"),
+        options,
+    )
+}
+
+#[test]
+fn import_replaces_an_edit_only_when_told_to() {
+    let peer = TestPeer::start_founder();
+    assert_eq!(import_title(&peer, "First", &[]), [1, 0, 0]);
+    for title in ["Second", "Third"] {
+        assert_eq!(import_title(&peer, title, &[]), [0, 1, 0]);
+    }
+    for (method, mut body) in [
+        ("PATCH", json!({ "synopsis": "new" })),
+        ("DELETE", json!({})),
+    ] {
+        body["protect"] = json!(false);
+        assert_eq!(peer.send_json(method, VIDEO_PATH, body).status, 202);
+        let digest = peer.get_digest();
+        assert_eq!(import_title(&peer, "Third", &[]), [0, 0, 1]);
+        assert_eq!(peer.get_digest(), digest);
+        assert_eq!(import_title(&peer, "Third", &["--overwrite"]), [0, 1, 0]);
+        assert_eq!(peer.get_json(VIDEO_PATH)["synopsis"], "old");
+    }
+}
+
+#[test]
+fn changed_export_replaces_only_the_version_that_it_came_from() {
+    let peer = TestPeer::start_founder();
+    peer.send_json(
+        "PUT",
+        VIDEO_PATH,
+        json!({ "title": "Typed", "synopsis": "kept" }),
+    );
+    let export = String::from_utf8(peer.send("GET", "/v1/export?format=csv", b"").body).unwrap();
+    for title in ["Second", "Third"] {
+        assert_eq!(import_title(&peer, "Unrelated", &[]), [0, 0, 1]);
+        assert_eq!(
+            import_csv(&peer, &export.replace("Typed", title), &[]),
+            [0, 1, 0]
+        );
+    }
+    peer.send_json(
+        "PATCH",
+        VIDEO_PATH,
+        json!({ "synopsis": "new", "protect": false }),
+    );
+    assert_eq!(import_csv(&peer, &export, &[]), [0, 0, 1]);
+}
+
+#[test]
+fn blank_titles_repeated_tags_and_unchanged_forms_make_no_version() {
+    let peer = TestPeer::start_founder();
+    let import = |title: &str| {
+        let rows =
+            json!([{ "infohash": VIDEO_ID, "name": title, "tags": "Drama, drama", "year": 1 }]);
+        peer.send_json("POST", "/v1/import", rows)
+    };
+    for title in ["", " \u{a0}\u{200b}"] {
+        import(title).assert_problem(422, "1 of the rows");
+        peer.assert_command_fails(&["edit", VIDEO_ID, "--title", title], 2, "title is empty");
+    }
+    assert_eq!(
+        import("Tide").parse_json()["ignored_fields"],
+        json!(["year"])
+    );
+    let winner = peer.get_json(VIDEO_PATH);
+    assert_eq!(winner["tags"], json!(["Drama"]));
+    peer.send_json("PATCH", VIDEO_PATH, json!({ "title": " " }))
+        .assert_problem(400, "title is empty");
+    let form = json!({ "title": "Tide", "tags": ["Drama", "drama "], "parent": winner["edit_id"] });
+    peer.send_json("PUT", VIDEO_PATH, form)
+        .assert_problem(400, "nothing to change");
+    assert_eq!(peer.get_json(VIDEO_PATH), winner);
+}
