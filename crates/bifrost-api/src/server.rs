@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -14,6 +14,7 @@ use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{Limits, MAX_BODY_BYTES, serve_connections};
+use crate::session_key::SessionKey;
 use crate::state::ApiState;
 use crate::{guard, problem, routes};
 
@@ -53,6 +54,7 @@ pub enum ApiError {
 pub struct ApiListener {
     listener: tokio::net::TcpListener,
     endpoint: Endpoint,
+    session_key: SessionKey,
     qbittorrent_adapter: Option<AdapterHandle>,
 }
 
@@ -85,22 +87,44 @@ fn reuse_endpoint_file(data_directory: &Path, contents: &str) -> io::Result<()> 
 }
 
 impl ApiListener {
-    /// Binds `address`, which must be on loopback. Call it inside a Tokio runtime.
-    pub fn bind(address: SocketAddr) -> Result<Self, ApiError> {
+    /// Binds `address`, which must be on loopback. With `None` it binds the address of the last run
+    /// in `data_directory`, or else a free port. Call it inside a Tokio runtime.
+    pub fn bind(address: Option<SocketAddr>, data_directory: &Path) -> Result<Self, ApiError> {
+        let previous_key = SessionKey::read_file(data_directory);
+        if address.is_none()
+            && let Some(key) = previous_key.clone()
+            && let Ok(listener) = Self::bind_address(key.address, Some(key))
+        {
+            return Ok(listener);
+        }
+        Self::bind_address(
+            address.unwrap_or((Ipv4Addr::LOCALHOST, 0).into()),
+            previous_key,
+        )
+    }
+
+    fn bind_address(
+        address: SocketAddr,
+        previous_key: Option<SessionKey>,
+    ) -> Result<Self, ApiError> {
         if !address.ip().is_loopback() {
             return Err(ApiError::NotLoopback(address));
         }
         let bind_socket = || {
             let listener = TcpListener::bind(address)?;
             listener.set_nonblocking(true)?;
-            let url = format!("http://{}", listener.local_addr()?);
-            Ok((tokio::net::TcpListener::from_std(listener)?, url))
+            let bound_address = listener.local_addr()?;
+            Ok((tokio::net::TcpListener::from_std(listener)?, bound_address))
         };
-        let (listener, url) = bind_socket().map_err(|cause| ApiError::Listen { address, cause })?;
+        let (listener, bound_address) =
+            bind_socket().map_err(|cause| ApiError::Listen { address, cause })?;
+        let url = format!("http://{bound_address}");
         let token = generate_secret().map_err(ApiError::Token)?;
         Ok(Self {
             listener,
             endpoint: Endpoint { url, token },
+            session_key: SessionKey::reuse_or_generate(previous_key, bound_address)
+                .map_err(ApiError::Token)?,
             qbittorrent_adapter: None,
         })
     }
@@ -118,6 +142,7 @@ impl ApiListener {
     /// Atomically writes [`ENDPOINT_FILE_NAME`] with mode 0600. On a full disk it reuses the
     /// previous run's file, so that the catalog stays readable.
     pub fn write_endpoint_file(&self, data_directory: &Path) -> Result<(), ApiError> {
+        self.session_key.write_file(data_directory);
         let contents = format!("{}\n", serde_json::json!(self.endpoint));
         let path = data_directory.join(ENDPOINT_FILE_NAME);
         Ok(bifrost_node::write_private_file(&path, contents.as_bytes())
@@ -131,6 +156,7 @@ impl ApiListener {
         let router = routes::create_router()
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(axum::Extension(self.qbittorrent_adapter))
+            .layer(axum::Extension(self.session_key))
             .layer(middleware::from_fn_with_state(
                 state.clone(),
                 guard::check_request,

@@ -10,7 +10,7 @@ use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::store::StoreError;
 use bifrost_protocol::{Event, Peer};
 use bifrost_record::{VerifiedEdit, VideoId};
-use bifrost_store::CatalogReader;
+use bifrost_store::{CatalogReader, VersionScanner};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
@@ -34,6 +34,7 @@ pub(crate) struct ApiState(Arc<SharedState>);
 pub(crate) struct Reply<T>(oneshot::Sender<T>);
 
 struct SharedState {
+    scanner: Arc<VersionScanner>,
     node: NodeHandle,
     token: String,
     /// Caches a true `Peer::is_ready`, so that lookups need no turn of the event loop.
@@ -43,6 +44,7 @@ struct SharedState {
 impl ApiState {
     pub fn new(node: NodeHandle, token: String) -> Self {
         Self(Arc::new(SharedState {
+            scanner: Arc::new(node.get_reader().create_scanner()),
             node,
             token,
             is_ready: AtomicBool::new(false),
@@ -51,6 +53,11 @@ impl ApiState {
 
     pub fn get_node(&self) -> &NodeHandle {
         &self.0.node
+    }
+
+    /// Returns the scanner of the log. Call it through [`Self::read_blocking`].
+    pub fn get_scanner(&self) -> Arc<VersionScanner> {
+        self.0.scanner.clone()
     }
 
     pub fn get_token(&self) -> &str {

@@ -18,6 +18,7 @@ use crate::allocator::{TRIM_INTERVAL, trim_heap};
 use crate::clock::SystemClock;
 use crate::data_directory::save_ticket;
 use crate::handle::Command;
+use crate::incompatible_peers::IncompatiblePeers;
 use crate::worker_pool::WorkerPool;
 
 pub(crate) const SOCKET_TOKEN: mio::Token = mio::Token(0);
@@ -48,6 +49,7 @@ pub(crate) struct EventLoop {
     pub commit_trigger: CommitTrigger,
     /// The address of each outbound handshake in progress.
     pub dials: HashMap<transport::LinkId, SocketAddr>,
+    pub incompatible_peers: IncompatiblePeers,
 }
 
 impl EventLoop {
@@ -184,6 +186,11 @@ impl EventLoop {
                 } => {
                     let peer = PeerId(remote_key);
                     tracing::debug!(link = link.0, ?peer, %remote_address, ?direction, ?rtt, "link opened");
+                    self.incompatible_peers.record_handshake(
+                        remote_address,
+                        false,
+                        std::time::Instant::now(),
+                    );
                     Input::LinkOpened {
                         link: LinkId(link.0),
                         peer,
@@ -195,6 +202,13 @@ impl EventLoop {
                 transport::Event::LinkDown { link, reason } => match self.dials.remove(&link) {
                     Some(address) => {
                         tracing::debug!(%address, %reason, "dial failed");
+                        let is_incompatible =
+                            matches!(reason, transport::CloseReason::Incompatible);
+                        self.incompatible_peers.record_handshake(
+                            address,
+                            is_incompatible,
+                            std::time::Instant::now(),
+                        );
                         Input::DialFailed { address }
                     }
                     None => {

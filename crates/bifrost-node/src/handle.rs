@@ -78,6 +78,17 @@ impl NodeHandle {
             .await
     }
 
+    /// Returns whether more peers recently refused this peer's wire version than it has neighbors.
+    pub async fn is_upgrade_needed(&self) -> Result<bool, NodeStopped> {
+        self.call_event_loop(|event_loop| {
+            event_loop
+                .incompatible_peers
+                .count_addresses(std::time::Instant::now())
+                > event_loop.peer.list_neighbors().len()
+        })
+        .await
+    }
+
     /// Returns the bound UDP address, with the port that the system chose for port 0.
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address

@@ -9,6 +9,7 @@ mod data_directory;
 mod error;
 mod event_loop;
 mod handle;
+mod incompatible_peers;
 mod local_address;
 mod node;
 mod panic;

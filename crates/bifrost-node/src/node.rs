@@ -159,6 +159,7 @@ impl Node {
             workers,
             commit_trigger,
             dials: HashMap::new(),
+            incompatible_peers: Default::default(),
         };
         let thread = std::thread::Builder::new()
             .name("bifrost-loop".to_owned())

@@ -23,6 +23,7 @@ mod link;
 pub mod message;
 mod metrics;
 pub mod moderation;
+pub mod names;
 pub mod overlay;
 pub mod packing;
 mod peer;

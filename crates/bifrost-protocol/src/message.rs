@@ -8,6 +8,7 @@ use crate::admission::AdmissionMessage;
 use crate::authority::AuthorityMessage;
 use crate::broadcast::BroadcastMessage;
 use crate::custody::CustodyMessage;
+use crate::names::NamesMessage;
 use crate::overlay::OverlayMessage;
 use crate::routing::RoutingMessage;
 use crate::sync::SyncMessage;
@@ -54,6 +55,7 @@ define_messages! {
     Admission(AdmissionMessage) = "admission",
     Transfers(TransfersMessage) = "transfers",
     Routing(RoutingMessage) = "routing",
+    Names(NamesMessage) = "names",
 }
 
 /// The sender broke the protocol. The receiver closes the link and refuses the key for a while.

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::io::Continuation;
 use crate::link::Link;
 use crate::message::{Message, Violation};
+use crate::names::{NamesState, NamesTimer};
 use crate::scheduler::Scheduler;
 use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
 use crate::time::TimerTable;
@@ -69,6 +70,7 @@ pub struct Peer {
     pub(crate) authority: authority::AuthorityState,
     pub(crate) admission: admission::AdmissionState,
     pub(crate) transfers: transfers::TransfersState,
+    pub(crate) names: NamesState,
     pub(crate) routing: routing::RoutingState,
     pub(crate) moderation: moderation::ModerationState,
 }
@@ -84,6 +86,7 @@ pub(crate) enum Timer {
     Authority(authority::AuthorityTimer),
     Admission(admission::AdmissionTimer),
     Transfers(transfers::TransfersTimer),
+    Names(NamesTimer),
     Repair,
     Moderation(moderation::ModerationTimer),
 }
@@ -115,6 +118,7 @@ impl Peer {
             authority: authority::AuthorityState::default(),
             admission: admission::AdmissionState::default(),
             transfers: transfers::TransfersState::default(),
+            names: NamesState::default(),
             routing: routing::RoutingState::default(),
             moderation: moderation::ModerationState::default(),
             config,
@@ -143,6 +147,7 @@ impl Peer {
         peer.start_overlay()?;
         peer.start_broadcast();
         peer.start_authority()?;
+        peer.start_names();
         peer.start_transfers()?;
         peer.start_custody()?;
         peer.start_moderation()?;
@@ -191,6 +196,7 @@ impl Peer {
                 Timer::Authority(timer) => self.handle_authority_timer(timer),
                 Timer::Admission(timer) => self.handle_admission_timer(timer),
                 Timer::Transfers(timer) => self.handle_transfers_timer(timer),
+                Timer::Names(timer) => self.handle_names_timer(timer),
                 Timer::Repair => self.handle_repair_timer(),
                 Timer::Moderation(timer) => self.handle_moderation_timer(timer),
             }
@@ -359,6 +365,7 @@ impl Peer {
             Message::Authority(message) => self.handle_authority_message(link, message),
             Message::Admission(message) => self.handle_admission_message(link, message),
             Message::Transfers(message) => self.handle_transfers_message(link, message),
+            Message::Names(message) => self.handle_names_message(link, message),
             Message::Routing(message) => self.handle_routing_message(link, message),
         }
     }
@@ -369,6 +376,7 @@ impl Peer {
         self.add_authority_link(link);
         self.add_sync_link(link);
         self.add_transfers_link(link);
+        self.add_names_link(link);
     }
 
     /// The status or the responsiveness of `link` changed.
@@ -390,6 +398,7 @@ impl Peer {
         self.remove_admission_link(link);
         self.remove_transfers_link(link);
         self.remove_routing_link(link);
+        self.remove_names_link(link);
     }
 
     /// The peer left the `syncing` state.
@@ -409,6 +418,7 @@ impl Peer {
         self.update_store_archive();
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
+        self.apply_roles_to_names();
         self.apply_roles_to_admission();
         self.apply_roles_to_broadcast();
     }

@@ -65,6 +65,8 @@ pub enum Table {
     Review = 8,
     Transfers = 9,
     TransferReports = 10,
+    /// A member's key to its encoded `Signed<Nickname>`.
+    Names = 20,
     /// State of the application around the protocol, such as the watchlist.
     Application = 11,
 }

@@ -29,6 +29,7 @@ pub enum RecordKind {
     Presence = 13,
     InviteProof = 14,
     AddressProof = 15,
+    Nickname = 32,
 }
 
 /// A value that can be signed.

@@ -169,6 +169,11 @@ impl CatalogReader {
         prepare_search(&self.shared)
     }
 
+    /// Returns a scanner with an empty cache.
+    pub fn create_scanner(&self) -> crate::VersionScanner {
+        crate::VersionScanner::new(self.shared.clone())
+    }
+
     /// Lists the store's files, and returns their total size.
     pub fn measure_disk_usage(&self) -> DiskUsage {
         measure_disk_usage(&self.shared)

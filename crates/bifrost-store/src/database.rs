@@ -247,7 +247,7 @@ impl Database {
         Ok(entries)
     }
 
-    fn read_edit<T: DeserializeOwned>(
+    pub fn read_edit<T: DeserializeOwned>(
         &self,
         key: Key,
         get_location: fn(&T) -> Location,

@@ -60,7 +60,7 @@ pub(crate) enum Frame {
 /// An edit with a compressed body.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedEdit {
-    header: Signed<EditHeader>,
+    pub header: Signed<EditHeader>,
     anchor: Option<Box<Signed<EditHeader>>>,
     endorsement: Option<Box<Signed<Endorsement>>>,
     pub is_deleted: bool,

@@ -18,6 +18,7 @@ mod engine;
 mod error;
 mod frame;
 mod headers;
+mod id_prefix;
 mod index;
 mod log;
 mod maintenance;
@@ -27,6 +28,7 @@ mod staged_reader;
 mod staging;
 mod totals;
 mod transaction;
+mod version_scan;
 mod wal;
 mod writer;
 
@@ -40,9 +42,11 @@ pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit
 pub use directory::read_disk_marker;
 pub use disk_limit::DiskUsage;
 pub use error::{FlushError, OpenError};
+pub use id_prefix::{IdPrefix, InvalidIdPrefix};
 pub use search::{
     IndexProgress, MAX_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage,
 };
+pub use version_scan::{VersionFilter, VersionScanner};
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of a later version is refused, and left unchanged.

@@ -3,10 +3,13 @@
 mod client;
 mod commands;
 mod exit_code;
+mod id_arguments;
+mod names;
 mod output;
 mod settings;
 mod video_argument;
 
+use std::cell::OnceCell;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -14,6 +17,7 @@ use anyhow::Context as _;
 use clap::Parser;
 
 use crate::client::Client;
+use crate::id_arguments::UnresolvedArguments;
 
 /// A serverless gossip network for video descriptions and uploader reputation.
 #[derive(Parser)]
@@ -37,6 +41,12 @@ struct Context {
         value_name = "DIRECTORY"
     )]
     data_directory: Option<PathBuf>,
+    /// Use a full id that this peer does not know
+    #[arg(long = "force", global = true)]
+    is_forced: bool,
+    /// Set once the command has connected. Text output asks it for names.
+    #[arg(skip)]
+    client: OnceCell<Client>,
     /// Print JSON instead of text
     #[arg(long = "json", global = true)]
     is_json: bool,
@@ -53,13 +63,19 @@ impl Context {
     fn connect(&self) -> anyhow::Result<Client> {
         let directory = self.get_data_directory()?;
         client::wait_for_endpoint(&directory);
-        Client::from_data_directory(&directory)
+        let client = Client::from_data_directory(&directory)?;
+        self.client.get_or_init(|| client.clone());
+        Ok(client)
     }
 }
 
 fn main() -> ExitCode {
-    let CommandLine { context, command } = CommandLine::parse();
-    match command.run(&context) {
+    let arguments = UnresolvedArguments::parse();
+    let context = &arguments.context;
+    match arguments
+        .resolve_command()
+        .and_then(|command| command.run(context))
+    {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_code::report_error(&error, context.is_json),
     }

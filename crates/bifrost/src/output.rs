@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use serde_json::Value;
 
 use crate::Context;
+use crate::names::{get_name_suffix, load_names};
 
 impl Context {
     /// Prints `document` with `--json`, and otherwise the result of `format_text`. Control
@@ -15,6 +16,9 @@ impl Context {
         document: &Value,
         format_text: impl FnOnce(&Value) -> String,
     ) -> anyhow::Result<()> {
+        if let Some(client) = self.client.get().filter(|_| !self.is_json) {
+            load_names(client, document);
+        }
         let text = match self.is_json {
             true => escape_json(document),
             false => escape_text(format_text(document).trim_end()),
@@ -48,11 +52,12 @@ pub fn escape_json(document: &Value) -> String {
 }
 
 /// Returns a JSON value as one line of text, so that it cannot imitate other lines of a report.
+/// Inside [`Context::print`], a key or an invite id is followed by its names.
 pub fn format_value(value: &Value) -> String {
     match value {
         Value::Null => "-".to_owned(),
         Value::Bool(flag) => (if *flag { "yes" } else { "no" }).to_owned(),
-        Value::String(text) => text.replace('\n', "\\n"),
+        Value::String(text) => text.replace('\n', "\\n") + &get_name_suffix(text),
         Value::Array(items) => items
             .iter()
             .map(format_value)
@@ -73,9 +78,10 @@ pub fn format_fields(document: &Value, fields: &[(&str, &str)]) -> String {
         .collect()
 }
 
-/// Returns the first 12 digits of an id.
+/// Returns the first 12 digits of an id, and its names.
 pub fn format_short_id(id: &Value) -> String {
-    format_value(id).chars().take(12).collect()
+    let id = id.as_str().unwrap_or("-");
+    format!("{id:.12}{}", get_name_suffix(id))
 }
 
 /// Returns Unix milliseconds as a UTC time.

@@ -27,7 +27,7 @@ pub struct Settings {
     /// The UDP address of all peer traffic; port 0 picks a free port [default: 0.0.0.0:7420]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
-    /// The loopback address of the HTTP API [default: 127.0.0.1:0]
+    /// The loopback address of the HTTP API [default: that of the last run, or else a free port]
     #[arg(long, value_name = "IP:PORT")]
     pub api: Option<SocketAddr>,
     /// The address at which other peers reach this one, if it is not the --listen address
@@ -97,10 +97,6 @@ impl Settings {
             log_filter: self.log_filter.or(file.log_filter),
             qbittorrent: file.qbittorrent,
         })
-    }
-
-    pub fn get_api_address(&self) -> SocketAddr {
-        self.api.unwrap_or((Ipv4Addr::LOCALHOST, 0).into())
     }
 
     pub fn create_node_config(&self, data_directory: &Path) -> anyhow::Result<NodeConfig> {

@@ -1,35 +1,71 @@
-//! The winners in the order in which this peer stored them.
+//! The versions in the order in which this peer stored them.
+
+use std::collections::BTreeSet;
 
 use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use bifrost_protocol::store::StoreError;
 use bifrost_record::PeerId;
-use bifrost_store::{CatalogReader, StoredEdit};
+use bifrost_store::{CatalogReader, StoredEdit, VersionFilter, VersionScanner};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::videos::{PageQuery, StoredDocument};
+use crate::documents::VersionDocument;
 use crate::extract::Readable;
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
 
-/// The winners that are read at a time for the `authors` filter, since no index has the author.
-const SCAN_PAGE_LENGTH: usize = 256;
-/// Limit on such pages per call: about 0.1 s, and 15 minutes of a large community's edits.
+/// Limit on the pages that one call reads in order to fill its reply with current winners.
 const MAX_SCAN_PAGE_COUNT: usize = 16;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new().route("/v1/changes", get(list_changes))
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct ChangeQuery {
     before: Option<u64>,
-    #[serde(default)]
     after: u64,
     /// Peer ids, separated by commas.
     authors: Option<String>,
+    since_ms: u64,
+    until_ms: Option<u64>,
+    /// Whether the period applies to `stored_at_ms` instead of the signed date.
+    by_arrival: bool,
+    include_superseded: bool,
+    include_parents: bool,
+}
+
+impl ChangeQuery {
+    fn create_filter(&self) -> ApiResult<VersionFilter> {
+        let period = self.since_ms..self.until_ms.unwrap_or(u64::MAX);
+        if period.start > period.end {
+            return Err(Problem::bad_request(format!(
+                "the period starts after its end: since_ms is {}, and until_ms is {}",
+                period.start, period.end
+            )));
+        }
+        let mut filter = VersionFilter {
+            positions: self.after.saturating_add(1)..self.before.unwrap_or(u64::MAX),
+            authors: self.authors.as_deref().map(parse_authors).transpose()?,
+            ..VersionFilter::default()
+        };
+        match self.by_arrival {
+            true => filter.stored_at_ms = period,
+            false => filter.date_ms = period,
+        }
+        Ok(filter)
+    }
+
+    /// Returns whether the store's index of winners by position answers the query.
+    fn is_indexed(&self) -> bool {
+        !self.include_superseded
+            && self.authors.is_none()
+            && self.since_ms == 0
+            && self.until_ms.is_none()
+    }
 }
 
 async fn list_changes(
@@ -38,50 +74,73 @@ async fn list_changes(
     Query(query): Query<ChangeQuery>,
     _: Readable,
 ) -> ApiResult<Json<Value>> {
-    let authors = query.authors.as_deref().map(parse_authors).transpose()?;
-    let scan = state.read_blocking(move |reader| {
-        scan_changes(reader, &query, authors.as_deref(), page.get_limit())
-    });
-    let (changes, next_before) = scan.await?;
-    let documents: Vec<StoredDocument> = changes.iter().map(Into::into).collect();
-    Ok(Json(
-        json!({ "changes": documents, "next_before": next_before }),
-    ))
+    let scanner = state.get_scanner();
+    state
+        .read_blocking(move |reader| {
+            read_changes(reader, &scanner, &query, page.get_limit()).map(Json)
+        })
+        .await
 }
 
-fn parse_authors(text: &str) -> ApiResult<Vec<PeerId>> {
+fn parse_authors(text: &str) -> ApiResult<BTreeSet<PeerId>> {
     let authors = text.split(',').map(|author| author.trim().parse());
     (authors.collect::<Result<_, _>>())
         .map_err(|error| Problem::bad_request(format!("invalid peer id in authors: {error}")))
 }
 
-/// Returns up to `limit` matching winners, and the position to continue from unless none remains.
-fn scan_changes(
+fn read_changes(
     reader: &CatalogReader,
+    scanner: &VersionScanner,
     query: &ChangeQuery,
-    authors: Option<&[PeerId]>,
     limit: usize,
-) -> Result<(Vec<StoredEdit>, Option<u64>), StoreError> {
-    let page_length = authors.map_or(limit, |_| SCAN_PAGE_LENGTH);
-    let (mut matches, mut before) = (Vec::new(), query.before);
-    for _ in 0..MAX_SCAN_PAGE_COUNT {
-        // A short page is not the end: it lacks the videos that changed while it was read.
-        let page = reader.list_recent_changes(before, page_length)?;
-        if page.is_empty() {
-            return Ok((matches, None));
+) -> ApiResult<Value> {
+    let (mut filter, mut documents) = (query.create_filter()?, Vec::new());
+    'scan: for _ in 0..MAX_SCAN_PAGE_COUNT {
+        let (page, is_last_page) = if query.is_indexed() {
+            let mut page = reader.list_recent_changes(Some(filter.positions.end), limit)?;
+            page.retain(|stored| stored.position > query.after);
+            // A short page is not the end: it lacks the videos that changed while it was read.
+            let is_last_page = page.is_empty();
+            (page, is_last_page)
+        } else {
+            let page = scanner.list_versions(filter.clone(), limit)?;
+            let is_last_page = page.len() < limit;
+            (page, is_last_page)
+        };
+        for stored in &page {
+            filter.positions.end = stored.position;
+            documents.extend(describe_change(reader, query, stored)?);
+            if documents.len() == limit {
+                break 'scan;
+            }
         }
-        for stored in page {
-            if stored.position <= query.after {
-                return Ok((matches, None));
-            }
-            before = Some(stored.position);
-            if authors.is_none_or(|authors| authors.contains(&stored.edit.author())) {
-                matches.push(stored);
-            }
-            if matches.len() == limit {
-                return Ok((matches, before));
-            }
+        if is_last_page {
+            return Ok(json!({ "changes": documents, "next_before": null }));
         }
     }
-    Ok((matches, before))
+    Ok(json!({ "changes": documents, "next_before": filter.positions.end }))
+}
+
+/// Returns `None` for a superseded version that `query` excludes.
+fn describe_change(
+    reader: &CatalogReader,
+    query: &ChangeQuery,
+    stored: &StoredEdit,
+) -> ApiResult<Option<Value>> {
+    let is_superseded = !query.is_indexed()
+        && (reader.get_winner(&stored.edit.video())?)
+            .is_none_or(|winner| winner.edit.id() != stored.edit.id());
+    if is_superseded && !query.include_superseded {
+        return Ok(None);
+    }
+    let mut document = json!(StoredDocument::from(stored));
+    document["superseded"] = is_superseded.into();
+    if query.include_parents {
+        let parent = stored
+            .edit
+            .parent()
+            .and_then(|id| reader.get_edit(&id).ok()?);
+        document["parent_version"] = json!(parent.as_ref().map(VersionDocument::from));
+    }
+    Ok(Some(document))
 }

@@ -1,4 +1,4 @@
-//! Single-use codes, which a browser exchanges for the token.
+//! Single-use codes, which a browser exchanges for the token, and its renewal after a restart.
 //!
 //! There is no cookie: browsers send cookies to every port of a host, so other local servers
 //! would receive it. The pages keep the token in storage, which is separate for each port.
@@ -9,15 +9,17 @@ use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
 use crate::extract::JsonBody;
 use crate::problem::{ApiResult, Problem};
 use crate::server::generate_secret;
+use crate::session_key::SessionKey;
 use crate::state::ApiState;
 
 /// The one call that needs no token.
@@ -30,7 +32,8 @@ const MAX_CODE_COUNT: usize = 16;
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
         .route("/v1/login-codes", post(create_code))
-        .route(LOGIN_PATH, post(exchange_code))
+        .route("/v1/session-key", get(get_session_key))
+        .route(LOGIN_PATH, get(get_challenge).post(exchange_credential))
         .layer(Extension(LoginCodes::default()))
 }
 
@@ -40,7 +43,9 @@ struct LoginCodes(Arc<Mutex<VecDeque<(String, Instant)>>>);
 
 #[derive(Deserialize)]
 struct LoginBody {
-    code: String,
+    code: Option<String>,
+    /// See [`SessionKey::verify_proof`].
+    proof: Option<String>,
 }
 
 impl LoginCodes {
@@ -74,12 +79,31 @@ async fn create_code(
     Ok((StatusCode::CREATED, Json(document)))
 }
 
-async fn exchange_code(
+async fn get_session_key(Extension(key): Extension<SessionKey>) -> Json<Value> {
+    Json(json!({ "session_key": key.secret }))
+}
+
+/// The challenge changes with the token, so a proof is valid for one run only.
+fn compute_challenge(state: &ApiState) -> String {
+    data_encoding::HEXLOWER.encode(&Sha256::digest(state.get_token()))
+}
+
+async fn get_challenge(State(state): State<ApiState>) -> Json<Value> {
+    Json(json!({ "challenge": compute_challenge(&state) }))
+}
+
+async fn exchange_credential(
+    Extension(key): Extension<SessionKey>,
     State(state): State<ApiState>,
     Extension(codes): Extension<LoginCodes>,
     JsonBody(body): JsonBody<LoginBody>,
 ) -> ApiResult<Json<Value>> {
-    if !codes.redeem(&body.code, Instant::now()) {
+    let is_valid = match (body.code, body.proof) {
+        (Some(code), None) => codes.redeem(&code, Instant::now()),
+        (None, Some(proof)) => key.verify_proof(&compute_challenge(&state), &proof),
+        _ => return Err(Problem::bad_request("expected either code or proof")),
+    };
+    if !is_valid {
         let detail = "the login code is unknown, used or expired; run `bifrost open` again";
         return Err(Problem::new(
             StatusCode::UNAUTHORIZED,

@@ -3,6 +3,7 @@
 use axum::Router;
 
 pub(crate) use login::LOGIN_PATH;
+pub use names::{KeyOrInvite, MAX_NAME_LOOKUP_COUNT};
 pub use roles::Target;
 pub(crate) use web::is_asset_path;
 
@@ -20,11 +21,13 @@ mod changes;
 mod edits;
 mod events;
 mod export;
+mod ids;
 mod import;
 mod infohash;
 mod invites;
 mod login;
 mod metrics;
+mod names;
 mod openapi;
 mod records;
 mod reputation;
@@ -43,11 +46,13 @@ merge_routers! {
     edits,
     events,
     export,
+    ids,
     import,
     infohash,
     invites,
     login,
     metrics,
+    names,
     openapi,
     records,
     reputation,

@@ -3,21 +3,21 @@
 use axum::extract::{Path, State};
 use axum::routing::{get, put};
 use axum::{Json, Router};
-use bifrost_protocol::store::{MetadataEntry, Table};
 use bifrost_record::PeerId;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::watchlist::List;
 use crate::extract::JsonBody;
+use crate::local_list::LocalList;
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 
-/// A key is the prefix and the peer id in hex. Its value is the last seen position, in big-endian.
-const AUTHORS: List = List {
+/// A value is the last seen position, in big-endian.
+pub(super) const AUTHORS: LocalList = LocalList {
     key_prefix: "watch-author/",
     max_count: 100,
     noun: "authors",
+    overflow_code: "watchlist_full",
 };
 
 pub(super) fn create_router() -> Router<ApiState> {
@@ -36,28 +36,14 @@ struct WatchBody {
     seen_position: Option<u64>,
 }
 
-fn encode_key(author: PeerId) -> Vec<u8> {
-    format!("{}{author}", AUTHORS.key_prefix).into_bytes()
-}
-
-/// Returns `None` for an entry that follows the list.
-fn describe_entry((key, value): MetadataEntry) -> Option<Value> {
-    let peer_id = str::from_utf8(&key)
-        .ok()?
-        .strip_prefix(AUTHORS.key_prefix)?;
+fn describe_entry((peer_id, value): (String, Vec<u8>)) -> Option<Value> {
     let seen_position = u64::from_be_bytes(value.try_into().ok()?);
     Some(json!({ "peer_id": peer_id, "seen_position": seen_position }))
 }
 
 async fn list_authors(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
-    let list = state.read_blocking(|reader| {
-        reader.list_metadata(
-            Table::Application,
-            AUTHORS.key_prefix.as_bytes(),
-            AUTHORS.max_count,
-        )
-    });
-    let authors = Vec::from_iter(list.await?.into_iter().map_while(describe_entry));
+    let entries = state.read_blocking(|reader| AUTHORS.list_entries(reader));
+    let authors = Vec::from_iter(entries.await?.into_iter().filter_map(describe_entry));
     Ok(Json(json!({ "authors": authors })))
 }
 
@@ -68,7 +54,7 @@ async fn put_author(
 ) -> ApiResult<Json<Value>> {
     let position = (body.seen_position).unwrap_or(state.get_reader().get_summary().last_position);
     let value = position.to_be_bytes().to_vec();
-    (AUTHORS.write_value(&state, encode_key(author), Some(value))).await?;
+    (AUTHORS.write_value(&state, author, Some(value))).await?;
     list_authors(State(state)).await
 }
 
@@ -76,8 +62,6 @@ async fn delete_author(
     State(state): State<ApiState>,
     Path(author): Path<PeerId>,
 ) -> ApiResult<Json<Value>> {
-    AUTHORS
-        .write_value(&state, encode_key(author), None)
-        .await?;
+    AUTHORS.write_value(&state, author, None).await?;
     list_authors(State(state)).await
 }

@@ -126,6 +126,11 @@ impl ReviewQueue {
 }
 
 impl Peer {
+    /// Iterates over the id, the author and the video of each edit in the queue.
+    pub fn iter_review_ids(&self) -> impl Iterator<Item = (EditId, PeerId, VideoId)> {
+        (self.moderation.queue.entries.values()).map(|entry| (entry.id, entry.author, entry.video))
+    }
+
     /// Lists `limit` edits of the queue from `offset`: the highest class first, then the oldest.
     pub fn list_review_queue(
         &self,

@@ -1,10 +1,12 @@
 //! The subcommands. Each is a `clap::Args` type with a `run` method, and its doc comment is its help.
 
 mod catalog;
+mod changes;
 mod cluster;
 mod completions;
 mod edit;
 mod key;
+mod names;
 mod open;
 mod reputation;
 mod review;
@@ -42,8 +44,11 @@ define_commands! {
     Open(open::Open),
     Status(status::Status),
     Invite(setup::Invite),
+    Nickname(names::Nickname),
+    Label(names::Label),
     Show(show::Show),
     History(show::History),
+    Changes(changes::Changes),
     Search(search::Search),
     Edit(edit::Edit),
     Fix(edit::Fix),

@@ -79,7 +79,7 @@ pub struct Rollback {
 }
 
 /// Returns Unix milliseconds.
-fn parse_start_time(text: &str) -> Result<u64, String> {
+pub fn parse_start_time(text: &str) -> Result<u64, String> {
     if text.eq_ignore_ascii_case("all") {
         return Ok(0);
     }

@@ -61,7 +61,7 @@ async fn run_peer(
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     let config = settings.create_node_config(data_directory)?;
-    let mut listener = ApiListener::bind(settings.get_api_address())?;
+    let mut listener = ApiListener::bind(settings.api, data_directory)?;
     let node = Node::start(config)?;
     let handle = node.get_handle();
     if let Some(settings) = settings.qbittorrent.clone() {

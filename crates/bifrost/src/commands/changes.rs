@@ -1,0 +1,156 @@
+//! Recent edits, with their diffs.
+
+use std::time::Duration;
+
+use bifrost_record::PeerId;
+use serde_json::{Value, json};
+use similar::{DiffTag, TextDiff};
+
+use super::rollback::parse_start_time;
+use crate::Context;
+use crate::output::{format_short_id, format_time, format_value, list_items};
+
+/// The unchanged tokens on each side of a change; about half of them are spaces.
+const CONTEXT_TOKEN_COUNT: usize = 10;
+/// After this time a diff becomes coarser.
+const DIFF_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// List the edits that this peer has, superseded ones included, the most recently received first
+#[derive(clap::Args)]
+pub struct Changes {
+    /// List only this author's edits; may be repeated
+    #[arg(long = "author", value_name = "PEER_ID")]
+    authors: Vec<PeerId>,
+    /// The start of the period: a duration such as 2h or 30d, or a time such as 2026-05-01T12:00Z
+    #[arg(long = "since", value_name = "WHEN", value_parser = parse_start_time)]
+    since_ms: Option<u64>,
+    /// The end of the period
+    #[arg(long = "until", value_name = "WHEN", value_parser = parse_start_time)]
+    until_ms: Option<u64>,
+    /// Apply the period to the time of arrival at this peer, since an author can backdate an edit
+    #[arg(long = "by-arrival")]
+    is_by_arrival: bool,
+    /// Show what each edit changed, as [-removed-] and {+added+} words
+    #[arg(long = "diff")]
+    has_diffs: bool,
+    /// The greatest number of edits to list
+    #[arg(long, default_value_t = 50, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+    /// Continue an earlier listing from the position that it printed
+    #[arg(long, value_name = "POSITION")]
+    before: Option<u64>,
+}
+
+impl Changes {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        // The first query for an author can read the whole log.
+        let client = context.connect()?.with_reply_timeout(None);
+        let (mut changes, mut before) = (Vec::new(), self.before);
+        while let limit @ 1.. = (self.limit as usize).saturating_sub(changes.len()) {
+            let page = client.get(&self.format_path(limit, before))?;
+            changes.extend_from_slice(list_items(&page["changes"]));
+            before = page["next_before"].as_u64();
+            if before.is_none() {
+                break;
+            }
+        }
+        context.print(
+            &json!({ "changes": changes, "next_before": before }),
+            |_| {
+                let text: String = changes
+                    .iter()
+                    .map(|change| self.format_change(change))
+                    .collect();
+                match before {
+                    Some(position) => format!("{text}For older edits, add --before {position}"),
+                    None if changes.is_empty() => "No changes".to_owned(),
+                    None => text,
+                }
+            },
+        )
+    }
+
+    fn format_path(&self, limit: usize, before: Option<u64>) -> String {
+        let mut path = format!(
+            "/v1/changes?include_superseded=true&include_parents={}&by_arrival={}&limit={limit}",
+            self.has_diffs, self.is_by_arrival
+        );
+        for (name, value) in [
+            ("since_ms", self.since_ms),
+            ("until_ms", self.until_ms),
+            ("before", before),
+        ] {
+            path.extend(value.map(|value| format!("&{name}={value}")));
+        }
+        if !self.authors.is_empty() {
+            path += &format!(
+                "&authors={}",
+                Vec::from_iter(self.authors.iter().map(PeerId::to_string)).join(",")
+            );
+        }
+        path
+    }
+
+    fn format_change(&self, change: &Value) -> String {
+        let flags = ["fix", "protected", "deleted", "superseded"]
+            .into_iter()
+            .filter(|name| change[name] == true);
+        let mut text = format!(
+            "{}  edit {} by {}{}\n    {}  {}\n",
+            format_time(&change["timestamp_ms"]),
+            format_short_id(&change["edit_id"]),
+            format_short_id(&change["author"]),
+            String::from_iter(flags.map(|name| format!(", {name}"))),
+            format_short_id(&change["video_id"]),
+            format_value(&change["title"]),
+        );
+        if change["summary"] != "" {
+            text += &format!("    Summary: {}\n", format_value(&change["summary"]));
+        }
+        if self.has_diffs {
+            text += &format_diff(change);
+        }
+        text
+    }
+}
+
+fn format_diff(change: &Value) -> String {
+    let parent = &change["parent_version"];
+    if parent.is_null() && !change["parent"].is_null() {
+        return "    No diff: this peer lacks the previous version\n".to_owned();
+    }
+    let format_field = |name: &str| {
+        let old_text = parent.get(name).map(format_value).unwrap_or_default();
+        let new_text = format_value(&change[name]);
+        (old_text != new_text)
+            .then(|| format!("    {name}: {}\n", format_word_diff(&old_text, &new_text)))
+    };
+    ["title", "tags", "synopsis"]
+        .into_iter()
+        .filter_map(format_field)
+        .collect()
+}
+
+/// Returns each change with its context, in the notation of `git diff --word-diff`.
+fn format_word_diff(old_text: &str, new_text: &str) -> String {
+    let diff = TextDiff::configure()
+        .timeout(DIFF_TIMEOUT)
+        .diff_words(old_text, new_text);
+    let format_operation = |operation: &similar::DiffOp| {
+        let old_words = diff.old_slices()[operation.old_range()].concat();
+        let new_words = diff.new_slices()[operation.new_range()].concat();
+        match operation.tag() {
+            DiffTag::Equal => old_words,
+            DiffTag::Delete => format!("[-{old_words}-]"),
+            DiffTag::Insert => format!("{{+{new_words}+}}"),
+            DiffTag::Replace => format!("[-{old_words}-]{{+{new_words}+}}"),
+        }
+    };
+    let groups = diff.grouped_ops(CONTEXT_TOKEN_COUNT);
+    Vec::from_iter(
+        groups
+            .iter()
+            .map(|group| String::from_iter(group.iter().map(format_operation))),
+    )
+    .join(" … ")
+}

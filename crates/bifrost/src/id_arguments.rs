@@ -1,0 +1,164 @@
+//! Expands id prefixes in the arguments of every command, and refuses unknown keys and invites.
+//!
+//! The command line is parsed twice: first with ids as text, to find the peer and ask it, then with
+//! the full ids. An argument takes part by its type, so a command needs no code for this.
+
+use std::any::TypeId;
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::str::FromStr;
+
+use bifrost_api::{IdPrefix, KeyOrInvite, Target};
+use bifrost_record::{EditId, InviteId, PeerId};
+use clap::builder::ValueParser;
+use clap::{Arg, Command, CommandFactory, FromArgMatches};
+
+use crate::client::ClientError;
+use crate::exit_code::Failure;
+use crate::video_argument::parse_video_argument;
+use crate::{CommandLine, Context};
+
+/// These commands exist for keys that this peer has not met, so they take any full key.
+const COMMANDS_FOR_NEW_KEYS: [&str; 2] = ["log-transfer", "reputation"];
+
+/// Full ids, by the text that the user typed.
+type Expansions = HashMap<String, String>;
+
+/// An argument type that holds an id.
+struct IdType {
+    type_id: TypeId,
+    /// The `kinds` parameter of `GET /v1/ids/{prefix}`.
+    kinds: &'static str,
+    is_full_id: Box<dyn Fn(&str) -> bool>,
+    create_parser: Box<dyn Fn(Expansions) -> ValueParser>,
+}
+
+/// The result of the first parse.
+pub struct UnresolvedArguments {
+    pub context: Context,
+    matches: clap::ArgMatches,
+}
+
+impl IdType {
+    fn new<T: Clone + Send + Sync + 'static, E: Display + 'static>(
+        kinds: &'static str,
+        parse: fn(&str) -> Result<T, E>,
+    ) -> Self {
+        let create_parser = move |expansions: Expansions| {
+            ValueParser::new(move |text: &str| {
+                parse(expansions.get(text).map_or(text, String::as_str)).map_err(|error| {
+                    format!("{error}; a unique prefix of at least 4 hex digits also works")
+                })
+            })
+        };
+        Self {
+            type_id: TypeId::of::<T>(),
+            kinds,
+            is_full_id: Box::new(move |text| parse(text).is_ok()),
+            create_parser: Box::new(create_parser),
+        }
+    }
+
+    fn from_argument(argument: &Arg) -> Option<Self> {
+        let id_types = [
+            Self::new("key", PeerId::from_str),
+            Self::new("invite", InviteId::from_str),
+            Self::new("key,invite", Target::from_str),
+            Self::new("key,invite", KeyOrInvite::from_str),
+            Self::new("edit", EditId::from_str),
+            Self::new("video", parse_video_argument),
+        ];
+        (id_types.into_iter())
+            .find(|id_type| argument.get_value_parser().type_id() == id_type.type_id)
+    }
+}
+
+/// Replaces the parser of every id argument of `command` and its subcommands.
+fn replace_parsers(command: Command, create_parser: &dyn Fn(IdType) -> ValueParser) -> Command {
+    command
+        .mut_args(|argument| match IdType::from_argument(&argument) {
+            Some(id_type) => argument.value_parser(create_parser(id_type)),
+            None => argument,
+        })
+        .mut_subcommands(|subcommand| replace_parsers(subcommand, create_parser))
+}
+
+impl UnresolvedArguments {
+    /// Exits on a usage error.
+    pub fn parse() -> Self {
+        let matches =
+            replace_parsers(CommandLine::command(), &|_| ValueParser::string()).get_matches();
+        let context = Context::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+        Self { context, matches }
+    }
+
+    /// Returns the command with full ids. Exits on a usage error.
+    pub fn resolve_command(&self) -> anyhow::Result<crate::commands::Command> {
+        let root = CommandLine::command();
+        let mut expansions = HashMap::<&str, Expansions>::new();
+        let (mut command, mut matches) = (&root, &self.matches);
+        while let Some((name, subcommand_matches)) = matches.subcommand()
+            && let Some(subcommand) = command.find_subcommand(name)
+        {
+            (command, matches) = (subcommand, subcommand_matches);
+            for argument in command.get_arguments() {
+                let Some(id_type) = IdType::from_argument(argument) else {
+                    continue;
+                };
+                for text in matches
+                    .get_many::<String>(argument.get_id().as_str())
+                    .unwrap_or_default()
+                {
+                    let id = self.resolve_id(name, &id_type, text)?;
+                    expansions
+                        .entry(id_type.kinds)
+                        .or_default()
+                        .extend(id.map(|id| (text.clone(), id)));
+                }
+            }
+        }
+        let create_parser = |id_type: IdType| {
+            (id_type.create_parser)(expansions.get(id_type.kinds).cloned().unwrap_or_default())
+        };
+        Ok(
+            CommandLine::from_arg_matches(&replace_parsers(root, &create_parser).get_matches())?
+                .command,
+        )
+    }
+
+    /// Returns `None` if `text` goes to the argument's parser unchanged.
+    fn resolve_id(
+        &self,
+        command_name: &str,
+        id_type: &IdType,
+        text: &str,
+    ) -> anyhow::Result<Option<String>> {
+        let (kinds, is_full_id) = (id_type.kinds, (id_type.is_full_id)(text));
+        // The command itself fetches an unknown edit or creates an unknown video, or else fails.
+        let is_exempt = self.context.is_forced || matches!(kinds, "edit" | "video");
+        if text.parse::<IdPrefix>().is_err() || is_full_id && is_exempt {
+            return Ok(None);
+        }
+        // The first lookup after a start can read the whole log.
+        let client = self.context.connect()?.with_reply_timeout(None);
+        let error = match client.get(&format!("/v1/ids/{}?kinds={kinds}", text.trim())) {
+            Ok(document) => return Ok(document["id"].as_str().map(str::to_owned)),
+            Err(error) => error,
+        };
+        match error.downcast_ref() {
+            Some(ClientError::Problem {
+                status: 404,
+                document,
+            }) if is_full_id => {
+                if COMMANDS_FOR_NEW_KEYS.contains(&command_name)
+                    && document["edit_author"].is_null()
+                {
+                    return Ok(None);
+                }
+                Err(Failure::NotFound
+                    .with_message(format!("{error}; pass --force to use the id anyway")))
+            }
+            _ => Err(error),
+        }
+    }
+}
