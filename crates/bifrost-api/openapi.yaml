@@ -121,17 +121,36 @@ paths:
         default: *problem
   /v1/changes:
     get:
-      summary: Current winners, most recently stored first
+      summary: Current winners, or all versions, most recently stored first
       parameters:
         - *local
         - *limit
         - { name: before, in: query, description: next_before of the previous page, schema: *count }
-        - { name: after, in: query, description: Only winners with a higher position, schema: *count }
-        - { name: authors, in: query, description: "Peer ids, separated by commas. A page may then be short or empty although next_before is set", schema: *string }
+        - { name: after, in: query, description: Only versions with a higher position, schema: *count }
+        - { name: authors, in: query, description: "Peer ids, separated by commas", schema: *string }
+        - { name: since_ms, in: query, description: "The start of the period, by the signed date or the arrival, whichever is earlier", schema: *count }
+        - { name: until_ms, in: query, description: "The end of the period, exclusive", schema: *count }
+        - { name: by_arrival, in: query, description: Apply the period to stored_at_ms, schema: { type: boolean } }
+        - { name: include_superseded, in: query, description: "Without it, a filtered page may be short or empty although next_before is set", schema: { type: boolean } }
+        - { name: include_parents, in: query, description: "Add parent_version, which is null if this peer lacks it", schema: { type: boolean } }
       responses:
         "200":
           description: One page
-          content: { application/json: { schema: { type: object, properties: { changes: *stored_versions, next_before: &optional_count { type: [integer, "null"] } } } } }
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      allOf: [{ $ref: "#/components/schemas/Version" }]
+                      properties:
+                        stored_at_ms: *count
+                        position: *count
+                        superseded: { type: boolean }
+                        parent_version: { anyOf: [{ $ref: "#/components/schemas/Version" }, { type: "null" }] }
+                  next_before: &optional_count { type: [integer, "null"] }
         default: *problem
   /v1/edits/{edit_id}:
     get:
@@ -463,7 +482,7 @@ paths:
       responses: *watch_responses
   /v1/watched-authors:
     get:
-      summary: The watched authors, at most 100; /v1/changes lists their winners after seen_position
+      summary: The watched authors, at most 100; /v1/changes lists their edits after seen_position
       responses: &watched_author_responses
         "200":
           description: The whole list
@@ -479,6 +498,57 @@ paths:
     delete:
       summary: Stop watching an author
       responses: *watched_author_responses
+  /v1/ids/{prefix}:
+    get:
+      summary: The one known id with a prefix; 404 unknown_id, or 409 ambiguous_id with matches
+      parameters:
+        - { name: prefix, in: path, required: true, description: From 4 to 64 hex digits, schema: *string }
+        - { name: kinds, in: query, description: "Any of key, invite, edit and video, separated by commas; by default all", schema: *string }
+        - *local
+      responses:
+        "200": { description: The id, content: { application/json: { schema: { type: object, properties: { id: *string, kind: { enum: [key, invite, edit, video] } } } } } }
+        default: *problem
+  /v1/nickname:
+    put:
+      summary: As a member, sign and publish a nickname of up to 48 bytes; an empty one removes it
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [nickname], properties: { nickname: *string } } } }
+      responses: &name_responses
+        "200":
+          description: The names of the id
+          content:
+            application/json:
+              schema: &names
+                type: object
+                properties:
+                  id: *string
+                  label: { type: [string, "null"] }
+                  nickname: { type: [string, "null"] }
+                  is_nickname_withheld: { type: boolean, description: "The signed nickname resembles a moderator's, or has a forbidden character" }
+                  is_moderator: { type: boolean }
+        default: *problem
+  /v1/labels/{id}:
+    put:
+      summary: Set a private label of up to 100 bytes, for at most 2000 ids; an empty one removes it
+      parameters: [{ name: id, in: path, required: true, description: A peer id or an invite id, schema: *string }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [label], properties: { label: *string } } } }
+      responses: *name_responses
+  /v1/names:
+    get:
+      summary: Labels and nicknames
+      parameters: [{ name: ids, in: query, description: "Up to 100 peer ids and invite ids, separated by commas; by default all with a label", schema: *string }]
+      responses:
+        "200": { description: One entry per id, content: { application/json: { schema: { type: object, properties: { names: { type: array, items: *names } } } } } }
+        default: *problem
+  /v1/session-key:
+    get:
+      summary: The key with which a browser obtains the token after a restart at the same address
+      responses:
+        "200": { description: The key, content: { application/json: { schema: { type: object, properties: { session_key: *string } } } } }
+        default: *problem
   /v1/login-codes:
     post:
       summary: Create a single-use code for a browser
@@ -486,12 +556,18 @@ paths:
         "201": { description: The code, content: { application/json: { schema: { type: object, properties: { code: *string, lifetime_ms: *count } } } } }
         default: *problem
   /v1/login:
+    get:
+      summary: The challenge of this run
+      security: []
+      responses:
+        "200": { description: The challenge, content: { application/json: { schema: { type: object, properties: { challenge: *string } } } } }
+        default: *problem
     post:
-      summary: Exchange a login code for the token
+      summary: Exchange a login code, or the challenge's HMAC-SHA-256 under the session key, for the token
       security: []
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, required: [code], properties: { code: *string } } } }
+        content: { application/json: { schema: { type: object, properties: { code: *string, proof: *string } } } }
       responses:
         "200": { description: The token, content: { application/json: { schema: { type: object, properties: { token: *string } } } } }
         default: *problem

@@ -2,6 +2,11 @@
 
 /** Storage is separate for each origin, and thus for each peer on a host. */
 const TOKEN_KEY = "token";
+/** A suspended process still accepts connections, so only a timeout detects it. */
+const STATUS_TIMEOUT_MS = 5000;
+
+/** It outlives the token, so it is never stored: another program could serve this origin later. @type {string | null} */
+let sessionKey = null;
 
 /** A problem document, or with status 0 a failed connection. */
 export class ApiError extends Error {
@@ -23,6 +28,8 @@ export const session = {
   status: /** @type {Status} */ ({}),
   /** The user chose to read the local copy while the peer is syncing. */
   isReadingLocalCopy: false,
+  /** The length of a moderator's review queue. */
+  reviewCount: 0,
 };
 
 export function isModerator() {
@@ -43,9 +50,15 @@ export async function sendRequest(path, options) {
   const response = await fetch(path, { ...options, headers }).catch(() => {
     throw new ApiError(0, {
       code: "unreachable",
-      detail: "The peer does not answer. Is `bifrost run` still running?",
+      detail: "The peer does not answer. Is `bifrost run` stopped or suspended?",
     });
   });
+  if (response.status === 401 && path !== "/v1/login") {
+    throw new ApiError(401, {
+      code: "unauthorized",
+      detail: "The login has ended. Run `bifrost open` again; this tab then continues.",
+    });
+  }
   if (!response.ok) throw new ApiError(response.status, await response.json());
   return response;
 }
@@ -97,8 +110,34 @@ export async function fetchWatchedAuthors() {
   return (await fetchJson("/v1/watched-authors")).authors;
 }
 
+/** Obtains the token of a restarted peer. @param {string} secret */
+async function renewToken(secret) {
+  const encoder = new TextEncoder();
+  const { challenge } = await sendJson("GET", "/v1/login");
+  const key = await crypto.subtle.importKey("raw", encoder.encode(secret), { name: "HMAC", hash: "SHA-256" }, false, [
+    "sign",
+  ]);
+  const tag = new Uint8Array(await crypto.subtle.sign("HMAC", key, encoder.encode(challenge)));
+  const proof = Array.from(tag, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  localStorage.setItem(TOKEN_KEY, (await sendJson("POST", "/v1/login", { proof })).token);
+}
+
+/** Renews the token if the peer has restarted. @returns {Promise<Status>} */
+export async function fetchStatus() {
+  const requestStatus = () => sendRequest("/v1/status", { signal: AbortSignal.timeout(STATUS_TIMEOUT_MS) });
+  const response = await requestStatus().catch(async (error) => {
+    // Without a stored token, the user has logged out in another tab.
+    if (!hasStatus(error, 401) || !sessionKey || !localStorage.getItem(TOKEN_KEY)) throw error;
+    await renewToken(sessionKey).catch(() => Promise.reject(error));
+    return requestStatus();
+  });
+  sessionKey ??= (await sendJson("GET", "/v1/session-key")).session_key;
+  return response.json();
+}
+
 /** @param {string} code */
 export async function logIn(code) {
+  sessionKey = null;
   localStorage.setItem(TOKEN_KEY, (await sendJson("POST", "/v1/login", { code })).token);
 }
 

@@ -1,15 +1,18 @@
 // The entry point: login, routing and the status poll.
 
-import { fetchJson, formatQuery, hasStatus, logIn, sendJson, session } from "./api.js";
+import { fetchJson, fetchStatus, formatQuery, hasStatus, isModerator, logIn, sendJson, session } from "./api.js";
+import { suppressRepeatedActivation } from "./components/controls.js";
 import { renderEmptyState, renderError } from "./components/elements.js";
 import { readTorrentFile, renderTorrentPicker } from "./components/torrent-picker.js";
 import { getElement, h, setChildren } from "./dom.js";
 import { restartStream, sleep } from "./events.js";
+import { resolveId } from "./ids.js";
 import { renderChangesPage } from "./pages/changes.js";
 import { renderEditFormPage } from "./pages/edit-form.js";
 import { renderEditStatusPage } from "./pages/edit-status.js";
 import { renderInvitesPage } from "./pages/invites.js";
 import { renderLogPage } from "./pages/log.js";
+import { renderNamesPage } from "./pages/names.js";
 import { renderNetworkPage } from "./pages/network.js";
 import { renderPeerPage, renderUploadersPage } from "./pages/peers.js";
 import { renderReviewPage } from "./pages/review.js";
@@ -31,6 +34,7 @@ const ROUTES = {
   "/watchlist": renderWatchlistPage,
   "/uploaders": renderUploadersPage,
   "/peers/*": renderPeerPage,
+  "/names": renderNamesPage,
   "/network": renderNetworkPage,
   "/review": renderReviewPage,
   "/rollback": renderRollbackPage,
@@ -38,6 +42,8 @@ const ROUTES = {
   "/roles": renderRolesPage,
   "/log": renderLogPage,
 };
+/** The kind of the id in a route, by the route's first segment. @type {Record<string, IdKind>} */
+const ROUTE_ID_KINDS = { videos: "video", edits: "edit", peers: "key" };
 
 const main = getElement("main");
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search").firstElementChild);
@@ -46,10 +52,19 @@ let pageController = new AbortController();
 let statusError = null;
 let isIndexRequested = false;
 
+async function updateReviewCount() {
+  if (!isModerator() || session.status.state !== "ready") return;
+  // The review page reports a failure.
+  session.reviewCount =
+    (await fetchJson("/v1/review", { limit: 1, local: "true" }).catch(() => null))?.total_count ?? 0;
+  updateShell(statusError);
+}
+
 async function updateStatus() {
   try {
-    session.status = await fetchJson("/v1/status");
+    session.status = await fetchStatus();
     session.isReadingLocalCopy &&= session.status.state === "syncing";
+    updateReviewCount();
     statusError = null;
   } catch (error) {
     statusError = error;
@@ -81,6 +96,8 @@ async function renderRoute(pattern, page) {
     if (!hasStatus(statusError, 401)) return renderError(statusError);
     return renderEmptyState("Log in", "Run ", h("code", {}, "bifrost open"), " on the computer of this peer.");
   }
+  const idKind = page.id && pattern in ROUTES && ROUTE_ID_KINDS[pattern.split("/")[1]];
+  if (idKind) page.id = await resolveId(page.id, idKind, true);
   return ROUTES[pattern]?.(page) ?? renderEmptyState("No such page", h("a", { href: "#/" }, "Recent changes"));
 }
 
@@ -129,6 +146,8 @@ addEventListener("keydown", (event) => {
   searchInput.focus();
   searchInput.select();
 });
+addEventListener("click", suppressRepeatedActivation, { capture: true });
+addEventListener("keydown", suppressRepeatedActivation, { capture: true });
 addEventListener("hashchange", showPage);
 document.addEventListener("visibilitychange", restartStream);
 

@@ -1,6 +1,6 @@
 // What surrounds every page: the navigation, the connection state and the banner.
 
-import { hasStatus, isModerator, session } from "./api.js";
+import { isModerator, session } from "./api.js";
 import { renderButton } from "./components/controls.js";
 import { renderActions, renderBadge, renderError, renderNotice, renderProgress } from "./components/elements.js";
 import { getElement, h, updateChildren } from "./dom.js";
@@ -11,6 +11,7 @@ const MEMBER_LINKS = {
   "/": "Recent changes",
   "/watchlist": "Watchlist",
   "/uploaders": "Uploaders",
+  "/names": "Names",
   "/network": "Network",
 };
 const MODERATOR_LINKS = {
@@ -31,8 +32,16 @@ function renderLinks(labels) {
         "aria-current": path === currentPath ? "page" : null,
       },
       label,
+      path === "/review" && session.reviewCount > 0 && [" ", renderBadge(String(session.reviewCount), "accent")],
     ),
   );
+}
+
+/** @param {Status} status */
+function renderInviteNotice({ has_unredeemed_invite, invite_refusal }) {
+  if (invite_refusal)
+    return renderNotice("danger", `You are a guest, because ${invite_refusal}. Ask a moderator for a new ticket.`);
+  return has_unredeemed_invite && renderNotice("accent", "You are a guest until the inviter's peer is online.");
 }
 
 /** @param {Status} status */
@@ -64,6 +73,7 @@ export function updateShell(error) {
   const { status } = session;
   const isLoaded = status.peer_id !== undefined;
   document.body.classList.toggle("logged-in", isLoaded);
+  document.body.classList.toggle("disconnected", isLoaded && Boolean(error));
   if (!isLoaded) return;
   updateChildren(getElement("navigation"), [
     renderLinks(MEMBER_LINKS),
@@ -73,11 +83,7 @@ export function updateShell(error) {
   ]);
   if (error) {
     updateChildren(getElement("connection"), renderBadge("disconnected", "danger"));
-    const isLoggedOut = hasStatus(error, 401);
-    updateChildren(
-      getElement("banner"),
-      renderError(isLoggedOut ? "The login has ended. Run `bifrost open` again; this tab then continues." : error),
-    );
+    updateChildren(getElement("banner"), renderError(error));
     return;
   }
   const isSyncing = status.state === "syncing";
@@ -88,6 +94,13 @@ export function updateShell(error) {
   );
   updateChildren(getElement("banner"), [
     isSyncing && renderCatchUp(status),
+    !isSyncing &&
+      status.is_disconnected &&
+      renderNotice(
+        "warning",
+        "No other peer is reachable. What you read may be outdated, and your edits wait on this disk.",
+      ),
+    renderInviteNotice(status),
     status.write_error !== null && renderError(`The peer cannot write to its disk: ${status.write_error}`),
     status.role === "blocked" && renderNotice("danger", "A moderator blocked this key. You can read, but not edit."),
   ]);

@@ -51,6 +51,26 @@ interface StoredVersion extends Version {
   position: number;
 }
 
+interface Change extends StoredVersion {
+  superseded: boolean;
+  parent_version?: Version | null;
+}
+
+interface Names {
+  id: string;
+  label: string | null;
+  nickname: string | null;
+  is_nickname_withheld: boolean;
+  is_moderator: boolean;
+}
+
+/** An item on the review page. `decision` is one that was made on that page. */
+interface ReviewRow {
+  item: ReviewItem;
+  isQueued: boolean;
+  decision: "accepted" | "rejected" | null;
+}
+
 interface WatchedAuthor {
   peer_id: string;
   seen_position: number;
@@ -89,7 +109,12 @@ interface Status {
     partner_count: number;
     fetched_count: number;
     remaining_count: number;
+    cause: string | null;
+    disk: "intact" | "new" | "replaced";
   };
+  responsive_neighbor_count: number;
+  is_disconnected: boolean;
+  warnings: { code: string; detail: string }[];
   community_name: string;
   listen_address: string;
   neighbor_count: number;
@@ -191,6 +216,7 @@ interface Invite {
   timestamp_ms: number;
   use_count: number;
   max_uses: number | null;
+  closed: boolean;
   blocked: boolean;
 }
 

@@ -2,6 +2,7 @@
 
 import { getElement, h, setChildren } from "../dom.js";
 import { requestResync } from "../events.js";
+import { UnknownIdError, expandIdInputs } from "../ids.js";
 import { formatRoute, renderActions, renderError } from "./elements.js";
 
 const TOAST_DURATION_MS = 6000;
@@ -42,15 +43,51 @@ export function renderSubmitButton(text, variant = "primary") {
   return h("button", { type: "submit", class: `button ${variant}` }, text);
 }
 
-/** A form that shows the error of `submit`, and keeps its input. @param {() => unknown} submit @param {Child[]} children */
+/**
+ * A form that expands its id inputs, shows the error of `submit`, and keeps its input.
+ * @param {() => unknown} submit @param {Child[]} children
+ */
 export function renderForm(submit, ...children) {
   const errorElement = h("div");
-  const clearAndSubmit = () => {
+  /** @type {Set<string>} */
+  const forcedIds = new Set();
+  const expandAndSubmit = async () => {
     setChildren(errorElement);
-    return submit();
+    await expandIdInputs(form, forcedIds);
+    await submit();
   };
-  const onsubmit = createExclusiveListener(clearAndSubmit, (error) => setChildren(errorElement, renderError(error)));
-  return h("form", { class: "stack", onsubmit }, children, errorElement);
+  const renderForceButton = (/** @type {string} */ id) =>
+    renderButton(
+      "Use the id anyway",
+      () => {
+        forcedIds.add(id);
+        form.requestSubmit();
+      },
+      "small",
+    );
+  const onsubmit = createExclusiveListener(expandAndSubmit, (error) => {
+    const notice = renderError(error);
+    if (error instanceof UnknownIdError) notice.append(renderActions(renderForceButton(error.id)));
+    setChildren(errorElement, notice);
+  });
+  const form = h("form", { class: "stack", onsubmit }, children, errorElement);
+  return form;
+}
+
+/**
+ * Drops the second click of a double click, and the repeats of a held Enter key. The first one may
+ * have put another control under the pointer or into focus.
+ * @param {MouseEvent | KeyboardEvent} event
+ */
+export function suppressRepeatedActivation(event) {
+  const target = /** @type {Element} */ (event.target);
+  const isRepeated =
+    event instanceof KeyboardEvent
+      ? event.repeat && event.key === "Enter" && !target.matches("textarea")
+      : event.detail > 1 && target.closest("a, button, label.checkbox") !== null;
+  if (!isRepeated) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 /** @param {string} label @param {HTMLElement} control @param {Child} [hint] */
@@ -86,6 +123,7 @@ export function renderFilters(page, ...fields) {
     location.hash = formatRoute(page, {
       ...Object.fromEntries(values),
       offset: null,
+      before: null,
     });
   };
   const form = renderForm(applyFilters, h("div", { class: "fields" }, fields, renderSubmitButton("Filter", "")));

@@ -1,8 +1,9 @@
 // Small elements without state.
 
-import { formatQuery, session } from "../api.js";
+import { formatQuery } from "../api.js";
 import { h } from "../dom.js";
-import { formatDuration, shortenId } from "../format.js";
+import { formatDuration } from "../format.js";
+import { formatName, renderName } from "../names.js";
 
 /** @type {Record<Role, Tone>} */
 const ROLE_TONES = {
@@ -62,12 +63,12 @@ export function renderLinkButton(text, href, variant = "") {
 
 /** @param {string} peerId */
 export function formatPeer(peerId) {
-  return peerId === session.status.peer_id ? "you" : shortenId(peerId);
+  return formatName(peerId);
 }
 
 /** Links to a peer, with a color that follows from its id. @param {string} peerId */
 export function renderPeer(peerId) {
-  const link = h("a", { class: "peer", href: `#/peers/${peerId}`, title: peerId }, formatPeer(peerId));
+  const link = h("a", { class: "peer", href: `#/peers/${peerId}` }, renderName(peerId));
   link.style.setProperty("--hue", String(parseInt(peerId.slice(0, 4), 16) % 360));
   return link;
 }
@@ -75,7 +76,7 @@ export function renderPeer(peerId) {
 /** @param {string} target A peer id, an invite id or "allowance". */
 export function renderTarget(target) {
   if (target === "allowance") return "the guest allowance";
-  return target.length === 64 ? renderPeer(target) : ["invite ", h("code", { title: target }, shortenId(target))];
+  return target.length === 64 ? renderPeer(target) : ["invite ", renderName(target)];
 }
 
 /** @param {number} unixMs An author's clock can give any value. */

@@ -11,7 +11,7 @@ const RETRY_DELAY_MS = 1000;
 
 /** Returns what to show during a transient `error`, or null for any other. @param {unknown} error */
 function renderTransientError(error) {
-  if (!(error instanceof ApiError) || (error.status !== 503 && error.status !== 0)) return null;
+  if (!(error instanceof ApiError) || ![0, 401, 503].includes(error.status)) return null;
   if (error.problem.code === "syncing" && !session.isReadingLocalCopy) {
     return renderEmptyState("Catching up", "This page appears once the peer has the newest edits.");
   }

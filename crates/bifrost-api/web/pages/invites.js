@@ -2,6 +2,7 @@
 
 import { fetchJson, sendJson } from "../api.js";
 import {
+  openReasonDialog,
   renderButton,
   renderField,
   renderForm,
@@ -21,12 +22,15 @@ import {
   renderPager,
   renderPeer,
   renderTable,
+  renderTarget,
   renderTime,
 } from "../components/elements.js";
 import { createLiveRegion, isRoleChange } from "../components/live.js";
 import { h, setChildren } from "../dom.js";
 import { requestResync } from "../events.js";
-import { shortenId } from "../format.js";
+import { formatCount } from "../format.js";
+import { renderName } from "../names.js";
+import { renderLabelButton, saveLabel } from "./names.js";
 import { renderBlockButton } from "./roles.js";
 
 /** @param {string} ticket */
@@ -47,14 +51,35 @@ function renderTicket(ticket) {
 }
 
 /** @param {Invite} invite */
-function renderInviteRow({ invite_id, issuer, timestamp_ms, use_count, max_uses, blocked }) {
+function openBlockDialog({ invite_id, use_count }) {
+  const warning = renderNotice(
+    "danger",
+    h(
+      "p",
+      {},
+      `This blocks the ${formatCount(use_count, "member")} who joined through `,
+      renderTarget(invite_id),
+      ". Peers will refuse their new edits.",
+    ),
+  );
+  openReasonDialog(`Block ${formatCount(use_count, "member")}`, warning, (reason) =>
+    sendJson("PUT", `/v1/blocks/${invite_id}`, { reason }),
+  );
+}
+
+/** @param {Invite} invite */
+function renderInviteRow(invite) {
+  const { invite_id, issuer, timestamp_ms, use_count, max_uses, blocked } = invite;
   const actions = renderActions(
-    renderBlockButton(invite_id, blocked),
+    renderLabelButton(invite_id, "small"),
+    blocked || !use_count
+      ? renderBlockButton(invite_id, blocked)
+      : renderButton("Block", () => openBlockDialog(invite), "small"),
     renderLinkButton("Roll back", `#/rollback?targets=${invite_id}`, "small"),
   );
   actions.dataset.key = invite_id;
   return [
-    [h("code", { title: invite_id }, shortenId(invite_id)), " ", blocked && renderBadge("blocked", "danger")],
+    [renderName(invite_id), " ", blocked && renderBadge("blocked", "danger")],
     renderPeer(issuer),
     renderTime(timestamp_ms),
     max_uses === null ? use_count : `${use_count} of ${max_uses}`,
@@ -75,15 +100,19 @@ export async function renderInvitesPage(page) {
     value: 1,
     required: true,
   });
-  role.addEventListener("change", () => (uses.disabled = role.value === "guest"));
+  role.addEventListener("change", () => (uses.disabled = label.disabled = role.value === "guest"));
+  const label = h("input", { name: "invite_label", dir: "auto", autocomplete: "off", placeholder: "Only you see it" });
   const ticketElement = h("div", { role: "status" });
   const createInvite = async () => {
     const body = {
       role: role.value,
       uses: uses.disabled ? undefined : uses.valueAsNumber,
     };
-    setChildren(ticketElement, renderTicket((await sendJson("POST", "/v1/invites", body)).ticket));
+    const { ticket, invite_id } = await sendJson("POST", "/v1/invites", body);
+    setChildren(ticketElement, renderTicket(ticket));
     requestResync();
+    if (invite_id && label.value) await saveLabel(invite_id, label.value);
+    label.value = "";
   };
   const load = async () => {
     const { total_count, invites } = await fetchJson("/v1/invites", {
@@ -107,6 +136,7 @@ export async function renderInvitesPage(page) {
         { class: "fields" },
         renderField("Role", role),
         renderField("Uses", uses),
+        renderField("Label", label),
         renderSubmitButton("Create ticket"),
       ),
     ),

@@ -12,6 +12,7 @@ import {
   renderRole,
   renderStatistics,
   renderTable,
+  renderTarget,
 } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
@@ -45,11 +46,23 @@ function renderDiskUsage({ total_bytes, history_bytes, search_bytes, limit_bytes
   ];
 }
 
+/** @param {Status} status */
+function formatState({ state, is_disconnected, neighbor_count }) {
+  if (state === "syncing") return "Catching up";
+  return is_disconnected || !neighbor_count ? "Isolated" : "Caught up";
+}
+
 /** @param {Status} status @param {DiskUsage} disk */
 function renderSummary(status, disk) {
   return [
     renderStatistics([
-      ["State", status.state === "ready" ? "Caught up" : "Catching up"],
+      [
+        "State",
+        [
+          h("span", { class: "when-connected" }, formatState(status)),
+          h("span", { class: "when-disconnected" }, "No answer"),
+        ],
+      ],
       ["Neighbors", status.neighbor_count],
       ["Videos", status.video_count.toLocaleString("en")],
       ["Fetched in catch-up", status.sync.fetched_count.toLocaleString("en")],
@@ -60,11 +73,9 @@ function renderSummary(status, disk) {
         ["Community", h("bdi", {}, status.community_name)],
         ["Role", [renderRole(status.role), status.is_owner && " and owner"]],
         [
-          "Invite",
-          status.invite_refusal ??
-            (status.has_unredeemed_invite && "You are a guest until the inviter's peer is online."),
+          "Flooding invites",
+          status.flooding_invites.length > 0 && status.flooding_invites.map((id) => [renderTarget(id), " "]),
         ],
-        ["Flooding invites", status.flooding_invites.length > 0 && h("code", {}, status.flooding_invites.join(", "))],
         ["Own edits", status.has_queued_edits ? "Some wait for acknowledgements" : "All saved"],
         ["Disk", renderDiskUsage(disk)],
         ["Peer id", h("code", {}, status.peer_id)],

@@ -1,4 +1,4 @@
-// The review queue. It changes only on request, so that no item moves under the pointer.
+// The review queue. New items are appended and decided ones stay, so that no item moves under the pointer.
 
 import { fetchEdit, fetchJson, sendJson } from "../api.js";
 import {
@@ -6,15 +6,14 @@ import {
   renderButton,
   renderField,
   renderFilters,
+  renderIdInput,
   renderSelect,
-  showToast,
 } from "../components/controls.js";
 import { renderByline, renderDiff, renderTitleLink } from "../components/description.js";
 import {
   PAGE_LENGTH,
   formatRoute,
   getOffset,
-  renderActions,
   renderBadge,
   renderEmptyState,
   renderHeading,
@@ -27,6 +26,9 @@ import { h } from "../dom.js";
 import { requestResync } from "../events.js";
 import { formatBytes, formatCount } from "../format.js";
 
+/** The queue has no event. */
+const POLL_INTERVAL_MS = 2000;
+const MAX_ROW_COUNT = 4 * PAGE_LENGTH;
 const KINDS = {
   "": "All",
   pending: "Pending guest edits",
@@ -39,18 +41,28 @@ const AUTHOR_CLASSES = {
   guest: "Other guests",
 };
 
-/** @param {ReviewItem} item */
-async function renderItem({ kind, edit, winner, outdated, author_class, credit_bytes, received_at_ms }) {
-  const path = `/v1/review/${edit.edit_id}`;
-  const accept = async () => {
-    await sendJson("POST", `${path}/accept`);
-    showToast(renderNotice("success", "Accepted."));
+/** @param {ReviewRow} row */
+function renderRowActions(row) {
+  const submitDecision = async (/** @type {"accept" | "reject"} */ action, reason = "") => {
+    row.decision = (await sendJson("POST", `/v1/review/${row.item.edit.edit_id}/${action}`, { reason })).decision;
     requestResync();
   };
-  const reject = () =>
+  const openRejectDialog = () =>
     openReasonDialog("Reject", h("p", {}, "The author sees the decision and its reason."), (reason) =>
-      sendJson("POST", `${path}/reject`, { reason }),
+      submitDecision("reject", reason),
     );
+  const actions =
+    row.decision || !row.isQueued
+      ? renderBadge(row.decision ?? "no longer waiting", row.decision === "accepted" ? "success" : "neutral")
+      : [
+          renderButton("Accept", () => submitDecision("accept"), "small primary"),
+          renderButton("Reject", openRejectDialog, "small"),
+        ];
+  return h("div", { class: "actions decision" }, actions);
+}
+
+/** @param {ReviewItem} item @param {Child} actions */
+async function renderItem({ kind, edit, winner, outdated, author_class, credit_bytes, received_at_ms }, actions) {
   // Accepting a proposal takes only the fields that it changed.
   const parent = kind === "proposal" && outdated ? await fetchEdit(edit.parent) : null;
   const changedFields = Object.entries(edit).filter(
@@ -66,10 +78,6 @@ async function renderItem({ kind, edit, winner, outdated, author_class, credit_b
     credit_bytes > 0 && renderBadge(`${formatBytes(credit_bytes)} credit`, "success"),
     outdated && renderBadge("based on an older version", "danger"),
   ];
-  const actions = renderActions(
-    renderButton("Accept", accept, "small primary"),
-    renderButton("Reject", reject, "small"),
-  );
   return h(
     "li",
     { "data-key": edit.edit_id },
@@ -81,27 +89,45 @@ async function renderItem({ kind, edit, winner, outdated, author_class, credit_b
 
 /** @param {Page} page */
 export async function renderReviewPage(page) {
+  /** Every item since the last Refresh, by edit id, in the order of its appearance. @type {Map<string, ReviewRow>} */
+  const rows = new Map();
   const load = async () => {
     /** @type {{total_count: number, items: ReviewItem[]}} */
     const { total_count, items } = await fetchJson("/v1/review", {
       ...Object.fromEntries(page.query),
       limit: PAGE_LENGTH,
     });
+    // In a longer queue, an absent item may have moved to another page.
+    if (items.length === total_count) rows.forEach((row) => (row.isQueued = false));
+    for (const item of items) {
+      const row = rows.get(item.edit.edit_id);
+      if (row && !row.decision) Object.assign(row, { item, isQueued: true });
+      else if (!row && rows.size < MAX_ROW_COUNT) rows.set(item.edit.edit_id, { item, isQueued: true, decision: null });
+    }
     return [
-      items.length
+      rows.size
         ? [
-            h("h2", {}, formatCount(total_count, "edit")),
-            h("ol", { class: "card list" }, await Promise.all(items.map(renderItem))),
+            h("h2", {}, total_count ? formatCount(total_count, "edit") : "Nothing to review"),
+            h(
+              "ol",
+              { class: "card list" },
+              await Promise.all([...rows.values()].map((row) => renderItem(row.item, renderRowActions(row)))),
+            ),
           ]
         : renderEmptyState("Nothing to review", "No waiting edit matches the filters."),
+      rows.size === MAX_ROW_COUNT && renderNotice("accent", "Choose Refresh to see newer edits."),
       renderPager(page, getOffset(page) + items.length < total_count),
     ];
+  };
+  const clearRows = () => {
+    rows.clear();
+    requestResync();
   };
   return [
     renderHeading(
       "Review queue",
       "Guests' edits without an endorsement, and proposals for protected descriptions.",
-      renderButton("Refresh", requestResync),
+      renderButton("Refresh", clearRows),
     ),
     renderFilters(
       page,
@@ -109,22 +135,20 @@ export async function renderReviewPage(page) {
       renderField("Author class", renderSelect("author_class", AUTHOR_CLASSES, page.query.get("author_class"))),
       renderField(
         "Author",
-        h("input", {
-          name: "author",
+        renderIdInput("author", ["key"], {
           value: page.query.get("author"),
           placeholder: "Peer id",
         }),
       ),
       renderField(
         "Video",
-        h("input", {
-          name: "video",
+        renderIdInput("video", ["video"], {
           value: page.query.get("video"),
           placeholder: "Magnet link",
         }),
       ),
       renderTorrentPicker("video_torrent", (video) => (location.hash = formatRoute(page, { video, offset: null }))),
     ),
-    await createLiveRegion(page, load),
+    await createLiveRegion(page, load, { intervalMs: POLL_INTERVAL_MS }),
   ];
 }

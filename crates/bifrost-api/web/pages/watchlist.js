@@ -11,13 +11,29 @@ import { createAuthorRegion } from "./watched-authors.js";
 
 /** Each diff takes a request, so only the newest changes have one. */
 const MAX_DIFF_COUNT = 30;
+const MAX_DIFF_COUNT_PER_VIDEO = 5;
+
+/** Shows each edit from `winner` back to the seen one under its own author. @param {Version} winner @param {string | null} seenEditId */
+async function loadDiffs(winner, seenEditId) {
+  /** @type {Child[]} */
+  const diffs = [];
+  /** @type {Version | null} */
+  let version = winner;
+  while (version && version.edit_id !== seenEditId) {
+    if (diffs.length === MAX_DIFF_COUNT_PER_VIDEO)
+      return [diffs, h("a", { href: `#/videos/${winner.video_id}` }, "Earlier edits")];
+    /** @type {Version | null} */
+    const parent = version.parent ? await fetchOptional(`/v1/edits/${version.parent}`, { local: "true" }) : null;
+    diffs.push([renderByline(version), (parent !== null || !version.parent) && renderDiff(parent, version)]);
+    version = parent;
+  }
+  return diffs;
+}
 
 /** @param {WatchlistEntry} entry @param {number} index */
 async function renderEntry({ video_id, seen_edit_id, changed, winner }, index) {
   const path = `/v1/watchlist/${video_id}`;
   const hasDiff = changed && index < MAX_DIFF_COUNT;
-  const seenVersion =
-    hasDiff && seen_edit_id ? await fetchOptional(`/v1/edits/${seen_edit_id}`, { local: "true" }) : null;
   const markAsSeen = () => sendJson("PUT", path, { seen_edit_id: winner?.edit_id }).then(requestResync);
   const actions = renderActions(
     changed && renderButton("Mark as seen", markAsSeen, "small"),
@@ -27,9 +43,13 @@ async function renderEntry({ video_id, seen_edit_id, changed, winner }, index) {
   return h(
     "li",
     { "data-key": video_id },
-    h("div", { class: "row" }, link, actions),
-    winner && renderByline(winner, changed && renderBadge("changed since your visit", "accent")),
-    hasDiff && renderDiff(seenVersion, winner),
+    h(
+      "div",
+      { class: "row" },
+      h("span", {}, link, " ", changed && renderBadge("changed since your visit", "accent")),
+      actions,
+    ),
+    winner && (hasDiff ? await loadDiffs(winner, seen_edit_id) : renderByline(winner)),
   );
 }
 

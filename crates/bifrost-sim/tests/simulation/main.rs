@@ -6,6 +6,7 @@ mod flood;
 mod hole_punching;
 mod hostile_neighbor;
 mod moderation;
+mod names;
 mod overload;
 mod repair;
 mod scenarios;

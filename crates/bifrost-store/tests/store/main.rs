@@ -9,6 +9,7 @@ mod history;
 mod model;
 mod reads;
 mod search;
+mod version_scan;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -2,6 +2,10 @@
 //!
 //! With `BIFROST_SCREENSHOT_DIRECTORY` set, the tests write screenshots of every page there.
 
+mod names;
+mod peer_state;
+mod raw_input;
+mod repeated_input;
 mod scenario;
 mod walkthrough;
 mod webdriver;

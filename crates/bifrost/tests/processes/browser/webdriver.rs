@@ -109,7 +109,7 @@ impl Browser {
         Ok(reply["value"].take())
     }
 
-    fn send_devtools_command(&self, name: &str, parameters: Value) -> Result<Value> {
+    pub fn send_devtools_command(&self, name: &str, parameters: Value) -> Result<Value> {
         let body = json!({ "cmd": name, "params": parameters });
         self.send_command("/goog/cdp/execute", body)
     }

@@ -9,6 +9,7 @@ mod formats;
 mod full_disk;
 mod import;
 mod limits;
+mod names;
 mod openapi;
 mod qbittorrent;
 mod reputation;

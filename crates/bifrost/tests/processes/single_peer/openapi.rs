@@ -85,6 +85,8 @@ fn documented_methods_and_replies_match_the_peer() {
     let fill_path = |template: &str| {
         (template.replace("{video_id}", VIDEO_ID))
             .replace("{edit_id}", get_text(&edit["edit_id"]))
+            .replace("{prefix}", &VIDEO_ID[..8])
+            .replace("{id}", &other_key)
             .replace("{peer_id}", &other_key)
             .replace("{target}", "allowance")
             + "?timeout_ms=0&q=a"
@@ -122,6 +124,8 @@ fn documented_methods_and_replies_match_the_peer() {
         ),
         ("post", "/v1/invites", json!({})),
         ("post", "/v1/login-codes", json!({})),
+        ("put", "/v1/nickname", json!({ "nickname": "a" })),
+        ("put", "/v1/labels/{id}", json!({ "label": "a" })),
         ("put", "/v1/watchlist/{video_id}", json!({})),
         ("put", "/v1/watched-authors/{peer_id}", json!({})),
         ("put", "/v1/search/index", json!({})),
