@@ -148,7 +148,10 @@ impl Browser {
 
     pub fn navigate_to_route(&self, route: &str) -> Result<()> {
         self.run_script(&format!(
-            "document.querySelector('main').replaceChildren(); location.hash = {};",
+            "document.querySelector('main').replaceChildren();
+            const previousHash = location.hash;
+            location.hash = {};
+            if (location.hash === previousHash) dispatchEvent(new Event('hashchange'));",
             json!(route)
         ))?;
         Ok(())

@@ -78,7 +78,8 @@ async fn roles_and_policy_change_everywhere() -> Result<()> {
         launch_cluster(&[(Role::Moderator, 1), (Role::Member, 3), (Role::Guest, 1)]).await?;
     let (member, guest) = (cluster.get_peer_id(1), cluster.get_peer_id(4));
     assert_exit_code(&cluster, 1, &format!("role {guest} member"), 6);
-    assert_exit_code(&cluster, 0, "block 1234", 2);
+    assert_exit_code(&cluster, 0, "block 123", 2);
+    assert_exit_code(&cluster, 0, "block 1234", 4);
     read_text(&cluster, 0, &format!("role {member} moderator"))?;
     wait_until_value(
         &cluster,
