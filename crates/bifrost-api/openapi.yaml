@@ -16,6 +16,12 @@ paths:
       responses:
         "200": { description: The state, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
         default: &problem { $ref: "#/components/responses/Problem" }
+  /v1/assume-current:
+    post:
+      summary: End the syncing state without the partners that it needs; the peer may then show outdated versions
+      responses:
+        "200": { description: The new state, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
+        default: *problem
   /v1/neighbors:
     get:
       summary: The open links
@@ -590,7 +596,7 @@ components:
     bearer: { type: http, scheme: bearer }
   parameters:
     video_id: { name: video_id, in: path, required: true, description: An infohash or a percent-encoded magnet link, schema: *string }
-    local: { name: local, in: query, description: Use the local copy even while the peer is syncing, schema: { type: boolean, default: false } }
+    local: { name: local, in: query, description: Use the local copy even while the peer is syncing or has no responsive neighbor, schema: { type: boolean, default: false } }
     timeout_ms: { name: timeout_ms, in: query, description: How long to wait for 3 acknowledgements, schema: { type: integer, minimum: 0, maximum: 3600000, default: 10000 } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000 } }
   responses:
@@ -620,6 +626,8 @@ components:
         sync:
           type: object
           properties:
+            disk: { enum: [intact, new, replaced], description: "replaced: the store is a copy, or is empty although the key has run" }
+            cause: { type: [string, "null"], description: Why the peer is syncing }
             partner_count: *count
             partners: { type: array, items: *id, description: The neighbors reconciled with before the peer was ready }
             fetched_count: *count
@@ -627,6 +635,11 @@ components:
         community_id: *id
         community_name: *string
         listen_address: *string
+        responsive_neighbor_count: *count
+        is_disconnected: { type: boolean, description: No neighbor responds although the community has other members }
+        warnings:
+          type: array
+          items: { type: object, properties: { code: { enum: [clock_skew, duplicate_identity] }, detail: *string } }
         neighbor_count: *count
         video_count: *count
         catalog_digest: { type: string, description: Equal on two peers exactly when all their winners are }

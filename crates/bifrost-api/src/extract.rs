@@ -19,8 +19,8 @@ pub(crate) struct JsonBody<T>(pub T);
 /// The path's only parameter, as a video id in any spelling.
 pub(crate) struct VideoPath(pub VideoId);
 
-/// Proof that the peer is ready, or that the caller chose `?local=true`. Every handler that shows
-/// descriptions takes it; while the peer is `syncing` it waits briefly, then answers 503.
+/// Proof that the peer is ready or has fetched the path's video, or that the caller chose
+/// `?local=true`. Every handler that shows descriptions takes it. It waits briefly, then answers 503.
 pub(crate) struct Readable {
     pub is_local: bool,
 }
@@ -60,8 +60,11 @@ impl FromRequestParts<ApiState> for Readable {
 
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, Problem> {
         let query = Query::<LocalQuery>::try_from_uri(&parts.uri).map_err(Problem::bad_request)?;
-        if !query.local {
-            state.wait_until_ready().await?;
+        let is_for_one_video = parts.uri.path().starts_with("/v1/videos/");
+        match VideoPath::from_request_parts(parts, state).await {
+            _ if query.local => {}
+            Ok(VideoPath(video)) if is_for_one_video => state.wait_until_current(video).await?,
+            _ => state.wait_until_ready().await?,
         }
         Ok(Self {
             is_local: query.local,

@@ -7,6 +7,7 @@ mod catalog_file;
 mod description_input;
 mod documents;
 mod extract;
+mod gate;
 mod guard;
 mod limits;
 mod local_list;

@@ -154,6 +154,10 @@ impl ApiListener {
         let token = self.endpoint.token.as_str().into();
         let state = ApiState::new(node, self.endpoint.token);
         let router = routes::create_router()
+            .layer(middleware::from_fn_with_state(
+                state.clone(),
+                crate::gate::check_readiness,
+            ))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(axum::Extension(self.qbittorrent_adapter))
             .layer(axum::Extension(self.session_key))

@@ -1,28 +1,24 @@
 //! What handlers share, and the ways in which they wait for the peer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use bifrost_node::{NodeHandle, NodeStopped};
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::store::StoreError;
-use bifrost_protocol::{Event, Peer};
+use bifrost_protocol::{Event, Instant, Peer};
 use bifrost_record::{VerifiedEdit, VideoId};
 use bifrost_store::{CatalogReader, VersionScanner};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::problem::{ApiResult, Problem};
 
-/// How long a call waits for the end of `syncing`. It covers an ordinary restart.
-const READY_TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause before each attempt to fetch one video while `syncing`.
-const FETCH_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a call waits for the disk before it reports that the disk is slow or full.
 const DURABILITY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -37,8 +33,8 @@ struct SharedState {
     scanner: Arc<VersionScanner>,
     node: NodeHandle,
     token: String,
-    /// Caches a true `Peer::is_ready`, so that lookups need no turn of the event loop.
-    is_ready: AtomicBool,
+    /// The [`Instant`] until which the peer counts as ready without being asked.
+    ready_lease_end: AtomicU64,
 }
 
 impl ApiState {
@@ -47,7 +43,7 @@ impl ApiState {
             scanner: Arc::new(node.get_reader().create_scanner()),
             node,
             token,
-            is_ready: AtomicBool::new(false),
+            ready_lease_end: AtomicU64::new(0),
         }))
     }
 
@@ -98,29 +94,6 @@ impl ApiState {
         Ok(receiver.await.map_err(|_| NodeStopped)?)
     }
 
-    /// Like [`Self::wait_until_ready`], but a peer that is `syncing` fetches `video` first, and
-    /// may then show that one description.
-    pub async fn wait_until_current(&self, video: VideoId) -> ApiResult<()> {
-        let fetch_until_current = async {
-            let key = video.compute_key();
-            let fetch = move |peer: &mut Peer, reply: Reply<bool>| {
-                peer.fetch_video(key, |_, is_current| reply.send(is_current));
-            };
-            // An ordinary restart ends within the first interval, and needs no fetch.
-            loop {
-                sleep(FETCH_INTERVAL).await;
-                if self.call_deferred(fetch).await? {
-                    return Ok(());
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            result = self.wait_until_ready() => result,
-            result = fetch_until_current => result,
-        }
-    }
-
     /// Returns the durable winner of `video`. A corrupt one is fetched again, and gives 503.
     pub async fn get_winner(&self, video: VideoId) -> ApiResult<Option<VerifiedEdit>> {
         match self.get_reader().get_winner(&video) {
@@ -137,20 +110,12 @@ impl ApiState {
         }
     }
 
-    /// Waits briefly for the end of `syncing`, then fails with 503.
-    pub async fn wait_until_ready(&self) -> ApiResult<()> {
-        if self.0.is_ready.load(Ordering::Acquire) {
-            return Ok(());
-        }
-        let mut events = self.0.node.subscribe();
-        let wait = async {
-            while !self.call(|peer| peer.is_ready()).await? {
-                wait_for_event(&mut events, |event| matches!(event, Event::Ready)).await?;
-            }
-            self.0.is_ready.store(true, Ordering::Release);
-            Ok(())
-        };
-        (timeout(READY_TIMEOUT, wait).await).unwrap_or_else(|_| Err(SubmitError::Syncing.into()))
+    pub fn get_ready_lease_end(&self) -> Instant {
+        Instant(self.0.ready_lease_end.load(Ordering::Acquire))
+    }
+
+    pub fn set_ready_lease_end(&self, time: Instant) {
+        self.0.ready_lease_end.store(time.0, Ordering::Release);
     }
 
     /// Waits until all that the peer has staged is on disk, or fails with 503.

@@ -17,6 +17,11 @@ const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
 
+/// Returns the time on the protocol's monotonic clock.
+pub fn read_monotonic_clock() -> Instant {
+    Instant(0) + Duration::try_from(clock_gettime(MONOTONIC_CLOCK)).unwrap_or_default()
+}
+
 pub(crate) struct SystemClock {
     offset_ms: i64,
 }
@@ -37,10 +42,9 @@ impl SystemClock {
     }
 
     pub fn read(&self) -> Clock {
-        let monotonic_time = Duration::try_from(clock_gettime(MONOTONIC_CLOCK)).unwrap_or_default();
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Clock {
-            now: Instant(0) + monotonic_time,
+            now: read_monotonic_clock(),
             unix_ms: (unix_time.as_millis() as u64).saturating_add_signed(self.offset_ms),
         }
     }

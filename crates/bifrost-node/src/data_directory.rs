@@ -18,7 +18,7 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 /// One line: the ticket that the peer joined with, or a founder's with its first neighbor's address.
 pub const TICKET_FILE_NAME: &str = "community.ticket";
 
-/// Empty. It exists from the creation of a key until its first start.
+/// Empty. It exists from the creation of a key or a community until the first start.
 pub const NEW_IDENTITY_FILE_NAME: &str = "identity.new";
 
 /// A peer's key and its community.
@@ -45,6 +45,8 @@ pub fn init(directory: &Path, name: &str) -> Result<Membership, NodeError> {
         addresses: Vec::new(),
         invite: None,
     };
+    // An older key has shown nothing of this community either.
+    write_private_file(&directory.join(NEW_IDENTITY_FILE_NAME), &[])?;
     save_membership(
         directory,
         Membership { identity, ticket },
@@ -154,11 +156,6 @@ fn save_membership(
     }
     save_ticket(directory, &membership.ticket)?;
     Ok(membership)
-}
-
-/// Returns true once for each key that [`init`] or [`join`] created in `directory`.
-pub(crate) fn take_new_identity_marker(directory: &Path) -> bool {
-    fs::remove_file(directory.join(NEW_IDENTITY_FILE_NAME)).is_ok()
 }
 
 pub(crate) fn save_ticket(directory: &Path, ticket: &Ticket) -> Result<(), NodeError> {

@@ -17,7 +17,7 @@ mod port_mapping;
 mod worker_pool;
 
 pub use bifrost_transport::{MIN_UPLOAD_BYTES_PER_SECOND, Metrics as TransportMetrics, Traffic};
-pub use clock::CLOCK_OFFSET_VARIABLE;
+pub use clock::{CLOCK_OFFSET_VARIABLE, read_monotonic_clock};
 pub use data_directory::{
     IDENTITY_FILE_NAME, Membership, NEW_IDENTITY_FILE_NAME, TICKET_FILE_NAME, init, join, load,
     read_identity, write_private_file,

@@ -15,7 +15,6 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::allocator::configure_allocator;
 use crate::clock::SystemClock;
 use crate::data_directory::generate_seed;
-use crate::data_directory::take_new_identity_marker;
 use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
 use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
 use crate::local_address::resolve_wildcard;
@@ -126,8 +125,9 @@ impl Node {
             && config.protocol.advertised_address.is_none()
             && port_mapping::is_applicable(local_address, interface_address);
 
-        config.protocol.sync.is_new_identity = take_new_identity_marker(&config.data_directory);
-        let peer = Peer::new(PeerSetup {
+        let new_identity_path = config.data_directory.join(crate::NEW_IDENTITY_FILE_NAME);
+        config.protocol.sync.is_new_identity = new_identity_path.exists();
+        let mut peer = Peer::new(PeerSetup {
             config: config.protocol,
             identity,
             ticket,
@@ -137,6 +137,8 @@ impl Node {
             clock: clock.read(),
         })
         .map_err(NodeError::LoadState)?;
+        // From then on, the store records that the key is new.
+        peer.run_when_durable(|_| drop(std::fs::remove_file(new_identity_path)));
 
         let events = broadcast::Sender::new(EVENT_CAPACITY);
         let handle = NodeHandle {

@@ -69,7 +69,7 @@ impl Peer {
         self.on_winner_staged(edit);
         let edit = edit.clone();
         self.run_when_durable(move |peer| {
-            if peer.is_ready() {
+            if peer.has_been_ready() {
                 peer.emit(Event::Shown(edit));
             }
         });

@@ -60,6 +60,8 @@ pub struct Peer {
     /// The last value of [`Write::SetArchive`].
     is_store_archive: bool,
     staged_sequence: WriteSequence,
+    /// The last write to each table.
+    table_sequences: BTreeMap<Table, WriteSequence>,
     durable_sequence: WriteSequence,
     durable_continuations: VecDeque<(WriteSequence, Continuation)>,
 
@@ -139,6 +141,7 @@ impl Peer {
             timers: TimerTable::new(),
             is_store_archive: false,
             staged_sequence: WriteSequence(0),
+            table_sequences: BTreeMap::new(),
             durable_sequence: WriteSequence(0),
             durable_continuations: VecDeque::new(),
         };
@@ -159,6 +162,9 @@ impl Peer {
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = self.now.max(clock.now);
         self.unix_ms = clock.unix_ms;
+        if let Some(deadline) = self.get_next_deadline() {
+            self.check_timer_delay(self.now - deadline);
+        }
     }
 
     /// Processes one input.
@@ -268,6 +274,11 @@ impl Peer {
         is_accepted
     }
 
+    /// Returns whether all writes to `table` are on disk.
+    pub fn is_table_durable(&self, table: Table) -> bool {
+        self.table_sequences.get(&table) <= Some(&self.durable_sequence)
+    }
+
     /// Runs `continuation` once all writes staged so far are on disk; never within this call.
     pub fn run_when_durable(&mut self, continuation: impl FnOnce(&mut Self) + Send + 'static) {
         self.durable_continuations
@@ -287,6 +298,7 @@ impl Peer {
             key: key.to_vec(),
             value,
         });
+        self.table_sequences.insert(table, self.staged_sequence);
     }
 
     /// Runs `compute` off the driver's thread, then `finish` with its result.

@@ -223,6 +223,19 @@ pub trait Store: Send {
     /// Returns false while the staged writes exceed their memory budget. The protocol then takes
     /// no new edits.
     fn is_accepting_writes(&self) -> bool;
+
+    /// Returns the limit on the store's size, if it has one.
+    fn get_disk_limit(&self) -> Option<DiskLimitState> {
+        None
+    }
+}
+
+/// A limit on the size of a store.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskLimitState {
+    pub bytes: u64,
+    /// Whether the data that cannot be dropped leaves no space for more.
+    pub is_reached: bool,
 }
 
 /// Returns `version` with the last 16 bytes of its ids set to zero, which keeps the order.

@@ -314,6 +314,11 @@ impl RoleTable {
         })
     }
 
+    /// Lists all members, with the owner and the moderators, in no particular order.
+    pub fn list_members(&self) -> impl Iterator<Item = PeerId> {
+        (self.role_cache.keys().copied()).filter(|peer| self.is_member(peer))
+    }
+
     /// Returns the number of grants, revoked ones included.
     pub fn get_grant_count(&self) -> usize {
         self.grants.len()

@@ -4,6 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use bifrost_protocol::store::DiskLimitState;
+
 use crate::SearchError;
 use crate::search::get_index_path;
 use crate::staging::Shared;
@@ -44,8 +46,10 @@ impl DiskLimit {
         };
         self.measured_at = Some(Instant::now());
         let required_bytes = measure_disk_usage(shared).get_required_bytes();
-        shared.engine.lock().max_history_bytes = compute_free_bytes(limit_bytes, required_bytes)
-            .max(required_bytes / MIN_HISTORY_DIVISOR);
+        let free_bytes = compute_free_bytes(limit_bytes, required_bytes);
+        shared.engine.lock().max_history_bytes =
+            free_bytes.max(required_bytes / MIN_HISTORY_DIVISOR);
+        shared.state.lock().is_disk_limit_reached = free_bytes == 0;
         if required_bytes > limit_bytes && !std::mem::replace(&mut self.has_warned, true) {
             tracing::warn!(
                 required_bytes,
@@ -60,6 +64,13 @@ impl DiskUsage {
     fn get_required_bytes(&self) -> u64 {
         self.total_bytes.saturating_sub(self.history_bytes)
     }
+}
+
+pub(crate) fn get_limit_state(shared: &Shared) -> Option<DiskLimitState> {
+    Some(DiskLimitState {
+        bytes: shared.options.disk_limit_bytes?,
+        is_reached: shared.state.lock().is_disk_limit_reached,
+    })
 }
 
 pub(crate) fn measure_disk_usage(shared: &Shared) -> DiskUsage {

@@ -62,6 +62,8 @@ pub(crate) struct State {
     pub durable_sequence: WriteSequence,
     /// Whether new edits must wait until the cleaner has restored the history budget.
     pub is_over_budget: bool,
+    /// Whether the data that cannot be dropped fills the disk limit.
+    pub is_disk_limit_reached: bool,
     pub needs_maintenance: bool,
     pub is_closing: bool,
     pub metrics: StoreMetrics,

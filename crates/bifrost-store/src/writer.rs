@@ -109,6 +109,10 @@ impl Store for DiskStore {
         sequence
     }
 
+    fn get_disk_limit(&self) -> Option<bifrost_protocol::store::DiskLimitState> {
+        crate::disk_limit::get_limit_state(&self.shared)
+    }
+
     fn is_accepting_writes(&self) -> bool {
         let state = self.shared.state.lock();
         state.staged_bytes < self.shared.options.staged_budget_bytes

@@ -46,6 +46,7 @@ pub struct Client {
     agent: Agent,
     endpoint: Endpoint,
     data_directory: PathBuf,
+    is_local: bool,
 }
 
 impl Client {
@@ -63,6 +64,7 @@ impl Client {
             endpoint: serde_json::from_slice(&bytes)
                 .with_context(|| format!("{} is damaged; restart the peer", path.display()))?,
             data_directory: data_directory.to_owned(),
+            is_local: false,
         })
     }
 
@@ -70,6 +72,11 @@ impl Client {
     pub fn with_reply_timeout(mut self, timeout: Option<Duration>) -> Self {
         self.agent = create_agent(timeout);
         self
+    }
+
+    /// Returns this client, which adds `local=true` to every query if `is_local`.
+    pub fn with_local_copy(self, is_local: bool) -> Self {
+        Self { is_local, ..self }
     }
 
     /// Returns the base URL of the API.
@@ -89,9 +96,17 @@ impl Client {
 
     /// Sends any body, and returns the body of a 2xx reply as a stream.
     pub fn send(&self, method: &str, path: &str, body: impl AsSendBody) -> anyhow::Result<Body> {
+        let local_query = match (
+            self.is_local && !path.contains("local="),
+            path.contains('?'),
+        ) {
+            (false, _) => "",
+            (true, false) => "?local=true",
+            (true, true) => "&local=true",
+        };
         let request = Request::builder()
             .method(method)
-            .uri(format!("{}{path}", self.endpoint.url))
+            .uri(format!("{}{path}{local_query}", self.endpoint.url))
             .header("Authorization", format!("Bearer {}", self.endpoint.token))
             .header("Content-Type", "application/json")
             .body(body)?;

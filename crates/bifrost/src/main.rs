@@ -50,6 +50,9 @@ struct Context {
     /// Print JSON instead of text
     #[arg(long = "json", global = true)]
     is_json: bool,
+    /// Use the local copy even while the peer is syncing or has no neighbor; it may be outdated
+    #[arg(long = "local", global = true)]
+    is_local: bool,
 }
 
 impl Context {
@@ -63,7 +66,7 @@ impl Context {
     fn connect(&self) -> anyhow::Result<Client> {
         let directory = self.get_data_directory()?;
         client::wait_for_endpoint(&directory);
-        let client = Client::from_data_directory(&directory)?;
+        let client = Client::from_data_directory(&directory)?.with_local_copy(self.is_local);
         self.client.get_or_init(|| client.clone());
         Ok(client)
     }

@@ -28,7 +28,9 @@ async fn create_invite(
     JsonBody(body): JsonBody<InviteBody>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
     let (role, use_count) = (body.role.unwrap_or(Role::Member), body.uses.unwrap_or(1));
-    if role == Role::Member {
+    // A moderator that lost its disk learns its role by syncing.
+    let is_moderator = state.call(|peer| peer.get_roles().is_moderator(&peer.peer_id()));
+    if role == Role::Member && !is_moderator.await? {
         state.wait_until_ready().await?;
     }
     let ticket = (state.call(move |peer| peer.create_invite(role, use_count))).await??;

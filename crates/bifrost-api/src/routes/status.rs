@@ -1,7 +1,7 @@
 //! The peer's state, its disk usage and its neighbors.
 
 use axum::extract::State;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use bifrost_record::Role;
 use bifrost_store::DiskUsage;
@@ -14,6 +14,7 @@ use crate::state::ApiState;
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
         .route("/v1/status", get(get_status))
+        .route("/v1/assume-current", post(assume_current))
         .route("/v1/disk", get(get_disk_usage))
         .route("/v1/neighbors", get(list_neighbors))
 }
@@ -23,6 +24,9 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
         .call(|peer| {
             let role = peer.get_roles().get_role(&peer.peer_id());
             let progress = peer.get_sync_progress();
+            let warnings: Vec<_> = (peer.list_warnings().iter())
+                .map(|warning| json!({ "code": warning.get_code(), "detail": warning.to_string() }))
+                .collect();
             json!({
                 "peer_id": peer.peer_id(),
                 "role": role.min(Role::Moderator),
@@ -31,8 +35,13 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
                 "community_id": peer.get_charter().community_id(),
                 "community_name": peer.get_charter().name,
                 "neighbor_count": peer.list_neighbors().len(),
+                "responsive_neighbor_count": peer.count_responsive_neighbors(),
+                "is_disconnected": peer.is_disconnected(),
+                "warnings": warnings,
                 "transfer_pair_count": peer.get_reputation().get_pair_count(),
                 "sync": {
+                    "disk": progress.disk,
+                    "cause": peer.get_syncing_cause().map(|cause| cause.to_string()),
                     "partner_count": progress.partner_count,
                     "partners": peer.list_sync_partners(),
                     "fetched_count": progress.fetched_count,
@@ -54,6 +63,13 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     status["listen_address"] = json!(state.get_node().get_local_address());
     status["write_error"] = json!(state.get_reader().get_metrics().write_error);
     Ok(Json(status))
+}
+
+async fn assume_current(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+    state.call(|peer| peer.assume_current()).await?;
+    state.wait_until_ready().await?;
+    state.wait_until_durable().await?;
+    get_status(State(state)).await
 }
 
 async fn get_disk_usage(State(state): State<ApiState>) -> ApiResult<Json<DiskUsage>> {

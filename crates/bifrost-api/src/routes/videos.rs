@@ -199,6 +199,7 @@ pub(super) async fn save_edit(
     let timeout_ms = (query.timeout_ms.unwrap_or(DEFAULT_SAVE_TIMEOUT_MS)).min(MAX_SAVE_TIMEOUT_MS);
     let deadline = Instant::now() + Duration::from_millis(timeout_ms);
     request.allow_while_syncing = readable.is_local;
+    state.check_fix_request(&request).await?;
     let edit = submit_with_retries(state, request, deadline).await?;
     let id = edit.id();
     let mut events = state.get_node().subscribe();

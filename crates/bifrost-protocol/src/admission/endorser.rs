@@ -163,32 +163,46 @@ impl Peer {
             .map(|link| link.peer);
         let mut refusal = None;
         if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
-            let is_under_attack = self.is_attack_assumed(route.link);
-            let large_wait = match exceeds_attack_limit(edit) {
-                true if is_under_attack || is_from_attack => Some(MIN_ATTACK_WAIT),
-                true => self.get_allowance_meter().extend_large_pause(),
-                false => None,
-            };
-            refusal = match large_wait {
-                Some(wait) => Some(Answer::Wait(Wait {
-                    wait_ms: wait.as_millis() as u32,
-                    is_under_attack,
-                })),
-                None => self.check_allowance(route.link, is_from_attack).err(),
-            };
+            refusal = self.find_allowance_refusal(route.link, edit, is_from_attack);
             if let Some(answer) = refusal.take_if(|_| self.get_credit(&neighbor) == 0) {
                 return Ok(answer);
             }
         }
-        let edit = match self.unpack_edit(edit) {
+        let packed_edit = edit;
+        let edit = match self.unpack_edit(packed_edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(Answer::Unresolved),
             Err(UnpackError::Violation(violation)) => return Err(violation),
         };
-        if neighbor != Some(edit.author()) {
+        if neighbor.is_none() {
             refusal = Some(Answer::Unpaid);
+        } else if neighbor != Some(edit.author()) && self.is_member_link(route.link) {
+            // A member that holds the edit of an absent guest has the same limits as a guest.
+            refusal = self.find_allowance_refusal(route.link, packed_edit, is_from_attack);
         }
         Ok(self.endorse_verified_edit(route.link, &edit, refusal, 0))
+    }
+
+    /// Returns the answer if the allowance does not pay for `edit` from the neighbor on `link`.
+    fn find_allowance_refusal(
+        &mut self,
+        link: LinkId,
+        edit: &AddressedEdit,
+        is_from_attack: bool,
+    ) -> Option<Answer> {
+        let is_under_attack = self.is_attack_assumed(link);
+        let large_wait = match exceeds_attack_limit(edit) {
+            true if is_under_attack || is_from_attack => Some(MIN_ATTACK_WAIT),
+            true => self.get_allowance_meter().extend_large_pause(),
+            false => None,
+        };
+        match large_wait {
+            Some(wait) => Some(Answer::Wait(Wait {
+                wait_ms: wait.as_millis() as u32,
+                is_under_attack,
+            })),
+            None => self.check_allowance(link, is_from_attack).err(),
+        }
     }
 
     /// Treats an edit that another member passed on like a neighbor's, but gives no answer: the

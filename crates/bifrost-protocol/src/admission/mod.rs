@@ -11,6 +11,7 @@ use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
 pub use allowance::AllowanceUsage;
+pub(crate) use applicant::RETRY_PERIOD;
 pub use endorser::AllowanceStatus;
 pub(crate) use endorser::is_plausible_successor;
 

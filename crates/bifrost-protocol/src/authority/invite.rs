@@ -104,7 +104,9 @@ impl Peer {
         let invite = match role {
             Role::Guest => None,
             Role::Member => {
-                self.check_moderator()?;
+                if !self.roles.is_moderator(&self.peer_id()) {
+                    return Err(CommandError::NotModerator);
+                }
                 let invite = Invite {
                     issuer: self.peer_id(),
                     secret: self.rng.random(),

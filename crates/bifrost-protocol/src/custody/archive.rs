@@ -1,17 +1,22 @@
 //! Offering retained edits to archive peers.
 //!
 //! Anti-entropy skips superseded versions, so an edit that was superseded while all its holders
-//! were offline would otherwise enter no archive. Once per link to an archive peer, a holder
-//! offers the ids that no archive has confirmed yet, one page at a time.
+//! were offline would otherwise enter no archive. A holder offers each neighboring archive
+//! peer the ids that none has confirmed yet, one page at a time.
+
+use std::time::Duration;
 
 use bifrost_record::{Edit, EditId, Validity, decode, encode, verify_edits};
 
 use super::retained::UNARCHIVED_PREFIX;
-use super::{CustodyMessage, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
+use super::{CustodyMessage, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
 use crate::message::Violation;
+use crate::peer::Timer;
 use crate::store::Table;
 use crate::{Channel, LinkId, Peer};
 
+/// The time for which retained edits are collected into one offer. The broadcast delivers most.
+const OFFER_DELAY: Duration = Duration::from_secs(15);
 /// The number of list entries read for one offer.
 const MAX_ENTRIES_PER_OFFER: usize = 32;
 
@@ -21,12 +26,30 @@ pub(super) struct ArchiveState {
     has_started: bool,
     /// The list entries of the unanswered offer: each key with its edit ids.
     offered_entries: Vec<(Vec<u8>, Vec<EditId>)>,
+    is_depositing: bool,
     is_answering: bool,
     /// Whether this peer reported missing edits, and so accepts one deposit.
     expects_deposit: bool,
 }
 
 impl Peer {
+    /// Offers the unconfirmed edits again, on each link whose previous offer was answered.
+    pub(super) fn repeat_archive_offers(&mut self) {
+        for link in self.list_link_ids() {
+            let state = &mut self.custody.links.entry(link).or_default().archive;
+            if state.offered_entries.is_empty() && !state.is_depositing {
+                state.has_started = false;
+                self.start_archive_offers(link);
+            } else {
+                self.schedule_archive_offers();
+            }
+        }
+    }
+
+    pub(super) fn schedule_archive_offers(&mut self) {
+        self.advance_timer(Timer::Custody(CustodyTimer::ArchiveOffer), OFFER_DELAY);
+    }
+
     pub(super) fn start_archive_offers(&mut self, link: LinkId) {
         // Only a member's word that it archives an edit ends the offers.
         let is_eligible = self.links.get(&link).is_some_and(|state| {
@@ -114,7 +137,16 @@ impl Peer {
                 .filter(|edit| roles.check_edit(edit) == Validity::Valid)
                 .collect()
         };
+        self.custody
+            .links
+            .entry(link)
+            .or_default()
+            .archive
+            .is_depositing = true;
         self.run_job(read_valid_edits, move |peer, missing_edits| {
+            if let Some(state) = peer.get_custody_link(link) {
+                state.archive.is_depositing = false;
+            }
             for (key, ids) in &entries {
                 if !missing_edits.iter().any(|edit| ids.contains(&edit.id())) {
                     peer.write_metadata(Table::Custody, key, None);

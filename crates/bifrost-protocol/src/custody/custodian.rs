@@ -7,6 +7,7 @@ use bifrost_record::{
 };
 
 use super::guest_limit::{GUEST_RATE, GuestLimit, LARGE_EDIT_COST};
+use super::quota::compute_charged_bytes;
 use super::submit::get_rate_bucket;
 use super::throttle::ATTACK_PAUSE;
 use super::{
@@ -35,6 +36,8 @@ const BUSY_PAUSE: Duration = Duration::from_millis(100);
 /// The least pause demanded of an author that is over its rate. Every refused request has
 /// already cost its bytes, so retries must be rare.
 const RATE_LIMIT_PAUSE: Duration = Duration::from_secs(5);
+/// The pause after a batch exceeded a custodian's totals.
+pub(super) const FULL_PAUSE: Duration = Duration::from_secs(60);
 /// The pause demanded of a blocked author.
 const BLOCKED_PAUSE: Duration = ATTACK_PAUSE;
 
@@ -205,6 +208,24 @@ impl Peer {
         }
     }
 
+    /// Takes the cost of `edit_count` edits from the neighbor's rate, or returns the pause to demand.
+    pub(super) fn charge_custody_rate(
+        &mut self,
+        link: LinkId,
+        edit_count: usize,
+        is_endorsed: bool,
+        is_small: bool,
+    ) -> Result<(), Duration> {
+        let now = self.now;
+        if let Some((bucket, large_edit_cost)) =
+            self.check_custody_rate(link, edit_count, is_endorsed)?
+        {
+            let cost = if is_small { 1.0 } else { large_edit_cost };
+            bucket.take_with_debt(now, cost * edit_count as f64);
+        }
+        Ok(())
+    }
+
     /// Twice the grant's rate, so that a backlog drains while its author keeps editing.
     fn get_member_custody_rate(&self, author: &PeerId) -> Rate {
         let rate = (self.roles.get_grant(author)).map_or(GUEST_RATE, |grant| grant.rate);
@@ -242,24 +263,35 @@ impl Peer {
         if edits.iter().any(|edit| edit.author() != author) {
             return Err(Violation("custody request for another key's edit".into()));
         }
-        let now = self.now;
         let is_endorsed = (edits.iter()).all(|edit| self.roles.check_edit(edit) == Validity::Valid);
-        match self.check_custody_rate(link, edits.len(), is_endorsed) {
-            Ok(None) => {}
-            Ok(Some((bucket, large_edit_cost))) => {
-                let cost = if is_small { 1.0 } else { large_edit_cost };
-                bucket.take_with_debt(now, cost * edits.len() as f64);
-            }
-            Err(pause) => {
-                self.refuse_custody(link, batch, pause);
-                return Ok(());
-            }
+        let payer = self.find_payer(link, author, is_endorsed);
+        // A request is repeated if its acknowledgement was lost.
+        let byte_count: u64 = match self.is_batch_listed(&list_ids(&edits)) {
+            true => 0,
+            false => edits.iter().map(compute_charged_bytes).sum(),
+        };
+        // Before the rate, so that a guest beyond its total takes none of the guests' shared rate.
+        if byte_count > 0 && !self.has_custody_space(&payer, byte_count) {
+            self.metrics.add("custody_edits", "over_total", edits.len());
+            let kind = match is_endorsed || self.roles.is_member(&author) {
+                true => RequestKind::Custody,
+                false => RequestKind::UnendorsedCustody,
+            };
+            self.demand_pause(link, kind, FULL_PAUSE);
+            self.send(link, Channel::Datagram, CustodyMessage::Full { batch });
+            return Ok(());
         }
+        if let Err(pause) = self.charge_custody_rate(link, edits.len(), is_endorsed, is_small) {
+            self.refuse_custody(link, batch, pause);
+            return Ok(());
+        }
+        self.update_custody_totals(&payer, byte_count as i64);
         // While syncing, the roles may be outdated; the review on becoming ready accepts these.
         let are_in_catalog: Vec<bool> = (edits.iter())
             .map(|edit| self.is_ready() && self.accept_custody_edit(edit))
             .collect();
-        self.retain_edits(&edits, &are_in_catalog);
+        let holding = self.create_holding(payer, &edits[0]);
+        self.hold_edits(&edits, &are_in_catalog, holding);
         self.metrics.add("custody_edits", "retained", edits.len());
         let acknowledgement = Acknowledgement {
             custodian: self.peer_id(),

@@ -32,7 +32,7 @@ pub(super) const LARGE_EDIT_COST: f64 = 4.0;
 /// Limit on the sources that have used their rate, and so on the sum of the rates.
 const MAX_SOURCE_COUNT: usize = 256;
 /// One IPv6 subscriber has at least the addresses of a /64.
-const IPV6_PREFIX_MASK: u128 = u128::MAX << 64;
+const IPV6_PREFIX_BITS: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct GuestLimit {
@@ -58,7 +58,8 @@ impl GuestLimit {
         if self.sources.len() >= MAX_SOURCE_COUNT {
             (self.sources).retain(|_, bucket| bucket.get_tokens(now) < SOURCE_BURST);
         }
-        let source = source.map(get_subscriber_prefix).filter(|source| {
+        let source = source.map(|ip| truncate_ipv6(ip, IPV6_PREFIX_BITS));
+        let source = source.filter(|source| {
             self.sources.len() < MAX_SOURCE_COUNT || self.sources.contains_key(source)
         });
         let bucket = source.map(|source| {
@@ -71,9 +72,10 @@ impl GuestLimit {
     }
 }
 
-fn get_subscriber_prefix(ip: IpAddr) -> IpAddr {
+/// Returns the first `prefix_bits` of an IPv6 address, and an IPv4 address unchanged.
+pub(super) fn truncate_ipv6(ip: IpAddr, prefix_bits: u32) -> IpAddr {
     match ip.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & IPV6_PREFIX_MASK).into(),
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & !(u128::MAX >> prefix_bits)).into(),
         ip => ip,
     }
 }

@@ -10,12 +10,15 @@ mod guest_limit;
 mod import;
 mod import_plan;
 mod outbox;
+mod quota;
 mod retained;
 mod selection;
+mod signing_debt;
 mod status;
 mod submit;
 mod text_rules;
 mod throttle;
+mod waiting;
 
 use std::collections::BTreeMap;
 
@@ -70,6 +73,17 @@ pub enum CustodyMessage {
     Deposit { edits: Vec<Edit> },
     /// The sender expects to get the batch's edits by anti-entropy, and needs the ids again later.
     Defer { batch: BatchNumber },
+    /// The batch exceeds the sender's totals, so the receiver should ask another peer.
+    Full { batch: BatchNumber },
+    /// Asks the receiver to keep a pending edit or a proposal of any author, which has waited for
+    /// `age_ms`, and whose endorsement the sender has requested `request_count` times.
+    Renew {
+        edit: Box<Edit>,
+        age_ms: u64,
+        request_count: u8,
+    },
+    /// The edit of a `Renew` is on the sender's disk.
+    Renewed { id: EditId },
 }
 
 /// The edits of a batch.
@@ -98,6 +112,10 @@ pub(crate) enum CustodyTimer {
     Review,
     /// Checks that the push has delivered the winners that came with custody requests.
     PushCheck,
+    /// Checks the next pending edits and proposals.
+    Waiting,
+    /// Offers recently retained edits to neighboring archive peers.
+    ArchiveOffer,
 }
 
 #[derive(Default)]
@@ -107,6 +125,7 @@ pub(crate) struct CustodyState {
     member_absence: selection::MemberAbsence,
     custodian: custodian::CustodianState,
     review: retained::ReviewState,
+    waiting: waiting::WaitingSchedule,
     /// Winners that came with a custody request, until the next `PushCheck`.
     unpushed_signatures: Vec<bifrost_record::Signature>,
     links: BTreeMap<LinkId, LinkState>,
@@ -118,6 +137,10 @@ struct LinkState {
     outbound: selection::CandidateState,
     inbound: custodian::RequesterState,
     archive: archive::ArchiveState,
+    /// The neighbor's key, which is needed after the link has closed.
+    peer: Option<PeerId>,
+    /// Whether the neighbor, which lost its disk, has been sent the waiting edits.
+    has_replaced_copies: bool,
 }
 
 impl Payload for Acknowledgement {
@@ -153,6 +176,7 @@ fn check_batch_length(edit_count: usize) -> Result<(), Violation> {
 
 impl Peer {
     pub(crate) fn start_custody(&mut self) -> Result<(), StoreError> {
+        self.load_signing_debt();
         self.start_outbox()
     }
 
@@ -174,6 +198,13 @@ impl Peer {
                 retry_after_ms,
             } => self.handle_custody_refusal(link, batch, retry_after_ms),
             CustodyMessage::Defer { batch } => self.handle_custody_deferral(link, batch),
+            CustodyMessage::Full { batch } => self.handle_full_custodian(link, batch),
+            CustodyMessage::Renew {
+                edit,
+                age_ms,
+                request_count,
+            } => self.handle_renewal(link, *edit, age_ms, request_count)?,
+            CustodyMessage::Renewed { id } => self.handle_renewal_confirmation(link, id),
             CustodyMessage::Offer { ids } => self.handle_archive_offer(link, ids)?,
             CustodyMessage::Missing { indexes } => self.handle_archive_reply(link, &indexes),
             CustodyMessage::Deposit { edits } => self.handle_archive_deposit(link, edits)?,
@@ -185,6 +216,8 @@ impl Peer {
         match timer {
             CustodyTimer::Dispatch => self.dispatch_outbox(),
             CustodyTimer::Review => self.review_retained_page(),
+            CustodyTimer::ArchiveOffer => self.repeat_archive_offers(),
+            CustodyTimer::Waiting => self.run_waiting_round(),
             CustodyTimer::PushCheck => self.advertise_if_unpushed(),
         }
     }
@@ -193,10 +226,16 @@ impl Peer {
         self.check_member_absence();
         self.schedule_dispatch();
         self.start_archive_offers(link);
+        self.replace_lost_copies(link);
+        if let Some(neighbor) = self.links.get(&link) {
+            self.custody.links.entry(link).or_default().peer = Some(neighbor.peer);
+        }
     }
 
     pub(crate) fn remove_custody_link(&mut self, link: LinkId) {
-        self.custody.links.remove(&link);
+        if let Some(author) = (self.custody.links.remove(&link)).and_then(|state| state.peer) {
+            self.handle_author_departure(&author);
+        }
         self.custody.outbox.remove_requests(link);
         self.schedule_dispatch();
     }

@@ -14,6 +14,7 @@ use bifrost_record::{Edit, EditId, PeerId, Signature, Signed, VerifiedEdit, deco
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::custodian::FULL_PAUSE;
 use super::selection::Candidate;
 use super::throttle::{ATTACK_PAUSE, Throttle};
 use super::{
@@ -162,6 +163,7 @@ impl Peer {
 
     /// Makes `edits`, which are staged as retained, one batch, and asks custodians for it.
     pub(super) fn enqueue_batch(&mut self, edits: &[VerifiedEdit]) {
+        self.save_signing_debt();
         let ids = list_ids(edits);
         let number = self.custody.outbox.next_number;
         self.custody.outbox.next_number += 1;
@@ -312,6 +314,21 @@ impl Peer {
             self.custody.outbox.throttle.record_refusal(self.now);
         } else if let Some(state) = self.get_custody_link(link) {
             state.outbound.refused_until = refused_until;
+        }
+        self.schedule_dispatch();
+    }
+
+    /// Unlike a refusal, this starts no throttle: other neighbors have totals of their own.
+    pub(super) fn handle_full_custodian(&mut self, link: LinkId, number: BatchNumber) {
+        let Some(request) = self.take_request(link, number) else {
+            return;
+        };
+        self.metrics.add("custody_requests", "refused", 1);
+        let is_unendorsed = !request.is_endorsed && !self.roles.is_member(&self.peer_id());
+        let state = &mut self.custody.links.entry(link).or_default().outbound;
+        match is_unendorsed {
+            true => state.unendorsed_refused_until = self.now + FULL_PAUSE,
+            false => state.refused_until = self.now + FULL_PAUSE,
         }
         self.schedule_dispatch();
     }

@@ -4,13 +4,15 @@
 //!
 //! | Key | Value | Meaning |
 //! |---|---|---|
-//! | `0`, edit id | none | The edit is not in the catalog: pending, a proposal, or taken while syncing |
+//! | `0`, edit id | a [`Holding`] | The edit is not in the catalog: pending, a proposal, or taken while syncing |
 //! | `1`, batch digest | edit ids | No archive peer is known to have these edits |
 
 use std::time::Duration;
 
-use bifrost_record::{EditId, RecordId, Validity, VerifiedEdit, encode};
+use bifrost_record::{EditId, RecordId, Validity, VerifiedEdit, decode, encode};
+use serde::{Deserialize, Serialize};
 
+use super::quota::Payer;
 use super::{CustodyTimer, compute_batch_digest};
 use crate::peer::Timer;
 use crate::store::{StoreError, StoreReader, Table, Write};
@@ -34,6 +36,30 @@ pub(super) struct ReviewState {
     is_another_pass_needed: bool,
     /// Whether a pass has finished since the start. Only the first one seeks admission.
     has_finished_pass: bool,
+}
+
+/// What a holder has done for an edit that is not in the catalog.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Holding {
+    /// `None` for an edit that counts against no total, such as an own one.
+    pub payer: Option<Payer>,
+    /// When the edit began to wait, on this peer's wall clock.
+    pub since_ms: u64,
+    /// The requests for its endorsement.
+    pub request_count: u8,
+    /// The renewal ages for which another peer has confirmed a copy.
+    pub renewal_count: u8,
+}
+
+impl Holding {
+    pub fn new(payer: Option<Payer>, since_ms: u64) -> Self {
+        Self {
+            payer,
+            since_ms,
+            request_count: 0,
+            renewal_count: 0,
+        }
+    }
 }
 
 /// Returns whether the edit that gave `acceptance` is now the winner or in the history.
@@ -65,8 +91,18 @@ fn read_unaccepted_page(
 }
 
 impl Peer {
-    /// Stages `edits` as retained. `are_in_catalog` has one value for each.
+    /// Stages own `edits` as retained. `are_in_catalog` has one value for each.
     pub(super) fn retain_edits(&mut self, edits: &[VerifiedEdit], are_in_catalog: &[bool]) {
+        self.hold_edits(edits, are_in_catalog, Holding::new(None, self.unix_ms));
+    }
+
+    /// Like [`Self::retain_edits`], with the `holding` of those that are not in the catalog.
+    pub(super) fn hold_edits(
+        &mut self,
+        edits: &[VerifiedEdit],
+        are_in_catalog: &[bool],
+        holding: Holding,
+    ) {
         let mut accepted_ids = Vec::new();
         for (edit, is_in_catalog) in edits.iter().zip(are_in_catalog) {
             self.write(Write::Retain { edit: edit.clone() });
@@ -74,13 +110,66 @@ impl Peer {
                 accepted_ids.push(edit.id());
                 continue;
             }
-            let key = make_key(UNACCEPTED_PREFIX, &edit.id().0);
-            self.write_metadata(Table::Custody, &key, Some(Vec::new()));
-            if self.roles.check_edit(edit) == Validity::Valid {
-                self.schedule_retained_review();
+            if self.read_holding(&edit.id()).is_none() {
+                self.write_holding(&edit.id(), Some(holding));
+            }
+            match self.roles.check_edit(edit) {
+                Validity::Valid => self.schedule_retained_review(),
+                _ => self.schedule_waiting_edit(edit),
             }
         }
         self.list_as_unarchived(&accepted_ids);
+    }
+
+    /// Returns whether one of the two lists shows that the batch `ids` is already retained.
+    pub(super) fn is_batch_listed(&self, ids: &[EditId]) -> bool {
+        let key = make_key(UNARCHIVED_PREFIX, &compute_batch_digest(ids));
+        matches!(self.reader.get_metadata(Table::Custody, &key), Ok(Some(_)))
+            || ids.iter().all(|id| self.read_holding(id).is_some())
+    }
+
+    /// Release 0.3.0 stored empty values, which give the largest `since_ms`.
+    pub(super) fn read_holding(&self, id: &EditId) -> Option<Holding> {
+        let key = make_key(UNACCEPTED_PREFIX, &id.0);
+        let value = self.reader.get_metadata(Table::Custody, &key).ok()??;
+        Some(decode(&value).unwrap_or(Holding::new(None, u64::MAX)))
+    }
+
+    pub(super) fn write_holding(&mut self, id: &EditId, holding: Option<Holding>) {
+        let key = make_key(UNACCEPTED_PREFIX, &id.0);
+        self.write_metadata(Table::Custody, &key, holding.as_ref().map(encode));
+    }
+
+    /// Publishes those of `edits` that have become valid, and removes them and the outranked ones
+    /// from the list. Returns the others.
+    pub(super) fn settle_edits(&mut self, mut edits: Vec<VerifiedEdit>) -> Vec<VerifiedEdit> {
+        let mut accepted_ids = Vec::new();
+        edits.retain(|edit| {
+            let winner = self.reader.get_winner(edit.key()).ok().flatten();
+            let is_outranked = winner.is_some_and(|winner| winner.version() >= edit.version());
+            let is_settled = match self.roles.check_edit(edit) {
+                Validity::Valid if is_in_catalog(&self.publish_edit(edit)) => {
+                    accepted_ids.push(edit.id());
+                    if let Some(Holding {
+                        payer: Some(payer), ..
+                    }) = self.read_holding(&edit.id())
+                    {
+                        self.transfer_custody_charge(payer, edit);
+                    }
+                    true
+                }
+                Validity::Valid => false,
+                // A moderator can merge a proposal into a later version.
+                Validity::Proposal => matches!(self.get_review_decision(&edit.id()), Ok(Some(_))),
+                _ => is_outranked,
+            };
+            if is_settled {
+                self.write_holding(&edit.id(), None);
+            }
+            !is_settled
+        });
+        self.list_as_unarchived(&accepted_ids);
+        edits
     }
 
     /// Starts a pass over the edits that are not in the catalog, after the current one.
@@ -123,23 +212,15 @@ impl Peer {
 
     /// Returns false if the page must be read again.
     fn review_page(&mut self, page: &[(EditId, Option<VerifiedEdit>)]) -> bool {
-        let mut accepted_ids = Vec::new();
-        for edit in page.iter().filter_map(|(_, edit)| edit.as_ref()) {
-            let winner = self.reader.get_winner(edit.key()).ok().flatten();
-            let is_outranked = winner.is_some_and(|winner| winner.version() >= edit.version());
-            let is_valid = self.roles.check_edit(edit) == Validity::Valid;
-            if is_valid && is_in_catalog(&self.publish_edit(edit)) {
-                accepted_ids.push(edit.id());
-            } else if is_valid || !is_outranked {
-                if !is_valid && !self.custody.review.has_finished_pass {
-                    self.request_admission(edit);
-                }
-                continue;
+        let edits = page.iter().filter_map(|(_, edit)| edit.clone());
+        for edit in self.settle_edits(edits.collect()) {
+            if !self.custody.review.has_finished_pass
+                && self.roles.check_edit(&edit) != Validity::Valid
+            {
+                self.request_admission(&edit);
+                self.schedule_waiting_edit(&edit);
             }
-            let key = make_key(UNACCEPTED_PREFIX, &edit.id().0);
-            self.write_metadata(Table::Custody, &key, None);
         }
-        self.list_as_unarchived(&accepted_ids);
         if !self.store.is_accepting_writes() {
             return false;
         }
@@ -155,6 +236,7 @@ impl Peer {
         if !ids.is_empty() {
             let key = make_key(UNARCHIVED_PREFIX, &compute_batch_digest(ids));
             self.write_metadata(Table::Custody, &key, Some(encode(ids)));
+            self.schedule_archive_offers();
         }
     }
 }

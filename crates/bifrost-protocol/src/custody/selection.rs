@@ -22,6 +22,8 @@ const MAX_CHECK_GAP: Duration = Duration::from_secs(7);
 pub(super) struct CandidateState {
     /// The neighbor refused a batch, and gets no request before this time.
     pub refused_until: Instant,
+    /// The same, for an edit without an endorsement.
+    pub unendorsed_refused_until: Instant,
     /// The neighbor missed a timeout, and is asked last before this time.
     pub demoted_until: Instant,
     /// The neighbor is downloading imported edits, and gets no bulk request before this time.
@@ -139,9 +141,10 @@ impl Peer {
                     is_demoted: state.demoted_until > self.now,
                     refused_until: (state.refused_until)
                         .max(link.pauses.get_own_pause_end(RequestKind::Custody)),
-                    unendorsed_refused_until: link
-                        .pauses
-                        .get_own_pause_end(RequestKind::UnendorsedCustody),
+                    unendorsed_refused_until: (state.unendorsed_refused_until).max(
+                        link.pauses
+                            .get_own_pause_end(RequestKind::UnendorsedCustody),
+                    ),
                     deferred_until: state.deferred_until,
                     round_trip: link.round_trip,
                     request_counts: [0; 2],

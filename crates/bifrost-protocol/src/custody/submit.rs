@@ -28,7 +28,7 @@ pub struct EditRequest {
     pub parent: Option<EditId>,
     /// For moderators. `None` protects an existing description, and leaves a new one open.
     pub protect: Option<bool>,
-    /// Permits an edit on an explicit `parent` while the peer is `syncing`.
+    /// Permits an edit of the local copy while the peer is `syncing`.
     pub allow_while_syncing: bool,
 }
 
@@ -151,7 +151,7 @@ impl Peer {
     /// custodians to keep it. None of that waits for the disk. [`Event::EditStatusChanged`]
     /// follows once the edit is on this peer's disk, and for each later change.
     pub fn submit_edit(&mut self, request: EditRequest) -> Result<VerifiedEdit, SubmitError> {
-        if !(self.is_ready() || request.allow_while_syncing && request.parent.is_some()) {
+        if !(self.can_edit_video(request.video.compute_key()) || request.allow_while_syncing) {
             return Err(SubmitError::Syncing);
         }
         let role = self.roles.get_role(&self.peer_id());

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bifrost_record::{decode, encode};
+use serde::{Deserialize, Serialize};
 
 use super::prefix::Prefix;
 use crate::store::Table;
@@ -18,27 +19,47 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// a partition all of them can lack a version, and most have it by then. See `journal/disk-loss.md`.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
 
+/// What a peer knows of its store. It is `Intact` once the peer has been ready.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    /// Nothing shows that the store lacks a version that this peer has shown.
+    #[default]
+    Intact,
+    /// The store was created for a key that had never run.
+    New,
+    /// The store is a copy, or is empty although the key has run.
+    Replaced,
+}
+
 impl Peer {
     pub(super) fn check_disk_marker(&mut self) {
         let Some(marker) = self.config.sync.disk_marker else {
             return;
         };
         let value = self.reader.get_metadata(Table::Sync, MARKER_KEY);
-        let stored_marker = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
-        self.sync.is_disk_replaced = match stored_marker {
-            Some(stored_marker) => marker != stored_marker,
-            None => Prefix::ROOT.get_fingerprint(&*self.reader).count == 0,
+        let stored_marker: Option<u64> = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
+        self.sync.disk = match stored_marker {
+            Some(stored_marker) if marker == stored_marker => DiskState::Intact,
+            Some(stored_marker) if !marker == stored_marker => DiskState::New,
+            None if Prefix::ROOT.get_fingerprint(&*self.reader).count > 0 => DiskState::Intact,
+            _ if self.config.sync.is_new_identity => DiskState::New,
+            _ => DiskState::Replaced,
         };
         if stored_marker.is_none() {
-            // A wrong marker makes a start after an interrupted download detect the loss again.
-            self.write_disk_marker(marker ^ u64::from(self.sync.is_disk_replaced));
+            // A start after an interrupted download must find the same state.
+            self.write_disk_marker(match self.sync.disk {
+                DiskState::Intact => marker,
+                DiskState::New => !marker,
+                DiskState::Replaced => marker ^ 1,
+            });
         }
     }
 
     /// Records that the peer became ready on this disk.
     pub(super) fn confirm_disk_marker(&mut self) {
         if let Some(marker) = self.config.sync.disk_marker
-            && std::mem::take(&mut self.sync.is_disk_replaced)
+            && std::mem::take(&mut self.sync.disk) != DiskState::Intact
         {
             self.write_disk_marker(marker);
         }
@@ -47,7 +68,7 @@ impl Peer {
     /// Returns whether a peer with a replaced disk, which has enough partners, still awaits a pull
     /// from another ready neighbor. Just after a partition, few of them may be current.
     pub(super) fn is_surveying_neighbors(&mut self) -> bool {
-        if !self.sync.is_disk_replaced {
+        if self.sync.disk == DiskState::Intact {
             return false;
         }
         let started_at = *self.sync.survey_started_at.get_or_insert(self.now);
@@ -78,7 +99,7 @@ impl Peer {
 
     /// Returns `None` if the peer needs no observation period. A new key has shown nothing.
     fn get_observation_end(&self) -> Option<Instant> {
-        (self.sync.is_disk_replaced && !self.config.sync.is_new_identity)
+        (self.sync.disk == DiskState::Replaced)
             .then(|| self.sync.observing_since.unwrap_or(self.now) + OBSERVATION_PERIOD)
     }
 

@@ -58,8 +58,11 @@ impl Peer {
         }
     }
 
+    /// A syncing neighbor is exempt: it shows nothing until its pulls end, and gets no more than
+    /// any guest does.
     fn is_flood_source(&self, link: LinkId) -> bool {
-        (self.links.get(&link)).is_some_and(|state| self.is_from_flooding_invite(&state.peer))
+        (self.links.get(&link))
+            .is_some_and(|state| state.is_ready() && self.is_from_flooding_invite(&state.peer))
             && self.is_flood_spreading()
     }
 }

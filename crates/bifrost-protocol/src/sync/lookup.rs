@@ -1,9 +1,9 @@
-//! Fetches one video or one old version on demand.
+//! Fetches one old version, or one corrupt winner, on demand.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use bifrost_record::{Edit, EditId, Validity, VerifiedEdit, VideoKey, decode};
+use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey, decode};
 use bytes::Bytes;
 
 use super::REQUIRED_PARTNER_COUNT;
@@ -11,18 +11,19 @@ use super::message::{RangePage, Request};
 use super::requests::RequestError;
 use crate::message::Violation;
 use crate::moderation::HistoryRequest;
-use crate::{Acceptance, LinkId, Peer};
+use crate::{LinkId, Peer};
 
 /// Limit on the lookups in progress. Further ones fail at once.
-const MAX_LOOKUP_COUNT: usize = 16;
+pub(super) const MAX_LOOKUP_COUNT: usize = 16;
 /// Limit on the neighbors asked for one old version, or for one video after a disk loss.
-const MAX_VERSION_SOURCE_COUNT: usize = 12;
+pub(super) const MAX_VERSION_SOURCE_COUNT: usize = 12;
 
 /// The lookups in progress.
 #[derive(Default)]
 pub(super) struct Lookups {
     count: usize,
-    repairing_keys: BTreeSet<VideoKey>,
+    /// The number of unanswered requests for each corrupt winner.
+    repairing_keys: BTreeMap<VideoKey, usize>,
     /// The number of unanswered requests and the callback of each lookup of an old version.
     versions: BTreeMap<u64, (usize, Callback<Option<VerifiedEdit>>)>,
     next_version_number: u64,
@@ -31,51 +32,6 @@ pub(super) struct Lookups {
 pub(super) type Callback<T> = Box<dyn FnOnce(&mut Peer, T) + Send>;
 
 impl Peer {
-    /// Makes the local winner of one video current while the peer is `syncing`.
-    ///
-    /// `finish` receives true once the neighbors that the `syncing` rule requires have answered and
-    /// their highest version is on disk; the video may then be shown. It may run within this call.
-    pub fn fetch_video(
-        &mut self,
-        key: VideoKey,
-        finish: impl FnOnce(&mut Self, bool) + Send + 'static,
-    ) {
-        let mut sources = self.list_lookup_sources();
-        sources.retain(|link| self.rank_partner(*link) == (true, true));
-        sources.truncate(
-            match self.sync.is_disk_replaced && !self.config.sync.is_new_identity {
-                true => MAX_VERSION_SOURCE_COUNT,
-                false => REQUIRED_PARTNER_COUNT,
-            },
-        );
-        let has_enough = (sources.len() == REQUIRED_PARTNER_COUNT && !self.sync.is_disk_replaced)
-            || (!sources.is_empty() && self.is_grace_period_over());
-        if !has_enough
-            || self.is_observing_neighbors()
-            || self.sync.lookups.count >= MAX_LOOKUP_COUNT
-        {
-            return finish(self, false);
-        }
-        self.sync.lookups.count += 1;
-        let store_winner = move |peer: &mut Self, result: Option<Option<VerifiedEdit>>| {
-            peer.sync.lookups.count -= 1;
-            let is_current = result.is_some_and(|winner| {
-                winner.is_none_or(|winner| {
-                    let acceptance = peer.accept_edit(&winner);
-                    if matches!(acceptance, Acceptance::Won) {
-                        peer.sync.fetched_count += 1;
-                    }
-                    !matches!(
-                        acceptance,
-                        Acceptance::StoreBusy | Acceptance::StoreFailed(_)
-                    )
-                })
-            });
-            peer.run_when_durable(move |peer| finish(peer, is_current));
-        };
-        self.find_highest_version(key, sources, None, Box::new(store_winner));
-    }
-
     /// Asks neighbors for the edit `id`, trusted peers first, and then distant moderators. The result
     /// is authentic, but not necessarily valid, and is not stored. `finish` may run within this call.
     pub fn fetch_version(
@@ -115,16 +71,24 @@ impl Peer {
         let mut sources = self.list_lookup_sources();
         sources.truncate(REQUIRED_PARTNER_COUNT);
         let repairing_keys = &mut self.sync.lookups.repairing_keys;
-        if repairing_keys.len() >= MAX_LOOKUP_COUNT || !repairing_keys.insert(key) {
+        if sources.is_empty()
+            || repairing_keys.len() >= MAX_LOOKUP_COUNT
+            || repairing_keys.contains_key(&key)
+        {
             return;
         }
-        let store_winner = move |peer: &mut Self, result: Option<Option<VerifiedEdit>>| {
-            peer.sync.lookups.repairing_keys.remove(&key);
-            if let Some(edit) = result.flatten() {
-                peer.accept_edit(&edit);
-            }
-        };
-        self.find_highest_version(key, sources, None, Box::new(store_winner));
+        repairing_keys.insert(key, sources.len());
+        for link in sources {
+            self.request_winner(link, key, move |peer, answer| {
+                let repairing_keys = &mut peer.sync.lookups.repairing_keys;
+                if let Some(open_count @ 2..) = repairing_keys.remove(&key) {
+                    repairing_keys.insert(key, open_count - 1);
+                }
+                if let Some(edit) = answer.flatten() {
+                    peer.accept_edit(&edit);
+                }
+            });
+        }
     }
 
     /// Gives `finish` the neighbor's response to `request`, if there is one.
@@ -152,7 +116,7 @@ impl Peer {
     }
 
     /// Lists the usable neighbors, the best source first.
-    fn list_lookup_sources(&self) -> Vec<LinkId> {
+    pub(super) fn list_lookup_sources(&self) -> Vec<LinkId> {
         let mut sources: Vec<_> = self.sync.links.keys().copied().collect();
         sources.retain(|link| self.is_usable_partner(*link));
         sources.sort_by_cached_key(|link| {
@@ -163,26 +127,17 @@ impl Peer {
         sources
     }
 
-    /// Gives the highest valid winner of `key` at `sources`, or `None` if one does not answer.
-    fn find_highest_version(
+    /// Gives `finish` the neighbor's winner of `key`, or `None` if it does not answer.
+    pub(super) fn request_winner(
         &mut self,
+        link: LinkId,
         key: VideoKey,
-        mut sources: Vec<LinkId>,
-        highest: Option<VerifiedEdit>,
-        finish: Callback<Option<Option<VerifiedEdit>>>,
+        finish: impl FnOnce(&mut Self, Option<Option<VerifiedEdit>>) + Send + 'static,
     ) {
-        let Some(link) = sources.pop() else {
-            return finish(self, Some(highest));
-        };
         self.send_sync_request(link, Request::Range(key..=key), move |peer, response| {
             let edit = response.map(|payload| Ok(RangePage::from_bytes(&payload)?.edits.pop()));
-            let Some(edit) = peer.verify_lookup(link, edit, |edit| edit.key() == key) else {
-                return finish(peer, None);
-            };
-            let edit = edit.filter(|edit| peer.roles.check_edit(edit) == Validity::Valid);
-            let candidates = highest.into_iter().chain(edit);
-            let highest = candidates.max_by_key(|edit| *edit.version());
-            peer.find_highest_version(key, sources, highest, finish);
+            let answer = peer.verify_lookup(link, edit, |edit| edit.key() == key);
+            finish(peer, answer);
         });
     }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::greeting::Greeting;
 use super::load::Load;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
 use crate::moderation::HistoryRequest;
@@ -55,6 +56,10 @@ pub enum SyncMessage {
     Load(Load),
     /// Between syncing peers: the sender's hops to a ready peer, or `None` if it has lost its route.
     SourceDistance(Option<u8>),
+    /// Sent first on each new link.
+    Greeting(Greeting),
+    /// Two processes with the receiver's key have linked to the sender in turn.
+    DuplicateIdentity,
 }
 
 /// A question about the neighbor's catalog.

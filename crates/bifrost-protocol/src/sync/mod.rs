@@ -11,12 +11,14 @@ mod descent;
 mod disk_marker;
 mod fetch;
 mod flood;
+mod greeting;
 mod load;
 mod lookup;
 pub mod message;
 mod pacing;
 pub mod prefix;
 mod pull;
+mod quorum;
 mod readiness;
 mod requests;
 mod responder;
@@ -28,6 +30,7 @@ mod source_distance;
 mod sources;
 mod turn;
 mod verification;
+mod video_fetch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -37,7 +40,10 @@ use serde::{Deserialize, Serialize};
 
 pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
+pub use disk_marker::DiskState;
+pub use greeting::{Greeting, Warning};
 pub use message::SyncMessage;
+pub use quorum::SyncingCause;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
 pub use restoration::format_revert_summary;
 
@@ -110,14 +116,15 @@ pub(crate) struct SyncState {
     timeouts: slow_link::TimeoutHistory,
     readiness: readiness::Readiness,
     distant_source_wait: source_distance::DistantSourceWait,
-    /// Whether the store is known to be new or a copy, until the peer is ready.
-    is_disk_replaced: bool,
-    /// When a peer with such a store first had enough partners.
+    disk: DiskState,
+    greetings: greeting::GreetingState,
+    /// When a peer whose disk is not intact first had enough partners.
     survey_started_at: Option<Instant>,
     /// When the peer first had a ready neighbor, or else enough partners.
     observing_since: Option<Instant>,
     serving: serve::ServeQueue,
     lookups: lookup::Lookups,
+    video_fetches: video_fetch::VideoFetches,
     archives: archive::ArchiveLookups,
     load: load::LoadMeter,
     flood: flood::FloodState,
@@ -129,6 +136,8 @@ pub(crate) struct SyncState {
 struct SyncLink {
     peer: PeerId,
     was_ready: bool,
+    /// The neighbor's greeting, and the time of its arrival.
+    greeting: Option<(Greeting, Instant)>,
     schedule: schedule::LinkSchedule,
     /// The neighbor's report, plus what it has since served this peer.
     load: load::Load,
@@ -141,6 +150,7 @@ struct SyncLink {
 
 impl Peer {
     pub(crate) fn start_sync(&mut self) -> Result<(), StoreError> {
+        self.sync.greetings.process_id = (self.now.0 ^ self.unix_ms) as u32;
         self.load_checkpoint();
         self.check_disk_marker();
         self.sync.readiness.resume_search(self.now);
@@ -163,6 +173,8 @@ impl Peer {
                 }
                 self.handle_sync_response(link, id, payload);
             }
+            SyncMessage::Greeting(greeting) => self.handle_greeting(link, greeting),
+            SyncMessage::DuplicateIdentity => self.handle_duplicate_report(link),
             SyncMessage::Receipt { token } => self.handle_receipt(link, token),
             SyncMessage::Load(load) => {
                 if let Some(state) = self.sync.links.get_mut(&link) {
@@ -207,6 +219,7 @@ impl Peer {
         let state = SyncLink {
             peer,
             was_ready: false,
+            greeting: None,
             schedule: schedule::LinkSchedule::new(backoff.unwrap_or_default()),
             load: load::Load::default(),
             distances: source_distance::LinkDistances::default(),
@@ -215,6 +228,7 @@ impl Peer {
             requests: VecDeque::new(),
         };
         self.sync.links.insert(link, state);
+        self.send_greeting(link);
         if self.is_ready() {
             let load = self.measure_load();
             self.send(link, Channel::Control, SyncMessage::Load(load));
@@ -226,8 +240,7 @@ impl Peer {
         else {
             return;
         };
-        if neighbor.is_ready() && !state.was_ready {
-            state.was_ready = true;
+        if !std::mem::replace(&mut state.was_ready, neighbor.is_ready()) && neighbor.is_ready() {
             state.schedule.is_pull_due = true;
         }
         self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);

@@ -3,14 +3,16 @@
 //! A peer cannot tell an intact disk from a restored backup, so after every start it completes a
 //! pull from three ready, trusted neighbors. Other neighbors count only after a grace period in
 //! which such neighbors could have been found, and only if no neighbor has a route to one
-//! (`source_distance`).
+//! (`source_distance`). After a known disk loss, no timeout replaces the partners of `quorum`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::{SyncTimer, Timer};
+use super::quorum::Partner;
+use super::schedule::LinkSchedule;
+use super::{DiskState, SyncTimer, Timer};
 use crate::link::Link;
 use crate::{Instant, LinkId, Peer};
 
@@ -21,10 +23,8 @@ const GRACE_PERIOD: Duration = Duration::from_millis(1500);
 /// The wait if addresses remain untried, which holds for long in a large community.
 const MAX_GRACE_PERIOD: Duration = Duration::from_secs(15);
 /// How long a ready, trusted neighbor that makes no progress can delay readiness, if no other such
-/// neighbor has been reconciled with.
-const SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same if it reports a slow or congested access link, on which one response can take minutes.
-pub(super) const SLOW_SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(300);
+/// neighbor has been reconciled with. If many peers share its uplink, one response takes minutes.
+pub(super) const SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The same for any other neighbor.
 const PARTNER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a further ready, trusted neighbor whose catalog differs widely can delay readiness
@@ -34,6 +34,8 @@ const DISSENT_TIMEOUT: Duration = Duration::from_secs(3);
 const DISSENT_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
 /// A longer time between two evaluations means that the process was suspended.
 const MAX_POLL_GAP: Duration = Duration::from_secs(2);
+/// A timer that is this late means that the process was paused, and may have missed edits.
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(5);
 /// How often a syncing peer evaluates the conditions that depend on time and on the overlay.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Limit on the recorded partners.
@@ -52,8 +54,11 @@ enum Phase {
 #[derive(Default)]
 pub(super) struct Readiness {
     phase: Phase,
-    /// The neighbors of completed pulls, and whether each was ready.
-    partners: BTreeMap<PeerId, bool>,
+    has_been_ready: bool,
+    /// When the peer last woke from a pause. Pulls that started earlier do not count.
+    woken_at: Instant,
+    /// The neighbors of completed pulls.
+    partners: BTreeMap<PeerId, Partner>,
     /// The keys of `partners` when the peer became ready.
     final_partners: Vec<PeerId>,
     /// When the search for neighbors began or last had to resume.
@@ -74,6 +79,7 @@ pub(super) struct Readiness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SyncProgress {
     pub is_ready: bool,
+    pub disk: DiskState,
     /// Neighbors reconciled with, up to [`REQUIRED_PARTNER_COUNT`].
     pub partner_count: usize,
     /// Winners fetched by pulls since the start.
@@ -86,6 +92,10 @@ impl Readiness {
     /// Returns whether a pull has completed since the start.
     pub fn has_partner(&self) -> bool {
         !self.partners.is_empty()
+    }
+
+    pub fn list_partners(&self) -> Vec<Partner> {
+        self.partners.values().copied().collect()
     }
 
     /// Discards the completed pull from `peer`, which turned out to be incomplete.
@@ -110,6 +120,41 @@ impl Peer {
         self.sync.readiness.phase == Phase::Ready
     }
 
+    /// Returns whether the peer has been ready since its start. No later winner can then be lower
+    /// than one that it has shown.
+    pub(crate) fn has_been_ready(&self) -> bool {
+        self.sync.readiness.has_been_ready
+    }
+
+    /// Ends the `syncing` state on the user's word that no reachable peer has newer data.
+    pub fn assume_current(&mut self) {
+        if self.sync.readiness.phase == Phase::Reconciling {
+            tracing::warn!("the user ended `syncing`; outdated versions may be shown");
+            self.start_flushing();
+        }
+    }
+
+    /// Enters the `syncing` state again if the earliest timer is late by a pause.
+    pub(crate) fn check_timer_delay(&mut self, delay: Duration) {
+        if delay < MIN_PAUSE_DURATION || !self.has_known_peers() {
+            return;
+        }
+        self.sync.readiness = Readiness {
+            has_been_ready: self.has_been_ready(),
+            woken_at: self.now,
+            searching_since: self.now,
+            ..Readiness::default()
+        };
+        self.sync.distant_source_wait = Default::default();
+        for state in self.sync.links.values_mut() {
+            state.schedule = LinkSchedule::new(self.now);
+            state.distances = Default::default();
+        }
+        self.cancel_video_fetches();
+        self.send_status_to_all();
+        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+    }
+
     /// Returns the state of the catch-up.
     pub fn get_sync_progress(&self) -> SyncProgress {
         let video_count = self.reader.get_fingerprint(0, 0).count;
@@ -121,6 +166,7 @@ impl Peer {
         let partner_count = readiness.partners.len() + readiness.final_partners.len();
         SyncProgress {
             is_ready: self.is_ready(),
+            disk: self.sync.disk,
             partner_count: partner_count.min(REQUIRED_PARTNER_COUNT),
             fetched_count: self.sync.fetched_count,
             remaining_count: remaining_counts.max().unwrap_or(0),
@@ -143,24 +189,36 @@ impl Peer {
     pub(super) fn is_awaiting_ready_partner(&self) -> bool {
         let readiness = &self.sync.readiness;
         readiness.phase == Phase::Reconciling
-            && !readiness.partners.values().any(|was_ready| *was_ready)
+            && !readiness.partners.values().any(|partner| partner.was_ready)
             && self.sync.pulls.values().any(|pull| pull.was_partner_ready)
     }
 
-    pub(super) fn record_reconciled_partner(&mut self, link: LinkId, was_ready: bool) {
+    pub(super) fn record_reconciled_partner(
+        &mut self,
+        link: LinkId,
+        was_ready: bool,
+        started_at: Instant,
+    ) {
+        let had_intact_disk = self.get_neighbor_disk(link) == Some(DiskState::Intact);
         let readiness = &mut self.sync.readiness;
         if let Some(state) = self.links.get(&link)
             && readiness.phase == Phase::Reconciling
+            && started_at >= readiness.woken_at
             && (was_ready || readiness.partners.len() < MAX_PARTNER_COUNT)
         {
-            readiness.partners.insert(state.peer, was_ready);
+            let partner = Partner {
+                peer: state.peer,
+                was_ready,
+                had_intact_disk,
+            };
+            readiness.partners.insert(state.peer, partner);
         }
     }
 
     /// Counts the partners that were ready, and are trusted.
     pub(super) fn count_preferred_partners(&self) -> usize {
         (self.sync.readiness.partners.iter())
-            .filter(|(peer, was_ready)| **was_ready && self.is_trusted(peer))
+            .filter(|(peer, partner)| partner.was_ready && self.is_trusted(peer))
             .count()
     }
 
@@ -181,25 +239,36 @@ impl Peer {
         self.update_source_distance(elapsed.min(MAX_POLL_GAP));
         self.update_grace_period(elapsed > MAX_POLL_GAP);
         self.update_observation_period();
-        if self.has_known_peers()
-            && (!self.has_reconciled_enough() || self.is_surveying_neighbors())
-        {
-            return self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
-        }
-        self.sync.readiness.phase = Phase::Flushing;
         // A peer that knows no other has fetched nothing, so not even a full disk delays it.
-        if self.has_known_peers() {
-            self.run_when_durable(Self::enter_ready_state);
-        } else {
+        if !self.has_known_peers() && self.sync.disk != DiskState::Replaced {
             self.enter_ready_state();
+        } else if self.has_reconciled_enough()
+            && self.has_quorum(&self.sync.readiness.list_partners())
+            && !self.is_surveying_neighbors()
+        {
+            self.start_flushing();
+        } else {
+            self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
         }
+    }
+
+    fn start_flushing(&mut self) {
+        self.sync.readiness.phase = Phase::Flushing;
+        let woken_at = self.sync.readiness.woken_at;
+        self.run_when_durable(move |peer| {
+            if peer.sync.readiness.woken_at == woken_at {
+                peer.enter_ready_state();
+            }
+        });
     }
 
     fn enter_ready_state(&mut self) {
         self.sync.readiness.phase = Phase::Ready;
+        self.sync.readiness.has_been_ready = true;
+        self.log_clock_skew();
         let partners = std::mem::take(&mut self.sync.readiness.partners);
         self.sync.readiness.final_partners = partners.keys().copied().collect();
-        if partners.values().any(|was_ready| *was_ready) {
+        if partners.values().any(|partner| partner.was_ready) {
             self.set_checkpoint(self.now);
         }
         self.confirm_disk_marker();
@@ -267,8 +336,6 @@ impl Peer {
                 partner.is_none()
                     && (is_preferred || !has_enough)
                     && idle_duration < PARTNER_TIMEOUT
-            } else if is_preferred && link.get_capacity().get_cost_ms() > 0 {
-                idle_duration < SLOW_SOLE_SOURCE_TIMEOUT
             } else if is_preferred {
                 // It may have fetched more between the earlier pull and becoming ready.
                 idle_duration < SOLE_SOURCE_TIMEOUT

@@ -6,7 +6,7 @@ use bifrost_record::encode;
 use bytes::Bytes;
 
 use super::message::{Request, SyncMessage};
-use super::readiness::SLOW_SOLE_SOURCE_TIMEOUT;
+use super::readiness::SOLE_SOURCE_TIMEOUT;
 use super::{SyncTimer, Timer};
 use crate::message::Message;
 use crate::{Channel, LinkId, Peer};
@@ -94,7 +94,7 @@ impl Peer {
     fn get_response_timeout(&self, link: LinkId) -> Duration {
         let is_source = |link: &&LinkId| self.rank_partner(**link) == (true, true);
         if !self.is_ready() && self.sync.links.keys().filter(is_source).eq([&link]) {
-            SLOW_SOLE_SOURCE_TIMEOUT
+            SOLE_SOURCE_TIMEOUT
         } else {
             RESPONSE_TIMEOUT * self.get_timeout_factor()
         }

@@ -265,7 +265,7 @@ impl Peer {
         match result {
             Ok(()) if matches!(pull.scope, Scope::Advertised(_)) => {}
             Ok(()) => {
-                self.record_reconciled_partner(id.link, pull.was_partner_ready);
+                self.record_reconciled_partner(id.link, pull.was_partner_ready, pull.started_at);
                 if is_ready && pull.was_partner_ready {
                     self.set_checkpoint(pull.started_at);
                 }

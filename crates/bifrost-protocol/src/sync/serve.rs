@@ -60,7 +60,10 @@ impl Peer {
             queue.rotation.push_back(link);
         }
         let requests = queue.requests.entry(link).or_default();
-        requests.push_back((id, request));
+        match is_single_video(&request) {
+            true => requests.push_front((id, request)),
+            false => requests.push_back((id, request)),
+        }
         self.start_serving_jobs();
         Ok(())
     }
@@ -133,6 +136,11 @@ impl Peer {
         }
         self.send(link, channel, SyncMessage::Response { id, payload, token });
     }
+}
+
+/// Returns whether a user probably waits for `request`, which then overtakes its link's others.
+fn is_single_video(request: &Request) -> bool {
+    matches!(request, Request::Range(keys) if keys.start() == keys.end())
 }
 
 impl ServeQueue {

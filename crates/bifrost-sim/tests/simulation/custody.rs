@@ -1,5 +1,8 @@
 //! Saving edits: acknowledgements, the choice of custodians, and what holders do on return.
 
+mod totals;
+mod waiting;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -300,3 +300,22 @@ fn routes_that_a_guest_makes_up_are_not_passed_on() {
         assert_eq!(list_peers_without(&simulation, &edit), [0; 0]);
     }
 }
+
+#[test]
+fn honest_member_of_a_leaked_invite_becomes_ready_during_the_flood() {
+    let mut simulation = start_community(Role::Member);
+    let (member, ring) = (INVITED.start, INVITED.start + 1..INVITED.end);
+    simulation.stop(member);
+    simulation.configure(member, |config, _| config.broadcast.throttle_floods = true);
+    run_edits(&mut simulation, ring.clone(), 32, Duration::from_secs(10));
+    // The ring serves the member nothing.
+    simulation.set_filter(move |envelope, message| {
+        envelope.destination != member
+            || envelope.source < HONEST_COUNT
+            || !matches!(message, Message::Sync(_))
+    });
+    simulation.start(member);
+    run_edits(&mut simulation, ring, 32, Duration::from_secs(10));
+    assert!(!simulation.get_peer(1).list_flooding_invites().is_empty());
+    assert!(simulation.is_ready(member));
+}

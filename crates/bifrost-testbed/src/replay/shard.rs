@@ -161,6 +161,8 @@ pub async fn prepare_plan(
         // An invite can be redeemed only while its issuer keeps its disk.
         if peer != 0 && !plan.bootstrap_peers.contains(&peer) {
             disk::wipe_directory(&data_directory)?;
+            // The peer has shown nothing in the replay, so one ready partner is enough.
+            fs::write(data_directory.join("identity.new"), [])?;
         }
         disk::copy_directory(
             &data_directory,

@@ -58,8 +58,8 @@ pub struct EditTarget {
     /// Fail unless this edit is the winning version
     #[arg(long, value_name = "EDIT_ID")]
     parent: Option<EditId>,
-    /// Edit on top of --parent even while the peer is syncing
-    #[arg(long = "local", requires = "parent")]
+    /// Edit the local copy even while the peer is syncing or has no neighbor
+    #[arg(long = "local")]
     is_local: bool,
     /// How long to wait for 3 acknowledgements
     #[arg(long = "timeout", default_value_t = 10, value_name = "SECONDS")]

@@ -43,6 +43,7 @@ define_commands! {
     Run(run::Run),
     Open(open::Open),
     Status(status::Status),
+    AssumeCurrent(status::AssumeCurrent),
     Invite(setup::Invite),
     Nickname(names::Nickname),
     Label(names::Label),

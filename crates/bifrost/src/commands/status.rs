@@ -15,6 +15,19 @@ pub struct Status {
     edit_id: Option<EditId>,
 }
 
+/// End `syncing` on a peer whose disk was lost or restored; it may then show outdated versions
+#[derive(clap::Args)]
+pub struct AssumeCurrent {}
+
+impl AssumeCurrent {
+    pub fn run(self, context: &Context) -> anyhow::Result<()> {
+        let status = (context.connect()?).send_json("POST", "/v1/assume-current", &Value::Null)?;
+        context.print(&status, |status| {
+            format_fields(status, &[("State", "state"), ("Videos", "video_count")])
+        })
+    }
+}
+
 impl Status {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         let client = context.connect()?;
@@ -42,11 +55,23 @@ impl Status {
                 ("Flooding invites", "flooding_invites"),
                 ("Write error", "write_error"),
             ];
-            let is_alone = status["state"] == "syncing" && status["neighbor_count"] == 0;
-            let note = "\nNo other peer is reachable. `bifrost show --local` reads the local copy.";
-            format_fields(status, &fields) + if is_alone { note } else { "" }
+            format_fields(status, &fields) + &format_notes(status)
         })
     }
+}
+
+fn format_notes(status: &Value) -> String {
+    let mut notes = String::new();
+    if let Some(cause) = status["sync"]["cause"].as_str() {
+        notes += &format!("\nThe peer is syncing: {cause}. `--local` uses the local copy.");
+    } else if status["is_disconnected"] == true {
+        notes += "\nNo neighbor responds, so the descriptions may be outdated.";
+    }
+    let warnings = status["warnings"].as_array().into_iter().flatten();
+    for detail in warnings.filter_map(|warning| warning["detail"].as_str()) {
+        notes += &format!("\nWarning: {detail}.");
+    }
+    notes
 }
 
 fn format_disk_usage(usage: &Value) -> String {

@@ -119,12 +119,14 @@ async fn promises_hold_under_every_kind_of_fault() {
 }
 
 /// A `bifrost` that loses its writes: the third run of a peer gets the disk of its second start.
+/// `store/format` stays in place, or the peer would detect the restore and show nothing.
 const LOSSY_WRAPPER: &str = r#"#!/bin/sh
 if [ "$1" = run ]; then
     echo >> "$3.runs"
     case $(wc -l < "$3.runs") in
         2) cp -a "$3" "$3.copy" ;;
-        3) rm -r "$3" && mv "$3.copy" "$3" ;;
+        3) find "$3" -mindepth 1 ! -name store ! -name format -delete &&
+            rm "$3.copy/store/format" && cp -a "$3.copy/." "$3" ;;
     esac
 fi
 exec "BINARY" "$@"

@@ -4,6 +4,7 @@ mod anti_entropy;
 mod catch_up;
 mod collision;
 mod readiness;
+mod recovery;
 
 use std::ops::Range;
 use std::time::Duration;

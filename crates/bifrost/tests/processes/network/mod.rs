@@ -2,6 +2,7 @@
 
 mod durability;
 mod moderation;
+mod readiness;
 mod recovery;
 mod reputation;
 mod small_communities;

@@ -64,6 +64,8 @@ fn released_data_directory_gives_the_same_replies() {
     for release in RELEASES {
         let mut peer = copy_data_directory(release);
         peer.start();
+        // A copied directory counts as a restored backup.
+        peer.run_json(&["assume-current"]);
         let mut expected_replies = read_expected_replies(release);
         // Release 0.1.0 derived its digest from a sum, which chosen edits can make collide.
         if release == "0.1.0" {

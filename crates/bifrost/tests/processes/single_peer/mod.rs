@@ -4,6 +4,7 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod duplicate_identity;
 mod formats;
 #[cfg(target_os = "linux")]
 mod full_disk;

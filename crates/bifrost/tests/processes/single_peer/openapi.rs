@@ -89,7 +89,7 @@ fn documented_methods_and_replies_match_the_peer() {
             .replace("{id}", &other_key)
             .replace("{peer_id}", &other_key)
             .replace("{target}", "allowance")
-            + "?timeout_ms=0&q=a"
+            + "?timeout_ms=0&q=a&local=true"
     };
     let check_call = |method: &str, template: &str, body: &[u8]| {
         let location = format!("{method} {template}");

@@ -1,0 +1,161 @@
+//! What a call waits for before it shows or changes the community's state.
+
+use std::time::Duration;
+
+use axum::extract::{Query, Request, State};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use bifrost_node::read_monotonic_clock;
+use bifrost_protocol::custody::{EditRequest, SubmitError};
+use bifrost_protocol::store::Table;
+use bifrost_protocol::{Event, Peer};
+use bifrost_record::VideoId;
+use tokio::time::{sleep, timeout};
+
+use crate::extract::LocalQuery;
+use crate::problem::{ApiResult, Problem};
+use crate::state::{ApiState, Reply, wait_for_event};
+
+/// How long a call waits for the end of `syncing`. It covers an ordinary restart.
+const READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a true `Peer::is_ready` is reused, so that lookups need no turn of the event loop. It
+/// is shorter than any pause that makes a peer `syncing` again.
+const READY_LEASE_DURATION: Duration = Duration::from_secs(1);
+/// The pause between two attempts to fetch a video, or to find a responsive neighbor.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Returns the tables behind `resource`, if its handlers read the peer's memory, which includes
+/// staged changes.
+fn get_backing_tables(resource: &str) -> Option<&'static [Table]> {
+    match resource {
+        "roles" | "blocks" | "policy" => Some(&[Table::Authority]),
+        "review" | "rollbacks" | "moderation-log" => Some(&[Table::Authority, Table::Review]),
+        "transfers" | "reputation" | "guests" => {
+            Some(&[Table::Authority, Table::Transfers, Table::TransferReports])
+        }
+        _ => None,
+    }
+}
+
+/// Makes reads of the peer's memory obey `syncing` and durability, and gives blocks, rollbacks and
+/// review decisions the condition of [`ApiState::wait_until_connected`].
+pub(crate) async fn check_readiness(
+    State(state): State<ApiState>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    if Query::<LocalQuery>::try_from_uri(request.uri()).is_ok_and(|query| query.local) {
+        return Ok(next.run(request).await);
+    }
+    let segments: Vec<_> = request.uri().path().split('/').skip(1).collect();
+    match (request.method(), &segments[..]) {
+        (&Method::GET, ["v1", resource, ..]) => {
+            let Some(tables) = get_backing_tables(resource) else {
+                return Ok(next.run(request).await);
+            };
+            state.wait_until_ready().await?;
+            let response = next.run(request).await;
+            // A full disk delays only the reads of what it has failed to store.
+            let is_durable =
+                move |peer: &mut Peer| tables.iter().all(|table| peer.is_table_durable(*table));
+            if !state.call(is_durable).await? {
+                state.wait_until_durable().await?;
+            }
+            return Ok(response);
+        }
+        (&Method::PUT, ["v1", "blocks", _])
+        | (&Method::POST, ["v1", "rollbacks"])
+        | (&Method::PUT | &Method::POST | &Method::DELETE, ["v1", "review", _, ..]) => {
+            state.wait_until_connected().await?;
+        }
+        _ => {}
+    }
+    Ok(next.run(request).await)
+}
+
+impl ApiState {
+    /// Waits briefly for the end of `syncing`, then fails with 503.
+    pub async fn wait_until_ready(&self) -> ApiResult<()> {
+        let now = read_monotonic_clock();
+        if now < self.get_ready_lease_end() {
+            return Ok(());
+        }
+        let mut events = self.get_node().subscribe();
+        let mut last_cause = None;
+        let wait = async {
+            while let Some(cause) = self.call(|peer| peer.get_syncing_cause()).await? {
+                last_cause = Some(cause);
+                let is_ready = |event: &Event| matches!(event, Event::Ready);
+                // The timeout keeps `last_cause` recent.
+                let wait = timeout(READY_TIMEOUT / 4, wait_for_event(&mut events, is_ready));
+                wait.await.unwrap_or(Ok(()))?;
+            }
+            self.set_ready_lease_end(now + READY_LEASE_DURATION);
+            Ok(())
+        };
+        let result = timeout(READY_TIMEOUT, wait).await;
+        result.unwrap_or_else(|_| {
+            let write_error = self.get_reader().get_metrics().write_error;
+            let cause = (write_error.map(|error| format!("it cannot write to its disk: {error}")))
+                .or(last_cause.map(|cause| cause.to_string()));
+            let problem = Problem::from(SubmitError::Syncing);
+            Err(cause
+                .iter()
+                .fold(problem, |problem, cause| problem.with_advice(cause)))
+        })
+    }
+
+    /// Like [`Self::wait_until_ready`], but a peer that is `syncing` fetches `video` first, and
+    /// may then show and edit that one description.
+    pub async fn wait_until_current(&self, video: VideoId) -> ApiResult<()> {
+        let fetch_until_current = async {
+            let key = video.compute_key();
+            let fetch = move |peer: &mut Peer, reply: Reply<bool>| match peer.is_ready() {
+                true => reply.send(true),
+                false => peer.fetch_video(key, |_, is_current| reply.send(is_current)),
+            };
+            while !self.call_deferred(fetch).await? {
+                sleep(RETRY_INTERVAL).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            result = self.wait_until_ready() => result,
+            result = fetch_until_current => result,
+        }
+    }
+
+    /// The condition of fixes, review decisions and revocations, which override what others did
+    /// meanwhile: the peer is ready, and has a responsive neighbor unless there is no other member.
+    /// Waits briefly, then fails with 503. Callers skip it for `?local=true`.
+    pub async fn wait_until_connected(&self) -> ApiResult<()> {
+        self.wait_until_ready().await?;
+        let wait = async {
+            while self.call(|peer| peer.is_disconnected()).await? {
+                sleep(RETRY_INTERVAL).await;
+            }
+            Ok(())
+        };
+        timeout(READY_TIMEOUT, wait).await.unwrap_or_else(|_| {
+            let detail = "no neighbor responds, so this action could override changes that the peer has not received; retry once it is connected, or pass --local (?local=true)";
+            let problem = Problem::new(StatusCode::SERVICE_UNAVAILABLE, "disconnected", detail);
+            Err(problem.with_retry_after(Duration::from_secs(1)))
+        })
+    }
+
+    /// Applies [`Self::wait_until_connected`] if `request` would be signed as a fix.
+    pub async fn check_fix_request(&self, request: &EditRequest) -> ApiResult<()> {
+        let may_be_fix = !request.allow_while_syncing
+            && (request.protect == Some(true) || self.get_winner(request.video).await?.is_some());
+        let must_wait = |peer: &mut Peer| {
+            peer.get_roles().is_moderator(&peer.peer_id())
+                && (!peer.is_ready() || peer.is_disconnected())
+        };
+        if may_be_fix && self.call(must_wait).await? {
+            self.wait_until_connected().await?;
+        }
+        Ok(())
+    }
+}

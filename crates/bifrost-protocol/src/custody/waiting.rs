@@ -1,0 +1,338 @@
+//! What a holder does for a pending edit or a proposal while it waits.
+//!
+//! Anti-entropy does not carry such an edit, so only its holders have it. While the author is no
+//! neighbor, a custodian requests its review and its endorsement. Every holder *renews* custody:
+//! it gives a copy to each neighbor that lost its disk, and to one more peer at fixed ages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{Edit, EditId, PeerId, Validity, VerifiedEdit};
+use rand::seq::IteratorRandom;
+use rand::{Rng, RngExt};
+
+use super::quota::{Payer, compute_charged_bytes};
+use super::retained::Holding;
+use super::{CustodyMessage, CustodyTimer};
+use crate::admission::RETRY_PERIOD;
+use crate::message::Violation;
+use crate::peer::Timer;
+use crate::{Channel, Instant, LinkId, Peer};
+
+const DAY_MS: u64 = 86_400_000;
+/// The ages of an edit at which each holder adds a copy, so 4 copies become at most 32.
+const RENEWAL_AGES_MS: [u64; 3] = [DAY_MS, 4 * DAY_MS, 16 * DAY_MS];
+/// Limit on one holder's requests for the endorsement of one edit, across restarts.
+const MAX_REQUEST_COUNT: u8 = 3;
+/// The author of an older edit has had time to ask the reachable members.
+const MAX_NEW_EDIT_AGE_MS: u64 = 10_000;
+/// Limit on the edits in the schedule. The others stay on disk, and compete again at the next start.
+const MAX_SCHEDULED_COUNT: usize = 1024;
+/// Limit on the edits that one neighbor gets after losing its disk.
+const MAX_REPLACED_COUNT: usize = 64;
+/// The interval between two checks of an edit is its time in the schedule, within these bounds.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(8);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+/// These keep a holder's requests below the rate at which a member serves one neighbor.
+const MAX_CHECKS_PER_ROUND: usize = 4;
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// When each waiting edit is next checked.
+#[derive(Default)]
+pub(super) struct WaitingSchedule {
+    entries: BTreeMap<EditId, Entry>,
+    was_under_attack: bool,
+}
+
+struct Entry {
+    author: PeerId,
+    has_trusted_author: bool,
+    scheduled_at: Instant,
+    due_at: Instant,
+    /// The link of the last renewal, while that is unconfirmed.
+    renewal_link: Option<LinkId>,
+}
+
+impl WaitingSchedule {
+    /// When the schedule is full, `entry` replaces a random one of an untrusted author.
+    fn insert_entry(&mut self, id: EditId, entry: Entry, rng: &mut impl Rng) {
+        if self.entries.contains_key(&id) {
+            return;
+        }
+        if self.entries.len() >= MAX_SCHEDULED_COUNT {
+            let untrusted = (self.entries.iter()).filter(|(_, entry)| !entry.has_trusted_author);
+            let Some((&victim, _)) = untrusted.choose(rng) else {
+                return;
+            };
+            self.entries.remove(&victim);
+        }
+        self.entries.insert(id, entry);
+    }
+
+    /// Returns the edits of one round, and schedules their next checks.
+    fn take_due_ids(&mut self, now: Instant) -> Vec<EditId> {
+        let entries = self.entries.iter_mut();
+        let mut due: Vec<_> = entries.filter(|(_, entry)| entry.due_at <= now).collect();
+        due.sort_by_key(|(_, entry)| (!entry.has_trusted_author, entry.due_at));
+        let reschedule = |(id, entry): (&EditId, &mut Entry)| {
+            let interval = (now - entry.scheduled_at).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+            entry.due_at = now + interval;
+            *id
+        };
+        let round = due.into_iter().take(MAX_CHECKS_PER_ROUND);
+        round.map(reschedule).collect()
+    }
+
+    fn advance_checks(&mut self, author: &PeerId, due_at: Instant) {
+        for entry in (self.entries.values_mut()).filter(|entry| entry.author == *author) {
+            entry.due_at = entry.due_at.min(due_at);
+        }
+    }
+}
+
+fn count_due_renewals(age_ms: u64) -> u8 {
+    RENEWAL_AGES_MS.partition_point(|due_ms| *due_ms <= age_ms) as u8
+}
+
+impl Peer {
+    /// Starts the checks of `edit`, which is retained and not valid.
+    pub(super) fn schedule_waiting_edit(&mut self, edit: &VerifiedEdit) {
+        // The first holder to ask spares the others their requests.
+        let delay = MIN_CHECK_INTERVAL.mul_f64(self.rng.random_range(1.0..1.5));
+        let entry = Entry {
+            author: edit.author(),
+            has_trusted_author: edit.author() == self.peer_id() || self.is_trusted(&edit.author()),
+            scheduled_at: self.now,
+            due_at: self.now + delay,
+            renewal_link: None,
+        };
+        (self.custody.waiting).insert_entry(edit.id(), entry, &mut self.rng);
+        self.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
+    }
+
+    /// `author` is no longer a neighbor, so this peer soon acts for its edits.
+    pub(super) fn handle_author_departure(&mut self, author: &PeerId) {
+        (self.custody.waiting).advance_checks(author, self.now + MIN_CHECK_INTERVAL);
+        self.schedule_waiting_round();
+    }
+
+    /// Returns the initial state of `edit`, whose author asks for custody. Backlogs get no requests
+    /// for endorsement: that of an attack would use up the allowance afterwards.
+    pub(super) fn create_holding(&mut self, payer: Payer, edit: &VerifiedEdit) -> Holding {
+        let is_backlog = self.is_attack_known()
+            || self
+                .unix_ms
+                .saturating_sub(edit.header.payload.timestamp_ms)
+                > MAX_NEW_EDIT_AGE_MS
+                && (self.roles.is_member(&self.peer_id()) || self.has_trusted_neighbor());
+        Holding {
+            request_count: if is_backlog { MAX_REQUEST_COUNT } else { 0 },
+            ..Holding::new(Some(payer), self.unix_ms)
+        }
+    }
+
+    fn is_attack_known(&mut self) -> bool {
+        self.is_attack_reported() || self.get_allowance_status().is_under_attack
+    }
+
+    /// At the start of an attack, its first edits are already among the waiting ones.
+    fn cancel_requests_on_attack(&mut self) {
+        let is_under_attack = self.is_attack_known();
+        let schedule = &mut self.custody.waiting;
+        if std::mem::replace(&mut schedule.was_under_attack, is_under_attack) || !is_under_attack {
+            return;
+        }
+        for id in schedule.entries.keys().copied().collect::<Vec<_>>() {
+            if let Some(mut holding) = self.read_holding(&id)
+                && std::mem::replace(&mut holding.request_count, MAX_REQUEST_COUNT)
+                    < MAX_REQUEST_COUNT
+            {
+                self.write_holding(&id, Some(holding));
+            }
+        }
+    }
+
+    pub(super) fn run_waiting_round(&mut self) {
+        self.cancel_requests_on_attack();
+        if self.is_ready() && self.store.is_accepting_writes() {
+            for id in self.custody.waiting.take_due_ids(self.now) {
+                match self.read_waiting_edit(&id) {
+                    Some((edit, holding)) => self.check_waiting_edit(&edit, holding),
+                    None => drop(self.custody.waiting.entries.remove(&id)),
+                }
+            }
+        }
+        self.schedule_waiting_round();
+    }
+
+    fn schedule_waiting_round(&mut self) {
+        let entries = self.custody.waiting.entries.values();
+        if let Some(due_at) = entries.map(|entry| entry.due_at).min() {
+            let delay = (due_at - self.now).max(ROUND_INTERVAL);
+            self.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
+        }
+    }
+
+    /// Returns `None` if the edit `id` no longer waits.
+    fn read_waiting_edit(&mut self, id: &EditId) -> Option<(VerifiedEdit, Holding)> {
+        let edit = self.reader.get_edit(id).ok()??;
+        let holding = self.read_holding(id)?;
+        let is_listed = self.settle_edits(vec![edit.clone()]).len() == 1;
+        (is_listed && self.is_waiting(&edit)).then_some((edit, holding))
+    }
+
+    fn is_waiting(&self, edit: &VerifiedEdit) -> bool {
+        matches!(
+            self.roles.check_edit(edit),
+            Validity::Pending | Validity::Proposal
+        ) && self.roles.get_role(&edit.author()) != bifrost_record::Role::Blocked
+            && matches!(self.get_review_decision(&edit.id()), Ok(None))
+    }
+
+    fn check_waiting_edit(&mut self, edit: &VerifiedEdit, stored_holding: Holding) {
+        let mut holding = stored_holding;
+        // This dates an entry of an earlier release, and one from before the clock stepped back.
+        holding.since_ms = holding.since_ms.min(self.unix_ms);
+        let age_ms = self.unix_ms - holding.since_ms;
+        let is_author_present =
+            edit.author() == self.peer_id() || self.find_link(&edit.author()).is_some();
+        if !is_author_present {
+            self.submit_for_review(edit);
+            if holding.request_count < MAX_REQUEST_COUNT && self.request_held_endorsement(edit) {
+                holding.request_count += 1;
+            }
+        } else if Duration::from_millis(age_ms) > RETRY_PERIOD
+            && self.choose_random_endorser_link().is_some()
+        {
+            // The members have refused the author itself.
+            holding.request_count = MAX_REQUEST_COUNT;
+        }
+        if holding != stored_holding {
+            self.write_holding(&edit.id(), Some(holding));
+        }
+        if holding.renewal_count < count_due_renewals(age_ms) {
+            let links = self.links.iter().filter(|(_, link)| {
+                link.is_usable() && link.is_ready() && link.is_trusted && link.peer != edit.author()
+            });
+            if let Some((&link, _)) = links.choose(&mut self.rng) {
+                self.send_renewal(link, edit, holding);
+            }
+        }
+    }
+
+    /// Gives the waiting edits to the neighbor on `link`, once it is ready after a disk loss.
+    pub(super) fn replace_lost_copies(&mut self, link: LinkId) {
+        let Some(neighbor) = self.links.get(&link).filter(|state| state.is_ready()) else {
+            return;
+        };
+        let (neighbor, is_trusted) = (neighbor.peer, neighbor.is_trusted);
+        if !self.has_neighbor_replaced_disk(link)
+            || (self.get_custody_link(link))
+                .is_none_or(|state| std::mem::replace(&mut state.has_replaced_copies, true))
+        {
+            return;
+        }
+        let mut entries: Vec<_> = (self.custody.waiting.entries.iter())
+            .filter(|(_, entry)| is_trusted || entry.author == neighbor)
+            .map(|(id, entry)| (entry.author != neighbor, !entry.has_trusted_author, *id))
+            .collect();
+        entries.sort_unstable();
+        for (.., id) in entries.into_iter().take(MAX_REPLACED_COUNT) {
+            if let Some((edit, holding)) = self.read_waiting_edit(&id) {
+                self.send_renewal(link, &edit, holding);
+            }
+        }
+    }
+
+    fn send_renewal(&mut self, link: LinkId, edit: &VerifiedEdit, holding: Holding) {
+        if let Some(entry) = self.custody.waiting.entries.get_mut(&edit.id()) {
+            entry.renewal_link = Some(link);
+        }
+        let message = CustodyMessage::Renew {
+            edit: Box::new(Edit::clone(edit)),
+            age_ms: self.unix_ms.saturating_sub(holding.since_ms),
+            request_count: holding.request_count,
+        };
+        self.send(link, Channel::Bulk, message);
+    }
+
+    /// A renewal counts against the same rates and totals as a request. Beyond them it is ignored.
+    pub(super) fn handle_renewal(
+        &mut self,
+        link: LinkId,
+        edit: Edit,
+        age_ms: u64,
+        request_count: u8,
+    ) -> Result<(), Violation> {
+        if !self.is_ready()
+            || !self.store.is_accepting_writes()
+            || self.charge_custody_rate(link, 1, false, false).is_err()
+        {
+            return Ok(());
+        }
+        let edit = edit.verify(&self.community)?;
+        let id = edit.id();
+        if !matches!(self.reader.get_edit(&id), Ok(Some(_))) {
+            let payer = self.find_payer(link, edit.author(), false);
+            let byte_count = compute_charged_bytes(&edit);
+            if !self.is_waiting(&edit) || !self.has_custody_space(&payer, byte_count) {
+                return Ok(());
+            }
+            self.update_custody_totals(&payer, byte_count as i64);
+            let holding = Holding {
+                payer: Some(payer),
+                since_ms: self.unix_ms.saturating_sub(age_ms),
+                request_count,
+                renewal_count: count_due_renewals(age_ms),
+            };
+            self.hold_edits(std::slice::from_ref(&edit), &[false], holding);
+            self.metrics.add("custody_edits", "renewed", 1);
+            if edit.author() == self.peer_id() {
+                self.request_admission(&edit);
+            }
+        }
+        self.run_when_durable(move |peer| {
+            peer.send(link, Channel::Control, CustodyMessage::Renewed { id });
+        });
+        Ok(())
+    }
+
+    pub(super) fn handle_renewal_confirmation(&mut self, link: LinkId, id: EditId) {
+        if let Some(entry) = self.custody.waiting.entries.get_mut(&id)
+            && entry.renewal_link.take_if(|asked| *asked == link).is_some()
+            && let Some(mut holding) = self.read_holding(&id)
+        {
+            let age_ms = self.unix_ms.saturating_sub(holding.since_ms);
+            holding.renewal_count = count_due_renewals(age_ms);
+            self.write_holding(&id, Some(holding));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_record::RecordId;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn spam_neither_evicts_nor_delays_the_edit_of_a_trusted_author() {
+        let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(1);
+        let mut schedule = WaitingSchedule::default();
+        let make_id = |number: u64| RecordId(blake3::hash(&number.to_be_bytes()).into());
+        for number in 0..3000 {
+            let entry = Entry {
+                author: PeerId([0; 32]),
+                has_trusted_author: number == 1500,
+                scheduled_at: Instant(number),
+                due_at: Instant(number),
+                renewal_link: None,
+            };
+            schedule.insert_entry(make_id(number), entry, &mut rng);
+        }
+        assert_eq!(schedule.entries.len(), MAX_SCHEDULED_COUNT);
+        assert_eq!(schedule.take_due_ids(Instant(3000))[0], make_id(1500));
+        assert_ne!(schedule.take_due_ids(Instant(3000))[0], make_id(1500));
+    }
+}

@@ -1,0 +1,173 @@
+//! The first sync message on a link, and the misconfigurations that it reveals.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bifrost_record::PeerId;
+use serde::{Deserialize, Serialize};
+
+use super::{DiskState, SyncMessage};
+use crate::routing::push_bounded;
+use crate::{Channel, Instant, LinkId, Peer};
+
+/// A larger difference from the neighbors' clocks gives a warning.
+const MAX_CLOCK_OFFSET_MS: i64 = 120_000;
+/// The number of greetings in which a peer looks for two processes with one key.
+const PROCESS_HISTORY_LENGTH: usize = 64;
+/// How long a report of a second process gives a warning.
+const DUPLICATE_WARNING_DURATION: Duration = Duration::from_secs(600);
+
+/// What a peer says once on each link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub disk: DiskState,
+    pub unix_ms: u64,
+    /// Differs between any two starts of a key.
+    pub process_id: u32,
+}
+
+/// A misconfiguration that only the peer's user can correct.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    #[error(
+        "the system clock differs from that of most neighbors by {:+} s; edits get wrong dates until it is set",
+        .offset_ms / 1000
+    )]
+    ClockSkew { offset_ms: i64 },
+    #[error(
+        "another running peer has the same key, and the two close each other's links; stop one"
+    )]
+    DuplicateIdentity,
+}
+
+#[derive(Default)]
+pub(super) struct GreetingState {
+    pub process_id: u32,
+    /// The neighbors' processes, oldest first.
+    processes: VecDeque<(PeerId, u32)>,
+    duplicate_warning_ends_at: Instant,
+    has_logged_clock_skew: bool,
+}
+
+impl Warning {
+    /// Returns a stable name for programs.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::ClockSkew { .. } => "clock_skew",
+            Self::DuplicateIdentity => "duplicate_identity",
+        }
+    }
+}
+
+impl GreetingState {
+    /// Returns whether the process has returned after another one with its key, which no restart causes.
+    fn record_process(&mut self, peer: PeerId, process_id: u32) -> bool {
+        let process = (peer, process_id);
+        if self.processes.iter().rfind(|other| other.0 == peer) == Some(&process) {
+            return false;
+        }
+        let has_returned = self.processes.contains(&process);
+        push_bounded(&mut self.processes, process, PROCESS_HISTORY_LENGTH);
+        has_returned
+    }
+}
+
+/// Returns the median of `offsets_ms` if more than half of them exceed the limit in one direction.
+fn find_clock_skew(mut offsets_ms: Vec<i64>) -> Option<i64> {
+    offsets_ms.sort_unstable();
+    let upper_ms = *offsets_ms.get(offsets_ms.len() / 2)?;
+    let lower_ms = offsets_ms[(offsets_ms.len() - 1) / 2];
+    (lower_ms > MAX_CLOCK_OFFSET_MS || upper_ms < -MAX_CLOCK_OFFSET_MS).then_some(lower_ms)
+}
+
+impl Peer {
+    /// Lists the current warnings.
+    pub fn list_warnings(&self) -> Vec<Warning> {
+        let is_duplicate = self.now < self.sync.greetings.duplicate_warning_ends_at;
+        (self.check_clock().into_iter())
+            .chain(is_duplicate.then_some(Warning::DuplicateIdentity))
+            .collect()
+    }
+
+    /// Returns whether the neighbor had a lost or restored disk when `link` opened.
+    pub(crate) fn has_neighbor_replaced_disk(&self, link: LinkId) -> bool {
+        self.get_neighbor_disk(link) == Some(DiskState::Replaced)
+    }
+
+    pub(super) fn get_neighbor_disk(&self, link: LinkId) -> Option<DiskState> {
+        Some(self.sync.links.get(&link)?.greeting?.0.disk)
+    }
+
+    pub(super) fn send_greeting(&mut self, link: LinkId) {
+        let greeting = Greeting {
+            disk: self.sync.disk,
+            unix_ms: self.unix_ms,
+            process_id: self.sync.greetings.process_id,
+        };
+        self.send(link, Channel::Control, SyncMessage::Greeting(greeting));
+    }
+
+    /// Only the first greeting on a link counts.
+    pub(super) fn handle_greeting(&mut self, link: LinkId, greeting: Greeting) {
+        let state = self.sync.links.get_mut(&link);
+        let Some(state) = state.filter(|state| state.greeting.is_none()) else {
+            return;
+        };
+        state.greeting = Some((greeting, self.now));
+        if (self.sync.greetings).record_process(state.peer, greeting.process_id) {
+            self.send(link, Channel::Control, SyncMessage::DuplicateIdentity);
+        }
+    }
+
+    pub(super) fn handle_duplicate_report(&mut self, link: LinkId) {
+        if self.rank_partner(link).1 {
+            let ends_at = &mut self.sync.greetings.duplicate_warning_ends_at;
+            if std::mem::replace(ends_at, self.now + DUPLICATE_WARNING_DURATION) <= self.now {
+                tracing::warn!("{}", Warning::DuplicateIdentity);
+            }
+        }
+    }
+
+    pub(super) fn log_clock_skew(&mut self) {
+        if let Some(warning) = self.check_clock()
+            && !std::mem::replace(&mut self.sync.greetings.has_logged_clock_skew, true)
+        {
+            tracing::warn!("{warning}");
+        }
+    }
+
+    fn check_clock(&self) -> Option<Warning> {
+        let offsets_ms = (self.sync.links.iter())
+            .filter(|(link, _)| self.rank_partner(**link).1)
+            .filter_map(|(_, state)| {
+                let (greeting, received_at) = state.greeting?;
+                let elapsed_ms = (self.now - received_at).as_millis() as u64;
+                (self.unix_ms).checked_signed_diff(greeting.unix_ms.saturating_add(elapsed_ms))
+            });
+        find_clock_skew(offsets_ms.collect()).map(|offset_ms| Warning::ClockSkew { offset_ms })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_alternating_processes_are_duplicates() {
+        let mut state = GreetingState::default();
+        let reports = [1, 1, 2, 3, 3, 2].map(|id| state.record_process(PeerId([1; 32]), id));
+        assert_eq!(reports, [false, false, false, false, false, true]);
+    }
+
+    #[test]
+    fn clock_skew_needs_a_majority_in_one_direction() {
+        const HOUR_MS: i64 = 3_600_000;
+        assert_eq!(find_clock_skew(vec![]), None);
+        assert_eq!(find_clock_skew(vec![HOUR_MS, 20]), None);
+        assert_eq!(find_clock_skew(vec![HOUR_MS, -HOUR_MS, 20]), None);
+        assert_eq!(
+            find_clock_skew(vec![-HOUR_MS, 20, -HOUR_MS]),
+            Some(-HOUR_MS)
+        );
+    }
+}

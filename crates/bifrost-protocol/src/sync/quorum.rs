@@ -1,0 +1,139 @@
+//! The partners that a peer needs, whatever time has passed, before it shows anything.
+
+use bifrost_record::PeerId;
+
+use super::{DiskState, REQUIRED_PARTNER_COUNT};
+use crate::Peer;
+
+/// A neighbor's state when it supplied its versions.
+#[derive(Clone, Copy)]
+pub(super) struct Partner {
+    pub peer: PeerId,
+    pub was_ready: bool,
+    pub had_intact_disk: bool,
+}
+
+/// Why a peer is `syncing`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SyncingCause {
+    #[error(
+        "its store is empty or a copy, and too few members with current data are reachable; if no other peer has newer data, run `bifrost assume-current`"
+    )]
+    ReplacedDisk,
+    #[error("no other peer is reachable")]
+    NoNeighbor,
+    #[error("it is fetching changes from its neighbors")]
+    Reconciling,
+}
+
+/// `other_members` lists all other members, or more than [`REQUIRED_PARTNER_COUNT`] of them.
+fn is_quorum(
+    disk: DiskState,
+    partners: &[Partner],
+    other_members: &[PeerId],
+    is_trusted: impl Fn(&PeerId) -> bool,
+) -> bool {
+    match disk {
+        DiskState::Intact => true,
+        DiskState::New => partners.iter().any(|partner| partner.was_ready),
+        DiskState::Replaced => {
+            // The only member has nobody to ask but guests.
+            let current_count = (partners.iter())
+                .filter(|partner| partner.was_ready || partner.had_intact_disk)
+                .filter(|partner| is_trusted(&partner.peer) || other_members.is_empty())
+                .count();
+            let is_partner = |peer: &PeerId| partners.iter().any(|partner| partner.peer == *peer);
+            current_count >= REQUIRED_PARTNER_COUNT
+                || current_count > 0
+                    && other_members.len() <= REQUIRED_PARTNER_COUNT
+                    && other_members.iter().all(is_partner)
+        }
+    }
+}
+
+impl Peer {
+    /// Returns `None` if the peer is ready.
+    pub fn get_syncing_cause(&self) -> Option<SyncingCause> {
+        let lacks_partners = self.sync.disk == DiskState::Replaced
+            && self.sync.pulls.is_empty()
+            && !self.has_quorum(&self.sync.readiness.list_partners());
+        (!self.is_ready()).then(|| match self.count_responsive_neighbors() {
+            _ if lacks_partners => SyncingCause::ReplacedDisk,
+            0 => SyncingCause::NoNeighbor,
+            _ => SyncingCause::Reconciling,
+        })
+    }
+
+    /// Counts the neighbors that answer.
+    pub fn count_responsive_neighbors(&self) -> usize {
+        self.links
+            .values()
+            .filter(|link| link.is_responsive)
+            .count()
+    }
+
+    /// Returns whether other members may be making changes of which this peer cannot hear.
+    pub fn is_disconnected(&self) -> bool {
+        self.count_responsive_neighbors() == 0 && !self.list_other_members().is_empty()
+    }
+
+    pub(super) fn has_quorum(&self, partners: &[Partner]) -> bool {
+        let members = self.list_other_members();
+        is_quorum(self.sync.disk, partners, &members, |peer| {
+            self.is_trusted(peer)
+        })
+    }
+
+    /// Lists at most one more than [`REQUIRED_PARTNER_COUNT`].
+    fn list_other_members(&self) -> Vec<PeerId> {
+        let members = self.roles.list_members();
+        (members.filter(|peer| *peer != self.peer_id()))
+            .take(REQUIRED_PARTNER_COUNT + 1)
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keys below `member_count` are the other members. A partner is a key and whether its disk is intact.
+    fn is_quorum_after_disk_loss(member_count: u8, partners: &[(u8, bool)]) -> bool {
+        let members: Vec<_> = (0..member_count).map(|key| PeerId([key; 32])).collect();
+        let partners: Vec<_> = (partners.iter())
+            .map(|&(key, had_intact_disk)| Partner {
+                peer: PeerId([key; 32]),
+                was_ready: false,
+                had_intact_disk,
+            })
+            .collect();
+        is_quorum(DiskState::Replaced, &partners, &members, |peer| {
+            members.contains(peer)
+        })
+    }
+
+    #[test]
+    fn large_community_needs_three_trusted_partners_with_intact_disks() {
+        assert!(is_quorum_after_disk_loss(
+            4,
+            &[(0, true), (1, true), (2, true)]
+        ));
+        assert!(!is_quorum_after_disk_loss(
+            4,
+            &[(0, true), (1, true), (2, false)]
+        ));
+        assert!(!is_quorum_after_disk_loss(
+            4,
+            &[(0, true), (1, true), (9, true)]
+        ));
+    }
+
+    #[test]
+    fn small_community_needs_every_other_member_and_one_intact_disk() {
+        assert!(is_quorum_after_disk_loss(2, &[(0, true), (1, false)]));
+        assert!(!is_quorum_after_disk_loss(2, &[(0, true), (9, true)]));
+        assert!(!is_quorum_after_disk_loss(1, &[(0, false)]));
+        assert!(!is_quorum_after_disk_loss(0, &[]));
+        assert!(is_quorum_after_disk_loss(0, &[(9, true)]));
+    }
+}

@@ -1,0 +1,133 @@
+//! Makes one video current while the peer is `syncing`, in one round trip.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bifrost_record::{VerifiedEdit, VideoKey};
+
+use super::lookup::{Callback, MAX_LOOKUP_COUNT, MAX_VERSION_SOURCE_COUNT};
+use super::quorum::Partner;
+use super::{DiskState, REQUIRED_PARTNER_COUNT};
+use crate::routing::push_bounded;
+use crate::{Acceptance, LinkId, Peer};
+
+/// The neighbors that are asked beyond the required ones, so that a slow one delays nothing.
+const SPARE_SOURCE_COUNT: usize = 2;
+/// The number of fetched videos that a syncing peer remembers as current.
+const MAX_CURRENT_KEY_COUNT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct VideoFetches {
+    running: BTreeMap<u64, VideoFetch>,
+    next_number: u64,
+    current_keys: VecDeque<VideoKey>,
+}
+
+struct VideoFetch {
+    key: VideoKey,
+    unanswered_count: usize,
+    /// The answers that are still needed.
+    missing_count: usize,
+    finish: Callback<bool>,
+}
+
+impl Peer {
+    /// Makes the local winner of one video current while the peer is `syncing`.
+    ///
+    /// `finish` receives true once the neighbors that the `syncing` rule requires have answered and
+    /// their highest version is on disk; the video may then be shown. It may run within this call.
+    pub fn fetch_video(
+        &mut self,
+        key: VideoKey,
+        finish: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let has_room = self.sync.video_fetches.running.len() < MAX_LOOKUP_COUNT;
+        let Some((sources, missing_count)) = self.select_video_sources().filter(|_| has_room)
+        else {
+            return finish(self, false);
+        };
+        let fetches = &mut self.sync.video_fetches;
+        let number = fetches.next_number;
+        fetches.next_number += 1;
+        let fetch = VideoFetch {
+            key,
+            unanswered_count: sources.len(),
+            missing_count,
+            finish: Box::new(finish),
+        };
+        fetches.running.insert(number, fetch);
+        for link in sources {
+            self.request_winner(link, key, move |peer, answer| {
+                let is_stored = answer.is_some_and(|winner| peer.store_fetched_winner(winner));
+                peer.count_video_answer(number, is_stored);
+            });
+        }
+    }
+
+    /// Returns whether the local winner of the video is at least the last one that this peer showed.
+    pub(crate) fn can_edit_video(&self, key: VideoKey) -> bool {
+        self.has_been_ready() || self.sync.video_fetches.current_keys.contains(&key)
+    }
+
+    /// Discards all answers so far, because they predate a pause.
+    pub(super) fn cancel_video_fetches(&mut self) {
+        self.sync.video_fetches.current_keys.clear();
+        for fetch in std::mem::take(&mut self.sync.video_fetches.running).into_values() {
+            (fetch.finish)(self, false);
+        }
+    }
+
+    /// Returns the neighbors to ask and the number that must answer, if there are enough.
+    fn select_video_sources(&self) -> Option<(Vec<LinkId>, usize)> {
+        let (source_count, required_count) = match self.sync.disk {
+            DiskState::Replaced => (MAX_VERSION_SOURCE_COUNT, MAX_VERSION_SOURCE_COUNT),
+            _ => (
+                REQUIRED_PARTNER_COUNT + SPARE_SOURCE_COUNT,
+                REQUIRED_PARTNER_COUNT,
+            ),
+        };
+        let mut sources = self.list_lookup_sources();
+        sources.retain(|link| self.rank_partner(*link) == (true, true));
+        sources.truncate(source_count);
+        let describe_source = |link| Partner {
+            peer: self.links[link].peer,
+            was_ready: true,
+            had_intact_disk: true,
+        };
+        let partners: Vec<_> = sources.iter().map(describe_source).collect();
+        let has_enough =
+            sources.len() >= required_count || !sources.is_empty() && self.is_grace_period_over();
+        let required_count = required_count.min(sources.len());
+        (has_enough && self.has_quorum(&partners) && !self.is_observing_neighbors())
+            .then_some((sources, required_count))
+    }
+
+    /// Returns whether the local winner is now at least `winner`. It is not if the roles that make
+    /// `winner` valid have yet to arrive.
+    fn store_fetched_winner(&mut self, winner: Option<VerifiedEdit>) -> bool {
+        winner.is_none_or(|winner| {
+            let acceptance = self.accept_edit(&winner);
+            self.sync.fetched_count += u64::from(acceptance == Acceptance::Won);
+            matches!(
+                acceptance,
+                Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
+            )
+        })
+    }
+
+    fn count_video_answer(&mut self, number: u64, is_stored: bool) {
+        let fetches = &mut self.sync.video_fetches;
+        let Some(mut fetch) = fetches.running.remove(&number) else {
+            return;
+        };
+        fetch.unanswered_count -= 1;
+        fetch.missing_count -= usize::from(is_stored);
+        if fetch.missing_count == 0 {
+            push_bounded(&mut fetches.current_keys, fetch.key, MAX_CURRENT_KEY_COUNT);
+            self.run_when_durable(move |peer| (fetch.finish)(peer, true));
+        } else if fetch.unanswered_count < fetch.missing_count {
+            (fetch.finish)(self, false);
+        } else {
+            fetches.running.insert(number, fetch);
+        }
+    }
+}

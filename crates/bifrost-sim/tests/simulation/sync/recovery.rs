@@ -1,0 +1,148 @@
+//! The `syncing` state after a known disk loss and after a pause, and single videos during it.
+
+use bifrost_protocol::custody::{Change, EditRequest, SubmitError};
+use bifrost_protocol::sync::SyncingCause;
+
+use super::*;
+
+fn start_with_disk_markers(peer_count: usize) -> Simulation {
+    let mut blueprint = Blueprint::with_members(1, peer_count).with_catalog(20);
+    blueprint.config.sync.disk_marker = Some(10);
+    start_community(blueprint)
+}
+
+/// Returns whether peer `index` may show the video, and the time that it took to find out.
+fn fetch_video(simulation: &mut Simulation, index: usize, video_number: u64) -> (bool, Duration) {
+    let result = std::sync::Arc::new(std::sync::OnceLock::new());
+    let (key, shared_result) = (make_video(video_number).compute_key(), result.clone());
+    simulation.call(index, |peer| {
+        peer.fetch_video(key, move |_, is_current| {
+            shared_result.set(is_current).unwrap()
+        });
+    });
+    let duration = simulation.wait_until(seconds(30), "the fetch", |_| result.get().is_some());
+    (result.get() == Some(&true), duration)
+}
+
+#[test]
+fn restored_peer_waits_for_three_partners_without_a_timeout() {
+    let mut simulation = start_with_disk_markers(6);
+    (3..6).for_each(|index| simulation.stop(index));
+    let edits = edit_on_active_peers(&simulation, 0..5);
+    simulation.configure(5, |config, _| config.sync.disk_marker = Some(20));
+    simulation.partition(&[vec![0, 1, 2], vec![3, 4, 5]]);
+    (3..6).for_each(|index| simulation.start(index));
+    // A restart must not forget the loss.
+    simulation.run_for(seconds(30));
+    simulation.stop(5);
+    simulation.start(5);
+    simulation.run_for(seconds(900));
+    assert!(simulation.is_ready(3) && simulation.is_ready(4));
+    assert_eq!(
+        simulation.get_peer(5).get_syncing_cause(),
+        Some(SyncingCause::ReplacedDisk)
+    );
+    assert!(!fetch_video(&mut simulation, 5, 0).0);
+    simulation.heal();
+    assert_current_when_ready(&mut simulation, 5, seconds(120), &edits);
+}
+
+#[test]
+fn two_wiped_peers_stay_syncing_until_a_user_overrides_that() {
+    let mut simulation = start_with_disk_markers(5);
+    simulation.partition(&[vec![0, 1], vec![2, 3, 4]]);
+    for index in 0..2 {
+        simulation.wipe(index);
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(900));
+    assert_eq!(simulation.list_neighbors(0), [1]);
+    assert!(!simulation.is_ready(0) && !simulation.is_ready(1));
+    simulation.call(0, |peer| peer.assume_current());
+    simulation.wait_until(seconds(10), "readiness", |s| s.is_ready(0) && s.is_ready(1));
+}
+
+#[test]
+fn two_wiped_members_of_four_recover_once_all_members_are_online() {
+    let mut simulation = start_with_disk_markers(4);
+    simulation.stop(0);
+    for index in 2..4 {
+        simulation.wipe(index);
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(120));
+    assert!(!simulation.is_ready(2) && !simulation.is_ready(3));
+    simulation.start(0);
+    simulation.wait_until(seconds(60), "convergence", Simulation::is_converged);
+}
+
+#[test]
+fn new_key_needs_one_ready_partner_even_after_an_interrupted_first_start() {
+    let mut simulation = start_with_disk_markers(6);
+    (0..6).for_each(|index| simulation.stop(index));
+    simulation.configure(5, |config, _| config.sync.is_new_identity = true);
+    for index in [0, 5] {
+        simulation.wipe(index);
+        simulation.start(index);
+    }
+    simulation.run_for(seconds(120));
+    assert_eq!(
+        (simulation.list_neighbors(5), simulation.is_ready(5)),
+        (vec![0], false)
+    );
+    simulation.stop(5);
+    simulation.configure(5, |config, _| config.sync.is_new_identity = false);
+    simulation.start(5);
+    simulation.start(1);
+    assert_current_when_ready(&mut simulation, 5, seconds(60), &[]);
+}
+
+#[test]
+fn woken_peer_is_syncing_until_it_is_current() {
+    for pause_seconds in [12, 60, 3600] {
+        let mut simulation = start_with_disk_markers(6);
+        simulation.pause(5);
+        let edits = edit_on_active_peers(&simulation, 0..5);
+        simulation.run_for(seconds(pause_seconds));
+        simulation.resume(5);
+        assert!(!simulation.call(5, |peer| peer.is_ready()));
+        assert_current_when_ready(&mut simulation, 5, seconds(15), &edits);
+    }
+}
+
+#[test]
+fn video_is_read_in_one_round_trip_and_edited_while_syncing() {
+    const READER: usize = 8;
+    let mut simulation = start_with_disk_markers(9);
+    simulation.stop(READER);
+    let edits = edit_on_active_peers(&simulation, 0..2);
+    // No pull ends, and the nearest neighbor answers nothing.
+    simulation.set_filter(|envelope, message| match message {
+        Message::Sync(SyncMessage::Request { request, .. }) => {
+            matches!(request, Request::Range(_)) && envelope.destination != 0
+        }
+        _ => true,
+    });
+    simulation.start(READER);
+    simulation.run_for(seconds(3));
+    let neighbors = simulation.get_peer(READER).list_neighbors();
+    let mut round_trips: Vec<_> = neighbors
+        .iter()
+        .map(|neighbor| neighbor.round_trip)
+        .collect();
+    round_trips.sort_unstable();
+    let (is_current, duration) = fetch_video(&mut simulation, READER, 0);
+    assert!(
+        is_current && duration < round_trips[3] + Duration::from_millis(10),
+        "{duration:?}"
+    );
+    let mut delete_video = |number| {
+        let request = EditRequest::new(make_video(number), Change::Delete);
+        simulation.call(READER, |peer| peer.submit_edit(request))
+    };
+    assert_eq!(delete_video(1), Err(SubmitError::Syncing));
+    let edit = delete_video(0).unwrap();
+    assert_eq!(edit.parent(), Some(edits[0].id()));
+    simulation.wait_until(seconds(1), "the push", |s| s.is_showing(1, &edit));
+    assert!(!simulation.is_ready(READER));
+}
