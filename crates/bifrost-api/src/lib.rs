@@ -4,19 +4,26 @@
 //! are read from durable state alone, so no reply shows a version that a crash could take back.
 
 mod catalog_file;
+mod description_input;
 mod documents;
 mod extract;
+mod gate;
 mod guard;
 mod limits;
+mod local_list;
+mod nickname;
 mod problem;
 mod routes;
 mod server;
+mod session_key;
 mod state;
 mod torrent_file;
 mod upload;
 mod video_aliases;
 mod video_id;
 
+pub use bifrost_store::IdPrefix;
+pub use routes::{KeyOrInvite, MAX_NAME_LOOKUP_COUNT};
 pub use server::{ApiError, ApiListener, ENDPOINT_FILE_NAME, Endpoint, withdraw_endpoint_file};
 pub use torrent_file::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohashes};
 pub use video_id::{InvalidVideoId, parse_video_id};

@@ -130,7 +130,7 @@ impl Peer {
                 self.metrics.add("winners", "removed", 1);
                 self.on_winner_removed(video);
                 self.run_when_durable(move |peer| {
-                    if peer.is_ready() {
+                    if peer.has_been_ready() {
                         peer.emit(Event::Removed { video, generation });
                     }
                 });
@@ -227,7 +227,7 @@ impl Peer {
         self.metrics.add("winners", "staged", 1);
         let shown = edit.clone();
         self.run_when_durable(move |peer| {
-            if peer.is_ready() && !is_revoked(&peer.roles, shown.get_headers()) {
+            if peer.has_been_ready() && !is_revoked(&peer.roles, shown.get_headers()) {
                 peer.emit(Event::Shown(shown));
             }
         });

@@ -13,6 +13,7 @@ use rand_chacha::ChaCha12Rng;
 use crate::io::Continuation;
 use crate::link::Link;
 use crate::message::{Message, Violation};
+use crate::names::{NamesState, NamesTimer};
 use crate::scheduler::Scheduler;
 use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
 use crate::time::TimerTable;
@@ -60,6 +61,8 @@ pub struct Peer {
     /// The last value of [`Write::SetArchive`].
     is_store_archive: bool,
     staged_sequence: WriteSequence,
+    /// The last write to each table.
+    table_sequences: BTreeMap<Table, WriteSequence>,
     durable_sequence: WriteSequence,
     durable_continuations: VecDeque<(WriteSequence, Continuation)>,
 
@@ -71,6 +74,7 @@ pub struct Peer {
     pub(crate) authority: authority::AuthorityState,
     pub(crate) admission: admission::AdmissionState,
     pub(crate) transfers: transfers::TransfersState,
+    pub(crate) names: NamesState,
     pub(crate) routing: routing::RoutingState,
     pub(crate) moderation: moderation::ModerationState,
 }
@@ -87,6 +91,7 @@ pub(crate) enum Timer {
     Authority(authority::AuthorityTimer),
     Admission(admission::AdmissionTimer),
     Transfers(transfers::TransfersTimer),
+    Names(NamesTimer),
     Repair,
     Moderation(moderation::ModerationTimer),
 }
@@ -119,6 +124,7 @@ impl Peer {
             authority: authority::AuthorityState::default(),
             admission: admission::AdmissionState::default(),
             transfers: transfers::TransfersState::default(),
+            names: NamesState::default(),
             routing: routing::RoutingState::default(),
             moderation: moderation::ModerationState::default(),
             config,
@@ -139,6 +145,7 @@ impl Peer {
             timers: TimerTable::new(),
             is_store_archive: false,
             staged_sequence: WriteSequence(0),
+            table_sequences: BTreeMap::new(),
             durable_sequence: WriteSequence(0),
             durable_continuations: VecDeque::new(),
         };
@@ -148,6 +155,7 @@ impl Peer {
         peer.start_overlay()?;
         peer.start_broadcast();
         peer.start_authority()?;
+        peer.start_names();
         peer.start_transfers()?;
         peer.start_custody()?;
         peer.start_moderation()?;
@@ -159,6 +167,9 @@ impl Peer {
     pub fn set_clock(&mut self, clock: Clock) {
         self.now = self.now.max(clock.now);
         self.unix_ms = clock.unix_ms;
+        if let Some(deadline) = self.get_next_deadline() {
+            self.check_timer_delay(self.now - deadline);
+        }
     }
 
     /// Processes one input.
@@ -197,6 +208,7 @@ impl Peer {
                 Timer::Authority(timer) => self.handle_authority_timer(timer),
                 Timer::Admission(timer) => self.handle_admission_timer(timer),
                 Timer::Transfers(timer) => self.handle_transfers_timer(timer),
+                Timer::Names(timer) => self.handle_names_timer(timer),
                 Timer::Repair => self.handle_repair_timer(),
                 Timer::Moderation(timer) => self.handle_moderation_timer(timer),
             }
@@ -268,6 +280,11 @@ impl Peer {
         is_accepted
     }
 
+    /// Returns whether all writes to `table` are on disk.
+    pub fn is_table_durable(&self, table: Table) -> bool {
+        self.table_sequences.get(&table) <= Some(&self.durable_sequence)
+    }
+
     /// Runs `continuation` once all writes staged so far are on disk; never within this call.
     pub fn run_when_durable(&mut self, continuation: impl FnOnce(&mut Self) + Send + 'static) {
         self.durable_continuations
@@ -287,6 +304,7 @@ impl Peer {
             key: key.to_vec(),
             value,
         });
+        self.table_sequences.insert(table, self.staged_sequence);
     }
 
     /// Runs `compute` off the driver's thread, then `finish` with its result.
@@ -365,6 +383,7 @@ impl Peer {
             Message::Authority(message) => self.handle_authority_message(link, message),
             Message::Admission(message) => self.handle_admission_message(link, message),
             Message::Transfers(message) => self.handle_transfers_message(link, message),
+            Message::Names(message) => self.handle_names_message(link, message),
             Message::Routing(message) => self.handle_routing_message(link, message),
         }
     }
@@ -375,6 +394,7 @@ impl Peer {
         self.add_authority_link(link);
         self.add_sync_link(link);
         self.add_transfers_link(link);
+        self.add_names_link(link);
     }
 
     /// The status or the responsiveness of `link` changed.
@@ -396,6 +416,7 @@ impl Peer {
         self.remove_admission_link(link);
         self.remove_transfers_link(link);
         self.remove_routing_link(link);
+        self.remove_names_link(link);
     }
 
     /// The peer left the `syncing` state.
@@ -416,6 +437,7 @@ impl Peer {
         self.apply_roles_to_restoration();
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
+        self.apply_roles_to_names();
         self.apply_roles_to_admission();
         self.apply_roles_to_broadcast();
     }

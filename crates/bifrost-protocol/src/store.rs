@@ -75,6 +75,8 @@ pub enum Table {
     Review = 8,
     Transfers = 9,
     TransferReports = 10,
+    /// A member's key to its encoded `Signed<Nickname>`.
+    Names = 20,
     /// State of the application around the protocol, such as the watchlist.
     Application = 11,
     /// Role changes that are not yet applied to the catalog.
@@ -288,6 +290,19 @@ pub trait Store: Send {
 
     /// From now on, withholds from users the winners that `roles` revoke.
     fn set_read_filter(&mut self, roles: Option<Arc<RoleTable>>);
+
+    /// Returns the limit on the store's size, if it has one.
+    fn get_disk_limit(&self) -> Option<DiskLimitState> {
+        None
+    }
+}
+
+/// A limit on the size of a store.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskLimitState {
+    pub bytes: u64,
+    /// Whether the data that cannot be dropped leaves no space for more.
+    pub is_reached: bool,
 }
 
 /// Lists the principals that signed a part of `headers`, each with the date of that part.

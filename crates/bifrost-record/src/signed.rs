@@ -27,6 +27,7 @@ pub enum RecordKind {
     Presence = 13,
     InviteProof = 14,
     AddressProof = 15,
+    Nickname = 32,
     Appointment = 64,
     PolicyChange = 65,
     Revocation = 66,

@@ -81,7 +81,7 @@ pub(crate) enum Frame {
 /// An edit with a compressed body.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PackedEdit {
-    header: Signed<EditHeader>,
+    pub header: Signed<EditHeader>,
     carried: Vec<CarriedHeader>,
     endorsement: Option<Box<Signed<Endorsement>>>,
     presentation: Presentation,

@@ -3,6 +3,7 @@
 use axum::Router;
 
 pub(crate) use login::LOGIN_PATH;
+pub use names::{KeyOrInvite, MAX_NAME_LOOKUP_COUNT};
 pub(crate) use web::is_asset_path;
 
 use crate::state::ApiState;
@@ -19,12 +20,14 @@ mod changes;
 mod edits;
 mod events;
 mod export;
+mod ids;
 mod import;
 mod infohash;
 mod invites;
 mod login;
 mod metrics;
 mod moderation_log;
+mod names;
 mod openapi;
 mod records;
 mod reputation;
@@ -44,12 +47,14 @@ merge_routers! {
     edits,
     events,
     export,
+    ids,
     import,
     infohash,
     invites,
     login,
     metrics,
     moderation_log,
+    names,
     openapi,
     records,
     reputation,

@@ -117,7 +117,6 @@ async fn preview_rollback(
     Query(page): Query<PageQuery>,
     JsonBody(body): JsonBody<RollbackBody>,
 ) -> ApiResult<Json<Value>> {
-    state.wait_until_ready().await?;
     let preview = state.call_deferred(move |peer, reply| {
         let request = body.into_request(peer);
         let since_ms = request.since_ms;

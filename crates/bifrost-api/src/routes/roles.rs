@@ -14,7 +14,7 @@ use bifrost_record::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Value, json};
 
-use crate::extract::JsonBody;
+use crate::extract::{JsonBody, LocalQuery};
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
 
@@ -127,12 +127,11 @@ impl RateChange {
     }
 }
 
-/// Runs a moderator's command once the peer is ready, and returns when its effect is on disk.
+/// Runs a moderator's command, and returns when its effect is on disk.
 pub(super) async fn run_command<T: Send + 'static>(
     state: &ApiState,
     command: impl FnOnce(&mut Peer) -> Result<T, CommandError> + Send + 'static,
 ) -> ApiResult<T> {
-    state.wait_until_ready().await?;
     let result = state.call(command).await??;
     state.wait_until_durable().await?;
     Ok(result)
@@ -140,7 +139,6 @@ pub(super) async fn run_command<T: Send + 'static>(
 
 /// Like [`run_command`], for a command that reads the store in a job.
 async fn run_role_command(state: &ApiState, command: RoleCommand, reason: String) -> ApiResult<()> {
-    state.wait_until_ready().await?;
     let result = state.call_deferred(move |peer, reply| {
         peer.start_role_command(command, reason, |_, result| reply.send(result));
     });
@@ -212,6 +210,7 @@ async fn get_role(
 async fn set_role(
     State(state): State<ApiState>,
     Path(key): Path<PeerId>,
+    Query(query): Query<LocalQuery>,
     JsonBody(body): JsonBody<RoleBody>,
 ) -> ApiResult<Json<Value>> {
     let RoleBody { role, reason, rate } = body;
@@ -219,6 +218,10 @@ async fn set_role(
         return Err(Problem::bad_request(
             "rate needs the role member, and per_minute and burst of at least 1",
         ));
+    }
+    let is_revocation = state.call(move |peer| role < peer.get_roles().get_role(&key));
+    if is_revocation.await? && !query.local {
+        state.wait_until_connected().await?;
     }
     run_role_command(&state, RoleCommand::SetRole { key, role, rate }, reason).await?;
     get_role(State(state), Path(key)).await

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::description_input::prepare_request;
 use crate::documents::{EditStatusDocument, VersionDocument};
 use crate::extract::{JsonBody, LocalQuery, Readable, VideoPath};
 use crate::problem::{ApiResult, Problem};
@@ -148,7 +149,8 @@ async fn put_video(
         tags: body.tags.take().unwrap_or_default(),
         synopsis: body.synopsis.take().unwrap_or_default(),
     };
-    save_edit(&state, body.into_request(video, change)?, query, readable).await
+    let request = prepare_request(&state, body.into_request(video, change)?).await?;
+    save_edit(&state, request, query, readable).await
 }
 
 async fn patch_video(
@@ -167,7 +169,7 @@ async fn patch_video(
         tags: body.tags.take(),
         synopsis: body.synopsis.take(),
     };
-    let request = body.into_request(video, change)?;
+    let request = prepare_request(&state, body.into_request(video, change)?).await?;
     if is_empty {
         return Err(Problem::bad_request(
             "nothing to change; expected title, tags, synopsis or protect",
@@ -198,6 +200,7 @@ pub(super) async fn save_edit(
     let timeout_ms = (query.timeout_ms.unwrap_or(DEFAULT_SAVE_TIMEOUT_MS)).min(MAX_SAVE_TIMEOUT_MS);
     let deadline = Instant::now() + Duration::from_millis(timeout_ms);
     request.allow_while_syncing = readable.is_local;
+    state.check_fix_request(&request).await?;
     let edit = submit_with_retries(state, request, deadline).await?;
     let id = edit.id();
     let mut events = state.get_node().subscribe();

@@ -182,11 +182,9 @@ impl Peer {
         Ok(id)
     }
 
-    /// Checks that this peer is a moderator with current roles and a writable store.
+    /// Checks that this peer is a moderator with a writable store. It may be `syncing`.
     pub fn check_moderator(&self) -> Result<(), CommandError> {
-        if !self.is_ready() {
-            Err(CommandError::Syncing)
-        } else if !self.roles.is_moderator(&self.peer_id()) {
+        if !self.roles.is_moderator(&self.peer_id()) {
             Err(CommandError::NotModerator)
         } else if !self.store.is_accepting_writes() {
             Err(CommandError::StoreBusy)

@@ -106,7 +106,9 @@ impl Peer {
         let invite = match role {
             Role::Guest => None,
             Role::Member => {
-                self.check_moderator()?;
+                if !self.roles.is_moderator(&self.peer_id()) {
+                    return Err(CommandError::NotModerator);
+                }
                 let invite = Invite {
                     issuer: self.peer_id(),
                     secret: self.rng.random(),
@@ -236,6 +238,7 @@ impl Peer {
             ));
         }
         let refusal = match self.check_moderator() {
+            _ if !self.is_ready() => return Ok(()),
             Err(CommandError::NotModerator) => Some(InviteRefusal::IssuerRemoved),
             Err(_) => return Ok(()),
             // A member that lost its disk gets its grant back by reconciliation.

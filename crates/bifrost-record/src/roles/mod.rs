@@ -67,7 +67,7 @@ pub struct RoleTable {
     epoch: u64,
     legacy: LegacyIndexes,
     /// The result of `compute_role` for every key that a record names. Peers look up a role for
-    /// nearly every message. Nothing iterates over it, so its order has no effect.
+    /// nearly every message. No result depends on its order.
     role_cache: HashMap<PeerId, Role>,
 }
 
@@ -118,6 +118,11 @@ impl RoleTable {
         let appointees: BTreeSet<_> = self.appointees.values().copied().collect();
         let is_moderator = |key: &PeerId| self.get_role(key) == Role::Moderator;
         appointees.into_iter().filter(is_moderator).collect()
+    }
+
+    /// Lists all members, with the owner and the moderators, in no particular order.
+    pub fn list_members(&self) -> impl Iterator<Item = PeerId> {
+        (self.role_cache.keys().copied()).filter(|peer| self.is_member(peer))
     }
 
     /// Lists every key whose role is not guest, in key order.

@@ -120,6 +120,7 @@ impl Scenario {
 
     fn choose_moderator(&mut self) -> Option<usize> {
         (self.simulation.list_active_peers())
+            .filter(|index| self.simulation.is_ready(*index))
             .filter(|index| self.simulation.get_peer(*index).check_moderator().is_ok())
             .choose(&mut self.rng)
     }

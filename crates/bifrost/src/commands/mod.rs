@@ -1,11 +1,13 @@
 //! The subcommands. Each is a `clap::Args` type with a `run` method, and its doc comment is its help.
 
 mod catalog;
+mod changes;
 mod cluster;
 mod completions;
 mod edit;
 mod key;
 mod log;
+mod names;
 mod open;
 mod reputation;
 mod review;
@@ -42,9 +44,13 @@ define_commands! {
     Run(run::Run),
     Open(open::Open),
     Status(status::Status),
+    AssumeCurrent(status::AssumeCurrent),
     Invite(setup::Invite),
+    Nickname(names::Nickname),
+    Label(names::Label),
     Show(show::Show),
     History(show::History),
+    Changes(changes::Changes),
     Search(search::Search),
     Edit(edit::Edit),
     Fix(edit::Fix),

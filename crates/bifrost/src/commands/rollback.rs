@@ -79,7 +79,7 @@ fn parse_id_prefix(text: &str) -> Result<String, &'static str> {
 }
 
 /// Returns Unix milliseconds.
-fn parse_start_time(text: &str) -> Result<u64, String> {
+pub fn parse_start_time(text: &str) -> Result<u64, String> {
     if text.eq_ignore_ascii_case("all") {
         return Ok(0);
     }

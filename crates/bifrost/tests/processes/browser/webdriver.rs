@@ -109,7 +109,7 @@ impl Browser {
         Ok(reply["value"].take())
     }
 
-    fn send_devtools_command(&self, name: &str, parameters: Value) -> Result<Value> {
+    pub fn send_devtools_command(&self, name: &str, parameters: Value) -> Result<Value> {
         let body = json!({ "cmd": name, "params": parameters });
         self.send_command("/goog/cdp/execute", body)
     }
@@ -148,7 +148,10 @@ impl Browser {
 
     pub fn navigate_to_route(&self, route: &str) -> Result<()> {
         self.run_script(&format!(
-            "document.querySelector('main').replaceChildren(); location.hash = {};",
+            "document.querySelector('main').replaceChildren();
+            const previousHash = location.hash;
+            location.hash = {};
+            if (location.hash === previousHash) dispatchEvent(new Event('hashchange'));",
             json!(route)
         ))?;
         Ok(())

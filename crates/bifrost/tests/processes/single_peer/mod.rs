@@ -4,10 +4,13 @@ mod api;
 mod bad_input;
 mod cluster;
 mod commands;
+mod duplicate_identity;
 mod formats;
 #[cfg(target_os = "linux")]
 mod full_disk;
+mod import;
 mod limits;
+mod names;
 mod openapi;
 mod qbittorrent;
 mod reputation;
