@@ -257,10 +257,11 @@ impl VersionScanner {
             let keys = make_key(prefix.get_bound(0))..=make_key(prefix.get_bound(0xf));
             for entry in index.scan_entries::<Location>(keys).take(limit) {
                 let key = make_key(crate::index::get_key_suffix(&entry?.0));
-                let stored = database.read_edit(key, |location: &Location| *location)?;
+                let stored = database.read_edits(key)?;
                 ids.extend(
                     stored
-                        .map(|stored| stored.edit.id())
+                        .iter()
+                        .flat_map(|stored| [stored.edit.id(), stored.edit.version_id()])
                         .filter(|id| prefix.matches(&id.0)),
                 );
             }
@@ -274,10 +275,18 @@ impl VersionScanner {
         version: &LoggedVersion,
     ) -> Result<Option<StoredEdit>, StoreError> {
         let database = &self.shared.database;
-        let key = Key::Edit(version.edit.compute_version(&database.community)?.id);
-        match database.read_edit(key, |location: &Location| *location) {
+        let id = version
+            .edit
+            .compute_version(&database.community)?
+            .get_version_id();
+        let Some(key) = id.map(Key::Edit) else {
+            return Ok(None);
+        };
+        match database.read_edits(key) {
             Err(StoreError::Corrupt(_)) => Ok(None),
-            result => Ok(result?.filter(|stored| stored.position == version.position)),
+            result => Ok(result?
+                .into_iter()
+                .find(|stored| stored.position == version.position)),
         }
     }
 
