@@ -14,7 +14,7 @@ use bifrost_store::{CatalogReader, VersionScanner};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::problem::{ApiResult, Problem};
@@ -100,9 +100,9 @@ impl ApiState {
     /// Returns the durable winner of `video`. A corrupt one is fetched again, and gives 503. So does a
     /// revoked one, unless it is replaced soon.
     pub async fn get_winner(&self, video: VideoId) -> ApiResult<Option<VerifiedEdit>> {
-        let deadline = Instant::now() + RESTORATION_TIMEOUT;
+        let deadline = tokio::time::Instant::now() + RESTORATION_TIMEOUT;
         let mut winner = self.get_reader().get_winner(&video);
-        while winner == Err(StoreError::Revoked) && Instant::now() < deadline {
+        while winner == Err(StoreError::Revoked) && tokio::time::Instant::now() < deadline {
             sleep(RESTORATION_POLL_INTERVAL).await;
             winner = self.get_reader().get_winner(&video);
         }

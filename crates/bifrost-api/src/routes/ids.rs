@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use bifrost_protocol::Peer;
-use bifrost_record::{AuthorityRecord, BlockTarget, EditId, PeerId, RoleTable, VideoId};
+use bifrost_record::{AuthorityRecord, EditId, PeerId, RoleTable, Target, VideoId};
 use bifrost_store::{CatalogReader, IdPrefix, VersionScanner};
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
@@ -102,13 +102,12 @@ impl MatchSet {
     fn search_roles(&mut self, roles: &RoleTable) {
         self.add_keys(
             roles
-                .get_moderators()
-                .iter()
-                .copied()
+                .list_moderators()
+                .into_iter()
                 .chain([roles.get_owner()]),
         );
         for record in roles.get_records().values() {
-            self.add_keys([record.get_signer()]);
+            self.add_keys(record.get_signer());
             match &**record {
                 AuthorityRecord::Grant(grant) => {
                     self.add_keys([grant.payload.member]);
@@ -116,13 +115,19 @@ impl MatchSet {
                         self.add_id(IdKind::Invite, &invite.0);
                     }
                 }
-                AuthorityRecord::Block(block) => match block.payload.target {
-                    BlockTarget::Key(key) => self.add_keys([key]),
-                    BlockTarget::Invite(invite) => self.add_id(IdKind::Invite, &invite.0),
-                    BlockTarget::GuestAllowance => {}
-                },
+                AuthorityRecord::LegacyBlock(signed) => self.add_target(signed.payload.target),
+                AuthorityRecord::Revocation(signed) => self.add_target(signed.payload.target),
+                AuthorityRecord::Appointment(signed) => self.add_keys([signed.payload.moderator]),
                 _ => {}
             }
+        }
+    }
+
+    fn add_target(&mut self, target: Target) {
+        match target {
+            Target::Key(key) => self.add_keys([key]),
+            Target::Invite(invite) => self.add_id(IdKind::Invite, &invite.0),
+            _ => {}
         }
     }
 

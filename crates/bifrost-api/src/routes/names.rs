@@ -102,9 +102,8 @@ fn read_nickname(reader: &CatalogReader, key: &PeerId) -> Option<String> {
 impl<'a> NameReader<'a> {
     fn new(reader: &'a CatalogReader, roles: &'a RoleTable) -> Self {
         let moderators = roles
-            .get_moderators()
-            .iter()
-            .copied()
+            .list_moderators()
+            .into_iter()
             .chain([roles.get_owner()]);
         let moderator_nicknames = moderators
             .filter_map(|key| read_nickname(reader, &key))
