@@ -30,6 +30,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use bifrost_testbed::client::Method;
 use serde_json::json;
 
 use catalog::{Stores, make_body, read_unix_ms};
@@ -155,13 +156,6 @@ async fn main() -> Result<()> {
         .map(|peer| emulator.take_byte_counts(peer))
         .collect();
     let cpu_us = sum_cpu_us(&cluster, arguments.peers) - initial_cpu_us;
-    let counters = cluster
-        .get_client(arguments.peers - 1)?
-        .get_counters()
-        .await?;
-    let restored = counters
-        .iter()
-        .find(|(name, _)| name.contains("winners") && name.contains("\"restored\""));
     delays_ms.sort_unstable();
     let report = json!({
         "moderator": format!("{:?}", arguments.moderator),
@@ -169,7 +163,7 @@ async fn main() -> Result<()> {
         "command_seconds": seconds.map(|seconds| seconds[0]),
         "blocked_everywhere_seconds": seconds.map(|seconds| seconds[1]),
         "converged_seconds": seconds.map(|seconds| seconds[2]),
-        "restored_count": restored.map_or(0, |(_, count)| *count as u64),
+        "restored_count": read_counter(&cluster, arguments.peers - 1, "winners", "restored").await?,
         "wrong_count": count_wrong_descriptions(&cluster, arguments.peers - 1, &expected).await?,
         "live_edit_count": delays_ms.len(),
         "live_edit_median_ms": delays_ms.get(delays_ms.len() / 2),
@@ -205,37 +199,46 @@ async fn time_command(
         cluster.run_subcommand(0, name, &options).await?;
         anyhow::Ok(started_at.elapsed().as_secs_f64())
     };
-    let wait_for_all_peers = async |path: &str, field: &str, expected: serde_json::Value| {
-        for peer in 0..arguments.peers {
-            poll_until(SETUP_TIMEOUT, POLL_INTERVAL, || async {
-                let document = cluster
-                    .get_client(peer)?
-                    .call_json("GET".parse()?, path, None)
-                    .await?;
-                ensure!(
-                    document[field] == expected,
-                    "{path} of peer {peer} is {document}"
-                );
-                Ok(())
-            })
-            .await?;
-        }
-        anyhow::Ok(started_at.elapsed().as_secs_f64())
+    let is_blocked = async |peer| {
+        let (client, path) = (
+            cluster.get_client(peer)?,
+            format!("/v1/roles/{blocked_key}"),
+        );
+        Ok(client.call_json(Method::GET, &path, None).await?["role"] == "blocked")
     };
+    let has_applied =
+        async |peer| Ok(read_counter(cluster, peer, "revalidations", "finished").await? > 0);
     let observe = async {
-        let blocked_seconds = wait_for_all_peers(
-            &format!("/v1/roles/{blocked_key}"),
-            "role",
-            json!("blocked"),
-        )
-        .await?;
-        wait_for_all_peers("/v1/status", "is_revalidating", json!(false)).await?;
+        wait_for_all_peers(arguments.peers, is_blocked).await?;
+        let blocked_seconds = started_at.elapsed().as_secs_f64();
+        wait_for_all_peers(arguments.peers, has_applied).await?;
         cluster.wait_for_convergence(SETUP_TIMEOUT).await?;
         anyhow::Ok((blocked_seconds, started_at.elapsed().as_secs_f64()))
     };
     let (command_seconds, (blocked_seconds, converged_seconds)) =
         tokio::try_join!(run_command, observe)?;
     Ok([command_seconds, blocked_seconds, converged_seconds])
+}
+
+async fn wait_for_all_peers(
+    peer_count: usize,
+    condition: impl AsyncFn(usize) -> Result<bool>,
+) -> Result<()> {
+    for peer in 0..peer_count {
+        poll_until(SETUP_TIMEOUT, POLL_INTERVAL, || async {
+            ensure!(condition(peer).await?, "peer {peer} is behind");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+async fn read_counter(cluster: &Cluster, peer: usize, name: &str, kind: &str) -> Result<u64> {
+    let counters = cluster.get_client(peer)?.get_counters().await?;
+    let mut counters = counters.iter();
+    let counter = counters.find(|(key, _)| key.contains(name) && key.contains(kind));
+    Ok(counter.map_or(0, |(_, count)| *count as u64))
 }
 
 fn sum_cpu_us(cluster: &Cluster, peer_count: usize) -> u64 {

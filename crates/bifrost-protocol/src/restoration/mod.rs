@@ -249,6 +249,7 @@ impl Peer {
         self.run_when_durable(move |peer| {
             if peer.restoration.role_change_count == role_change_count {
                 peer.store.set_read_filter(None);
+                peer.metrics.add("revalidations", "finished", 1);
             }
         });
         let has_restored = std::mem::take(&mut self.restoration.has_restored);

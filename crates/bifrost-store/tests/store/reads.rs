@@ -144,7 +144,7 @@ fn concurrent_reader_never_fails_or_goes_back_while_the_log_is_cleaned() {
             while !is_finished.load(Ordering::Relaxed) {
                 for (_, edit) in shown.values_mut() {
                     let winner = reader.get_winner(&edit.video()).unwrap().unwrap().edit;
-                    assert!(winner.rank() >= edit.rank());
+                    assert!(winner.version() >= edit.version());
                     *edit = winner;
                 }
             }
