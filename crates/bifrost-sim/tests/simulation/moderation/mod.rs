@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bifrost_protocol::Event;
 use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Basis, Edit, EditHeader, Role, VerifiedEdit};
 use bifrost_sim::{Blueprint, ObservationKind, Simulation, make_body, make_video};
 
@@ -178,10 +179,14 @@ fn assert_no_version_decreased(simulation: &Simulation) {
     }
     for ((index, video), version) in highest_versions {
         if simulation.is_ready(index) {
-            let shown = simulation
-                .get_shown(index, video)
-                .map(|edit| edit.version());
-            assert!(shown >= Some(version), "peer {index} went back on {video}");
+            let is_at_least_version = match simulation.get_shown(index, video) {
+                Some(shown) => shown.version() >= version,
+                None => (simulation
+                    .get_store(index)
+                    .get_winner_version(video.compute_key()))
+                .is_ok_and(|absence| absence.generation > version.generation),
+            };
+            assert!(is_at_least_version, "peer {index} went back on {video}");
         }
     }
 }

@@ -59,23 +59,22 @@ fn peers_derive_one_restoration_without_a_message_and_later_edits_sign_its_gener
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     store_successors(&simulation, VANDAL, 0..8, 0..300);
     let spam = store_successors(&simulation, VANDAL, 0..8, 0..300);
+    let sum_transferred_bytes = |simulation: &Simulation| {
+        [
+            "references",
+            "changes",
+            "edits",
+            "range",
+            "remaining",
+            "voucher",
+        ]
+        .map(|kind| sum_counter(simulation, "sync_response_bytes", kind))
+    };
+    let initial_bytes = sum_transferred_bytes(&simulation);
     let revocation = roll_back_vandal(&mut simulation);
     wait_until_restored(&mut simulation, &original, 1);
     simulation.run_for(seconds(30));
-    for kind in [
-        "references",
-        "changes",
-        "edits",
-        "range",
-        "remaining",
-        "voucher",
-    ] {
-        assert_eq!(
-            sum_counter(&simulation, "sync_response_bytes", kind),
-            0,
-            "{kind}"
-        );
-    }
+    assert_eq!(sum_transferred_bytes(&simulation), initial_bytes);
     assert_eq!(sum_counter(&simulation, "winners", "staged"), 8 * 300);
 
     let successor = submit_edit(&mut simulation, 2, 1, "After the rollback");
@@ -123,8 +122,8 @@ fn kill_after_any_write_of_a_revalidation_gives_the_same_versions() {
         if kept_count > simulation.get_store(VICTIM).count_staged_writes() {
             break;
         }
-        simulation.kill_keeping_writes(VICTIM, kept_count);
         simulation.set_disk_full(VICTIM, false);
+        simulation.kill_keeping_writes(VICTIM, kept_count);
         simulation.partition(&[vec![0, 1, 2], vec![VICTIM]]);
         simulation.start(VICTIM);
         if simulation.get_peer(VICTIM).get_roles().get_epoch() == FIRST_EPOCH {

@@ -79,9 +79,7 @@ fn neighbor_that_serves_a_forged_edit_is_disconnected() {
 #[test]
 fn refused_edits_are_fetched_once_their_author_is_a_member() {
     let mut simulation = start_community(Blueprint::with_roles(6, 1, 3, 1));
-    let edits = sign_successors(&simulation, 4, 4, 0..2000);
-    write_winners(&simulation, 4, &edits);
-    // The holder serves them as valid, because only it has the grant.
+    // The author serves its edits as valid, because only it has the grant.
     simulation.set_filter(|envelope, message| {
         !matches!(message, Message::Authority(_))
             || (envelope.source, envelope.destination) == (0, 4)
@@ -91,6 +89,29 @@ fn refused_edits_are_fetched_once_their_author_is_a_member() {
     simulation
         .call(0, |peer| peer.set_role(author, Role::Member))
         .unwrap();
+    simulation.wait_until(seconds(5), "the grant", |simulation| {
+        simulation.get_peer(4).get_roles().is_member(&author)
+    });
+    let context = simulation
+        .get_peer(4)
+        .get_roles()
+        .get_signing_context(&author, START_UNIX_MS);
+    let edits = Vec::from_iter((0..2000).map(|number| {
+        let (video, body) = (
+            make_video(number),
+            make_body(&format!("Video {number}, revision 0")),
+        );
+        let edit = simulation.get_identity(4).sign_edit(
+            &simulation.get_community(),
+            video,
+            None,
+            EditKind::Ordinary,
+            body,
+            context,
+        );
+        edit.unwrap()
+    }));
+    write_winners(&simulation, 4, &edits);
     simulation.wait_until(seconds(120), "a refusal", |simulation| {
         simulation.get_counter(1, "pulled_edits", "refused") >= 2000
     });
