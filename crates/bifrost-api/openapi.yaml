@@ -606,6 +606,7 @@ components:
         summary: *string
         parent: *optional_string
         endorser: *optional_string
+        restored_edit_id: *optional_string
         timestamp_ms: { type: integer, description: "The author's clock, which may be wrong" }
     StoredVersion:
       allOf: [*version]

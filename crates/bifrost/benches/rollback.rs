@@ -19,6 +19,7 @@ use bifrost_record::{
     Authority, Body, CommunityId, EditKind, Grant, Identity, InviteId, Policy, SigningContext,
     VerifiedAuthority, VerifiedEdit, VideoId, encode,
 };
+use bifrost_testbed::client::Method;
 use bifrost_testbed::cluster::{
     Cluster, ClusterOptions, describe_peers, poll_until, read_process_usage,
 };
@@ -30,7 +31,6 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use bifrost_testbed::client::Method;
 use serde_json::json;
 
 use catalog::{Stores, make_body, read_unix_ms};

@@ -2,9 +2,11 @@
 
 use std::path::Path;
 
-use bifrost_protocol::store::{Store, Write};
-use bifrost_record::{Authority, Body, EditKind, Identity, SigningContext, VerifiedEdit, VideoId};
-use bifrost_store::StoreOptions;
+use bifrost_protocol::store::{Principal, Store, Write};
+use bifrost_record::{
+    Authority, Body, EditKind, Identity, SigningContext, VerifiedEdit, VideoId, VideoKey,
+};
+use bifrost_store::{StoreOptions, read_disk_marker};
 
 use crate::{COMMUNITY, TIMEOUT, copy_store, open_store, wait_until};
 
@@ -38,6 +40,36 @@ fn released_store_with_a_dictionary_has_all_its_winners() {
     let opened = open_store(copy.path(), StoreOptions::default().history_budget_bytes);
     for edit in (0..VIDEO_COUNT).map(sign_sample_edit) {
         assert_eq!(opened.reader.get_edit(&edit.id()).unwrap(), Some(edit));
+    }
+}
+
+#[test]
+fn migration_from_format_3_indexes_principals_and_keeps_the_disk_marker() {
+    let copy = copy_store(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/0.2.0"));
+    let format_path = copy.path().join("format");
+    let released_format = std::fs::read(&format_path).unwrap();
+    assert_eq!(released_format[0], 3);
+    let mut expected_keys =
+        Vec::from_iter((0..VIDEO_COUNT).map(|number| sign_sample_edit(number).key()));
+    expected_keys.sort();
+    // The second migration is that after a crash just before the format file was replaced.
+    for _ in 0..2 {
+        std::fs::write(&format_path, &released_format).unwrap();
+        let marker = read_disk_marker(copy.path());
+        let opened = open_store(copy.path(), u64::MAX);
+        assert_eq!(std::fs::read(&format_path).unwrap()[0], 4);
+        assert_eq!(read_disk_marker(copy.path()), marker);
+        let killed = copy_store(copy.path());
+        assert_ne!(read_disk_marker(killed.path()), marker);
+        for opened in [opened, open_store(killed.path(), u64::MAX)] {
+            let author = Principal::Key(sign_sample_edit(0).author());
+            let keys =
+                opened
+                    .store
+                    .get_reader()
+                    .list_principal_videos(author, VideoKey(0), usize::MAX);
+            assert_eq!(keys.unwrap(), expected_keys);
+        }
     }
 }
 

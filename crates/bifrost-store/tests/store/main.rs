@@ -8,6 +8,7 @@ mod full_disk;
 mod history;
 mod model;
 mod reads;
+mod revocation;
 mod search;
 
 use std::fs;

@@ -4,6 +4,7 @@ mod durability;
 mod moderation;
 mod recovery;
 mod reputation;
+mod restoration;
 mod revocations;
 mod small_communities;
 

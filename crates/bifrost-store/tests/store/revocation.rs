@@ -1,0 +1,90 @@
+//! What users read between a revocation and its restorations.
+
+use std::sync::Arc;
+
+use bifrost_protocol::store::{Store, StoreError, Write};
+use bifrost_record::{Body, EditKind, Identity, RoleTable, VerifiedEdit, VideoId};
+
+use crate::{COMMUNITY, TIMEOUT, make_context, open_store, wait_until};
+
+fn sign_edit(
+    author: &Identity,
+    number: u8,
+    parent: Option<&VerifiedEdit>,
+    title: &str,
+) -> VerifiedEdit {
+    let body = Body {
+        title: title.into(),
+        ..Body::default()
+    };
+    let video = VideoId::V1([number; 20]);
+    (author.sign_edit(
+        &COMMUNITY,
+        video,
+        parent,
+        EditKind::Ordinary,
+        body,
+        make_context(0),
+    ))
+    .unwrap()
+}
+
+#[test]
+fn reads_wait_until_an_invalid_winner_is_replaced() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let [owner, vandal] = [1, 2].map(|byte| Identity::from_seed([byte; 32]));
+    let original = sign_edit(&owner, 0, None, "The old harbor at night");
+    let mut spam = vec![sign_edit(&vandal, 0, Some(&original), "Harbor")];
+    spam.extend((1..30).map(|number| sign_edit(&vandal, number, None, "Harbor")));
+    for edit in [&original].into_iter().chain(&spam).cloned() {
+        opened.store.write(Write::Winner { edit, unix_ms: 0 });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    let (reader, staged_reader) = (opened.reader.clone(), opened.store.get_reader());
+    let search = || reader.search("harbor", 0, 5, TIMEOUT).unwrap().winners;
+    assert_eq!(search().len(), 5);
+
+    // Only the owner has the authority that the vandal's edits name.
+    opened
+        .store
+        .set_read_filter(Some(Arc::new(RoleTable::new(owner.peer_id()))));
+    assert_eq!(
+        reader.get_winner(&original.video()),
+        Err(StoreError::Revoked)
+    );
+    assert_eq!(staged_reader.take_awaited_winners(), [original.key()]);
+    let restoration = original.with_generation(1);
+    std::thread::scope(|scope| {
+        let listing = scope.spawn(|| reader.list_winners(None, usize::MAX).unwrap());
+        wait_until("the listing waits", || {
+            !staged_reader.take_awaited_winners().is_empty()
+        });
+        let changes = scope.spawn(|| reader.list_recent_changes(None, 99).unwrap());
+        let results = scope.spawn(search);
+        opened.store.write(Write::Winner {
+            edit: restoration.clone(),
+            unix_ms: 0,
+        });
+        for key in spam[1..].iter().map(VerifiedEdit::key) {
+            opened.store.write(Write::Absence {
+                key,
+                generation: 1,
+                unix_ms: 0,
+            });
+        }
+        let listing = listing.join().unwrap();
+        assert_eq!(listing.len(), 1);
+        for stored in [listing, changes.join().unwrap(), results.join().unwrap()].concat() {
+            assert_eq!(stored.edit, restoration);
+        }
+    });
+    opened.handle.flush(TIMEOUT).unwrap();
+    // The removed videos would fill the page if they stayed in the search index.
+    assert!(
+        search()
+            .into_iter()
+            .map(|stored| stored.edit)
+            .eq([restoration])
+    );
+}

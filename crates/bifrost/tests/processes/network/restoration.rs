@@ -1,0 +1,97 @@
+//! What clients see of a restoration, on every read path and across restarts.
+
+use bifrost_testbed::client::Method;
+use bifrost_trace::StopMode;
+use futures_util::{StreamExt, TryStreamExt};
+use serde_json::{Value, json};
+
+use super::moderation::{read_json, read_text};
+use super::*;
+
+const VANDAL: usize = 1;
+const READER: usize = 3;
+
+async fn get_json(cluster: &Cluster, path: &str) -> Result<Value> {
+    (cluster
+        .get_client(READER)?
+        .call_json(Method::GET, path, None))
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restoration_is_a_new_version_on_every_read_path_and_after_a_lost_disk() -> Result<()> {
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    let mut statuses = Vec::new();
+    for (author, number, title) in [(2, 1, "Harbor"), (VANDAL, 1, "Spam"), (VANDAL, 2, "Spam")] {
+        let status = put_title(&cluster, author, number, title, TIMEOUT).await?;
+        wait_until_shown(&cluster, number, &status).await?;
+        statuses.push(status);
+    }
+    let events = cluster.get_client(READER)?.subscribe_to_shown().await?;
+    read_text(
+        &cluster,
+        0,
+        &format!("rollback {} --block", cluster.get_peer_id(VANDAL)),
+    )?;
+    let mut events: Vec<_> = tokio::time::timeout(TIMEOUT, events.take(2).try_collect()).await??;
+    events.sort_by(|left, right| left.video_id.cmp(&right.video_id));
+    for (event, spam) in events.iter().zip(&statuses[1..]) {
+        assert!(event.version > spam.version, "{event:?}");
+    }
+
+    let video_path = format!("/v1/videos/{}", make_video_id(1));
+    let restored = get_json(&cluster, &video_path).await?;
+    assert_eq!(restored["title"], "Harbor");
+    assert_eq!(restored["author"], cluster.get_peer_id(2).to_string());
+    assert_eq!(restored["restored_edit_id"], statuses[0].edit_id);
+    assert_eq!(restored["edit_id"], events[0].edit_id);
+    assert_ne!(restored["edit_id"], statuses[0].edit_id);
+    for (id, version) in [
+        (&statuses[0].edit_id, &statuses[0].version),
+        (&events[0].edit_id, &events[0].version),
+    ] {
+        let edit = get_json(&cluster, &format!("/v1/edits/{id}")).await?;
+        assert_eq!(edit["version"], *version);
+        assert_eq!(edit["title"], "Harbor");
+    }
+    assert!(
+        cluster
+            .get_client(READER)?
+            .get_video(&make_video_id(2))
+            .await?
+            .is_none()
+    );
+    assert_eq!(
+        get_json(&cluster, "/v1/search?q=spam").await?["results"],
+        json!([])
+    );
+    assert_eq!(
+        get_json(&cluster, "/v1/search?q=harbor").await?["results"][0]["edit_id"],
+        restored["edit_id"]
+    );
+    let export = read_text(&cluster, READER, "export")?;
+    assert!(
+        export.contains("Harbor") && !export.contains("Spam"),
+        "{export}"
+    );
+    assert_eq!(read_json(&cluster, READER, "status")?["video_count"], 1);
+
+    for mode in [StopMode::Kill, StopMode::Wipe] {
+        cluster.stop_peer(READER, mode).await?;
+        cluster.start_peer(READER).await?;
+        let shown = poll_until(TIMEOUT, POLL_INTERVAL, || get_json(&cluster, &video_path)).await?;
+        assert_eq!(shown, restored);
+        cluster.wait_for_convergence(TIMEOUT).await?;
+    }
+    let change = json!({ "title": "Harbor Lights", "parent": restored["edit_id"] });
+    let client = cluster.get_client(READER)?;
+    let successor = client
+        .call_json(Method::PATCH, &video_path, Some(&change))
+        .await?;
+    assert!(successor["version"].as_str() > restored["version"].as_str());
+    assert_eq!(
+        get_json(&cluster, &video_path).await?["edit_id"],
+        successor["edit_id"]
+    );
+    Ok(())
+}
