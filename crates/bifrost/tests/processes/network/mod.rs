@@ -5,6 +5,7 @@ mod moderation;
 mod readiness;
 mod recovery;
 mod reputation;
+mod restoration;
 mod revocations;
 mod small_communities;
 
