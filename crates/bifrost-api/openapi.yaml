@@ -71,16 +71,26 @@ paths:
       responses: *edit_responses
   /v1/videos/{video_id}/history:
     get:
-      summary: The versions that this peer has, highest first
-      parameters: [*video_id, *local, &limit { $ref: "#/components/parameters/limit" }]
+      summary: The winner, then all other versions from the highest; other peers are asked unless local is true
+      parameters:
+        - *video_id
+        - *local
+        - &limit { $ref: "#/components/parameters/limit" }
+        - &cursor { name: cursor, in: query, description: The next_cursor of the previous page, schema: { type: string } }
       responses:
         "200":
-          description: The versions
-          content: { application/json: { schema: { type: object, properties: { versions: &stored_versions { type: array, items: { $ref: "#/components/schemas/StoredVersion" } } } } } }
+          description: One page; the winner and restorations can exceed limit
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  versions: { type: array, items: { $ref: "#/components/schemas/HistoryEntry" } }
+                  next_cursor: &next_cursor { type: [string, "null"] }
         default: *problem
   /v1/videos/{video_id}/revert:
     post:
-      summary: Publish the text of an earlier version, by default the winner's parent
+      summary: Publish the text of an earlier version, by default the last one by another author
       parameters: [*video_id, *local, { $ref: "#/components/parameters/timeout_ms" }]
       requestBody:
         content: { application/json: { schema: { type: object, properties: { edit_id: *id, summary: *string, parent: *id, protect: *boolean } } } }
@@ -131,7 +141,16 @@ paths:
       responses:
         "200":
           description: One page
-          content: { application/json: { schema: { type: object, properties: { changes: *stored_versions, next_before: &optional_count { type: [integer, "null"] } } } } }
+          content: { application/json: { schema: { type: object, properties: { changes: &stored_versions { type: array, items: { $ref: "#/components/schemas/StoredVersion" } }, next_before: &optional_count { type: [integer, "null"] } } } } }
+        default: *problem
+  /v1/edits:
+    get:
+      summary: The edits of this peer's user, newest first; an imported edit is listed only once it has lost
+      parameters: [*local, *limit, *cursor, { name: outcome, in: query, schema: { enum: [all, waiting, conflict, rejected, revoked] } }]
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { type: object, properties: { edits: { type: array, items: { $ref: "#/components/schemas/EditStatus" } }, next_cursor: *next_cursor } } } }
         default: *problem
   /v1/edits/{edit_id}:
     get:
@@ -146,6 +165,35 @@ paths:
       parameters: [*edit_id, *local]
       responses:
         "200": { description: The record, content: &record { application/octet-stream: {} } }
+        default: *problem
+  /v1/edits/{edit_id}/resolve:
+    post:
+      summary: Publish an own edit that is in conflict on top of the winner; its words prevail, and a given field replaces the merged one
+      parameters: &edit_parameters [*edit_id, *local, { $ref: "#/components/parameters/timeout_ms" }]
+      requestBody:
+        content: { application/json: { schema: { allOf: [&text { $ref: "#/components/schemas/Text" }], properties: &edit_options { summary: *string, parent: *id, protect: *boolean } } } }
+      responses: *edit_responses
+  /v1/edits/{edit_id}/dismiss:
+    post:
+      summary: End the conflict of an own edit, and keep the current text
+      parameters: [*edit_id, *local]
+      responses:
+        "200": { description: The edit, content: *edit_status }
+        default: *problem
+  /v1/edits/{edit_id}/undo:
+    post:
+      summary: Publish the winner without the change of this edit; 409 if a later edit changed the same words
+      parameters: *edit_parameters
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: *edit_options } } }
+      responses: *edit_responses
+  /v1/merge:
+    post:
+      summary: Apply the change from base to own on top of other, and publish nothing; null stands for no description
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { base: &optional_text { anyOf: [*text, { type: "null" }] }, own: *optional_text, other: *optional_text } } } }
+      responses:
+        "200": { description: The result, content: { application/json: { schema: &merge { $ref: "#/components/schemas/Merge" } } } }
         default: *problem
   /v1/records:
     post:
@@ -306,6 +354,7 @@ paths:
                         kind: *review_kind
                         edit: *version
                         winner: &optional_version { anyOf: [*version, { type: "null" }] }
+                        merged: { anyOf: [*merge, { type: "null" }], description: The text after acceptance; null if this peer does not store the parent }
                         outdated: *boolean
                         author_class: *string
                         credit_bytes: *count
@@ -313,9 +362,10 @@ paths:
         default: *problem
   /v1/review/{edit_id}/accept:
     post:
-      summary: Accept a pending edit or a proposal
+      summary: Accept a queued or rejected edit, and merge it into the winner; 409 on a conflict, unless there is a resolution
       parameters: [*edit_id]
-      requestBody: *reason_body
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { reason: *string, parent: *id, resolution: *text } } } }
       responses: &decision_responses
         "200": { description: The decision, content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } } }
         default: *problem
@@ -605,12 +655,28 @@ components:
         deleted: *boolean
         summary: *string
         parent: *optional_string
+        original: { type: [string, "null"], description: The edit by the same author that this one reapplies }
         endorser: *optional_string
         restored_edit_id: *optional_string
         timestamp_ms: { type: integer, description: "The author's clock, which may be wrong" }
     StoredVersion:
       allOf: [*version]
       properties: { stored_at_ms: *count, position: *count }
+    HistoryEntry:
+      allOf: [*version]
+      properties:
+        relation: { enum: [current, ancestor, concurrent, conflict, revoked, unknown] }
+        revocation_id: { type: [string, "null"], description: The revocation that covers the version or caused the restoration }
+        stored_at_ms: &local_count { type: [integer, "null"], description: Null unless this peer stored the version recently }
+        position: *local_count
+    Text:
+      type: object
+      properties: { title: *string, tags: *strings, synopsis: *string }
+    Merge:
+      allOf: [*text]
+      properties:
+        deleted: *boolean
+        conflicts: &fields { type: array, items: { enum: [title, tags, synopsis, deleted] } }
     EditStatus:
       allOf: [*version]
       required: [state, acknowledged_by, visibility]
@@ -618,6 +684,11 @@ components:
         state: { enum: [queued, saved] }
         acknowledged_by: { type: array, items: *id }
         visibility: { enum: [shown, superseded, pending, proposal] }
+        outcome: { enum: [included, reapplied, changed, waiting, conflict, rejected, revoked, null], description: Null except at the author's peer }
+        conflict:
+          type: [object, "null"]
+          properties: { cause: { enum: [overlap, missing_history, protection, contention, unauthorized] }, fields: *fields, detail: *string }
+        reapplied_as: *optional_string
         review: { anyOf: [{ $ref: "#/components/schemas/Decision" }, { type: "null" }] }
     ImportReport:
       type: object

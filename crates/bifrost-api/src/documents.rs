@@ -1,8 +1,9 @@
 //! The JSON forms of a version and of an edit's status.
 
+use bifrost_protocol::authoring::{ConflictCause, Outcome};
 use bifrost_protocol::custody::{CustodyStatus, SaveState, Visibility};
 use bifrost_protocol::moderation::ReviewDecision;
-use bifrost_record::{EditId, PeerId, VerifiedEdit};
+use bifrost_record::{EditId, Field, PeerId, VerifiedEdit};
 use serde::Serialize;
 
 use crate::problem::ApiResult;
@@ -25,6 +26,8 @@ pub(crate) struct VersionDocument {
     deleted: bool,
     summary: String,
     parent: Option<EditId>,
+    /// The edit that this one reapplies.
+    original: Option<EditId>,
     endorser: Option<PeerId>,
     timestamp_ms: u64,
 }
@@ -37,8 +40,33 @@ pub(crate) struct EditStatusDocument {
     pub state: SaveState,
     acknowledged_by: Vec<PeerId>,
     pub visibility: Visibility,
+    /// This and the next two members are known only at the author's peer.
+    pub outcome: Option<Outcome>,
+    conflict: Option<ConflictDocument>,
+    reapplied_as: Option<EditId>,
     /// A moderator's decision on a pending edit or a proposal.
     review: Option<DecisionDocument>,
+}
+
+/// Why an edit cannot be merged.
+#[derive(Serialize)]
+pub(crate) struct ConflictDocument {
+    cause: &'static str,
+    fields: Vec<Field>,
+    detail: String,
+}
+
+impl From<&ConflictCause> for ConflictDocument {
+    fn from(cause: &ConflictCause) -> Self {
+        Self {
+            cause: cause.get_code(),
+            fields: match cause {
+                ConflictCause::Overlap(fields) => fields.clone(),
+                _ => Vec::new(),
+            },
+            detail: cause.to_string(),
+        }
+    }
 }
 
 /// A moderator's decision on an edit of the review queue.
@@ -79,6 +107,7 @@ impl From<&VerifiedEdit> for VersionDocument {
             deleted: edit.body.deleted,
             summary: edit.body.summary.clone(),
             parent: edit.parent(),
+            original: edit.original(),
             endorser: (edit.endorsement.as_ref()).map(|signed| signed.payload.endorser),
             timestamp_ms: edit.header.payload.timestamp_ms,
         }
@@ -89,12 +118,13 @@ impl EditStatusDocument {
     /// Returns the status of `edit`. Its visibility follows from the durable winner.
     pub async fn load(state: &ApiState, edit: &VerifiedEdit) -> ApiResult<Self> {
         let id = edit.id();
-        let (custody, decision, roles) = state
+        let (custody, decision, roles, outcomes) = state
             .call(move |peer| {
                 (
                     peer.get_custody_status(&id),
                     peer.get_review_decision(&id),
                     peer.get_roles().clone(),
+                    peer.get_outcome_reader(),
                 )
             })
             .await?;
@@ -107,11 +137,19 @@ impl EditStatusDocument {
         let shown = (winner.as_ref().filter(|winner| winner.id() == id))
             .map(|winner| winner.with_generation(edit.generation()));
         let edit = shown.as_ref().unwrap_or(edit);
+        let versions = (edit.clone(), winner.clone());
+        let report = (state
+            .read_blocking(move |_| outcomes.get_outcome(&versions.0, versions.1.as_ref())))
+        .await?;
+        let report = report.as_ref();
         Ok(Self {
             version: edit.into(),
             state: save_state,
             acknowledged_by,
-            review: decision?.map(Into::into),
+            outcome: report.map(|report| report.outcome),
+            conflict: report.and_then(|report| report.conflict.as_ref().map(Into::into)),
+            reapplied_as: report.and_then(|report| report.reapplied_as),
+            review: (decision?.or_else(|| report?.decision.clone())).map(Into::into),
             visibility: Visibility::compute(edit, winner.as_ref(), &roles),
         })
     }

@@ -5,8 +5,9 @@ use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bifrost_record::VideoId;
-use serde::Deserialize;
+use data_encoding::HEXLOWER_PERMISSIVE;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::parse_video_id;
 use crate::problem::Problem;
@@ -21,6 +22,7 @@ pub(crate) struct VideoPath(pub VideoId);
 
 /// Proof that the peer is ready, or that the caller chose `?local=true`. Every handler that shows
 /// descriptions takes it; while the peer is `syncing` it waits briefly, then answers 503.
+#[derive(Clone, Copy)]
 pub(crate) struct Readable {
     pub is_local: bool,
 }
@@ -67,4 +69,28 @@ impl FromRequestParts<ApiState> for Readable {
             is_local: query.local,
         })
     }
+}
+
+/// The `next_cursor` of the previous page; empty for the first page.
+#[derive(Deserialize)]
+pub(crate) struct CursorQuery {
+    #[serde(default)]
+    cursor: String,
+}
+
+impl CursorQuery {
+    pub fn parse<T: Serialize + DeserializeOwned>(&self) -> Result<Option<T>, Problem> {
+        let bytes = HEXLOWER_PERMISSIVE.decode(self.cursor.as_bytes()).ok();
+        match bytes.and_then(|bytes| bifrost_record::decode(&bytes).ok()) {
+            None if !self.cursor.is_empty() => Err(Problem::bad_request(
+                "cursor is not the next_cursor of an earlier page",
+            )),
+            value => Ok(value),
+        }
+    }
+}
+
+/// Returns the text that [`CursorQuery::parse`] takes.
+pub(crate) fn format_cursor(value: &impl Serialize) -> String {
+    HEXLOWER_PERMISSIVE.encode(&bifrost_record::encode(value))
 }

@@ -8,6 +8,7 @@ mod documents;
 mod extract;
 mod guard;
 mod limits;
+mod lineage;
 mod problem;
 mod routes;
 mod server;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bifrost_node::NodeStopped;
+use bifrost_protocol::authoring::ConflictCause;
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::store::StoreError;
@@ -13,6 +14,7 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 use crate::InvalidVideoId;
+use crate::documents::ConflictDocument;
 
 const CONTENT_TYPE: &str = "application/problem+json";
 /// Limit on the text that is copied from a framework's error reply.
@@ -198,6 +200,12 @@ impl From<SubmitError> for Problem {
     }
 }
 
+impl From<ConflictCause> for Problem {
+    fn from(cause: ConflictCause) -> Self {
+        CommandError::Merge(cause).into()
+    }
+}
+
 impl From<CommandError> for Problem {
     fn from(error: CommandError) -> Self {
         match error {
@@ -213,6 +221,10 @@ impl From<CommandError> for Problem {
             CommandError::InvalidArgument(_) => Self::bad_request(error),
             CommandError::NotFound(_) => Self::not_found(error),
             CommandError::Conflict(_) => Self::new(StatusCode::CONFLICT, "conflict", error),
+            CommandError::Merge(ref cause) => {
+                Self::new(StatusCode::CONFLICT, "merge_conflict", &error)
+                    .with_extensions(json!({ "conflict": ConflictDocument::from(cause) }))
+            }
             CommandError::Record(error) => error.into(),
             CommandError::Store(error) => error.into(),
         }

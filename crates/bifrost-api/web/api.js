@@ -77,6 +77,13 @@ export function fetchWinner(videoId) {
   return fetchOptional(`/v1/videos/${videoId}`);
 }
 
+/** Returns the winner of a video whose description is deleted. @param {string} videoId @returns {Promise<Version | undefined>} */
+export async function fetchDeletion(videoId) {
+  /** @type {HistoryPage | null} */
+  const history = await fetchOptional(`/v1/videos/${videoId}/history`, { limit: 1, local: "true" });
+  return history?.versions.find((version) => version.relation === "current");
+}
+
 /** Returns null if no reachable peer has it. @param {string | null} editId @returns {Promise<EditStatus | null>} */
 export async function fetchEdit(editId) {
   return editId ? fetchOptional(`/v1/edits/${encodeURIComponent(editId)}`) : null;
@@ -84,7 +91,11 @@ export async function fetchEdit(editId) {
 
 /** Publishes an edit, and returns once it is on this peer's disk. @param {string} method @param {string} path @param {object} body @returns {Promise<EditStatus>} */
 export function submitEdit(method, path, body) {
-  return sendJson(method, `${path}?timeout_ms=0`, body);
+  return sendJson(
+    method,
+    path + formatQuery({ timeout_ms: 0, local: session.isReadingLocalCopy ? "true" : null }),
+    body,
+  );
 }
 
 /** Returns the video id of a `.torrent` file. @param {File} file @returns {Promise<string>} */

@@ -11,6 +11,7 @@ import { renderEditStatusPage } from "./pages/edit-status.js";
 import { renderInvitesPage } from "./pages/invites.js";
 import { renderLogPage } from "./pages/log.js";
 import { renderNetworkPage } from "./pages/network.js";
+import { renderOwnEditsPage } from "./pages/own-edits.js";
 import { renderPeerPage, renderUploadersPage } from "./pages/peers.js";
 import { renderReviewPage } from "./pages/review.js";
 import { renderRolesPage } from "./pages/roles.js";
@@ -27,6 +28,7 @@ const ROUTES = {
   "/search": renderSearchPage,
   "/videos/*": renderVideoPage,
   "/videos/*/edit": renderEditFormPage,
+  "/edits": renderOwnEditsPage,
   "/edits/*": renderEditStatusPage,
   "/watchlist": renderWatchlistPage,
   "/uploaders": renderUploadersPage,

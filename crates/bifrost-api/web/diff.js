@@ -1,4 +1,4 @@
-// Word diffs and three-way merges. This module does not use the DOM.
+// Word diffs, for display. This module does not use the DOM.
 
 /** Beyond this many inserted and deleted tokens, the text counts as replaced. Bounds the time. */
 const MAX_EDIT_DISTANCE = 600;
@@ -60,42 +60,4 @@ export function computeHunks(base, changedText) {
     [start, changedStart] = [end + 1, changedEnd + 1];
   }
   return hunks;
-}
-
-/** Applies both changes, or returns null if they touch the same words. @param {string} baseText @param {string} ownText @param {string} otherText */
-export function mergeText(baseText, ownText, otherText) {
-  const base = splitWords(baseText);
-  const hunks = [...computeHunks(base, ownText), ...computeHunks(base, otherText)];
-  hunks.sort((left, right) => left.start - right.start);
-  let mergedText = "";
-  /** @type {Hunk | undefined} */
-  let previous;
-  for (const hunk of hunks) {
-    if (previous?.start === hunk.start && previous.end === hunk.end && previous.text === hunk.text) continue;
-    if (previous && hunk.start <= previous.end) return null;
-    mergedText += base.slice(previous?.end ?? 0, hunk.start).join("") + hunk.text;
-    previous = hunk;
-  }
-  return mergedText + base.slice(previous?.end ?? 0).join("");
-}
-
-/**
- * Applies the change from `base` to `own` on top of `other`. A field in `conflictingFields` has the text of `own`.
- * @param {Description} base @param {Description} own @param {Description} other
- */
-export function mergeDescriptions(base, own, other) {
-  const keptTags = other.tags.filter((tag) => own.tags.includes(tag) || !base.tags.includes(tag));
-  const addedTags = own.tags.filter((tag) => !base.tags.includes(tag));
-  const merged = {
-    title: own.title,
-    synopsis: own.synopsis,
-    tags: [...new Set([...keptTags, ...addedTags])],
-  };
-  const conflictingFields = [];
-  for (const field of /** @type {const} */ (["title", "synopsis"])) {
-    const text = mergeText(base[field], own[field], other[field]);
-    if (text === null) conflictingFields.push(field);
-    else merged[field] = text;
-  }
-  return { merged, conflictingFields };
 }

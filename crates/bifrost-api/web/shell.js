@@ -10,6 +10,7 @@ import { formatCount } from "./format.js";
 const MEMBER_LINKS = {
   "/": "Recent changes",
   "/watchlist": "Watchlist",
+  "/edits": "My edits",
   "/uploaders": "Uploaders",
   "/network": "Network",
 };

@@ -43,9 +43,29 @@ interface Version extends Description {
   summary: string;
   parent: string | null;
   endorser: string | null;
+  /** The edit that this one reapplies. */
+  original: string | null;
+  /** The edit that this version shows again, after a revocation. */
+  restored_edit_id: string | null;
   timestamp_ms: number;
   stored_at_ms?: number;
 }
+
+interface HistoryEntry extends Version {
+  relation: "current" | "ancestor" | "concurrent" | "conflict" | "revoked" | "unknown";
+}
+
+interface HistoryPage {
+  versions: HistoryEntry[];
+  next_cursor: string | null;
+}
+
+interface Merge extends Description {
+  deleted: boolean;
+  conflicts: string[];
+}
+
+type Outcome = "included" | "reapplied" | "changed" | "waiting" | "conflict" | "rejected" | "revoked";
 
 interface StoredVersion extends Version {
   position: number;
@@ -72,6 +92,10 @@ interface EditStatus extends Version {
   state: "queued" | "saved";
   acknowledged_by: string[];
   visibility: "shown" | "superseded" | "pending" | "proposal";
+  /** Only the author's peer knows it. */
+  outcome: Outcome | null;
+  conflict: { cause: string; detail: string } | null;
+  reapplied_as: string | null;
   review: {
     decision: "accepted" | "rejected";
     moderator: string;
@@ -152,6 +176,7 @@ interface ReviewItem {
   edit: Version;
   winner: Version | null;
   outdated: boolean;
+  merged: Merge | null;
   author_class: string;
   credit_bytes: number;
   received_at_ms: number;

@@ -11,6 +11,7 @@
 //! The daemon and the simulator are two such drivers. Equal seeds and inputs give equal outputs.
 
 pub mod admission;
+pub mod authoring;
 pub mod authority;
 pub mod broadcast;
 mod catalog;

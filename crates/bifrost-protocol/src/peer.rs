@@ -18,8 +18,8 @@ use crate::store::{Store, StoreError, StoreReader, Table, Write, WriteSequence};
 use crate::time::TimerTable;
 use crate::{Clock, Config, Event, Input, Instant, Job, JobResult, LinkId, Metrics, Output};
 use crate::{
-    admission, authority, broadcast, custody, moderation, overlay, restoration, routing, sync,
-    transfers,
+    admission, authoring, authority, broadcast, custody, moderation, overlay, restoration, routing,
+    sync, transfers,
 };
 
 /// All that a [`Peer`] needs in order to start.
@@ -73,6 +73,7 @@ pub struct Peer {
     pub(crate) transfers: transfers::TransfersState,
     pub(crate) routing: routing::RoutingState,
     pub(crate) moderation: moderation::ModerationState,
+    pub(crate) authoring: authoring::AuthoringState,
 }
 
 /// A timer of one of the modules.
@@ -89,6 +90,7 @@ pub(crate) enum Timer {
     Transfers(transfers::TransfersTimer),
     Repair,
     Moderation(moderation::ModerationTimer),
+    Authoring(authoring::AuthoringTimer),
 }
 
 /// The driver's interface.
@@ -121,6 +123,7 @@ impl Peer {
             transfers: transfers::TransfersState::default(),
             routing: routing::RoutingState::default(),
             moderation: moderation::ModerationState::default(),
+            authoring: authoring::AuthoringState::default(),
             config,
             identity,
             ticket,
@@ -143,6 +146,7 @@ impl Peer {
             durable_continuations: VecDeque::new(),
         };
         peer.update_store_archive();
+        peer.start_authoring()?;
         peer.start_repair();
         peer.start_restoration()?;
         peer.start_overlay()?;
@@ -199,6 +203,7 @@ impl Peer {
                 Timer::Transfers(timer) => self.handle_transfers_timer(timer),
                 Timer::Repair => self.handle_repair_timer(),
                 Timer::Moderation(timer) => self.handle_moderation_timer(timer),
+                Timer::Authoring(timer) => self.handle_authoring_timer(timer),
             }
         }
     }
@@ -373,6 +378,7 @@ impl Peer {
     pub(crate) fn on_link_opened(&mut self, link: LinkId) {
         self.add_broadcast_link(link);
         self.add_authority_link(link);
+        self.offer_rejections(link);
         self.add_sync_link(link);
         self.add_transfers_link(link);
     }
@@ -391,6 +397,7 @@ impl Peer {
         self.scheduler.remove_link(link);
         self.remove_broadcast_link(link);
         self.remove_authority_link(link);
+        self.remove_rejection_link(link);
         self.remove_sync_link(link);
         self.remove_custody_link(link);
         self.remove_admission_link(link);
@@ -404,6 +411,7 @@ impl Peer {
         self.send_status_to_all();
         self.refresh_broadcast();
         self.resume_custody();
+        self.resume_authoring();
         self.resume_admission();
         self.upgrade_next_target();
     }
@@ -417,11 +425,15 @@ impl Peer {
         self.apply_roles_to_sync();
         self.apply_roles_to_custody();
         self.apply_roles_to_admission();
+        self.apply_roles_to_authoring();
+        self.offer_rejections_to_all();
         self.apply_roles_to_broadcast();
     }
 
     /// Every edit of `video` is revoked, and its absence is staged.
-    pub(crate) fn on_winner_removed(&mut self, _video: VideoId) {}
+    pub(crate) fn on_winner_removed(&mut self, video: VideoId) {
+        self.handle_absence_for_authoring(video.compute_key());
+    }
 
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
@@ -429,5 +441,6 @@ impl Peer {
         self.handle_winner_for_custody(edit);
         self.handle_winner_for_admission(edit);
         self.handle_winner_for_moderation(edit);
+        self.handle_winner_for_authoring(edit);
     }
 }

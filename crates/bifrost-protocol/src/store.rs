@@ -77,6 +77,8 @@ pub enum Table {
     TransferReports = 10,
     /// State of the application around the protocol, such as the watchlist.
     Application = 11,
+    /// What became of this peer's own edits.
+    Authoring = 12,
     /// Role changes that are not yet applied to the catalog.
     Revalidation = 16,
 }

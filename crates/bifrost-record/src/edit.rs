@@ -192,6 +192,11 @@ impl VerifiedEdit {
         Some(self.header.payload.reapplication?.original)
     }
 
+    /// Returns the id of the edit that a person ordered: the original, or else this edit.
+    pub fn get_change_id(&self) -> EditId {
+        self.original().unwrap_or(self.id())
+    }
+
     /// Returns whether the edit is shown under a generation that it does not sign.
     pub fn is_restoration(&self) -> bool {
         self.generation() != self.signed_generation()

@@ -51,7 +51,9 @@ pub use id::{
 };
 pub use identity::{Identity, Signature};
 pub use legacy::{LegacyBlock, Roster, SurvivorList, Withdrawal};
-pub use merge::{Field, Merge, is_change_included, merge_bodies, remove_undone_changes};
+pub use merge::{
+    Field, Merge, is_change_included, merge_bodies, merge_edit, remove_undone_changes,
+};
 pub use record::{MAX_RECORD_BYTES, RECORD_FORMAT_VERSION, Record};
 pub use revocation::{
     IdPage, MAX_IDS_PER_PAGE, Reinstatement, Revocation, RevocationCommand, Target, UNBOUNDED_MS,

@@ -96,6 +96,7 @@ pub struct Winner {
     pub description: Description,
     pub author: String,
     pub protected: bool,
+    pub original: Option<String>,
 }
 
 /// A reply with an unexpected status; find it with [`anyhow::Error::downcast_ref`].

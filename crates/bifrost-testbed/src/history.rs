@@ -93,6 +93,9 @@ pub struct ReadResult {
     pub fingerprint: u64,
     /// The author's peer number; `None` for an id that belongs to no peer.
     pub author: Option<usize>,
+    /// The edit that this one reapplies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original: Option<String>,
 }
 
 /// What happened. A `peer` is a peer number of the trace.

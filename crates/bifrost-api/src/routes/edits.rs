@@ -1,15 +1,19 @@
-//! Single edits, by id.
+//! Single edits by id, and the list of the user's own.
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
+use bifrost_protocol::authoring::EditFilter;
 use bifrost_protocol::store::StoreError;
 use bifrost_record::{Edit, EditId, Record, VerifiedEdit};
+use serde::Deserialize;
+use serde_json::{Value, json};
 
+use super::videos::PageQuery;
 use crate::documents::EditStatusDocument;
-use crate::extract::Readable;
+use crate::extract::{CursorQuery, Readable, format_cursor};
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
 
@@ -17,6 +21,49 @@ pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
         .route("/v1/edits/{edit_id}", get(get_edit_status))
         .route("/v1/edits/{edit_id}/record", get(get_edit_record))
+        .route("/v1/edits/{edit_id}/dismiss", post(dismiss_conflict))
+        .route("/v1/edits", get(list_own_edits))
+}
+
+#[derive(Deserialize)]
+struct OutcomeQuery {
+    #[serde(default)]
+    outcome: EditFilter,
+}
+
+async fn list_own_edits(
+    State(state): State<ApiState>,
+    Query(page): Query<PageQuery>,
+    Query(cursor): Query<CursorQuery>,
+    Query(query): Query<OutcomeQuery>,
+    _: Readable,
+) -> ApiResult<Json<Value>> {
+    let cursor: Vec<u8> = cursor.parse()?.unwrap_or_default();
+    let outcomes = state.call(|peer| peer.get_outcome_reader()).await?;
+    let page = (state
+        .read_blocking(move |_| outcomes.list_edits(query.outcome, &cursor, page.get_limit())))
+    .await?;
+    let mut documents = Vec::new();
+    for edit in &page.edits {
+        // The list includes staged edits, which a crash can still lose.
+        if state.get_reader().get_edit(&edit.id())?.is_some() {
+            documents.push(EditStatusDocument::load(&state, edit).await?);
+        }
+    }
+    let next_cursor = page.next_cursor.as_ref().map(format_cursor);
+    Ok(Json(
+        json!({ "edits": documents, "next_cursor": next_cursor }),
+    ))
+}
+
+async fn dismiss_conflict(
+    State(state): State<ApiState>,
+    Path(id): Path<EditId>,
+    readable: Readable,
+) -> ApiResult<Json<EditStatusDocument>> {
+    state.call(move |peer| peer.dismiss_conflict(&id)).await??;
+    state.wait_until_durable().await?;
+    get_edit_status(State(state), Path(id), readable).await
 }
 
 async fn get_edit_status(
@@ -38,20 +85,29 @@ async fn get_edit_record(
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], bytes))
 }
 
-/// Asks neighbors for a version that this peer does not keep, unless the caller chose `local`.
+/// Like [`fetch_edit`], with 404 for a missing edit.
 pub(super) async fn find_edit(
     state: &ApiState,
     id: EditId,
     readable: Readable,
 ) -> ApiResult<VerifiedEdit> {
-    let edit = match state.get_reader().get_edit(&id) {
-        Ok(None) | Err(StoreError::Corrupt(_)) if !readable.is_local => {
+    let edit = fetch_edit(state, id, readable.is_local).await?;
+    edit.ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))
+}
+
+/// Asks neighbors for a version that this peer does not keep, unless `is_local`.
+pub(super) async fn fetch_edit(
+    state: &ApiState,
+    id: EditId,
+    is_local: bool,
+) -> ApiResult<Option<VerifiedEdit>> {
+    match state.get_reader().get_edit(&id) {
+        Ok(None) | Err(StoreError::Corrupt(_)) if !is_local => {
             let fetch = state.call_deferred(move |peer, reply| {
                 peer.fetch_version(id, |_, edit| reply.send(edit))
             });
-            fetch.await?
+            fetch.await
         }
-        result => result?,
-    };
-    edit.ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))
+        result => Ok(result?),
+    }
 }

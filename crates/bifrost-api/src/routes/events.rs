@@ -45,6 +45,7 @@ fn convert_event(event: &Event) -> sse::Event {
                 "restored_edit_id": edit.is_restoration().then(|| edit.id()),
                 "version": edit.version().to_string(),
                 "author": edit.author(),
+                "original": edit.original(),
                 "title": edit.body.title,
                 "protected": edit.is_protected(),
                 "deleted": edit.body.deleted,

@@ -19,10 +19,12 @@ mod changes;
 mod edits;
 mod events;
 mod export;
+mod history;
 mod import;
 mod infohash;
 mod invites;
 mod login;
+mod merge;
 mod metrics;
 mod moderation_log;
 mod openapi;
@@ -31,7 +33,6 @@ mod reputation;
 mod review;
 mod revocations;
 mod roles;
-mod rollbacks;
 mod search;
 mod status;
 mod videos;
@@ -44,10 +45,12 @@ merge_routers! {
     edits,
     events,
     export,
+    history,
     import,
     infohash,
     invites,
     login,
+    merge,
     metrics,
     moderation_log,
     openapi,
@@ -56,7 +59,6 @@ merge_routers! {
     review,
     revocations,
     roles,
-    rollbacks,
     search,
     status,
     videos,

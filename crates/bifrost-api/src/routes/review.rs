@@ -3,11 +3,13 @@
 use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use bifrost_protocol::moderation::{AuthorClass, ReviewFilter};
-use bifrost_record::{EditId, PeerId};
+use bifrost_protocol::moderation::{AuthorClass, MergeInput, ReviewFilter};
+use bifrost_record::{EditId, PeerId, merge_edit};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::edits::fetch_edit;
+use super::merge::{MergeDocument, TextFields};
 use super::roles::{PageQuery, ReasonBody, run_command};
 use crate::documents::{DecisionDocument, VersionDocument};
 use crate::extract::{JsonBody, Readable};
@@ -18,14 +20,8 @@ use crate::state::ApiState;
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
         .route("/v1/review", get(list_review_queue))
-        .route(
-            "/v1/review/{edit_id}/accept",
-            post(|state, id, body| decide_review(state, id, body, true)),
-        )
-        .route(
-            "/v1/review/{edit_id}/reject",
-            post(|state, id, body| decide_review(state, id, body, false)),
-        )
+        .route("/v1/review/{edit_id}/accept", post(accept_edit))
+        .route("/v1/review/{edit_id}/reject", post(reject_edit))
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -41,6 +37,16 @@ struct ReviewQuery {
     author: Option<PeerId>,
     author_class: Option<AuthorClass>,
     video: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AcceptBody {
+    #[serde(default)]
+    reason: String,
+    /// If present, the edit's words prevail in a conflict, and these fields replace the result's.
+    resolution: Option<TextFields>,
+    parent: Option<EditId>,
 }
 
 async fn list_review_queue(
@@ -65,10 +71,14 @@ async fn list_review_queue(
                 let winner = reader
                     .get_winner(&item.edit.video())?
                     .map(|stored| stored.edit);
+                let parent = item.edit.parent().and_then(|id| reader.get_edit(&id).ok()?);
+                let merged = (parent.is_some() == item.edit.parent().is_some())
+                    .then(|| merge_edit(&item.edit, parent.as_ref(), winner.as_ref()));
                 documents.push(json!({
                     "kind": if item.is_proposal { "proposal" } else { "pending" },
                     "edit": VersionDocument::from(&item.edit),
                     "winner": winner.as_ref().map(VersionDocument::from),
+                    "merged": merged.map(MergeDocument::from),
                     "outdated": winner.map(|winner| winner.id()) != item.edit.parent(),
                     "author_class": item.author_class,
                     "credit_bytes": item.credit_bytes,
@@ -82,15 +92,42 @@ async fn list_review_queue(
         .await
 }
 
-async fn decide_review(
+async fn accept_edit(
+    State(state): State<ApiState>,
+    Path(id): Path<EditId>,
+    Readable { is_local }: Readable,
+    JsonBody(body): JsonBody<AcceptBody>,
+) -> ApiResult<Json<DecisionDocument>> {
+    let edit = (state.call(move |peer| {
+        peer.check_moderator()
+            .and_then(|()| peer.get_reviewed_edit(&id))
+    }))
+    .await??;
+    let mut input = MergeInput {
+        winner_id: body.parent,
+        ..MergeInput::default()
+    };
+    if let Some(fields) = body.resolution {
+        let winner = state.get_winner(edit.video()).await?;
+        input.resolution =
+            Some((fields.resolve_edit(&state, &edit, winner.as_ref(), is_local)).await?);
+        input.winner_id = body.parent.or(winner.map(|winner| winner.version_id()));
+    } else if let Some(parent_id) = edit.parent() {
+        input.base = fetch_edit(&state, parent_id, is_local).await?;
+    }
+    let decision = run_command(&state, move |peer| {
+        peer.accept_reviewed_edit(&id, input, &body.reason)
+    });
+    Ok(Json(decision.await?.into()))
+}
+
+async fn reject_edit(
     State(state): State<ApiState>,
     Path(id): Path<EditId>,
     JsonBody(body): JsonBody<ReasonBody>,
-    is_accepted: bool,
 ) -> ApiResult<Json<DecisionDocument>> {
     let decision = run_command(&state, move |peer| {
-        peer.decide_review(&id, is_accepted, &body.reason)
-    })
-    .await?;
-    Ok(Json(decision.into()))
+        peer.decide_review(&id, false, &body.reason)
+    });
+    Ok(Json(decision.await?.into()))
 }

@@ -26,7 +26,9 @@ const MAX_PAGE_LENGTH: usize = 1000;
 /// The pause before an edit is submitted again to a store that is catching up.
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Members of a `GET` reply that a client may send back unchanged. They have no effect.
-const READ_ONLY_FIELDS: [&str; 9] = [
+const READ_ONLY_FIELDS: &[&str] = &[
+    "original",
+    "restored_edit_id",
     "video_id",
     "edit_id",
     "author",
@@ -39,15 +41,13 @@ const READ_ONLY_FIELDS: [&str; 9] = [
 ];
 
 pub(super) fn create_router() -> Router<ApiState> {
-    Router::new()
-        .route(
-            "/v1/videos/{video_id}",
-            get(get_video)
-                .put(put_video)
-                .patch(patch_video)
-                .delete(delete_video),
-        )
-        .route("/v1/videos/{video_id}/history", get(list_history))
+    Router::new().route(
+        "/v1/videos/{video_id}",
+        get(get_video)
+            .put(put_video)
+            .patch(patch_video)
+            .delete(delete_video),
+    )
 }
 
 #[derive(Deserialize)]
@@ -248,21 +248,4 @@ async fn submit_with_retries(
         }
         sleep(delay).await;
     }
-}
-
-async fn list_history(
-    State(state): State<ApiState>,
-    VideoPath(video): VideoPath,
-    Query(query): Query<PageQuery>,
-    _: Readable,
-) -> ApiResult<Json<Value>> {
-    let mut versions = state
-        .read_blocking(move |reader| reader.list_versions(&video, query.get_limit()))
-        .await?;
-    if versions.is_empty() {
-        return Err(SubmitError::NotFound(video).into());
-    }
-    versions.sort_by_key(|stored| std::cmp::Reverse(stored.edit.version()));
-    let documents: Vec<StoredDocument> = versions.iter().map(Into::into).collect();
-    Ok(Json(json!({ "versions": documents })))
 }

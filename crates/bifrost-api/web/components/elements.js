@@ -146,3 +146,11 @@ export function renderPager(page, hasNext, pageLength = PAGE_LENGTH) {
     hasNext && renderLinkButton("Next", formatRoute(page, { offset: offset + pageLength })),
   );
 }
+
+/** A pager for a list that starts with the newest entry. @param {Page} page @param {string | null} nextCursor */
+export function renderCursorPager(page, nextCursor) {
+  return renderActions(
+    page.query.has("cursor") && renderLinkButton("Newest", formatRoute(page, { cursor: null })),
+    nextCursor !== null && renderLinkButton("Older", formatRoute(page, { cursor: nextCursor })),
+  );
+}

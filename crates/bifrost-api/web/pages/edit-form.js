@@ -1,16 +1,23 @@
 // The edit form, and the handling of conflicts.
 
-import { fetchEdit, fetchWinner, hasStatus, isModerator, submitEdit } from "../api.js";
+import { fetchDeletion, fetchEdit, fetchWinner, hasStatus, isModerator, sendJson, submitEdit } from "../api.js";
 import { renderCheckbox, renderField, renderForm, renderSubmitButton } from "../components/controls.js";
 import { EMPTY_DESCRIPTION, renderByline, renderDiff, renderTitleLink } from "../components/description.js";
 import { renderActions, renderCard, renderHeading, renderLinkButton, renderNotice } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
-import { mergeDescriptions } from "../diff.js";
 import { h, setChildren } from "../dom.js";
 
-/** Unsaved forms by video id, so that leaving the page loses no text. @type {Map<string, {base: Version | null, description: Description}>} */
-const drafts = new Map();
-addEventListener("beforeunload", (event) => drafts.size > 0 && event.preventDefault());
+/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean}} Draft */
+
+// Drafts survive a reload and a visit to another page, but not the tab.
+addEventListener("beforeunload", (event) => {
+  if (Object.keys(sessionStorage).some((key) => key.startsWith("draft/"))) event.preventDefault();
+});
+
+/** Returns the text of `version` as a merge takes it. @param {(Description & {deleted?: boolean}) | null} version */
+function selectText(version) {
+  return version && !version.deleted ? { title: version.title, tags: version.tags, synopsis: version.synopsis } : null;
+}
 
 /** Splits at commas, except inside one of `knownTags`. @param {string} text @param {string[]} knownTags */
 function parseTags(text, knownTags) {
@@ -67,10 +74,27 @@ function renderConflict(base, winner, conflictingFields) {
   );
 }
 
+/**
+ * Returns the unsaved form under `draftKey`, or else the change of the edit `editId`.
+ * @param {string} draftKey @param {string | null} editId @param {Version | null} winner @returns {Promise<Draft | null>}
+ */
+async function loadDraft(draftKey, editId, winner) {
+  const storedDraft = sessionStorage.getItem(draftKey);
+  if (storedDraft) return JSON.parse(storedDraft);
+  const edit = await fetchEdit(editId);
+  if (!edit) return null;
+  const isProtected = edit.fix ? edit.protected : winner?.protected === true;
+  return { base: await fetchEdit(edit.parent), description: edit, summary: edit.summary, isProtected };
+}
+
 /** @param {Page} page */
 async function loadForm(page) {
+  // The form can start from an own edit in conflict, or from one that a moderator accepts.
+  const [resolvedId, acceptedId] = [page.query.get("resolve"), page.query.get("accept")];
+  const draftKey = `draft/${page.id}/${resolvedId ?? acceptedId ?? ""}`;
+  const winner = await fetchWinner(page.id);
   /** The version that the form's text builds on. */
-  let base = await fetchWinner(page.id);
+  let base = winner;
   const fields = new DescriptionFields();
   const summary = h("input", {
     name: "summary",
@@ -82,27 +106,39 @@ async function loadForm(page) {
     type: "checkbox",
     checked: base !== null,
   });
-  const isProposal = !isModerator() && base?.protected === true;
+  const isProposal = !isModerator() && (winner ?? (await fetchDeletion(page.id)))?.protected === true;
   const submitButton = renderSubmitButton(isProposal ? "Send proposal" : "Publish");
   const [conflict, preview] = [h("div", { tabindex: -1 }), h("div")];
 
   const updatePreview = () => setChildren(preview, renderDiff(base, fields.getDescription()));
-  const saveDraft = () => drafts.set(page.id, { base, description: fields.getDescription() });
+  const saveDraft = () => {
+    const draft = { base, description: fields.getDescription(), summary: summary.value, isProtected: protect.checked };
+    sessionStorage.setItem(draftKey, JSON.stringify(draft));
+  };
 
   /** Moves the form's change on top of `winner`. @param {Version | null} winner */
-  function rebaseForm(winner) {
-    const description = fields.getDescription();
-    const { merged, conflictingFields } = mergeDescriptions(
-      base ?? EMPTY_DESCRIPTION,
-      description,
-      winner ?? base ?? EMPTY_DESCRIPTION,
-    );
-    setChildren(conflict, renderConflict(base, winner, conflictingFields));
+  async function rebaseForm(winner) {
+    const own = fields.getDescription();
+    /** @type {Merge} */
+    const merged = await sendJson("POST", "/v1/merge", { base: selectText(base), own, other: selectText(winner) });
+    // The reply must not replace what the user typed meanwhile.
+    if (JSON.stringify(own) !== JSON.stringify(fields.getDescription())) return rebaseForm(winner);
+    setChildren(conflict, renderConflict(base, winner, merged.conflicts));
     base = winner;
     fields.setDescription(merged);
     submitButton.textContent = "Reapply";
     updatePreview();
     conflict.focus();
+  }
+
+  /** Returns the id of the new edit. @param {Description & {summary: string, parent?: string}} body @returns {Promise<string>} */
+  async function publish(body) {
+    if (acceptedId) {
+      const decision = { reason: body.summary, parent: body.parent, resolution: selectText(body) };
+      return (await sendJson("POST", `/v1/review/${encodeURIComponent(acceptedId)}/accept`, decision)).accepted_as;
+    }
+    const path = resolvedId ? `/v1/edits/${encodeURIComponent(resolvedId)}/resolve` : `/v1/videos/${page.id}`;
+    return (await submitEdit(resolvedId ? "POST" : "PUT", path, body)).edit_id;
   }
 
   async function submit() {
@@ -120,30 +156,24 @@ async function loadForm(page) {
       protect: isFix ? protect.checked : undefined,
     };
     try {
-      const status = await submitEdit("PUT", `/v1/videos/${page.id}`, body);
-      drafts.delete(page.id);
-      location.hash = `#/edits/${status.edit_id}`;
+      location.hash = `#/edits/${await publish(body)}`;
+      sessionStorage.removeItem(draftKey);
     } catch (error) {
       if (!hasStatus(error, 409)) throw error;
-      rebaseForm(await fetchWinner(page.id));
+      const newWinner = await fetchWinner(page.id);
+      if (newWinner?.edit_id === base?.edit_id) throw error;
+      await rebaseForm(newWinner);
     }
   }
 
-  const winner = base;
-  const supersededEdit = await fetchEdit(page.query.get("reapply"));
-  const draft = supersededEdit
-    ? {
-        base: await fetchEdit(supersededEdit.parent),
-        description: supersededEdit,
-      }
-    : drafts.get(page.id);
-  base = draft ? draft.base : winner;
+  const draft = await loadDraft(draftKey, resolvedId ?? acceptedId, winner);
+  if (draft) [base, summary.value, protect.checked] = [draft.base, draft.summary, draft.isProtected];
   fields.setDescription(draft?.description ?? winner ?? EMPTY_DESCRIPTION);
-  if (base?.edit_id !== winner?.edit_id) rebaseForm(winner);
+  if (base?.edit_id !== winner?.edit_id) await rebaseForm(winner);
   updatePreview();
 
   const cancelLink = renderLinkButton("Cancel", `#/videos/${page.id}`);
-  cancelLink.addEventListener("click", () => drafts.delete(page.id));
+  cancelLink.addEventListener("click", () => sessionStorage.removeItem(draftKey));
   const form = renderForm(
     submit,
     renderField("Title", fields.title),

@@ -4,10 +4,11 @@ import { fetchEdit, fetchJson, session } from "../api.js";
 import { formatTitle, renderByline, renderDiff } from "../components/description.js";
 import { renderCard, renderHeading, renderLinkButton, renderPeer } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
+import { OUTCOMES, formatConflict, renderConflictControls, renderDecision } from "../components/outcome.js";
 import { h } from "../dom.js";
 
 const REQUIRED_ACKNOWLEDGEMENT_COUNT = 3;
-/** A review decision has no event. */
+/** A decision on another author's edit has no event. */
 const POLL_INTERVAL_MS = 3000;
 
 /** @param {Tone} tone @param {string} title @param {Child[]} details */
@@ -25,20 +26,26 @@ function renderCustodyStep({ state, acknowledged_by }) {
 }
 
 /** @param {EditStatus} edit */
-function renderVisibilityStep({ visibility, review }) {
+function renderOutcomeStep(edit) {
+  const { visibility, outcome, review, reapplied_as } = edit;
   if (visibility === "shown") return renderStep("success", "Shown", "It is the current description.");
-  if (review) {
-    const reason = review.reason !== "" && [": ", h("q", { dir: "auto" }, review.reason)];
-    const [tone, title] = /** @type {[Tone, string]} */ (
-      review.decision === "accepted" ? ["success", "Accepted"] : ["danger", "Rejected"]
+  if (outcome === "rejected" || (review && (outcome ?? "waiting") === "waiting")) return null;
+  const link =
+    reapplied_as && reapplied_as !== edit.edit_id && h("a", { href: `#/edits/${reapplied_as}` }, "See the merged edit");
+  if (outcome === "waiting" && link) {
+    return renderStep(
+      "warning",
+      "Waiting",
+      "Your peer merged your change with another edit. The result is not shown yet. ",
+      link,
     );
-    return renderStep(tone, title, "By ", renderPeer(review.moderator), reason);
+  }
+  if (outcome && (outcome !== "waiting" || visibility === "superseded")) {
+    const [tone, title, explanation] = OUTCOMES[outcome];
+    return renderStep(tone, title, formatConflict(edit) ?? [explanation, " ", link]);
   }
   const [title, explanation] = {
-    superseded: [
-      "Not shown: superseded",
-      "A higher version is the current description. This one stays in the history.",
-    ],
+    superseded: ["An earlier version", "A higher version is the current description. This one stays in the history."],
     pending: [
       "Not shown yet: pending",
       "A guest's edit appears once a member's peer endorses it, or a moderator accepts it. Uploading to members earns endorsements.",
@@ -65,11 +72,13 @@ export function renderEditStatusPage(page) {
         renderStep("success", "On this peer's disk", "It survives a crash or a restart."),
         renderCustodyStep(edit),
       ],
-      renderVisibilityStep(edit),
+      edit.review &&
+        renderStep(edit.review.decision === "accepted" ? "success" : "danger", "Reviewed", renderDecision(edit.review)),
+      renderOutcomeStep(edit),
     ];
-    const canReapply = isOwn && edit.visibility === "superseded" && !edit.deleted && !edit.review;
     const actions = [
-      canReapply && renderLinkButton("Reapply", `#/videos/${videoId}/edit?reapply=${edit.edit_id}`),
+      renderConflictControls(edit),
+      isOwn && renderLinkButton("All my edits", "#/edits"),
       renderLinkButton("Go to the video", `#/videos/${videoId}`, "primary"),
     ];
     const isParentMissing = edit.parent !== null && !parent;

@@ -1,12 +1,23 @@
 // A video's description and its history.
 
-import { fetchJson, fetchOptional, fetchWinner, isModerator, sendJson, session, submitEdit } from "../api.js";
+import {
+  fetchDeletion,
+  fetchEdit,
+  fetchJson,
+  fetchOptional,
+  fetchWinner,
+  isModerator,
+  sendJson,
+  session,
+  submitEdit,
+} from "../api.js";
 import { openReasonDialog, renderButton } from "../components/controls.js";
 import { formatTitle, renderByline, renderDiff, renderTags } from "../components/description.js";
 import {
-  renderActions,
+  PAGE_LENGTH,
   renderBadge,
   renderCard,
+  renderCursorPager,
   renderEmptyState,
   renderHeading,
   renderLinkButton,
@@ -19,15 +30,23 @@ import { createLiveRegion } from "../components/live.js";
 import { h } from "../dom.js";
 import { requestResync } from "../events.js";
 
-const DEFAULT_VERSION_COUNT = 10;
-const MAX_VERSION_COUNT = 999;
+const FIRST_PAGE_LENGTH = 10;
+/** Limit on the parents outside of a page that are requested for its diffs. */
+const MAX_FETCHED_PARENT_COUNT = 4;
+/** @type {Partial<Record<HistoryEntry["relation"], [string, Tone]>>} */
+const RELATION_BADGES = {
+  current: ["current", "success"],
+  concurrent: ["concurrent", "neutral"],
+  conflict: ["conflict: not merged", "danger"],
+  revoked: ["rolled back", "danger"],
+};
 
-/** @param {Version} version @param {Version} winner */
+/** @param {Version} version @param {Version | undefined} winner */
 function openRestoreDialog(version, winner) {
   openReasonDialog("Restore", renderDiff(winner, version), async (reason) => {
     const body = {
       edit_id: version.edit_id,
-      parent: winner.edit_id,
+      parent: winner?.edit_id,
       summary: reason || "Restore an earlier version",
     };
     location.hash = `#/edits/${(await submitEdit("POST", `/v1/videos/${version.video_id}/revert`, body)).edit_id}`;
@@ -61,19 +80,95 @@ function renderProtectButton(winner) {
   return renderButton(verb, () => openReasonDialog(verb, h("p", {}, effect), submit));
 }
 
-/** @param {Version} version @param {Version[]} versions Highest first. */
-function renderHistoryEntry(version, versions) {
-  const parent = versions.find((candidate) => candidate.edit_id === version.parent);
-  const isWinner = version === versions[0];
+/** @param {HistoryEntry} version @param {Map<string | null, Version>} editsById @param {Version | undefined} current */
+function renderHistoryEntry(version, editsById, current) {
+  const [parent, badge] = [editsById.get(version.parent), RELATION_BADGES[version.relation]];
+  const isRestoration = version.restored_edit_id !== null;
   const extras = [
-    isWinner && renderBadge("current", "success"),
-    version.parent !== null && !parent && renderBadge("previous version not stored here"),
+    badge && renderBadge(...badge),
+    isRestoration && renderBadge("restored", "accent"),
+    version.original !== null && renderBadge("reapplied"),
+    version.parent !== null && !parent && !isRestoration && renderBadge("previous version not available"),
     h("a", { href: `#/edits/${version.edit_id}` }, "details"),
   ];
-  const canRestore = !isWinner && session.status.role !== "blocked";
-  const restoreButton = canRestore && renderButton("Restore", () => openRestoreDialog(version, versions[0]), "small");
-  const header = h("div", { class: "row" }, renderByline(version, extras), restoreButton);
-  return h("li", { "data-key": version.edit_id }, header, renderDiff(parent, version));
+  const isCurrentText = getSignedId(version) === (current && getSignedId(current));
+  const canRestore = !isCurrentText && session.status.role !== "blocked";
+  const restoreButton = canRestore && renderButton("Restore", () => openRestoreDialog(version, current), "small");
+  const header = h(
+    "div",
+    { class: "row" },
+    renderByline({ ...version, stored_at_ms: undefined }, extras),
+    restoreButton,
+  );
+  const change = isRestoration
+    ? h(
+        "p",
+        { class: "muted" },
+        "This edit was shown again, because a moderator rolled later ones back. ",
+        h("a", { href: "#/log" }, "See the log"),
+      )
+    : renderDiff(parent, version);
+  return h("li", { "data-key": version.edit_id }, header, change);
+}
+
+/** Returns the id by which other edits name `version` as their parent. @param {Version} version */
+function getSignedId(version) {
+  return version.restored_edit_id ?? version.edit_id;
+}
+
+/** @param {Version | undefined} deletion */
+function renderAbsence(deletion) {
+  return renderEmptyState(
+    "This video has no description",
+    deletion?.protected
+      ? "A moderator deleted it, and it is protected. A new one is a proposal, which a moderator reviews."
+      : "Anyone in the community can write one.",
+  );
+}
+
+/** One page of a history. It has the local versions at once, and the others' when they arrive. */
+class HistoryLoader {
+  /** @type {Map<string | null, Version>} */
+  editsById = new Map();
+  /** @type {{winnerId: string | undefined, history?: HistoryPage | null} | null} */
+  #request = null;
+
+  /** @param {Page} page */
+  constructor(page) {
+    const cursor = page.query.get("cursor") ?? "";
+    this.path = `/v1/videos/${page.id}/history`;
+    this.parameters = { cursor, limit: cursor ? PAGE_LENGTH : FIRST_PAGE_LENGTH };
+  }
+
+  /** @param {string | undefined} winnerId @param {() => void} requestReload @returns {Promise<HistoryPage | null>} */
+  async loadPage(winnerId, requestReload) {
+    if (!this.#request || this.#request.winnerId !== winnerId) {
+      this.#request = { winnerId };
+      // On failure, the local versions stay, and the next load asks again.
+      this.#fetchWholePage(this.#request, requestReload).catch(() => (this.#request = null));
+    }
+    return this.#request.history ?? this.#fetchPage({ local: "true" });
+  }
+
+  /** @param {Record<string, string>} parameters @returns {Promise<HistoryPage | null>} */
+  async #fetchPage(parameters) {
+    const history = await fetchOptional(this.path, { ...this.parameters, ...parameters });
+    for (const version of history?.versions ?? []) this.editsById.set(getSignedId(version), version);
+    return history;
+  }
+
+  /** @param {{history?: HistoryPage | null}} request @param {() => void} requestReload */
+  async #fetchWholePage(request, requestReload) {
+    request.history = await this.#fetchPage({});
+    requestReload();
+    const parentIds = new Set(request.history?.versions.map((version) => version.parent));
+    const missingIds = [...parentIds].filter((id) => id && !this.editsById.has(id));
+    for (const id of missingIds.slice(-MAX_FETCHED_PARENT_COUNT)) {
+      const parent = await fetchEdit(id);
+      if (parent) this.editsById.set(id, parent);
+      requestReload();
+    }
+  }
 }
 
 /** @param {Version} winner */
@@ -104,21 +199,15 @@ function renderWinner(winner) {
 
 /** @param {Page} page */
 export function renderVideoPage(page) {
-  const versionCount = page.query.has("all") ? MAX_VERSION_COUNT : DEFAULT_VERSION_COUNT;
+  const historyLoader = new HistoryLoader(page);
   const watchPath = `/v1/watchlist/${page.id}`;
   // The route may have another spelling of the id than the events.
   let videoId = "";
 
-  const load = async () => {
+  const load = async (/** @type {() => void} */ requestReload) => {
     const [winner, watch] = await Promise.all([fetchWinner(page.id), fetchJson(watchPath)]);
-    // A syncing peer can show the winner, but only its local part of the history.
-    const history = await fetchOptional(`/v1/videos/${page.id}/history`, {
-      limit: versionCount + 1,
-      local: "true",
-    });
-    /** @type {Version[]} */
-    const versions = history?.versions ?? [];
-    const current = winner ?? versions[0];
+    const current = winner ?? (await fetchDeletion(page.id));
+    const history = await historyLoader.loadPage(current?.edit_id, requestReload);
     videoId = current?.video_id ?? "";
     if (watch.watched && current && watch.seen_edit_id !== current.edit_id) {
       // On failure, the video stays marked as changed.
@@ -132,14 +221,14 @@ export function renderVideoPage(page) {
       winner && isModerator() && renderProtectButton(winner),
       session.status.role !== "blocked" && renderLinkButton(editVerb, `#/videos/${page.id}/edit`, "primary"),
     ];
-    const entries = versions.slice(0, versionCount).map((version) => renderHistoryEntry(version, versions));
+    const entries = (history?.versions ?? []).map((version) =>
+      renderHistoryEntry(version, historyLoader.editsById, current),
+    );
     return [
       renderHeading(current ? formatTitle(current) : "Unknown video", null, actions),
-      winner
-        ? renderWinner(winner)
-        : renderEmptyState("This video has no description", "Anyone in the community can write one."),
+      winner ? renderWinner(winner) : renderAbsence(current),
       entries.length > 0 && [h("h2", {}, "History"), h("ol", { class: "card list" }, entries)],
-      renderActions(versions.length > versionCount && renderLinkButton("All versions", `#/videos/${page.id}?all`)),
+      renderCursorPager(page, history?.next_cursor ?? null),
     ];
   };
   return createLiveRegion(page, load, {

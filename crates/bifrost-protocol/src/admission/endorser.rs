@@ -18,7 +18,7 @@ use super::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
     GUEST_REQUESTS_PER_SECOND, MAX_ATTACK_EDIT_BYTES, Wait, exceeds_attack_limit,
 };
-use crate::authority::ShortId;
+use crate::authority::{ShortId, shorten_id};
 use crate::message::Violation;
 use crate::overlay::RequestKind;
 use crate::packing::{AddressedEdit, UnpackError};
@@ -193,6 +193,9 @@ impl Peer {
         if neighbor != Some(edit.author()) {
             refusal = Some(Answer::Unpaid);
         }
+        if self.is_rejected(&edit) {
+            self.answer_with_decision(route, &shorten_id(&edit.get_change_id()));
+        }
         Ok(self.endorse_verified_edit(route.link, &edit, refusal, 0))
     }
 
@@ -285,6 +288,10 @@ impl Peer {
                 .map_or(Answer::Declined, |signed| {
                     Answer::AlreadyEndorsed(Box::new(signed))
                 });
+        }
+        if self.is_rejected(edit) {
+            self.metrics.add("endorsement_refusals", "rejected", 1);
+            return Answer::Declined;
         }
         if !is_plausible_successor(edit.rank(), winner.as_ref().map(VerifiedEdit::rank)) {
             self.metrics.add("endorsement_refusals", "counter", 1);

@@ -39,6 +39,8 @@ pub enum CommandError {
     NotFound(String),
     #[error("{0}")]
     Conflict(String),
+    #[error("the edit cannot be merged: {0}")]
+    Merge(crate::authoring::ConflictCause),
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(transparent)]

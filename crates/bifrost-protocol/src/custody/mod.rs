@@ -212,7 +212,6 @@ impl Peer {
     }
 
     pub(crate) fn handle_winner_for_custody(&mut self, edit: &VerifiedEdit) {
-        self.report_visibility_changes(edit.key());
         if edit.endorsement.is_some() && edit.author() == self.peer_id() {
             self.record_own_endorsement(&edit.id());
         }

@@ -22,7 +22,7 @@ pub enum SaveState {
 #[serde(rename_all = "snake_case")]
 pub enum Visibility {
     Shown,
-    /// A higher version is shown, so this edit can never be.
+    /// A higher version is shown, or the edit is revoked.
     Superseded,
     /// The edit awaits a member's endorsement.
     Pending,
@@ -51,6 +51,7 @@ impl Visibility {
         match winner {
             Some(winner) if winner.id() == edit.id() => Self::Shown,
             _ if roles.check_edit(edit) == Validity::Proposal => Self::Proposal,
+            _ if roles.check_edit(edit) == Validity::Revoked => Self::Superseded,
             Some(winner) if winner.rank() > edit.rank() => Self::Superseded,
             _ => Self::Pending,
         }

@@ -1,19 +1,16 @@
 //! Signing and publishing one edit of this peer's user, and taking a record from that user.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{
     Body, Edit, EditDraft, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit,
-    VideoId, VideoKey,
+    VideoId,
 };
 
 use crate::store::StoreError;
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Event, Peer};
+use crate::{Acceptance, Peer};
 
-/// The number of recent own edits whose changes of visibility raise an event.
-const WATCHED_EDIT_COUNT: usize = 1024;
 /// Timestamps of own edits increase strictly, unless the clock steps back by more than this.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
 
@@ -84,8 +81,6 @@ pub enum SubmitError {
 pub(super) struct AuthorState {
     signing_limit: Option<(Rate, TokenBucket)>,
     last_timestamp_ms: u64,
-    watched_edits: BTreeSet<(VideoKey, EditId)>,
-    watch_order: VecDeque<(VideoKey, EditId)>,
 }
 
 fn describe_validity(validity: Validity) -> &'static str {
@@ -111,6 +106,19 @@ impl EditRequest {
             parent: None,
             protect: None,
             allow_while_syncing: false,
+        }
+    }
+}
+
+impl From<Body> for Change {
+    fn from(body: Body) -> Self {
+        match body.deleted {
+            true => Self::Delete,
+            false => Self::Replace {
+                title: body.title,
+                tags: body.tags,
+                synopsis: body.synopsis,
+            },
         }
     }
 }
@@ -184,22 +192,10 @@ impl Peer {
         if !self.store.is_accepting_writes() {
             return Err(SubmitError::StoreBusy);
         }
-        let timestamp_ms = self.take_edit_timestamp();
-        let context = self
-            .roles
-            .get_signing_context(&self.peer_id(), timestamp_ms);
-        let mut draft = EditDraft::new(
-            request.video,
-            winner.as_ref(),
-            kind,
-            body,
-            context.timestamp_ms,
-        )?;
-        draft.generation = self.get_generation(request.video.compute_key())?;
-        draft.basis = draft.basis.skip_edit_numbers(self.get_counter_step() - 1);
-        let edit = self.identity.sign_draft(&self.community, draft, context)?;
+        let edit = self.sign_own_edit(request.video, winner.as_ref(), kind, body, None)?;
         self.take_signing_tokens(1)
             .map_err(SubmitError::RateLimited)?;
+        self.track_own_edit(&edit, winner.as_ref());
         self.submit_signed_edit(&edit);
         Ok(edit)
     }
@@ -219,6 +215,25 @@ impl Peer {
         }
     }
 
+    /// Signs `body` as the successor of `winner`. A reapplication has an `original`.
+    pub(crate) fn sign_own_edit(
+        &mut self,
+        video: VideoId,
+        winner: Option<&VerifiedEdit>,
+        kind: EditKind,
+        body: Body,
+        original: Option<&VerifiedEdit>,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let timestamp_ms = self.take_edit_timestamp();
+        let context = (self.roles).get_signing_context(&self.peer_id(), timestamp_ms);
+        let mut draft = EditDraft::new(video, winner, kind, body, context.timestamp_ms)?;
+        // A video without a winner can have a generation too. A lower one loses nothing.
+        draft.generation = (self.get_generation(video.compute_key())).unwrap_or(draft.generation);
+        draft.basis = draft.basis.skip_edit_numbers(self.get_counter_step() - 1);
+        draft.original = original;
+        self.identity.sign_draft(&self.community, draft, context)
+    }
+
     /// Publishes and saves `edit`, which this peer has just signed.
     /// It takes no signing token.
     pub(crate) fn submit_signed_edit(&mut self, edit: &VerifiedEdit) {
@@ -226,7 +241,6 @@ impl Peer {
         let is_in_catalog = is_valid && super::retained::is_in_catalog(&self.publish_edit(edit));
         self.retain_edits(std::slice::from_ref(edit), &[is_in_catalog]);
         self.enqueue_batch(std::slice::from_ref(edit));
-        self.watch_own_edit(edit);
         if !is_valid {
             self.request_admission(edit);
         }
@@ -269,32 +283,6 @@ impl Peer {
             self.unix_ms
         };
         *last_ms
-    }
-
-    fn watch_own_edit(&mut self, edit: &VerifiedEdit) {
-        let state = &mut self.custody.author;
-        state.watched_edits.insert((edit.key(), edit.id()));
-        state.watch_order.push_back((edit.key(), edit.id()));
-        if state.watch_order.len() > WATCHED_EDIT_COUNT
-            && let Some(oldest) = state.watch_order.pop_front()
-        {
-            state.watched_edits.remove(&oldest);
-        }
-    }
-
-    /// Raises an event for the recent own edits of the video `key`, which has a new winner.
-    pub(super) fn report_visibility_changes(&mut self, key: VideoKey) {
-        let watched_edits = &mut self.custody.author.watched_edits;
-        let range = (key, EditId::default())..=(key, bifrost_record::RecordId([0xff; 32]));
-        let ids: Vec<EditId> = watched_edits.range(range).map(|(_, id)| *id).collect();
-        for id in ids {
-            // Once it is superseded, the visibility of an edit is final.
-            let status = self.get_edit_status(&id).ok().flatten();
-            if status.is_none_or(|status| status.visibility == super::Visibility::Superseded) {
-                self.custody.author.watched_edits.remove(&(key, id));
-            }
-            self.run_when_durable(move |peer| peer.emit(Event::EditStatusChanged(id)));
-        }
     }
 }
 

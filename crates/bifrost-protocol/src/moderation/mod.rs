@@ -5,17 +5,20 @@
 //! | Key | Value |
 //! |---|---|
 //! | `0`, edit id | an edit in the review queue, and the time of its arrival |
-//! | `1`, edit id | the signed decision on that edit |
+//! | `1`, edit id | the signed decision on that edit and its reapplications |
 //! | `2`, sequence number | an entry of this peer's moderation log |
 //! | `3` and `5` | unused; stores of release 0.3.0 can have rows there |
 //! | `4`, edit id | the time of an own proposal that has no decision |
 //! | `6`, Unix time | the start of the absence that ended then |
+//! | `7`, edit id | the date of a decision that members replicate, and the id |
+//! | `8`, edit id | the id of its reapplication that was rejected from the queue |
 
 mod absence;
 mod decision;
 mod in_flight;
 mod log;
 mod rate;
+mod rejections;
 mod review;
 mod rollback;
 mod rollback_period;
@@ -25,8 +28,10 @@ mod submission;
 use bifrost_record::{Edit, Signed, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
-pub use decision::ReviewDecision;
+pub(crate) use decision::read_review_decision;
+pub use decision::{MergeInput, ReviewDecision};
 pub use log::{LogAction, LogEntry};
+pub use rejections::RejectionMessage;
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
 pub use rollback::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
 pub use rollback_preview::{InheritedText, PlannedRevert, RollbackPreview};
@@ -42,18 +47,22 @@ const DECISION_PREFIX: u8 = 1;
 const LOG_PREFIX: u8 = 2;
 const PROPOSAL_PREFIX: u8 = 4;
 const ABSENCE_PREFIX: u8 = 6;
+const REJECTION_PREFIX: u8 = 7;
+const REAPPLICATION_PREFIX: u8 = 8;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
 /// The messages of this module. All travel along routes, and their senders repeat them.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ModerationMessage {
-    /// Edits that await review, each with whether its author is a member.
+    /// The change ids of edits that await review, each with whether its author is a member.
     Offer(Vec<(ShortId, bool)>),
     /// A moderator asks for offered edits.
     Request(Vec<ShortId>),
     Submit(Box<Edit>),
     Decision(Box<Signed<ReviewDecision>>),
+    /// Sent only to a neighbor, and reliably.
+    Rejections(RejectionMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +78,7 @@ pub(crate) struct ModerationState {
     queue: review::ReviewQueue,
     submissions: submission::SubmissionState,
     decisions: decision::DecisionState,
+    rejections: rejections::RejectionSet,
 }
 
 fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
@@ -77,6 +87,7 @@ fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
 
 impl Peer {
     pub(crate) fn start_moderation(&mut self) -> Result<(), StoreError> {
+        self.load_rejections()?;
         self.load_review_queue()?;
         self.load_own_proposals()
     }
@@ -100,7 +111,13 @@ impl Peer {
                 check_count(ids.len()).map(|()| self.handle_review_request(route, &ids))
             }
             ModerationMessage::Submit(edit) => self.handle_review_submission(*edit),
-            ModerationMessage::Decision(decision) => self.handle_review_decision(*decision),
+            ModerationMessage::Decision(decision) => {
+                self.handle_review_decision(*decision, false).map(drop)
+            }
+            ModerationMessage::Rejections(message) if route.is_direct() => {
+                self.handle_rejection_message(route.link, message)
+            }
+            ModerationMessage::Rejections(_) => Ok(()),
         }
     }
 
@@ -111,7 +128,7 @@ impl Peer {
     }
 
     pub(crate) fn handle_winner_for_moderation(&mut self, winner: &VerifiedEdit) {
-        self.remove_from_review_queue(&winner.id());
+        self.remove_from_review_queue(&winner.get_change_id());
     }
 
     /// Sends what awaits `peer`, which just became reachable.

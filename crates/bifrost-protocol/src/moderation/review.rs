@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_record::{Edit, EditId, PeerId, Role, VerifiedEdit, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{ModerationMessage, QUEUE_PREFIX, make_key};
+use super::{ModerationMessage, QUEUE_PREFIX, make_key, read_review_decision};
 use crate::Peer;
 use crate::authority::{CommandError, ShortId, shorten_id, visit_metadata};
 use crate::message::Violation;
@@ -65,6 +65,7 @@ pub struct ReviewPage {
 }
 
 pub(super) struct ReviewQueue {
+    /// By change id, so that an edit and its reapplications are reviewed once.
     entries: BTreeMap<ShortId, Entry>,
     request_limits: [TokenBucket; 2],
     /// The same limits on arriving edits, since a sender need not wait for a request.
@@ -73,6 +74,7 @@ pub(super) struct ReviewQueue {
 
 struct Entry {
     id: EditId,
+    change_id: EditId,
     author: PeerId,
     video: VideoId,
     is_proposal: bool,
@@ -121,7 +123,7 @@ impl ReviewQueue {
         self.entries
             .values()
             .min_by_key(get_rank)
-            .map(|entry| entry.id)
+            .map(|entry| entry.change_id)
     }
 }
 
@@ -158,7 +160,7 @@ impl Peer {
         let mut items = Vec::new();
         for entry in entries.iter().skip(offset).take(limit) {
             items.extend(
-                self.read_queued_edit(&shorten_id(&entry.id))?
+                self.read_queued_edit(&shorten_id(&entry.change_id))?
                     .map(|edit| ReviewItem {
                         edit,
                         is_proposal: entry.is_proposal,
@@ -231,6 +233,8 @@ impl Peer {
 
     pub(super) fn handle_review_submission(&mut self, edit: Edit) -> Result<(), Violation> {
         let id = edit.compute_rank(&self.community)?.id;
+        let id =
+            (edit.header.payload.reapplication).map_or(id, |reapplication| reapplication.original);
         let author = edit.header.payload.author;
         let limit_index = usize::from(self.classify_author(&author) > AuthorClass::Guest);
         if self.roles.is_moderator(&self.peer_id())
@@ -244,10 +248,10 @@ impl Peer {
     }
 
     pub(super) fn add_to_review_queue(&mut self, edit: &VerifiedEdit) {
-        let id = edit.id();
+        let id = edit.get_change_id();
         let is_new = self.has_review_capacity(&id, &edit.author())
             && self.roles.is_reviewable(edit)
-            && self.get_review_decision(&id) == Ok(None)
+            && read_review_decision(&*self.reader, &id) == Ok(None)
             && self.reader.get_winner(edit.key()).is_ok_and(|winner| {
                 // An outranked pending edit may have been endorsed. A proposal cannot have been.
                 winner.is_none_or(|winner| winner.rank() < edit.rank() || edit.is_protected())
@@ -257,12 +261,22 @@ impl Peer {
         }
         let author_class = self.classify_author(&edit.author());
         let value = encode(&(&**edit, author_class, self.unix_ms));
-        self.write_metadata(Table::Review, &make_key(QUEUE_PREFIX, &id.0), Some(value));
+        self.write_metadata(
+            Table::Review,
+            &make_key(QUEUE_PREFIX, &edit.id().0),
+            Some(value),
+        );
         self.index_queued_edit(edit, author_class, self.unix_ms);
         if let Some(id) = self.moderation.queue.choose_eviction() {
             self.remove_from_review_queue(&id);
         }
         self.restart_offer_rounds(SHARING_DELAYS[usize::from(author_class == AuthorClass::Member)]);
+    }
+
+    /// Returns the change id of the queued edit `id`.
+    pub(super) fn find_queued_change(&self, id: &EditId) -> Option<EditId> {
+        let mut entries = self.moderation.queue.entries.values();
+        Some(entries.find(|entry| entry.id == *id)?.change_id)
     }
 
     pub(super) fn remove_from_review_queue(&mut self, id: &EditId) {
@@ -301,6 +315,7 @@ impl Peer {
     ) {
         let entry = Entry {
             id: edit.id(),
+            change_id: edit.get_change_id(),
             author: edit.author(),
             video: edit.video(),
             is_proposal: edit.is_protected(),
@@ -310,7 +325,7 @@ impl Peer {
         self.moderation
             .queue
             .entries
-            .insert(shorten_id(&entry.id), entry);
+            .insert(shorten_id(&entry.change_id), entry);
     }
 
     fn decode_queued_edit(&self, value: &[u8]) -> Option<(VerifiedEdit, AuthorClass, u64)> {

@@ -13,7 +13,10 @@ use bifrost_record::{
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::{MAX_OFFER_COUNT, ModerationMessage, ModerationTimer, PROPOSAL_PREFIX, make_key};
+use super::{
+    MAX_OFFER_COUNT, ModerationMessage, ModerationTimer, PROPOSAL_PREFIX, make_key,
+    read_review_decision,
+};
 use crate::authority::{ShortId, shorten_id, visit_metadata};
 use crate::peer::Timer;
 use crate::routing::{Route, push_bounded};
@@ -53,10 +56,11 @@ pub(super) struct SubmissionState {
 
 struct Submission {
     key: VideoKey,
-    version: Rank,
+    rank: Rank,
+    change_id: EditId,
     has_member_author: bool,
-    /// An own proposal is offered even once it is outranked, so that its author gets the decision.
-    is_own_proposal: bool,
+    /// A proposal is offered even once it is outranked, because accepting it merges.
+    is_proposal: bool,
     was_requested: bool,
 }
 
@@ -77,25 +81,32 @@ impl Peer {
     pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
         let validity = self.roles.check_edit(edit);
         if !self.roles.is_reviewable(edit)
-            || self.is_submitted(&edit.id())
-            || self
-                .get_review_decision(&edit.id())
-                .is_ok_and(|decision| decision.is_some())
+            || (self.find_submission(&edit.get_change_id()))
+                .is_some_and(|rank| rank >= *edit.rank())
+            || matches!(
+                read_review_decision(&*self.reader, &edit.get_change_id()),
+                Ok(Some(_))
+            )
         {
             return;
         }
         if self.roles.is_moderator(&self.peer_id()) {
             return self.add_to_review_queue(edit);
         }
+        self.remove_submission(&edit.get_change_id());
         let submission = Submission {
             key: edit.key(),
-            version: *edit.rank(),
+            rank: *edit.rank(),
+            change_id: edit.get_change_id(),
             has_member_author: self.roles.is_member(&edit.author()),
-            is_own_proposal: validity == Validity::Proposal && edit.author() == self.peer_id(),
+            is_proposal: validity == Validity::Proposal,
             was_requested: false,
         };
         let key = make_key(PROPOSAL_PREFIX, &edit.id().0);
-        if submission.is_own_proposal && self.reader.get_metadata(Table::Review, &key) == Ok(None) {
+        if submission.is_proposal
+            && edit.author() == self.peer_id()
+            && self.reader.get_metadata(Table::Review, &key) == Ok(None)
+        {
             self.write_metadata(Table::Review, &key, Some(encode(&self.unix_ms)));
         }
         // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
@@ -141,20 +152,22 @@ impl Peer {
         self.advance_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
     }
 
-    pub(super) fn is_submitted(&self, id: &EditId) -> bool {
-        self.moderation
-            .submissions
-            .submissions
-            .iter()
-            .any(|submission| submission.version.id == *id)
+    /// Returns the rank of the offered edit with this change id.
+    pub(super) fn find_submission(&self, change_id: &EditId) -> Option<Rank> {
+        let mut submissions = self.moderation.submissions.submissions.iter();
+        Some(
+            submissions
+                .find(|submission| submission.change_id == *change_id)?
+                .rank,
+        )
     }
 
-    pub(super) fn remove_submission(&mut self, id: &EditId) {
-        self.write_metadata(Table::Review, &make_key(PROPOSAL_PREFIX, &id.0), None);
-        self.moderation
-            .submissions
-            .submissions
-            .retain(|submission| submission.version.id != *id);
+    pub(super) fn remove_submission(&mut self, change_id: &EditId) {
+        if let Some(rank) = self.find_submission(change_id) {
+            self.write_metadata(Table::Review, &make_key(PROPOSAL_PREFIX, &rank.id.0), None);
+            let submissions = &mut self.moderation.submissions.submissions;
+            submissions.retain(|submission| submission.change_id != *change_id);
+        }
     }
 
     pub(super) fn run_offer_round(&mut self) {
@@ -162,8 +175,7 @@ impl Peer {
         let state = &mut self.moderation.submissions;
         state.submissions.retain(|submission| {
             let winner = self.reader.get_winner(submission.key).ok().flatten();
-            submission.is_own_proposal
-                || winner.is_none_or(|winner| *winner.rank() < submission.version)
+            submission.is_proposal || winner.is_none_or(|winner| *winner.rank() < submission.rank)
         });
         if state.submissions.is_empty() && self.moderation.queue.is_empty() {
             return;
@@ -201,7 +213,7 @@ impl Peer {
         };
         let items = submissions.map(|submission| {
             (
-                shorten_id(&submission.version.id),
+                shorten_id(&submission.change_id),
                 submission.has_member_author,
             )
         });
@@ -224,11 +236,11 @@ impl Peer {
             let submission = state
                 .submissions
                 .iter_mut()
-                .find(|submission| shorten_id(&submission.version.id) == *id);
+                .find(|submission| shorten_id(&submission.change_id) == *id);
             let edit = match submission {
                 Some(submission) => {
                     let is_first_request = !std::mem::replace(&mut submission.was_requested, true);
-                    let edit = self.reader.get_edit(&submission.version.id);
+                    let edit = self.reader.get_edit(&submission.rank.id);
                     // The moderator may have left other edits for later. Repeated requests, as for
                     // an author whose share of the queue is full, do not stop the backoff.
                     if is_first_request

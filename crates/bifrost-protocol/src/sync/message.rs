@@ -72,6 +72,8 @@ pub enum Request {
     Range(RangeInclusive<VideoKey>),
     /// Answered by `Option<Edit>`.
     Version(EditId),
+    /// Asks for a page of a video's history.
+    Versions(Box<super::VersionsRequest>),
     /// Answered by [`ChangePage`], which is empty if the whole catalog has the hash `catalog`.
     Changes {
         salt: Salt,
@@ -200,6 +202,7 @@ impl Request {
             Self::Edits { items, .. } => items.len() <= MAX_EDITS_PER_REQUEST,
             Self::Remaining(request) => request.is_well_formed(),
             Self::Voucher { claims, .. } => claims.len() <= MAX_CLAIM_COUNT,
+            Self::Versions(request) => request.is_well_formed(),
             Self::Range(keys) => !keys.is_empty(),
             Self::Version(_) | Self::Changes { .. } => true,
         }
@@ -213,6 +216,7 @@ impl Request {
             Self::Edits { .. } => "edits",
             Self::Range(_) => "range",
             Self::Version(_) => "version",
+            Self::Versions(_) => "versions",
             Self::Changes { .. } => "changes",
             Self::Remaining(_) => "remaining",
             Self::Voucher { .. } => "voucher",

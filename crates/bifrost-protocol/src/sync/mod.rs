@@ -12,6 +12,8 @@ mod disk_marker;
 mod fetch;
 mod flood;
 mod generations;
+mod history;
+mod history_page;
 mod load;
 mod lookup;
 pub mod message;
@@ -39,6 +41,8 @@ use serde::{Deserialize, Serialize};
 
 pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
+pub use history::HistoryScope;
+pub use history_page::{HistoryPage, HistoryQuery, VersionsRequest};
 pub use message::SyncMessage;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
 pub(crate) use remaining::MAX_REMAINING_LOOKUP_COUNT;
@@ -97,6 +101,8 @@ pub(crate) enum SyncTimer {
     Response(LinkId),
     /// No archive peer has supplied this edit.
     Archive(EditId),
+    /// The current stage of this history lookup has timed out.
+    History(u64),
 }
 
 #[derive(Default)]
@@ -128,6 +134,7 @@ pub(crate) struct SyncState {
     delayed_lookups: Vec<remaining::RemainingLookup>,
     claims: generations::ClaimQueue,
     archives: archive::ArchiveLookups,
+    histories: history::HistoryLookups,
     load: load::LoadMeter,
     flood: flood::FloodState,
     /// When the responses so far would have arrived at the download limit.
@@ -204,6 +211,7 @@ impl Peer {
                     self.advance_pull(id);
                 }
             }
+            SyncTimer::History(number) => self.start_history_stage(number),
             SyncTimer::Archive(id) => self.finish_archive_lookup(id, None),
             SyncTimer::Response(link) => self.handle_response_timeout(link),
         }

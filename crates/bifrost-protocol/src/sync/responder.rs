@@ -46,6 +46,9 @@ impl Responder {
             }
             Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
+            Request::Versions(request) => {
+                request.compute_response(&*self.reader, &self.roles, RESPONSE_TARGET_BYTES)?
+            }
             Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
             Request::Remaining(request) => request.compute_response(&*self.reader, &self.roles)?,
             Request::Voucher { .. } => unreachable!("a voucher request is never queued"),

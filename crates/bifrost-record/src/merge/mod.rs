@@ -11,7 +11,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES};
+use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
 use text::{is_text_included, merge_text, remove_undone_text};
 
 /// A part of a description in which two changes can conflict.
@@ -80,6 +80,17 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
         conflicts.push(Field::Synopsis);
     }
     merge
+}
+
+/// Applies the change of `edit` on top of `winner`. `parent` must be the edit's parent.
+pub fn merge_edit(
+    edit: &VerifiedEdit,
+    parent: Option<&VerifiedEdit>,
+    winner: Option<&VerifiedEdit>,
+) -> Merge {
+    let absent = Body::absent();
+    let [base, other] = [parent, winner].map(|edit| edit.map_or(&absent, |edit| &edit.body));
+    merge_bodies(base, &edit.body, other)
 }
 
 /// Returns whether the whole change is in `current`, possibly beside others.

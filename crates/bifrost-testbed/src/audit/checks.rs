@@ -324,11 +324,26 @@ fn check_version_order(entries: &[Entry], timelines: &Timelines, report: &mut Au
 /// Text is as submitted, an edit never changes, and nothing builds on a protected fix.
 fn check_contents(entries: &[Entry], report: &mut AuditReport) {
     let mut submitted_fields = HashSet::new();
+    let mut submitted_words = HashSet::new();
+    // A reapplication merges texts, and so does accepting a proposal for a protected description.
+    let merged_videos: HashSet<_> = (entries.iter())
+        .filter_map(|entry| match &entry.fact {
+            Fact::Shown { version, .. } => {
+                (version.is_reapplication || version.is_protected).then_some(&version.video)
+            }
+            _ => None,
+        })
+        .collect();
     let mut versions_by_id = HashMap::<&str, Version>::new();
     let mut protected_ids = HashSet::new();
     for entry in entries {
         let version = match &entry.fact {
-            Fact::Submit { video, fields } => {
+            Fact::Submit {
+                video,
+                fields,
+                word_hashes,
+            } => {
+                submitted_words.extend(word_hashes.iter().map(|hash| (video, hash)));
                 submitted_fields.extend(fields.iter().enumerate().map(|field| (video, field)));
                 continue;
             }
@@ -342,8 +357,13 @@ fn check_contents(entries: &[Entry], report: &mut AuditReport) {
         };
         report.add_count("contents_compared");
         let mut fields = version.fields.iter().enumerate();
-        if fields
-            .any(|field| field.1.is_some() && !submitted_fields.contains(&(&version.video, field)))
+        let is_merged = merged_videos.contains(&version.video)
+            && (version.word_hashes.iter())
+                .all(|hash| submitted_words.contains(&(&version.video, hash)));
+        if !is_merged
+            && fields.any(|field| {
+                field.1.is_some() && !submitted_fields.contains(&(&version.video, field))
+            })
         {
             report.add_violation("unsubmitted_text_shown", entry, format!("{version:?}"));
         }

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::Audit;
-use super::log::{Fact, Version, get_text, hash_fields};
+use super::log::{Fact, Version, get_text, hash_fields, hash_words};
 use super::plan::{Request, VIDEO_COUNT, format_video_id};
 use crate::client::{ApiClient, Method, StatusCode};
 
@@ -70,7 +70,15 @@ impl Audit {
     pub(super) fn record_submission(&self, peer: usize, video: &str, body: &Value) -> u64 {
         let (video, fields) = (video.to_owned(), hash_fields(body));
         let sent_us = self.get_time_us();
-        self.record_fact(peer, sent_us, Fact::Submit { video, fields });
+        self.record_fact(
+            peer,
+            sent_us,
+            Fact::Submit {
+                video,
+                fields,
+                word_hashes: hash_words(body),
+            },
+        );
         sent_us
     }
 

@@ -1,5 +1,8 @@
 //! What the audit's clients sent and got back.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use serde::Serialize;
 use serde_json::Value;
 use unicode_normalization::UnicodeNormalization;
@@ -18,6 +21,9 @@ pub(super) struct Version {
     pub is_protected: bool,
     pub is_deleted: bool,
     pub fields: FieldHashes,
+    pub is_reapplication: bool,
+    #[serde(skip)]
+    pub word_hashes: Vec<u64>,
 }
 
 /// Something that `peer` did or answered between `sent_us` and `received_us`.
@@ -44,6 +50,8 @@ pub(super) enum Fact {
     Submit {
         video: String,
         fields: FieldHashes,
+        #[serde(skip)]
+        word_hashes: Vec<u64>,
     },
     /// The status of the peer's own edit. `sent_us` is the time of the submission.
     Status {
@@ -103,6 +111,27 @@ pub(super) fn hash_fields(document: &Value) -> FieldHashes {
     ["title", "tags", "synopsis"].map(hash_field)
 }
 
+/// Hashes each tag, and each ASCII word and other character of the title and the synopsis. A merge
+/// only rearranges these.
+pub(super) fn hash_words(document: &Value) -> Vec<u64> {
+    let hash_word =
+        |name: &str, word: &str| BuildHasherDefault::<DefaultHasher>::new().hash_one((name, word));
+    let normalize = |text: &Value| String::from_iter(text.as_str().unwrap_or_default().nfc());
+    let tags = document["tags"].as_array().into_iter().flatten();
+    let mut hashes: BTreeSet<_> = tags.map(|tag| hash_word("tags", &normalize(tag))).collect();
+    for name in ["title", "synopsis"] {
+        let text = normalize(&document[name]);
+        let is_separator = |character: char| !character.is_ascii_alphanumeric();
+        let words = text.split(is_separator).chain(text.matches(is_separator));
+        hashes.extend(
+            words
+                .filter(|word| !word.is_empty())
+                .map(|word| hash_word(name, word)),
+        );
+    }
+    hashes.into_iter().collect()
+}
+
 pub(super) fn get_text(document: &Value, name: &str) -> String {
     document[name].as_str().unwrap_or_default().to_owned()
 }
@@ -119,6 +148,12 @@ impl Version {
             author: get_text(document, "author"),
             is_protected: document["protected"] == true,
             is_deleted,
+            is_reapplication: document["original"].is_string(),
+            word_hashes: if is_deleted {
+                Vec::new()
+            } else {
+                hash_words(document)
+            },
             fields: if is_deleted {
                 FieldHashes::default()
             } else {

@@ -125,6 +125,18 @@ fn forged_changed_and_displacing_versions_are_reported() {
         &[read_title(1), read_title(2)],
         &["edit_changed", "unsubmitted_text_shown"],
     );
+    for (word_hashes, expected_rules) in [
+        (vec![1], &[][..]),
+        (vec![1, 2], &["unsubmitted_text_shown"]),
+    ] {
+        let reapplication = Version {
+            fields: [Some(2), None, None],
+            is_reapplication: true,
+            word_hashes,
+            ..create_version(1)
+        };
+        assert_violations(&[(4, create_read(reapplication))], expected_rules);
+    }
     let fix = Version {
         is_protected: true,
         ..create_version(1)

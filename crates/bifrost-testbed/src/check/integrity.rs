@@ -110,6 +110,15 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                             && index.is_after_rollback_start(entry.t_us)
                             && honest_texts.contains(&(video, result.fingerprint)))
                 });
+                // The original of a reapplication may be a submission whose reply was lost.
+                let reapplies_submission = || {
+                    result.original.as_deref().is_some_and(|original| {
+                        index.submissions.values().any(|submission| {
+                            (submission.video, Some(submission.author)) == (video, result.author)
+                                && submission.edit_id.is_none_or(|id| id == original)
+                        })
+                    })
+                };
                 match contents_by_edit_id.insert(edit_id, content) {
                     Some(expected) if expected != content || id.video_id != *video => {
                         contents_by_edit_id.insert(edit_id, expected);
@@ -118,7 +127,7 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                         );
                         add_violation(Promise::Integrity, "edit_changed", detail);
                     }
-                    None if is_verifiable && !was_submitted => {
+                    None if is_verifiable && !was_submitted && !reapplies_submission() => {
                         let detail = format!(
                             "peer {peer} shows edit {edit_id} of video {video}, which its author {:?} never submitted",
                             result.author

@@ -278,6 +278,7 @@ impl Replay {
             key: self.record_version(peer, &winner.id),
             fingerprint: compute_fingerprint(&winner.description),
             author: self.cluster.find_peer(&winner.author),
+            original: winner.original,
         });
         if result.is_none()
             && purpose == ReadPurpose::Audit

@@ -193,6 +193,21 @@ fn check_version_order(entries: &[Entry], report: &mut StressReport) {
 
 fn check_text(entries: &[Entry], report: &mut StressReport) {
     let (mut submissions, mut edits) = (HashSet::new(), HashMap::new());
+    // The ids of each video's submissions, by text. An import or a lost reply leaves `None`.
+    let mut submitted_ids = HashMap::<_, HashMap<_, Option<&String>>>::new();
+    for entry in entries {
+        let (video, text_hash, id) = match &entry.fact {
+            Fact::Submit { video, text_hash } => (video, Some(*text_hash), None),
+            Fact::Status { version, .. } => {
+                (&version.video, version.text_hash, Some(&version.edit_id))
+            }
+            _ => continue,
+        };
+        submitted_ids
+            .entry(video)
+            .or_default()
+            .insert(text_hash, id);
+    }
     for entry in entries {
         let versions = match &entry.fact {
             Fact::Submit { video, text_hash } => {
@@ -209,7 +224,11 @@ fn check_text(entries: &[Entry], report: &mut StressReport) {
         for version in versions {
             if let Some(text_hash) = version.text_hash {
                 let describe = || format!("peer {} has {version:?}", entry.peer);
-                let is_submitted = submissions.contains(&(&version.video, text_hash));
+                let is_submitted = match &version.original {
+                    Some(original) => (submitted_ids.get(&version.video).into_iter().flatten())
+                        .any(|(_, id)| id.is_none_or(|id| id == original)),
+                    None => submissions.contains(&(&version.video, text_hash)),
+                };
                 report.apply_rule("unsubmitted_text", is_submitted, describe);
                 let first_version = *edits.entry(&version.edit_id).or_insert(version);
                 report.apply_rule("edit_changed", first_version == version, describe);

@@ -170,6 +170,7 @@ impl Stress {
                         edit_id: event.edit_id,
                         version: event.version,
                         text_hash: None,
+                        original: None,
                     };
                     self.record_fact(peer, sent_us, Fact::Shown(version));
                 }

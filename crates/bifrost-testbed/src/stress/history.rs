@@ -12,6 +12,9 @@ pub struct Version {
     pub version: String,
     /// `None` for a deletion, and for a document without text.
     pub text_hash: Option<u64>,
+    /// The edit that this one reapplies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original: Option<String>,
 }
 
 /// Something that `peer` did or answered between `sent_us` and `received_us`.
@@ -88,6 +91,7 @@ impl Version {
             edit_id: get_string(document, "edit_id"),
             version: get_string(document, "version"),
             text_hash: description.as_ref().map(hash_description),
+            original: document["original"].as_str().map(str::to_owned),
         }
     }
 }

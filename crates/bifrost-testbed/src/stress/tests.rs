@@ -12,6 +12,7 @@ fn build_version(number: u64) -> Version {
         edit_id: format!("edit {number}"),
         version: format!("{number:04}"),
         text_hash: Some(number),
+        original: None,
     }
 }
 
@@ -109,6 +110,17 @@ fn each_planted_violation_is_reported() {
             ],
         ),
         ("unsubmitted_text", vec![(1, Fact::Shown(build_version(9)))]),
+        (
+            "unsubmitted_text",
+            vec![(
+                1,
+                Fact::Shown(Version {
+                    original: Some("edit 8".into()),
+                    video: "other".into(),
+                    ..build_version(9)
+                }),
+            )],
+        ),
         ("edit_changed", vec![(1, show_text(3))]),
         (
             "too_few_custodians",

@@ -52,6 +52,12 @@ pub struct EditTarget {
     /// An infohash, a magnet link or a .torrent file
     #[arg(value_parser = parse_video_argument)]
     video: VideoId,
+    #[command(flatten)]
+    options: SaveOptions,
+}
+
+#[derive(clap::Args)]
+pub struct SaveOptions {
     /// The reason for the change
     #[arg(long, short = 'm', allow_hyphen_values = true)]
     summary: Option<String>,
@@ -68,18 +74,24 @@ pub struct EditTarget {
 
 #[derive(clap::Args)]
 struct Fields {
-    /// The new title; a new description needs one
-    #[arg(long, allow_hyphen_values = true)]
-    title: Option<String>,
-    /// Replace all tags with this comma-separated list
-    #[arg(long, value_delimiter = ',')]
-    tags: Option<Vec<String>>,
+    #[command(flatten)]
+    text: TextFields,
     /// Add one tag; may be repeated
     #[arg(long = "add-tag", value_name = "TAG")]
     added_tags: Vec<String>,
     /// Remove one tag; may be repeated
     #[arg(long = "remove-tag", value_name = "TAG")]
     removed_tags: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct TextFields {
+    /// The new title; a new description needs one
+    #[arg(long, allow_hyphen_values = true)]
+    title: Option<String>,
+    /// Replace all tags with this comma-separated list
+    #[arg(long, value_delimiter = ',')]
+    tags: Option<Vec<String>>,
     /// The new synopsis
     #[arg(long, allow_hyphen_values = true)]
     synopsis: Option<String>,
@@ -117,38 +129,26 @@ impl EditTarget {
         fields: Fields,
         protect: Option<bool>,
     ) -> anyhow::Result<()> {
-        let path = format!("/v1/videos/{}?local={}", self.video, self.is_local);
+        let path = format!("/v1/videos/{}?local={}", self.video, self.options.is_local);
         let current = match context.connect()?.get(&path) {
             Err(error) if get_problem_status(&error) == Some(404) => None,
             result => Some(result?),
         };
-        if current.is_none() && fields.title.is_none() {
+        if current.is_none() && fields.text.title.is_none() {
             let message = format!("video {} has no description; pass --title", self.video);
             return Err(Failure::NotFound.with_message(message));
         }
-        let synopsis = match &fields.synopsis_file {
-            Some(path) => Some(
-                std::fs::read_to_string(path)
-                    .with_context(|| format!("cannot read {}", path.display()))?,
-            ),
-            None => fields.synopsis.clone(),
-        };
         let tags = fields.compute_tags(current.as_ref());
         // Tags that derive from the current list must not undo a change made meanwhile.
         if let Some(current) = current
             .as_ref()
-            .filter(|_| tags.is_some() && fields.tags.is_none())
+            .filter(|_| tags.is_some() && fields.text.tags.is_none())
         {
-            self.parent = self
-                .parent
-                .or(format_value(&current["edit_id"]).parse().ok());
+            let parent = &mut self.options.parent;
+            *parent = parent.or(format_value(&current["edit_id"]).parse().ok());
         }
-        let body = json!({
-            "title": fields.title,
-            "tags": tags,
-            "synopsis": synopsis,
-            "protect": protect,
-        });
+        let mut body = fields.text.to_json()?;
+        (body["tags"], body["protect"]) = (json!(tags), json!(protect));
         self.submit(
             context,
             if current.is_some() { "PATCH" } else { "PUT" },
@@ -166,6 +166,20 @@ impl EditTarget {
         context: &Context,
         method: &str,
         path_suffix: &str,
+        body: Value,
+    ) -> anyhow::Result<()> {
+        let path = format!("/v1/videos/{}{path_suffix}", self.video);
+        self.options.submit(context, method, &path, body)
+    }
+}
+
+impl SaveOptions {
+    /// Sends `body` with these options to `path`, and prints the edit's status.
+    pub fn submit(
+        self,
+        context: &Context,
+        method: &str,
+        path: &str,
         mut body: Value,
     ) -> anyhow::Result<()> {
         body["summary"] = json!(self.summary);
@@ -175,8 +189,7 @@ impl EditTarget {
             .connect()?
             .with_reply_timeout(Some(timeout + REPLY_MARGIN));
         let path = format!(
-            "/v1/videos/{}{path_suffix}?local={}&timeout_ms={}",
-            self.video,
+            "{path}?local={}&timeout_ms={}",
             self.is_local,
             timeout.as_millis()
         );
@@ -186,13 +199,29 @@ impl EditTarget {
     }
 }
 
+impl TextFields {
+    pub fn to_json(&self) -> anyhow::Result<Value> {
+        let synopsis = match &self.synopsis_file {
+            Some(path) => Some(
+                std::fs::read_to_string(path)
+                    .with_context(|| format!("cannot read {}", path.display()))?,
+            ),
+            None => self.synopsis.clone(),
+        };
+        Ok(json!({ "title": self.title, "tags": self.list_tags(), "synopsis": synopsis }))
+    }
+
+    fn list_tags(&self) -> Option<Vec<&str>> {
+        let tags = self.tags.as_ref()?.iter().map(|tag| tag.trim());
+        Some(tags.filter(|tag| !tag.is_empty()).collect())
+    }
+}
+
 impl Fields {
     /// Returns the new tag list, or `None` if no option changes it.
     fn compute_tags(&self, current: Option<&Value>) -> Option<Vec<String>> {
-        let mut tags: Vec<&str> = match &self.tags {
-            Some(tags) => (tags.iter().map(|tag| tag.trim()))
-                .filter(|tag| !tag.is_empty())
-                .collect(),
+        let mut tags: Vec<&str> = match self.text.list_tags() {
+            Some(tags) => tags,
             None if self.added_tags.is_empty() && self.removed_tags.is_empty() => return None,
             None => (current.into_iter())
                 .flat_map(|version| list_items(&version["tags"]))
@@ -235,7 +264,7 @@ fn report_edit_status(context: &Context, status: &Value) -> anyhow::Result<()> {
 pub fn format_edit_status(status: &Value) -> String {
     let visibility = format_value(&status["visibility"]);
     let explanation = match visibility.as_str() {
-        "superseded" => ": a higher version is shown; edit again to reapply the change",
+        "superseded" => ": another version is shown",
         "pending" => ": a guest's edit is shown once a member's peer endorses it",
         "proposal" => ": the description is protected, so a moderator must accept the change",
         _ => "",
@@ -244,8 +273,12 @@ pub fn format_edit_status(status: &Value) -> String {
         Value::Null => explanation.to_owned(),
         decision => format!("\nReview      {}", super::review::format_decision(decision)),
     };
+    let outcome = match status["outcome"] {
+        Value::Null => String::new(),
+        _ => format!("\nOutcome     {}", super::own_edits::format_outcome(status)),
+    };
     format!(
-        "Edit id     {}\nState       {}, {} of 3 acknowledgements\nVisibility  {visibility}{explanation}",
+        "Edit id     {}\nState       {}, {} of 3 acknowledgements\nVisibility  {visibility}{explanation}{outcome}",
         format_value(&status["edit_id"]),
         format_value(&status["state"]),
         list_items(&status["acknowledged_by"]).len(),

@@ -7,6 +7,7 @@ mod edit;
 mod key;
 mod log;
 mod open;
+mod own_edits;
 mod reputation;
 mod review;
 mod roles;
@@ -49,6 +50,10 @@ define_commands! {
     Edit(edit::Edit),
     Fix(edit::Fix),
     Delete(edit::Delete),
+    Edits(own_edits::Edits),
+    Resolve(own_edits::Resolve),
+    Dismiss(own_edits::Dismiss),
+    UndoEdit(own_edits::UndoEdit),
     Reputation(reputation::Reputation),
     Guests(reputation::Guests),
     Transfers(reputation::Transfers),

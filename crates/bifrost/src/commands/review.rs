@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use super::roles::Page;
 use crate::Context;
-use crate::output::{format_short_id, format_time, format_value};
+use crate::output::{format_short_id, format_time, format_value, list_items};
 use crate::video_argument::parse_video_argument;
 
 /// The characters of a changed field that the list shows, and those of them before the change.
@@ -28,11 +28,14 @@ pub struct Review {
     page: Page,
 }
 
-/// Accept an edit of the review queue
+/// Accept an edit of the review queue, or one that was rejected by mistake
 #[derive(clap::Args)]
 pub struct Accept {
     #[command(flatten)]
     decision: Decision,
+    /// Where a later edit changed the same words, replace them by this edit's
+    #[arg(long = "overwrite")]
+    should_overwrite: bool,
 }
 
 /// Reject an edit of the review queue
@@ -99,6 +102,10 @@ impl Review {
         );
         self.page.print_list(context, &path, "items", |item| {
             let edit = &item["edit"];
+            let result = item
+                .get("merged")
+                .filter(|merged| !merged.is_null())
+                .unwrap_or(edit);
             format!(
                 "{} {}\n  video {}, by {} ({}), {}{}\n{}",
                 format_value(&item["kind"]),
@@ -107,12 +114,14 @@ impl Review {
                 format_short_id(&edit["author"]),
                 format_value(&item["author_class"]).replace('_', " "),
                 format_time(&item["received_at_ms"]),
-                if item["outdated"] == true {
+                if !list_items(&item["merged"]["conflicts"]).is_empty() {
+                    ", in conflict: `accept` needs --overwrite"
+                } else if item["outdated"] == true {
                     ", based on an older version"
                 } else {
                     ""
                 },
-                format_changes(&item["winner"], edit),
+                format_changes(&item["winner"], result),
             )
         })
     }
@@ -120,23 +129,22 @@ impl Review {
 
 impl Accept {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        self.decision.submit(context, "accept")
+        let resolution = self.should_overwrite.then(|| json!({}));
+        (self.decision).submit(context, "accept", json!({ "resolution": resolution }))
     }
 }
 
 impl Reject {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        self.decision.submit(context, "reject")
+        self.decision.submit(context, "reject", json!({}))
     }
 }
 
 impl Decision {
-    fn submit(self, context: &Context, action: &str) -> anyhow::Result<()> {
+    fn submit(self, context: &Context, action: &str, mut body: Value) -> anyhow::Result<()> {
+        body["reason"] = json!(self.reason);
         let path = format!("/v1/review/{}/{action}", self.edit_id);
-        let document =
-            context
-                .connect()?
-                .send_json("POST", &path, &json!({ "reason": self.reason }))?;
+        let document = context.connect()?.send_json("POST", &path, &body)?;
         context.print(&document, |document| {
             format!("Edit {} was {}", self.edit_id, format_decision(document))
         })

@@ -37,7 +37,7 @@ pub struct Unprotect {
 pub struct Revert {
     #[command(flatten)]
     target: EditTarget,
-    /// The version to restore; by default the one before the current
+    /// The version to restore; by default the last one by another author than the current one's
     edit_id: Option<EditId>,
 }
 

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::Context;
 use crate::exit_code::Failure;
-use crate::output::{format_fields, format_short_id, format_time, format_value, list_items};
+use crate::output::{format_fields, format_short_id, format_time, format_value};
 use crate::video_argument::parse_video_argument;
 
 /// Print a video's description
@@ -18,14 +18,13 @@ pub struct Show {
     edit_id: Option<EditId>,
 }
 
-/// List the versions of a description that this peer has, highest first
+/// List the versions of a description, the current one first
 #[derive(clap::Args)]
 pub struct History {
     #[command(flatten)]
     target: ReadTarget,
-    /// The greatest number of versions to list
-    #[arg(long, default_value_t = 50, value_name = "COUNT")]
-    limit: usize,
+    #[command(flatten)]
+    page: super::own_edits::CursorPage,
 }
 
 #[derive(clap::Args)]
@@ -56,12 +55,9 @@ impl Show {
 
 impl History {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        let (ReadTarget { video, is_local }, limit) = (self.target, self.limit);
-        let path = format!("/v1/videos/{video}/history?local={is_local}&limit={limit}");
-        context.print(&context.connect()?.get(&path)?, |history| {
-            let versions = list_items(&history["versions"]);
-            versions.iter().map(format_history_entry).collect()
-        })
+        let ReadTarget { video, is_local } = self.target;
+        let path = format!("/v1/videos/{video}/history?local={is_local}&");
+        (self.page).print_list(context, &path, "versions", format_history_entry)
     }
 }
 
@@ -74,6 +70,7 @@ fn format_description(version: &Value) -> String {
         ("Author", "author"),
         ("Protected", "protected"),
         ("Visibility", "visibility"),
+        ("Outcome", "outcome"),
     ];
     let synopsis = version["synopsis"].as_str().unwrap_or_default();
     let indented_lines = synopsis.lines().map(|line| format!("\n    {line}"));
@@ -88,8 +85,22 @@ fn format_history_entry(version: &Value) -> String {
         (_, true, false) => "fix",
         _ => "edit",
     };
+    let notes = [
+        (
+            !version["restored_edit_id"].is_null(),
+            ", restored by a rollback",
+        ),
+        (!version["original"].is_null(), ", reapplied"),
+        (version["relation"] == "concurrent", ", concurrent"),
+        (version["relation"] == "conflict", ", in conflict"),
+        (version["relation"] == "revoked", ", rolled back"),
+    ];
+    let notes: String = (notes
+        .into_iter()
+        .filter_map(|(is_set, note)| is_set.then_some(note)))
+    .collect();
     let mut text = format!(
-        "{}\n    {}, {kind} by {}\n    {}\n",
+        "{}\n    {}, {kind} by {}{notes}\n    {}\n",
         format_value(&version["edit_id"]),
         format_time(&version["timestamp_ms"]),
         format_short_id(&version["author"]),

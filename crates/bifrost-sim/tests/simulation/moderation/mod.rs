@@ -2,8 +2,11 @@
 
 mod allowance;
 mod blocks;
+mod decisions;
 mod fixes;
+mod history;
 mod invites;
+mod merging;
 mod provenance;
 mod replication;
 mod restoration;

@@ -182,7 +182,7 @@ fn check_review(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-/// A magnet link leads to a new description, which is then overwritten, reapplied and restored.
+/// A magnet link leads to a new description, which is then overwritten, edited and restored.
 fn check_new_video(scenario: &Scenario) -> Result<()> {
     let video_id = "ab".repeat(20);
     let path = format!("/v1/videos/{video_id}");
@@ -203,11 +203,12 @@ fn check_new_video(scenario: &Scenario) -> Result<()> {
         &path,
         Some(json!({ "title": "Blue Boat", "tags": ["sea, calm"] })),
     )?;
-    browser.wait_for_text("Not shown: superseded")?;
-    browser.press_control("Reapply")?;
-    browser.wait_for_text("Both of you changed the same words of the title")?;
+    browser.wait_for_text("Changed since")?;
+    browser.press_control("Go to the video")?;
+    browser.press_control("Edit")?;
+    browser.replace_text("title", "Red Boat")?;
     browser.type_text("tags", ", boat")?;
-    browser.press_control("Reapply")?;
+    browser.press_control("Publish")?;
     browser.press_control("Go to the video")?;
     scenario.wait_for_heading("Red Boat")?;
     let winner = scenario.call_api(MEMBER, "GET", &path, None)?;

@@ -146,6 +146,10 @@ impl Browser {
         self.send_command("/execute/sync", json!({ "script": script, "args": [] }))
     }
 
+    pub fn reload_page(&self) -> Result<()> {
+        self.send_command("/refresh", json!({})).map(drop)
+    }
+
     pub fn navigate_to_route(&self, route: &str) -> Result<()> {
         self.run_script(&format!(
             "document.querySelector('main').replaceChildren(); location.hash = {};",

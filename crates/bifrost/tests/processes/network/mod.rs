@@ -1,6 +1,7 @@
 //! Communities of real processes, driven through the testbed.
 
 mod durability;
+mod merging;
 mod moderation;
 mod recovery;
 mod reputation;

@@ -1,0 +1,121 @@
+//! Relates the versions of a history to the winner, one page at a time.
+
+use bifrost_record::{Body, EditId, VerifiedEdit, is_change_included};
+use serde::{Deserialize, Serialize};
+
+/// Limit on the reapplied edits that a cursor carries to the next page.
+const MAX_CARRIED_ID_COUNT: usize = 8;
+
+/// How a version relates to the winner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Relation {
+    Current,
+    Ancestor,
+    /// It lost to a concurrent edit, and its change was merged.
+    Concurrent,
+    /// It lost to a concurrent edit, and its change is not in the winner.
+    Conflict,
+    Revoked,
+    /// No reachable peer has the versions between it and the winner.
+    Unknown,
+}
+
+/// What the higher pages say about the lower ones.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    next_ancestor: Option<EditId>,
+    /// Edits that an ancestor may reapply, each with that ancestor.
+    reapplied_ids: Vec<(EditId, EditId)>,
+}
+
+fn pair_with_original(edit: &VerifiedEdit) -> Option<(EditId, EditId)> {
+    Some((edit.original()?, edit.id()))
+}
+
+impl Lineage {
+    pub fn new(winner: Option<&VerifiedEdit>) -> Self {
+        Self {
+            next_ancestor: winner.and_then(VerifiedEdit::parent),
+            reapplied_ids: Vec::from_iter(winner.and_then(pair_with_original)),
+        }
+    }
+
+    /// Returns the first ancestor that `versions` lack, if any of them are below its child.
+    pub fn find_missing_ancestor(&self, versions: &[VerifiedEdit]) -> Option<EditId> {
+        let follow_parent = |id, version: &VerifiedEdit| match id == Some(version.id()) {
+            true => version.parent(),
+            false => id,
+        };
+        let (last_version, versions) = versions.split_last()?;
+        (versions.iter().fold(self.next_ancestor, follow_parent))
+            .filter(|id| *id != last_version.id())
+    }
+
+    /// Returns the relation of each of `versions`, the next page in descending rank.
+    /// `missing_ancestor` is the edit of [`Self::find_missing_ancestor`], if it is available.
+    pub fn classify_versions(
+        &mut self,
+        versions: &[VerifiedEdit],
+        winner: Option<&VerifiedEdit>,
+        missing_ancestor: Option<&VerifiedEdit>,
+        read_edit: impl Fn(EditId) -> Option<VerifiedEdit>,
+    ) -> Vec<Relation> {
+        let find_version =
+            |id| (versions.iter().chain(missing_ancestor)).find(|edit| edit.id() == id);
+        let classify_version = |version: &VerifiedEdit| {
+            let Some(winner) = winner.filter(|winner| winner.id() != version.id()) else {
+                return Relation::Ancestor;
+            };
+            if self.next_ancestor == Some(version.id()) {
+                self.next_ancestor = version.parent();
+                self.reapplied_ids.extend(pair_with_original(version));
+                return Relation::Ancestor;
+            }
+            let get_edit = |id| find_version(id).cloned().or_else(|| read_edit(id));
+            let parent = version.parent().map(get_edit);
+            let is_included = |other: &VerifiedEdit| match &parent {
+                Some(Some(parent)) => is_change_included(&parent.body, &version.body, &other.body),
+                Some(None) => false,
+                None => is_change_included(&Body::absent(), &version.body, &other.body),
+            };
+            let is_merged = match self
+                .reapplied_ids
+                .iter()
+                .position(|(id, _)| *id == version.id())
+            {
+                Some(index) => {
+                    // One reapplication covers a chain of edits by its author, except the conflicts.
+                    let (_, reapplication_id) = self.reapplied_ids.remove(index);
+                    let own_parent = (parent.iter().flatten())
+                        .filter(|parent| parent.author() == version.author());
+                    (self.reapplied_ids)
+                        .extend(own_parent.map(|parent| (parent.id(), reapplication_id)));
+                    get_edit(reapplication_id).is_none_or(|reapplication| {
+                        let chain_end = (reapplication.original()).filter(|id| *id != version.id());
+                        is_included(&reapplication)
+                            || !(chain_end.and_then(get_edit)).is_some_and(|end| is_included(&end))
+                    })
+                }
+                None if self
+                    .next_ancestor
+                    .is_some_and(|id| find_version(id).is_none()) =>
+                {
+                    return Relation::Unknown;
+                }
+                None => version.original().is_some(),
+            };
+            match is_merged || is_included(winner) {
+                true => Relation::Concurrent,
+                false => Relation::Conflict,
+            }
+        };
+        let relations = versions.iter().map(classify_version).collect();
+        let excess_count = self
+            .reapplied_ids
+            .len()
+            .saturating_sub(MAX_CARRIED_ID_COUNT);
+        self.reapplied_ids.drain(..excess_count);
+        relations
+    }
+}

@@ -1,0 +1,278 @@
+//! A video's history, and returning to one of its versions.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::extract::{Query, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use bifrost_protocol::authoring::Outcome;
+use bifrost_protocol::custody::SubmitError;
+use bifrost_protocol::sync::{HistoryPage, HistoryQuery, HistoryScope, format_revert_summary};
+use bifrost_record::{EditId, Rank, RecordId, RoleTable, VerifiedEdit};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::edits::{fetch_edit, find_edit};
+use super::merge::{EditOptions, publish_body};
+use super::videos::{EditReply, PageQuery, SaveQuery};
+use crate::documents::VersionDocument;
+use crate::extract::{CursorQuery, JsonBody, LocalQuery, Readable, VideoPath, format_cursor};
+use crate::lineage::{Lineage, Relation};
+use crate::problem::{ApiResult, Problem};
+use crate::state::ApiState;
+
+/// The page length and the page count with which a revert searches for another author's version.
+const REVERT_PAGE_LENGTH: usize = 256;
+const MAX_REVERT_PAGE_COUNT: usize = 64;
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new()
+        .route("/v1/videos/{video_id}/history", get(list_history))
+        .route("/v1/videos/{video_id}/revert", post(revert_video))
+}
+
+#[derive(Serialize)]
+struct HistoryDocument {
+    #[serde(flatten)]
+    version: VersionDocument,
+    relation: Relation,
+    /// The revocation that covers the version, or that caused the restoration.
+    revocation_id: Option<RecordId>,
+    /// Both are `None` unless this peer stored the version recently.
+    stored_at_ms: Option<u64>,
+    position: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RevertBody {
+    /// The version to restore; by default the last one by another author than the winner's.
+    edit_id: Option<EditId>,
+    #[serde(flatten)]
+    options: EditOptions,
+}
+
+async fn fetch_page(
+    state: &ApiState,
+    query: HistoryQuery,
+    scope: HistoryScope,
+) -> ApiResult<HistoryPage> {
+    let fetch = state.call_deferred(move |peer, reply| {
+        peer.fetch_history(query, scope, |_, page| reply.send(page))
+    });
+    Ok(fetch.await??)
+}
+
+async fn list_history(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    Query(page_query): Query<PageQuery>,
+    Query(cursor): Query<CursorQuery>,
+    Query(LocalQuery { local }): Query<LocalQuery>,
+) -> ApiResult<Json<Value>> {
+    let (before, lineage) = cursor.parse::<(Rank, Lineage)>()?.unzip();
+    if !local {
+        state.wait_until_current(video).await?;
+    }
+    let (key, limit) = (video.compute_key(), page_query.get_limit());
+    let scope = if local {
+        HistoryScope::Local
+    } else {
+        HistoryScope::All
+    };
+    let page = fetch_page(&state, HistoryQuery { key, before, limit }, scope).await?;
+    let winner = state.get_winner(video).await?;
+    if winner.is_none() && page.versions.is_empty() && before.is_none() {
+        return Err(SubmitError::NotFound(video).into());
+    }
+    let mut lineage = lineage.unwrap_or_else(|| Lineage::new(winner.as_ref()));
+    let next_ancestor = match lineage.find_missing_ancestor(&page.versions) {
+        Some(id) if page.has_more => fetch_edit(&state, id, local).await?,
+        _ => None,
+    };
+    let (roles, outcomes) =
+        (state.call(|peer| (peer.get_roles().clone(), peer.get_outcome_reader()))).await?;
+    let create_reply = move |reader: &bifrost_store::CatalogReader| {
+        let stored_versions: BTreeMap<_, _> = (reader.list_versions(&video, limit)?.into_iter())
+            .map(|stored| (stored.edit.version_id(), stored))
+            .collect();
+        let read_edit = |id| reader.get_edit(&id).ok()?;
+        let relations = lineage.classify_versions(
+            &page.versions,
+            winner.as_ref(),
+            next_ancestor.as_ref(),
+            read_edit,
+        );
+        let first_entry = winner.clone().filter(|_| before.is_none());
+        let mut entries = Vec::from_iter(first_entry.map(|winner| (winner, Relation::Current)));
+        for (edit, mut relation) in page.versions.iter().zip(relations) {
+            if !roles.check_edit(edit).is_valid_if_stored() {
+                relation = Relation::Revoked;
+            } else if winner
+                .as_ref()
+                .is_none_or(|winner| edit.rank() > winner.rank())
+            {
+                // It is about to be shown.
+                continue;
+            } else if matches!(relation, Relation::Concurrent | Relation::Conflict)
+                && let Some(report) = outcomes.get_outcome(edit, winner.as_ref())?
+            {
+                let is_conflict = report.outcome == Outcome::Conflict && edit.original().is_none();
+                relation = if is_conflict {
+                    Relation::Conflict
+                } else {
+                    Relation::Concurrent
+                };
+            }
+            let known_versions = stored_versions.values().map(|stored| &stored.edit);
+            let versions = list_restorations(edit, known_versions.chain(&page.versions), &roles);
+            let is_listed = |version: &VerifiedEdit| {
+                winner
+                    .as_ref()
+                    .is_some_and(|winner| winner.version_id() == version.version_id())
+            };
+            let versions = versions
+                .chain([edit.clone()])
+                .filter(|version| !is_listed(version));
+            entries.extend(versions.map(|version| (version, relation)));
+        }
+        entries.sort_by_key(|(version, relation)| {
+            Reverse((*relation == Relation::Current, version.version()))
+        });
+        let documents = entries.iter().map(|(version, relation)| {
+            let stored = stored_versions.get(&version.version_id());
+            HistoryDocument {
+                version: version.into(),
+                relation: *relation,
+                revocation_id: find_revocation(version, &page.versions, &roles),
+                stored_at_ms: stored.map(|stored| stored.stored_at_ms),
+                position: stored.map(|stored| stored.position),
+            }
+        });
+        let last_version = page.versions.last().filter(|_| page.has_more);
+        ApiResult::Ok(Json(json!({
+            "versions": documents.collect::<Vec<_>>(),
+            "next_cursor": last_version.map(|edit| format_cursor(&(*edit.rank(), lineage))),
+        })))
+    };
+    state.read_blocking(create_reply).await
+}
+
+/// Lists the restorations of `edit` that are among `versions`, or that one of them builds on, the
+/// latest first.
+fn list_restorations<'a>(
+    edit: &'a VerifiedEdit,
+    versions: impl Iterator<Item = &'a VerifiedEdit>,
+    roles: &RoleTable,
+) -> impl Iterator<Item = VerifiedEdit> {
+    let generations = versions.filter_map(|version| match version.id() == edit.id() {
+        true => Some(version.generation()),
+        false => (version.parent() == Some(edit.id())).then(|| version.signed_generation()),
+    });
+    let generations: BTreeSet<_> = generations
+        .filter(|generation| {
+            edit.signed_generation() < *generation && *generation <= roles.get_epoch()
+        })
+        .collect();
+    (generations.into_iter().rev()).map(|generation| edit.with_generation(generation))
+}
+
+/// The cause of a restoration is the revocation of the next higher edit.
+fn find_revocation(
+    version: &VerifiedEdit,
+    page: &[VerifiedEdit],
+    roles: &RoleTable,
+) -> Option<RecordId> {
+    let causes =
+        (page.iter().rev()).filter(|edit| version.is_restoration() && edit.rank() > version.rank());
+    (causes.chain([version])).find_map(|edit| roles.find_revocation(edit.get_headers()))
+}
+
+async fn revert_video(
+    State(state): State<ApiState>,
+    VideoPath(video): VideoPath,
+    Query(query): Query<SaveQuery>,
+    readable: Readable,
+    JsonBody(RevertBody {
+        edit_id,
+        mut options,
+    }): JsonBody<RevertBody>,
+) -> EditReply {
+    let winner = state.get_winner(video).await?;
+    let version = match edit_id {
+        Some(id) => find_edit(&state, id, readable).await?,
+        None => {
+            let winner = winner.as_ref().ok_or(SubmitError::NotFound(video))?;
+            // Undoing the last author's edits must not undo one that arrives meanwhile.
+            options.parent.get_or_insert(winner.version_id());
+            find_other_authors_version(&state, winner, readable.is_local).await?
+        }
+    };
+    if version.video() != video {
+        let (id, video) = (version.id(), version.video());
+        return Err(Problem::bad_request(format!(
+            "edit {id} is a version of video {video}"
+        )));
+    }
+    (options.summary).get_or_insert_with(|| format_revert_summary(version.id()));
+    publish_body(
+        &state,
+        video,
+        version.body.clone(),
+        options,
+        query,
+        readable,
+    )
+    .await
+}
+
+/// Returns the latest valid ancestor of `winner` that has another author. If this peer's user
+/// wrote all versions, returns the parent.
+async fn find_other_authors_version(
+    state: &ApiState,
+    winner: &VerifiedEdit,
+    is_local: bool,
+) -> ApiResult<VerifiedEdit> {
+    let (roles, peer_id) = (state.call(|peer| (peer.get_roles().clone(), peer.peer_id()))).await?;
+    let mut child = winner.clone();
+    for _ in 0..MAX_REVERT_PAGE_COUNT {
+        let Some(id) = child.parent() else {
+            if let Some(id) = winner.parent().filter(|_| winner.author() == peer_id) {
+                return find_edit(state, id, Readable { is_local }).await;
+            }
+            return Err(Problem::not_found(format!(
+                "video {} has no earlier version by another author; name the edit_id to restore, or delete the description",
+                winner.video()
+            )));
+        };
+        let query = HistoryQuery {
+            key: winner.key(),
+            before: Some(*child.rank()),
+            limit: REVERT_PAGE_LENGTH,
+        };
+        let scope = if is_local {
+            HistoryScope::Local
+        } else {
+            HistoryScope::UntilFound(id)
+        };
+        for version in fetch_page(state, query, scope).await?.versions {
+            if child.parent() != Some(version.id()) {
+                continue;
+            }
+            if version.author() != winner.author()
+                && roles.check_edit(&version).is_valid_if_stored()
+            {
+                return Ok(version);
+            }
+            child = version;
+        }
+        if child.parent() == Some(id) {
+            break;
+        }
+    }
+    Err(Problem::not_found(format!(
+        "the version before edit {} is not available; name the edit_id to restore",
+        child.id()
+    )))
+}

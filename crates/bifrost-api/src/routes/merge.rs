@@ -1,0 +1,215 @@
+//! The calls that merge texts: a preview, undoing one edit, and resolving a conflict.
+
+use axum::extract::{Path, Query, State};
+use axum::routing::post;
+use axum::{Json, Router};
+use bifrost_protocol::authoring::{ConflictCause, Outcome};
+use bifrost_protocol::authority::CommandError;
+use bifrost_protocol::custody::{Change, EditRequest, SubmitError};
+use bifrost_record::{Body, EditId, Field, Merge, VerifiedEdit, VideoId, merge_bodies};
+use serde::{Deserialize, Serialize};
+
+use super::edits::{fetch_edit, find_edit};
+use super::videos::{EditReply, SaveQuery, save_edit};
+use crate::documents::EditStatusDocument;
+use crate::extract::{JsonBody, Readable};
+use crate::problem::{ApiResult, Problem};
+use crate::state::ApiState;
+
+pub(super) fn create_router() -> Router<ApiState> {
+    Router::new()
+        .route("/v1/merge", post(merge_descriptions))
+        .route("/v1/edits/{edit_id}/undo", post(undo_edit))
+        .route("/v1/edits/{edit_id}/resolve", post(resolve_conflict))
+}
+
+/// The members that every call which publishes a computed text takes.
+#[derive(Deserialize)]
+pub(super) struct EditOptions {
+    pub summary: Option<String>,
+    pub parent: Option<EditId>,
+    /// By default, a moderator's edit keeps the protection as it is.
+    pub protect: Option<bool>,
+}
+
+/// Fields that replace those of a merged text.
+#[derive(Deserialize)]
+pub(super) struct TextFields {
+    title: Option<String>,
+    tags: Option<Vec<String>>,
+    synopsis: Option<String>,
+}
+
+/// The result of a merge.
+#[derive(Serialize)]
+pub(super) struct MergeDocument {
+    title: String,
+    tags: Vec<String>,
+    synopsis: String,
+    deleted: bool,
+    conflicts: Vec<Field>,
+}
+
+/// `None` stands for a video without a description.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MergeBody {
+    base: Option<TextFields>,
+    own: Option<TextFields>,
+    other: Option<TextFields>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct UndoBody {
+    #[serde(flatten)]
+    options: EditOptions,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ResolveBody {
+    #[serde(flatten)]
+    fields: TextFields,
+    #[serde(flatten)]
+    options: EditOptions,
+}
+
+impl TextFields {
+    fn apply_to(self, body: Body) -> Body {
+        Body {
+            deleted: body.deleted
+                && self.title.is_none()
+                && self.tags.is_none()
+                && self.synopsis.is_none(),
+            title: self.title.unwrap_or(body.title),
+            tags: self.tags.unwrap_or(body.tags),
+            synopsis: self.synopsis.unwrap_or(body.synopsis),
+            summary: body.summary,
+        }
+    }
+
+    /// Merges `edit` into `winner`, with the words of `edit` where they conflict, and then applies
+    /// these fields.
+    pub async fn resolve_edit(
+        self,
+        state: &ApiState,
+        edit: &VerifiedEdit,
+        winner: Option<&VerifiedEdit>,
+        is_local: bool,
+    ) -> ApiResult<Body> {
+        if self.title.is_some() && self.tags.is_some() && self.synopsis.is_some() {
+            return Ok(self.apply_to(edit.body.clone()));
+        }
+        let base = fetch_base(state, edit, is_local).await?;
+        let other = winner.map_or_else(Body::absent, |winner| winner.body.clone());
+        Ok(self.apply_to(run_merge([base, edit.body.clone(), other]).await?.body))
+    }
+}
+
+impl From<Merge> for MergeDocument {
+    fn from(Merge { body, conflicts }: Merge) -> Self {
+        Self {
+            title: body.title,
+            tags: body.tags,
+            synopsis: body.synopsis,
+            deleted: body.deleted,
+            conflicts,
+        }
+    }
+}
+
+async fn run_merge([base, own, other]: [Body; 3]) -> ApiResult<Merge> {
+    let task = tokio::task::spawn_blocking(move || merge_bodies(&base, &own, &other));
+    task.await.map_err(Problem::internal)
+}
+
+/// Returns the text that `edit` changed.
+async fn fetch_base(state: &ApiState, edit: &VerifiedEdit, is_local: bool) -> ApiResult<Body> {
+    let Some(id) = edit.parent() else {
+        return Ok(Body::absent());
+    };
+    let parent = fetch_edit(state, id, is_local).await?;
+    Ok(parent.ok_or(ConflictCause::MissingHistory)?.body.clone())
+}
+
+/// Publishes `body` as an edit of this peer's user.
+pub(super) async fn publish_body(
+    state: &ApiState,
+    video: VideoId,
+    body: Body,
+    options: EditOptions,
+    query: SaveQuery,
+    readable: Readable,
+) -> EditReply {
+    let is_moderator = (state.call(|peer| peer.get_roles().is_moderator(&peer.peer_id()))).await?;
+    let is_protected = (state.get_winner(video).await?).is_some_and(|winner| winner.is_protected());
+    let request = EditRequest {
+        summary: options.summary.unwrap_or_else(|| body.summary.clone()),
+        parent: options.parent,
+        protect: options.protect.or(is_moderator.then_some(is_protected)),
+        ..EditRequest::new(video, Change::from(body))
+    };
+    save_edit(state, request, query, readable).await
+}
+
+async fn merge_descriptions(JsonBody(body): JsonBody<MergeBody>) -> ApiResult<Json<MergeDocument>> {
+    let mut bodies = [body.base, body.own, body.other]
+        .map(|fields| fields.map_or_else(Body::absent, |fields| fields.apply_to(Body::default())));
+    for body in &mut bodies {
+        body.normalize();
+        body.check_limits()?;
+    }
+    Ok(Json(run_merge(bodies).await?.into()))
+}
+
+async fn undo_edit(
+    State(state): State<ApiState>,
+    Path(id): Path<EditId>,
+    Query(query): Query<SaveQuery>,
+    readable: Readable,
+    JsonBody(UndoBody { mut options }): JsonBody<UndoBody>,
+) -> EditReply {
+    let edit = find_edit(&state, id, readable).await?;
+    let base = fetch_base(&state, &edit, readable.is_local).await?;
+    let winner =
+        (state.get_winner(edit.video()).await?).ok_or(SubmitError::NotFound(edit.video()))?;
+    let merge = run_merge([edit.body.clone(), base, winner.body.clone()]).await?;
+    if !merge.conflicts.is_empty() {
+        return Err(ConflictCause::Overlap(merge.conflicts).into());
+    } else if merge.body.has_equal_text(&winner.body) {
+        let detail = format!("the current text has no part of edit {id}");
+        return Err(CommandError::Conflict(detail).into());
+    }
+    options.parent.get_or_insert(winner.version_id());
+    options
+        .summary
+        .get_or_insert_with(|| format!("Undo edit {id}"));
+    publish_body(&state, edit.video(), merge.body, options, query, readable).await
+}
+
+async fn resolve_conflict(
+    State(state): State<ApiState>,
+    Path(id): Path<EditId>,
+    Query(query): Query<SaveQuery>,
+    readable: Readable,
+    JsonBody(ResolveBody {
+        fields,
+        mut options,
+    }): JsonBody<ResolveBody>,
+) -> EditReply {
+    let edit = find_edit(&state, id, readable).await?;
+    let edit = find_edit(&state, edit.get_change_id(), readable).await?;
+    if EditStatusDocument::load(&state, &edit).await?.outcome != Some(Outcome::Conflict) {
+        let detail = format!("edit {id} is not a conflict of this peer's user");
+        return Err(CommandError::Conflict(detail).into());
+    }
+    let winner = state.get_winner(edit.video()).await?;
+    let body = (fields.resolve_edit(&state, &edit, winner.as_ref(), readable.is_local)).await?;
+    options.parent = options.parent.or(winner.map(|winner| winner.version_id()));
+    let reply = publish_body(&state, edit.video(), body, options, query, readable).await?;
+    // An examination may have ended the conflict already, since the winner now has the change.
+    let _ = state.call(move |peer| peer.dismiss_conflict(&id)).await?;
+    state.wait_until_durable().await?;
+    Ok(reply)
+}

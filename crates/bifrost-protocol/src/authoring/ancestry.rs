@@ -1,0 +1,124 @@
+//! The chain of parents below a winner, read as far as each question needs.
+
+use std::collections::BTreeMap;
+
+use bifrost_record::{EditId, Rank, VerifiedEdit};
+
+use crate::store::StoreReader;
+
+/// Limit on the ancestors that are read or fetched for one video: about 4 MB of [`Node`]s.
+pub(super) const MAX_ANCESTOR_COUNT: usize = 16_384;
+
+/// The part of an edit that decides descent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Node {
+    pub rank: Rank,
+    pub parent: Option<EditId>,
+    pub original: Option<EditId>,
+}
+
+/// Versions that other peers supplied. They are not stored, so they never count as arrivals.
+#[derive(Clone, Default)]
+pub(super) struct FetchedHistory {
+    pub nodes: BTreeMap<EditId, Node>,
+    /// The parents of own edits, with their text.
+    pub bases: BTreeMap<EditId, VerifiedEdit>,
+    /// Whether further requests are pointless for now.
+    pub is_exhausted: bool,
+}
+
+/// The result of [`Ancestry::find_ancestor`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Descent {
+    Found(Node),
+    NotFound,
+    /// The parent of this ancestor is missing.
+    Unknown(Node),
+}
+
+pub(super) struct Ancestry<'a> {
+    reader: &'a dyn StoreReader,
+    fetched: &'a FetchedHistory,
+    /// The winner, then its ancestors, in descending rank.
+    chain: Vec<Node>,
+    is_parent_missing: bool,
+}
+
+impl From<&VerifiedEdit> for Node {
+    fn from(edit: &VerifiedEdit) -> Self {
+        Self {
+            rank: *edit.rank(),
+            parent: edit.parent(),
+            original: edit.original(),
+        }
+    }
+}
+
+impl<'a> Ancestry<'a> {
+    pub fn new(reader: &'a dyn StoreReader, fetched: &'a FetchedHistory, winner: Node) -> Self {
+        Self {
+            reader,
+            fetched,
+            chain: vec![winner],
+            is_parent_missing: false,
+        }
+    }
+
+    pub fn count_nodes(&self) -> usize {
+        self.chain.len()
+    }
+
+    /// Searches the winner and those of its ancestors whose rank is at least `min_rank`.
+    pub fn find_ancestor(&mut self, min_rank: &Rank, is_match: impl Fn(&Node) -> bool) -> Descent {
+        let mut index = 0;
+        while let Some(node) = self.get_ancestor(index) {
+            if node.rank >= *min_rank && is_match(&node) {
+                return Descent::Found(node);
+            } else if node.rank <= *min_rank {
+                return Descent::NotFound;
+            }
+            index += 1;
+        }
+        match self.is_parent_missing {
+            true => Descent::Unknown(self.chain[index - 1]),
+            false => Descent::NotFound,
+        }
+    }
+
+    /// Returns the highest version that is known to be both `other` or its ancestor, and the winner
+    /// or its ancestor.
+    pub fn find_common_ancestor(&mut self, mut other: Rank) -> Option<Rank> {
+        let mut index = 0;
+        for _ in 0..MAX_ANCESTOR_COUNT {
+            let node = self.get_ancestor(index)?;
+            if node.rank == other || node.parent == Some(other.id) && node.rank > other {
+                return Some(other);
+            } else if node.rank > other {
+                index += 1;
+            } else {
+                let parent = self.read_node(&self.read_node(&other.id)?.parent?)?;
+                other = Some(parent.rank).filter(|rank| *rank < other)?;
+            }
+        }
+        None
+    }
+
+    fn get_ancestor(&mut self, index: usize) -> Option<Node> {
+        if index == self.chain.len() && !self.is_parent_missing {
+            let child = self.chain[index - 1];
+            match (self.read_node(&child.parent?)).filter(|_| index < MAX_ANCESTOR_COUNT) {
+                Some(parent) if parent.rank < child.rank => self.chain.push(parent),
+                // An author can name any parent, but builds only on a lower one.
+                Some(_) => self.chain[index - 1].parent = None,
+                None => self.is_parent_missing = true,
+            }
+        }
+        self.chain.get(index).copied()
+    }
+
+    /// A corrupt version counts as missing, so that it is fetched.
+    fn read_node(&self, id: &EditId) -> Option<Node> {
+        let read_stored_node = || self.reader.get_edit(id).ok()?.as_ref().map(Node::from);
+        (self.fetched.nodes.get(id).copied()).or_else(read_stored_node)
+    }
+}

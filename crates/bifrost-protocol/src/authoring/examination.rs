@@ -1,0 +1,310 @@
+//! Decides, in a job, what became of the own edits of one video.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bifrost_record::{
+    Authority, EditId, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
+};
+
+use super::ConflictCause;
+use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
+use super::own_edit::OwnEdit;
+use super::rebase::{Plan, Rebase};
+use super::table::{Entry, State, read_examined_rank};
+use crate::store::{StoreError, StoreReader};
+
+/// The newest conflicts and other unsettled edits that are examined again with each winner.
+const MAX_REEXAMINED_COUNT: usize = 16;
+/// A video with only imported edits gets a record once its examination reads this many versions.
+const MAX_UNRECORDED_DEPTH: usize = 8;
+
+/// The inputs of an examination.
+pub(super) struct Examiner<'a> {
+    pub reader: &'a dyn StoreReader,
+    pub roles: &'a RoleTable,
+    pub author: PeerId,
+    pub has_imports: bool,
+    pub key: VideoKey,
+    pub fetched: &'a FetchedHistory,
+}
+
+/// The result of an examination, which holds while the video's winner and entries stay the same.
+#[derive(Default)]
+pub(super) struct Examination {
+    /// The changed entries, each with its stored state.
+    pub updates: Vec<(Entry, Option<State>)>,
+    /// The new value of the video's record.
+    pub examined_rank: Option<Rank>,
+    /// The own edits that became, or ceased to be, the winner.
+    pub visibility_changes: Vec<EditId>,
+    pub plan: Option<Plan>,
+}
+
+/// The reason why an examination has no result yet.
+#[derive(Debug)]
+pub(super) enum ExaminationError {
+    /// The ancestors of `child` are needed, down to `min_rank`.
+    MissingAncestors {
+        child: Box<Node>,
+        min_rank: Box<Rank>,
+    },
+    /// The text of this parent of an own edit is needed.
+    MissingBase(EditId),
+    Store(StoreError),
+}
+
+/// The relation between the winner and the one that was examined before it.
+struct Transition<'a> {
+    winner: &'a VerifiedEdit,
+    previous: Option<&'a VerifiedEdit>,
+    common_ancestor: Option<Rank>,
+    /// Whether a version since `common_ancestor` may be a reapplication, which no person has read.
+    has_reapplication: bool,
+    ancestry: Ancestry<'a>,
+    rebase: Rebase<'a>,
+}
+
+impl From<StoreError> for ExaminationError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl Examiner<'_> {
+    pub fn examine_video(&self) -> Result<Examination, ExaminationError> {
+        let record = read_examined_rank(self.reader, self.key)?;
+        let examined_rank = record.flatten();
+        let winner = (self.reader.get_winner(self.key)?)
+            .filter(|winner| self.roles.check_edit(winner).is_valid_if_stored());
+        let previous = examined_rank.and_then(|rank| self.reader.get_edit(&rank.id).ok()?);
+        let mut transition = (winner.as_ref())
+            .map(|winner| self.create_transition(winner, previous.as_ref(), examined_rank));
+        let common_ancestor =
+            (transition.as_ref()).and_then(|transition| transition.common_ancestor);
+        let mut edits = self.load_edits(common_ancestor, common_ancestor != examined_rank)?;
+        if let Some(transition) = &mut transition {
+            recover_reapplications(&mut edits, &mut transition.ancestry);
+        }
+
+        let mut examination = Examination::default();
+        for (index, own) in edits.iter().enumerate() {
+            let state = match (own.check_admission(self.roles), &mut transition) {
+                (Some(state), _) => state,
+                (None, Some(transition)) => {
+                    self.resolve_state(own, &edits[index + 1..], transition)?
+                }
+                (None, None) => State::Waiting,
+            };
+            let entry = Entry {
+                state,
+                ..own.entry.clone()
+            };
+            let needs_write = match &own.stored_entry {
+                Some(stored_entry) => *stored_entry != entry,
+                None => matches!(entry.state, State::Waiting | State::Conflict(_)),
+            };
+            if needs_write {
+                let stored_state = own.stored_entry.as_ref().map(|entry| entry.state.clone());
+                examination.updates.push((entry, stored_state));
+            }
+        }
+        let Some(transition) = transition else {
+            return Ok(examination);
+        };
+        let needs_record = record.is_some()
+            || !examination.updates.is_empty()
+            || !self.fetched.nodes.is_empty()
+            || transition.ancestry.count_nodes() > MAX_UNRECORDED_DEPTH
+            || transition.winner.rank().edit_number > MAX_UNRECORDED_DEPTH as u64;
+        if needs_record && examined_rank != Some(*transition.winner.rank()) {
+            examination.examined_rank = Some(*transition.winner.rank());
+            let versions = previous.iter().chain(&winner);
+            let own_versions = versions.filter(|edit| edit.author() == self.author);
+            examination.visibility_changes = own_versions.map(VerifiedEdit::id).collect();
+        }
+        examination.plan = transition.rebase.into_plan();
+        Ok(examination)
+    }
+
+    fn create_transition<'a>(
+        &'a self,
+        winner: &'a VerifiedEdit,
+        previous: Option<&'a VerifiedEdit>,
+        examined_rank: Option<Rank>,
+    ) -> Transition<'a> {
+        let mut ancestry = Ancestry::new(self.reader, self.fetched, winner.into());
+        let common_ancestor = examined_rank.and_then(|rank| ancestry.find_common_ancestor(rank));
+        let has_reapplication = common_ancestor.is_none_or(|rank| {
+            let is_match = |node: &Node| node.original.is_some() && node.rank > rank;
+            ancestry.find_ancestor(&rank, is_match) != Descent::NotFound
+        });
+        let previous = previous.filter(|edit| self.roles.check_edit(edit).is_valid_if_stored());
+        Transition {
+            winner,
+            previous,
+            common_ancestor,
+            has_reapplication,
+            ancestry,
+            rebase: Rebase::new(self.reader, self.roles, winner),
+        }
+    }
+
+    /// Loads the own edits whose state may have changed, in ascending rank.
+    fn load_edits(
+        &self,
+        common_ancestor: Option<Rank>,
+        is_fork: bool,
+    ) -> Result<Vec<OwnEdit>, StoreError> {
+        let mut entries = Entry::list(self.reader, self.key, false)?;
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.rank));
+        let mut reexamined_count = 0;
+        entries.retain(|entry| match entry.state {
+            State::Waiting | State::Revoked => true,
+            State::Applied { witness, .. } if Some(witness) > common_ancestor => true,
+            _ => {
+                reexamined_count += 1;
+                reexamined_count <= MAX_REEXAMINED_COUNT
+            }
+        });
+        if is_fork {
+            let is_affected = |entry: &Entry| matches!(entry.state, State::Applied { witness, .. } if Some(witness) > common_ancestor);
+            entries.extend(
+                (Entry::list(self.reader, self.key, true)?.into_iter()).filter(is_affected),
+            );
+        }
+        let mut entries: BTreeMap<_, _> = (entries.into_iter())
+            .map(|entry| (entry.rank, Some(entry)))
+            .collect();
+        for rank in self.list_own_versions(common_ancestor)? {
+            if Entry::read(self.reader, self.key, &rank.id)?.is_none() {
+                entries.insert(rank, None);
+            }
+        }
+        let mut edits = Vec::new();
+        for (rank, entry) in entries {
+            // Edits of record format 1 were signed when a loss was final.
+            let edit = (self.reader.get_edit(&rank.id).ok().flatten()).filter(|edit| {
+                edit.original().is_none() && edit.header.payload.authority != Authority::Unnamed
+            });
+            if let Some(edit) = edit {
+                let mut own = OwnEdit::load(self.reader, edit, entry)?;
+                let fetched_base = own.edit.parent().and_then(|id| self.fetched.bases.get(&id));
+                own.parent = own.parent.or(fetched_base.cloned());
+                edits.push(own);
+            }
+        }
+        Ok(edits)
+    }
+
+    /// Lists the own versions above `min_rank` in the history, if any may lack an entry.
+    fn list_own_versions(&self, min_rank: Option<Rank>) -> Result<Vec<Rank>, StoreError> {
+        let (mut ranks, mut visited_count) = (Vec::new(), 0);
+        if self.has_imports {
+            self.reader.visit_versions(self.key, &mut |summary| {
+                if Some(summary.rank) > min_rank && summary.header.payload.author == self.author {
+                    ranks.push(summary.rank);
+                }
+                visited_count += 1;
+                match Some(summary.rank) == min_rank || visited_count >= MAX_ANCESTOR_COUNT {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
+            })?;
+        }
+        Ok(ranks)
+    }
+
+    fn resolve_state(
+        &self,
+        own: &OwnEdit,
+        later_edits: &[OwnEdit],
+        transition: &mut Transition<'_>,
+    ) -> Result<State, ExaminationError> {
+        let Entry {
+            rank,
+            state,
+            reapplications,
+            ..
+        } = &own.entry;
+        let make_applied = |witness| State::Applied {
+            witness,
+            is_concurrent: false,
+        };
+        let previous = (transition.previous).filter(|_| matches!(state, State::Applied { .. }));
+        let was_changed = || previous.is_some_and(|previous| !own.is_included_in(previous));
+        let witness = match *state {
+            State::Applied {
+                witness,
+                is_concurrent,
+            } => Some(witness)
+                .filter(|_| !(is_concurrent && transition.has_reapplication) || was_changed()),
+            _ => None,
+        };
+        if witness.is_some() && witness <= transition.common_ancestor {
+            return Ok(state.clone());
+        }
+        let descent = transition.ancestry.find_ancestor(rank, |node| {
+            node.rank == *rank
+                || Some(node.rank) == witness
+                || reapplications.contains(&node.rank.id)
+        });
+        if let Descent::Found(node) = descent {
+            return Ok(match Some(node.rank) == witness {
+                true => state.clone(),
+                false => make_applied(node.rank),
+            });
+        }
+        let attempt = own.get_last_attempt();
+        if attempt.rank() > transition.winner.rank()
+            && self.roles.check_edit(attempt) >= Validity::Pending
+        {
+            transition.rebase.postpone_plan();
+            return Ok(State::Waiting);
+        }
+        let error = match (own.edit.parent().filter(|_| own.parent.is_none()), descent) {
+            (Some(id), _) => ExaminationError::MissingBase(id),
+            // The text decides the usual case after an absence, which then needs no request.
+            (None, Descent::Unknown(_)) if own.is_included_in(transition.winner) => {
+                return Ok(State::Applied {
+                    witness: *transition.winner.rank(),
+                    is_concurrent: true,
+                });
+            }
+            (None, Descent::Unknown(child)) => ExaminationError::MissingAncestors {
+                child: Box::new(child),
+                min_rank: Box::new(previous.map_or(*rank, |previous| *previous.rank())),
+            },
+            (None, _) => return Ok(transition.rebase.add_edit(own, previous, later_edits)),
+        };
+        if !self.fetched.is_exhausted {
+            Err(error)
+        } else if was_changed() {
+            Ok(make_applied(*transition.winner.rank()))
+        } else {
+            Ok(State::Conflict(ConflictCause::MissingHistory))
+        }
+    }
+}
+
+/// Adds the reapplications that a restored backup does not list. One that names an edit also
+/// repeats the changes of the own edits on which that edit directly builds.
+fn recover_reapplications(edits: &mut [OwnEdit], ancestry: &mut Ancestry<'_>) {
+    let mut inherited_ids = BTreeMap::new();
+    for own in edits.iter_mut().rev() {
+        if own.edit.is_protected() && !own.edit.is_fix() {
+            continue;
+        }
+        let (id, entry) = (own.edit.id(), &mut own.entry);
+        let reapplication =
+            match ancestry.find_ancestor(&entry.rank, |node| node.original == Some(id)) {
+                Descent::Found(node) => Some(node.rank.id),
+                _ if matches!(entry.state, State::Conflict(_)) => None,
+                _ => inherited_ids.remove(&Some(id)),
+            };
+        if let Some(reapplication) = reapplication.filter(|id| !entry.reapplications.contains(id)) {
+            entry.reapplications.push(reapplication);
+            inherited_ids.insert(own.edit.parent(), reapplication);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! What the user is told about its own edits.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bifrost_record::{EditId, Field, PeerId, RoleTable, VerifiedEdit};
+use serde::{Deserialize, Serialize};
+
+use super::own_edit::OwnEdit;
+use super::table::{EditFilter, Entry, State, list_index, read_examined_rank};
+use crate::moderation::ReviewDecision;
+use crate::store::{StoreError, StoreReader};
+
+/// What became of the change that an edit made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It is in the current text.
+    Included,
+    /// It lost to a concurrent edit, and a later edit of this peer put it in the current text.
+    Reapplied,
+    /// Someone who saw it changed it, wholly or in part.
+    Changed,
+    /// It awaits an endorsement, a review or its reapplication.
+    Waiting,
+    /// It lost to a concurrent edit, and needs its author.
+    Conflict,
+    Rejected,
+    Revoked,
+}
+
+/// Why an edit that lost is not reapplied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConflictCause {
+    Overlap(Vec<Field>),
+    MissingHistory,
+    Protection,
+    Contention,
+    Unauthorized,
+}
+
+/// The outcome of an own edit, with its evidence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OutcomeReport {
+    pub outcome: Outcome,
+    /// Set exactly if `outcome` is [`Outcome::Conflict`].
+    pub conflict: Option<ConflictCause>,
+    /// The latest edit that repeats the change.
+    pub reapplied_as: Option<EditId>,
+    pub decision: Option<ReviewDecision>,
+}
+
+/// A part of the user's edits, the newest first.
+#[derive(Clone, Debug)]
+pub struct OwnEditPage {
+    pub edits: Vec<VerifiedEdit>,
+    /// `None` on the last page.
+    pub next_cursor: Option<Vec<u8>>,
+}
+
+/// Reads outcomes. A call compares texts, so it belongs on another thread than the peer's.
+#[derive(Clone)]
+pub struct OutcomeReader {
+    pub(super) reader: Arc<dyn StoreReader>,
+    pub(super) roles: Arc<RoleTable>,
+    pub(super) author: PeerId,
+}
+
+impl OutcomeReader {
+    /// Returns the outcome of `edit` while `winner` is shown, or `None` if another key wrote it. A
+    /// reapplication has the outcome of its original.
+    pub fn get_outcome(
+        &self,
+        edit: &VerifiedEdit,
+        winner: Option<&VerifiedEdit>,
+    ) -> Result<Option<OutcomeReport>, StoreError> {
+        if edit.author() != self.author {
+            return Ok(None);
+        }
+        let (reader, key, id) = (&*self.reader, edit.key(), edit.get_change_id());
+        let examined_rank = read_examined_rank(reader, key)?.flatten();
+        let original = reader.get_edit(&id)?.unwrap_or_else(|| edit.clone());
+        let own = OwnEdit::load(reader, original, Entry::read(reader, key, &id)?)?;
+        let reapplied_as = own.entry.reapplications.last().copied();
+        let is_acceptance_pending = || {
+            let id = own
+                .decision
+                .as_ref()
+                .and_then(|decision| decision.accepted_as);
+            id.is_some() && winner.map(VerifiedEdit::id) == own.get_last_attempt().parent()
+        };
+        let state = (own.check_admission(&self.roles)).unwrap_or_else(|| own.entry.state.clone());
+        let is_included = winner.is_some_and(|winner| own.is_included_in(winner));
+        let mut conflict = None;
+        let outcome = match state {
+            State::Revoked => Outcome::Revoked,
+            _ if is_included && reapplied_as.is_some() => Outcome::Reapplied,
+            _ if is_included => Outcome::Included,
+            State::Rejected => Outcome::Rejected,
+            State::Conflict(cause) => {
+                conflict = Some(cause);
+                Outcome::Conflict
+            }
+            State::Closed if is_acceptance_pending() => Outcome::Waiting,
+            State::Closed => Outcome::Changed,
+            State::Applied { .. } if winner.map(|winner| *winner.rank()) <= examined_rank => {
+                Outcome::Changed
+            }
+            // An imported edit gets an entry if it loses.
+            State::Waiting
+                if own.stored_entry.is_none()
+                    && self.roles.check_edit(&own.edit).is_valid_if_stored() =>
+            {
+                Outcome::Changed
+            }
+            State::Applied { .. } | State::Waiting => Outcome::Waiting,
+        };
+        Ok(Some(OutcomeReport {
+            outcome,
+            conflict,
+            reapplied_as,
+            decision: own.decision,
+        }))
+    }
+
+    /// Lists up to `limit` edits from `cursor`, which is empty for the first page. Imported edits
+    /// are listed only once they have lost.
+    pub fn list_edits(
+        &self,
+        filter: EditFilter,
+        cursor: &[u8],
+        limit: usize,
+    ) -> Result<OwnEditPage, StoreError> {
+        let mut items = list_index(&*self.reader, filter, cursor, limit.saturating_add(1))?;
+        let has_more = items.len() > limit;
+        items.truncate(limit);
+        let edits = (items.iter()).filter_map(|item| self.reader.get_edit(&item.id).ok()?);
+        Ok(OwnEditPage {
+            edits: edits.collect(),
+            next_cursor: items.pop().filter(|_| has_more).map(|item| item.cursor),
+        })
+    }
+}
+
+impl ConflictCause {
+    /// Returns a stable name for programs.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Overlap(_) => "overlap",
+            Self::MissingHistory => "missing_history",
+            Self::Protection => "protection",
+            Self::Contention => "contention",
+            Self::Unauthorized => "unauthorized",
+        }
+    }
+}
+
+impl fmt::Display for ConflictCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Overlap(fields) if fields[..] == [Field::Deleted] => {
+                "one edit deleted the description, and another changed it"
+            }
+            Self::Overlap(fields) => {
+                let names: Vec<_> = fields.iter().map(Field::to_string).collect();
+                let names = names.join(" and the ");
+                return write!(
+                    formatter,
+                    "another edit changed the same part of the {names}"
+                );
+            }
+            Self::MissingHistory => "no reachable peer has the versions that the merge needs",
+            Self::Protection => "a concurrent fix set another protection",
+            Self::Contention => "too many concurrent edits were merged in a row",
+            Self::Unauthorized => "this peer's role no longer permits the edit",
+        })
+    }
+}

@@ -1,0 +1,95 @@
+//! One own edit, with the stored records that its outcome depends on.
+
+use std::borrow::Cow;
+
+use bifrost_record::{Body, EditHeaders, RoleTable, Validity, VerifiedEdit, is_change_included};
+
+use super::table::{Entry, State};
+use crate::moderation::{ReviewDecision, read_review_decision};
+use crate::store::{StoreError, StoreReader};
+
+pub(super) struct OwnEdit {
+    pub edit: VerifiedEdit,
+    /// `None` if the edit has no parent, or if this peer lacks it.
+    pub parent: Option<VerifiedEdit>,
+    pub last_reapplication: Option<VerifiedEdit>,
+    pub decision: Option<ReviewDecision>,
+    pub entry: Entry,
+    /// `None` for an imported edit that has never lost.
+    pub stored_entry: Option<Entry>,
+}
+
+impl OwnEdit {
+    pub fn load(
+        reader: &dyn StoreReader,
+        edit: VerifiedEdit,
+        stored_entry: Option<Entry>,
+    ) -> Result<Self, StoreError> {
+        let entry = (stored_entry.clone()).unwrap_or_else(|| Entry::new(edit.key(), *edit.rank()));
+        let read_edit = |id| reader.get_edit(&id).ok()?;
+        let last_reapplication = entry.reapplications.last().copied().and_then(read_edit);
+        let mut decision = None;
+        for attempt in [&edit].into_iter().chain(&last_reapplication) {
+            decision = decision.or(read_review_decision(reader, &attempt.get_change_id())?);
+        }
+        Ok(Self {
+            parent: edit.parent().and_then(read_edit),
+            edit,
+            last_reapplication,
+            decision,
+            entry,
+            stored_entry,
+        })
+    }
+
+    pub fn get_last_attempt(&self) -> &VerifiedEdit {
+        self.last_reapplication.as_ref().unwrap_or(&self.edit)
+    }
+
+    /// Returns the text that the author changed, unless this peer lacks it.
+    pub fn get_base(&self) -> Option<Cow<'_, Body>> {
+        match self.edit.parent() {
+            Some(_) => Some(Cow::Borrowed(&self.parent.as_ref()?.body)),
+            None => Some(Cow::Owned(Body::absent())),
+        }
+    }
+
+    /// Returns whether the edit changed the protection, and `version` has the other value.
+    pub fn is_protection_missing(&self, version: &VerifiedEdit) -> bool {
+        let is_protected = self.edit.is_protected();
+        is_protected != self.parent.as_ref().is_some_and(VerifiedEdit::is_protected)
+            && is_protected != version.is_protected()
+    }
+
+    pub fn is_included_in(&self, version: &VerifiedEdit) -> bool {
+        let is_text_included = match self.get_base() {
+            Some(base) => is_change_included(&base, &self.edit.body, &version.body),
+            None => self.edit.body.has_equal_text(&version.body),
+        };
+        is_text_included && !self.is_protection_missing(version)
+    }
+
+    /// Returns the state that revocations and reviews impose, whatever the winner is.
+    pub fn check_admission(&self, roles: &RoleTable) -> Option<State> {
+        let attempt = self.get_last_attempt();
+        let is_own_attempt = |id| id == self.edit.id() || self.entry.reapplications.contains(&id);
+        match self.decision.as_ref().map(|decision| decision.accepted_as) {
+            Some(Some(id)) if !is_own_attempt(id) => Some(State::Closed),
+            Some(None) => Some(State::Rejected),
+            _ if self.is_revoked(roles) => Some(State::Revoked),
+            _ => (roles.check_edit(attempt) == Validity::Proposal).then_some(State::Waiting),
+        }
+    }
+
+    fn is_revoked(&self, roles: &RoleTable) -> bool {
+        // A reapplication that is revoked only with its parent can be repeated on another one.
+        let is_reapplication_revoked = self.last_reapplication.as_ref().is_some_and(|edit| {
+            let headers = EditHeaders {
+                carried: &[],
+                ..edit.get_headers()
+            };
+            roles.check_headers(headers) == Validity::Revoked
+        });
+        is_reapplication_revoked || roles.check_edit(&self.edit) <= Validity::Unauthorized
+    }
+}

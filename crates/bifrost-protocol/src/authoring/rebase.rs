@@ -1,0 +1,199 @@
+//! Merges the changes of own edits that lost into the winner's text.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use bifrost_record::{
+    Body, EditId, EditKind, RoleTable, Target, VerifiedEdit, is_change_included, merge_bodies,
+    remove_undone_changes,
+};
+
+use super::ConflictCause;
+use super::own_edit::OwnEdit;
+use super::table::State;
+use crate::store::StoreReader;
+
+/// Limit on the reapplications of one edit.
+const MAX_REAPPLICATION_COUNT: usize = 10;
+/// The most recently stored versions that are searched for successors of an edit that lost.
+const RECENT_VERSION_COUNT: usize = 64;
+/// Limit on the later own edits of the same parent that can override parts of an edit.
+const MAX_SIBLING_COUNT: usize = 8;
+
+/// The next reapplication of one video.
+pub(super) struct Plan {
+    pub winner: VerifiedEdit,
+    /// The edits whose changes `body` has. Each builds directly on the previous one, so the last
+    /// one, `original`, already had the text of all.
+    pub ids: Vec<EditId>,
+    pub original: VerifiedEdit,
+    pub kind: EditKind,
+    pub body: Body,
+    /// The greatest number of earlier reapplications of any of `ids`.
+    pub attempt_count: usize,
+}
+
+/// Takes the edits that lost in ascending rank, and collects a [`Plan`].
+pub(super) struct Rebase<'a> {
+    reader: &'a dyn StoreReader,
+    roles: &'a RoleTable,
+    winner: &'a VerifiedEdit,
+    /// The valid ones, in ascending rank.
+    recent_versions: OnceCell<Vec<VerifiedEdit>>,
+    plan: Option<Plan>,
+    /// The last edit of the chain of own edits that `plan` started.
+    chain_end: Option<EditId>,
+    is_postponed: bool,
+}
+
+impl<'a> Rebase<'a> {
+    pub fn new(
+        reader: &'a dyn StoreReader,
+        roles: &'a RoleTable,
+        winner: &'a VerifiedEdit,
+    ) -> Self {
+        Self {
+            reader,
+            roles,
+            winner,
+            recent_versions: OnceCell::new(),
+            plan: None,
+            chain_end: None,
+            is_postponed: false,
+        }
+    }
+
+    /// Withholds the plan, which would compete with an own edit that awaits its endorsement.
+    pub fn postpone_plan(&mut self) {
+        self.is_postponed = true;
+    }
+
+    pub fn into_plan(self) -> Option<Plan> {
+        self.plan.filter(|_| !self.is_postponed)
+    }
+
+    /// Returns the state of `own`, from which the winner does not descend. `successor` is a version
+    /// that had its change.
+    pub fn add_edit(
+        &mut self,
+        own: &OwnEdit,
+        successor: Option<&VerifiedEdit>,
+        later_edits: &[OwnEdit],
+    ) -> State {
+        let edit = &own.edit;
+        let is_chained = self.chain_end.is_some() && edit.parent() == self.chain_end;
+        if is_chained {
+            self.chain_end = Some(edit.id());
+        }
+        let Some(base) = own.get_base() else {
+            return State::Conflict(ConflictCause::MissingHistory);
+        };
+        if own.is_protection_missing(self.winner) {
+            return State::Conflict(ConflictCause::Protection);
+        }
+        let body = self.compute_remaining_change(own, &base, successor, later_edits);
+        let current = (self.plan.as_ref()).map_or(&self.winner.body, |plan| &plan.body);
+        let is_included = is_change_included(&base, &body, current);
+        if is_included && self.plan.is_none() {
+            return State::Applied {
+                witness: *self.winner.rank(),
+                is_concurrent: !body.has_equal_text(&base),
+            };
+        }
+        let merge = merge_bodies(&base, &body, current);
+        let attempt_count = own.entry.reapplications.len();
+        let kind = match edit.is_protected() {
+            true => EditKind::ReappliedFix,
+            false => EditKind::Ordinary,
+        };
+        let needs_review =
+            self.winner.is_protected() || self.roles.is_blocked(Target::GuestAllowance);
+        if !is_included && !merge.conflicts.is_empty() {
+            return State::Conflict(ConflictCause::Overlap(merge.conflicts));
+        } else if edit.is_protected() && !self.winner.is_protected() {
+            return State::Conflict(ConflictCause::Protection);
+        } else if own.decision.is_some() && needs_review {
+            // Moderators decide on each change only once.
+            return State::Conflict(ConflictCause::Unauthorized);
+        } else if attempt_count >= MAX_REAPPLICATION_COUNT {
+            return State::Conflict(ConflictCause::Contention);
+        }
+        match &mut self.plan {
+            Some(plan) if is_chained && plan.kind == kind => {
+                if !is_included {
+                    plan.body = merge.body;
+                }
+                plan.ids.push(edit.id());
+                plan.original = edit.clone();
+                plan.attempt_count = plan.attempt_count.max(attempt_count);
+            }
+            Some(_) => {}
+            None => {
+                self.chain_end = Some(edit.id());
+                self.plan = Some(Plan {
+                    winner: self.winner.clone(),
+                    ids: vec![edit.id()],
+                    original: edit.clone(),
+                    kind,
+                    body: merge.body,
+                    attempt_count,
+                });
+            }
+        }
+        State::Waiting
+    }
+
+    /// Returns the text of `own` without the parts that a successor undid, or that its author
+    /// changed again on the same parent, as a guest does while the first edit is pending.
+    fn compute_remaining_change(
+        &self,
+        own: &OwnEdit,
+        base: &Body,
+        successor: Option<&VerifiedEdit>,
+        later_edits: &[OwnEdit],
+    ) -> Body {
+        let (edit, versions) = (&own.edit, self.list_recent_versions());
+        let mut descendant_ids: BTreeSet<_> = own.entry.reapplications.iter().copied().collect();
+        descendant_ids.insert(edit.id());
+        let descendants = versions.iter().filter(|version| {
+            (version.parent()).is_some_and(|id| descendant_ids.contains(&id))
+                && descendant_ids.insert(version.id())
+        });
+        let mut body = match descendants
+            .chain(successor)
+            .max_by_key(|version| version.rank())
+        {
+            Some(successor) => remove_undone_changes(base, &edit.body, &successor.body),
+            None => edit.body.clone(),
+        };
+        let admissible_edits = (later_edits.iter())
+            .filter(|later| later.edit.parent() == edit.parent())
+            .filter(|later| later.check_admission(self.roles).is_none());
+        let siblings =
+            (admissible_edits.map(|later| &later.edit).chain(versions)).filter(|other| {
+                (other.author(), other.parent(), other.original())
+                    == (edit.author(), edit.parent(), None)
+                    && other.rank() > edit.rank()
+            });
+        for sibling in siblings.take(MAX_SIBLING_COUNT) {
+            let both = merge_bodies(base, &sibling.body, &body);
+            if !both.conflicts.is_empty() {
+                body = Body {
+                    summary: body.summary,
+                    ..merge_bodies(&sibling.body, base, &both.body).body
+                };
+            }
+        }
+        body
+    }
+
+    fn list_recent_versions(&self) -> &[VerifiedEdit] {
+        self.recent_versions.get_or_init(|| {
+            let versions = (self.reader).list_versions(self.winner.key(), RECENT_VERSION_COUNT);
+            let mut versions = versions.unwrap_or_default();
+            versions.retain(|version| self.roles.check_edit(version).is_valid_if_stored());
+            versions.sort_by_key(|version| *version.rank());
+            versions
+        })
+    }
+}

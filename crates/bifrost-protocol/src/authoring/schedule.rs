@@ -1,0 +1,206 @@
+//! Which videos to examine next. All of it can be rebuilt from the store after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bifrost_record::VideoKey;
+
+use super::ancestry::FetchedHistory;
+use super::table::{EditFilter, list_index, read_examined_rank};
+use crate::Instant;
+use crate::store::{StoreError, StoreReader};
+
+/// Limit on the videos that are queued or deferred. The store's change order has the others.
+const MAX_QUEUE_LENGTH: usize = 1024;
+/// The videos that one job examines.
+const BATCH_LENGTH: usize = 32;
+/// The changes or index items that one job scans.
+const SCAN_PAGE_LENGTH: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Schedule {
+    queue: BTreeSet<VideoKey>,
+    deferred: BTreeMap<VideoKey, Deferral>,
+    /// The position in the store's change order after which winners are not queued.
+    backlog_position: Option<u64>,
+    /// The indexes whose videos are to be queued, each with a cursor.
+    index_scans: Vec<(EditFilter, Vec<u8>)>,
+}
+
+/// The state of a video whose examination must be repeated.
+#[derive(Default)]
+pub(super) struct Deferral {
+    /// `None` while the video is queued or examined, or its history is being fetched.
+    pub due_at: Option<Instant>,
+    /// The end of the random delay before the next reapplication.
+    pub signs_at: Option<Instant>,
+    pub fetched: Arc<FetchedHistory>,
+    pub failed_fetch_count: u32,
+    pub is_fetching: bool,
+}
+
+/// A source of videos to queue.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Scan {
+    Changes { after_position: u64 },
+    Index(EditFilter, Vec<u8>),
+}
+
+impl Scan {
+    /// Returns the tracked videos of one page, and the scan of the next page.
+    pub fn read_page(
+        &self,
+        reader: &dyn StoreReader,
+        has_imports: bool,
+    ) -> Result<(Vec<VideoKey>, Option<Self>), StoreError> {
+        match self {
+            Self::Changes { after_position } => {
+                let changes = reader.list_changes(*after_position, SCAN_PAGE_LENGTH)?;
+                let keys = (changes.iter().map(|change| change.winner.key))
+                    .filter(|key| has_imports || read_examined_rank(reader, *key) != Ok(None));
+                let next = changes.last().map(|change| Self::Changes {
+                    after_position: change.position,
+                });
+                Ok((keys.collect(), next))
+            }
+            Self::Index(filter, cursor) => {
+                let mut items = list_index(reader, *filter, cursor, SCAN_PAGE_LENGTH)?;
+                let keys = items.iter().map(|item| item.key).collect();
+                Ok((
+                    keys,
+                    items.pop().map(|item| Self::Index(*filter, item.cursor)),
+                ))
+            }
+        }
+    }
+}
+
+impl Schedule {
+    pub fn has_capacity(&self) -> bool {
+        self.queue.len() + self.deferred.len() < MAX_QUEUE_LENGTH
+    }
+
+    /// Returns whether every winner so far has been handed out, and none must be examined again.
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.deferred.is_empty() && self.backlog_position.is_none()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_position.is_some()
+    }
+
+    pub fn enqueue_video(&mut self, key: VideoKey) {
+        self.queue.insert(key);
+    }
+
+    pub fn is_queued(&self, key: VideoKey) -> bool {
+        self.queue.contains(&key)
+    }
+
+    /// Adds `scan`. Of two scans of one source, the one that starts earlier remains.
+    pub fn add_scan(&mut self, scan: Scan) {
+        match scan {
+            Scan::Changes { after_position } => {
+                let position = self.backlog_position.get_or_insert(after_position);
+                *position = after_position.min(*position);
+            }
+            Scan::Index(filter, cursor) => {
+                match self
+                    .index_scans
+                    .iter_mut()
+                    .find(|(other, _)| *other == filter)
+                {
+                    Some((_, other_cursor)) if *other_cursor <= cursor => {}
+                    Some((_, other_cursor)) => *other_cursor = cursor,
+                    None => self.index_scans.push((filter, cursor)),
+                }
+            }
+        }
+    }
+
+    /// Removes the next scan, if the queue has room for its result.
+    pub fn take_scan(&mut self) -> Option<Scan> {
+        if !self.has_capacity() {
+            return None;
+        }
+        let changes =
+            (self.backlog_position.take()).map(|after_position| Scan::Changes { after_position });
+        changes.or_else(|| {
+            (self.index_scans.pop()).map(|(filter, cursor)| Scan::Index(filter, cursor))
+        })
+    }
+
+    /// Removes the next videos to examine, each with the history that was fetched for it.
+    pub fn take_batch(&mut self, now: Instant) -> Vec<(VideoKey, Arc<FetchedHistory>)> {
+        for (key, deferral) in &mut self.deferred {
+            if deferral.due_at.take_if(|time| *time <= now).is_some() {
+                self.queue.insert(*key);
+            }
+        }
+        let mut batch = Vec::new();
+        while batch.len() < BATCH_LENGTH
+            && let Some(key) = self.queue.pop_first()
+        {
+            match self.deferred.get(&key) {
+                // The end of the fetch queues it again.
+                Some(deferral) if deferral.is_fetching => {}
+                Some(deferral) => batch.push((key, deferral.fetched.clone())),
+                None => batch.push((key, Arc::default())),
+            }
+        }
+        batch
+    }
+
+    pub fn get_deferral(&mut self, key: VideoKey) -> &mut Deferral {
+        self.deferred.entry(key).or_default()
+    }
+
+    pub fn remove_deferral(&mut self, key: VideoKey) {
+        self.deferred.remove(&key);
+    }
+
+    pub fn count_fetches(&self) -> usize {
+        (self.deferred.values())
+            .filter(|deferral| deferral.is_fetching)
+            .count()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        (self.deferred.values())
+            .filter_map(|deferral| deferral.due_at)
+            .min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_of_two_scans_remains() {
+        let mut schedule = Schedule::default();
+        for after_position in [7, 3, 9] {
+            schedule.add_scan(Scan::Changes { after_position });
+            schedule.add_scan(Scan::Index(EditFilter::Waiting, vec![after_position as u8]));
+        }
+        let expected_scans = [
+            Scan::Changes { after_position: 3 },
+            Scan::Index(EditFilter::Waiting, vec![3]),
+        ];
+        assert!(std::iter::from_fn(|| schedule.take_scan()).eq(expected_scans));
+    }
+
+    #[test]
+    fn deferred_videos_pause_scans_and_return_when_due() {
+        let mut schedule = Schedule::default();
+        schedule.add_scan(Scan::Changes { after_position: 0 });
+        for index in 0..MAX_QUEUE_LENGTH as u64 {
+            schedule.get_deferral(VideoKey(index.into())).due_at = Some(Instant(10 + index));
+        }
+        assert_eq!(schedule.take_scan(), None);
+        assert_eq!(schedule.take_batch(Instant(11)).len(), 2);
+        assert_eq!(schedule.get_next_deadline(), Some(Instant(12)));
+        schedule.remove_deferral(VideoKey(0));
+        assert!(schedule.take_scan().is_some() && !schedule.is_idle());
+    }
+}

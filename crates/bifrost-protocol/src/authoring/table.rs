@@ -1,0 +1,234 @@
+//! The durable state of the module, in [`Table::Authoring`].
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `0` | the [`Checkpoint`] |
+//! | `1`, video key | the rank of the last winner that was examined |
+//! | `2`, video key, whether it is settled, edit id | an [`Entry`] |
+//! | `3`, [`EditFilter`], inverted timestamp, edit id | the video key |
+
+use bifrost_record::{EditId, Rank, RecordId, VideoKey, decode, encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::ConflictCause;
+use crate::authority::visit_metadata;
+use crate::store::{StoreError, StoreReader, Table, Write};
+
+const CHECKPOINT_KEY: &[u8] = &[0];
+const VIDEO_PREFIX: u8 = 1;
+const ENTRY_PREFIX: u8 = 2;
+const INDEX_PREFIX: u8 = 3;
+
+/// Selects own edits. The numbers are part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EditFilter {
+    #[default]
+    All = 0,
+    Waiting = 1,
+    Conflict = 2,
+    Revoked = 3,
+    Rejected = 4,
+}
+
+/// Exists once this peer has signed an edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Checkpoint {
+    /// All winners up to this position of the store have been examined.
+    pub position: u64,
+    /// Whether there are own edits without an [`Entry`]. An imported edit gets one only if it loses.
+    pub has_imports: bool,
+}
+
+/// What is known about one edit that this peer's user ordered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub key: VideoKey,
+    pub rank: Rank,
+    pub state: State,
+    /// The edits that repeat its change, oldest first.
+    pub reapplications: Vec<EditId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum State {
+    /// It awaits its examination, an endorsement, a review or its reapplication.
+    Waiting,
+    /// The change was in `witness`, from which the last examined winner descends.
+    Applied {
+        witness: Rank,
+        /// Whether `witness` has the same text, but is not known to descend from the edit.
+        is_concurrent: bool,
+    },
+    Conflict(ConflictCause),
+    Revoked,
+    Rejected,
+    /// A moderator's edit applies it, or the user resolved or dismissed its conflict.
+    Closed,
+}
+
+/// One entry of an index, which lists the newest edit first.
+pub(super) struct IndexItem {
+    pub key: VideoKey,
+    pub id: EditId,
+    /// Continues the listing after this item.
+    pub cursor: Vec<u8>,
+}
+
+impl Checkpoint {
+    pub fn read(reader: &dyn StoreReader) -> Result<Option<Self>, StoreError> {
+        read_value(reader, CHECKPOINT_KEY)
+    }
+
+    pub fn to_write(self) -> Write {
+        make_write(CHECKPOINT_KEY.to_vec(), Some(encode(&self)))
+    }
+}
+
+impl State {
+    /// Returns whether the state holds as long as each winner descends from the previous one.
+    pub fn is_settled(&self) -> bool {
+        match self {
+            Self::Applied { is_concurrent, .. } => !is_concurrent,
+            state => *state == Self::Closed,
+        }
+    }
+
+    fn get_filter(&self) -> Option<EditFilter> {
+        match self {
+            Self::Waiting => Some(EditFilter::Waiting),
+            Self::Conflict(_) => Some(EditFilter::Conflict),
+            Self::Revoked => Some(EditFilter::Revoked),
+            Self::Rejected => Some(EditFilter::Rejected),
+            Self::Applied { .. } | Self::Closed => None,
+        }
+    }
+}
+
+impl Entry {
+    pub fn new(key: VideoKey, rank: Rank) -> Self {
+        Self {
+            key,
+            rank,
+            state: State::Waiting,
+            reapplications: Vec::new(),
+        }
+    }
+
+    pub fn read(
+        reader: &dyn StoreReader,
+        key: VideoKey,
+        id: &EditId,
+    ) -> Result<Option<Self>, StoreError> {
+        let read_entry = |is_settled| read_value(reader, &make_entry_key(key, is_settled, &id.0));
+        // A concurrent write may move the entry between two reads.
+        let entries = [true, false, true].into_iter().map(read_entry);
+        entries.filter_map(Result::transpose).next().transpose()
+    }
+
+    /// Lists the entries of one video whose [`State::is_settled`] equals `is_settled`.
+    pub fn list(
+        reader: &dyn StoreReader,
+        key: VideoKey,
+        is_settled: bool,
+    ) -> Result<Vec<Self>, StoreError> {
+        let (prefix, mut entries) = (make_entry_key(key, is_settled, &[]), Vec::new());
+        visit_metadata(reader, Table::Authoring, &prefix, |(_, value)| {
+            entries.extend(decode::<Self>(&value).ok());
+        })?;
+        Ok(entries)
+    }
+
+    /// Lists the writes that replace the entry with the state `previous`. A crash loses a suffix of
+    /// them, so the indexes gain the entry before it changes, and lose it afterwards.
+    pub fn list_writes(&self, previous: Option<&State>) -> Vec<Write> {
+        let make_index_write = |filter: EditFilter, value| {
+            let time = (!self.rank.timestamp_ms).to_be_bytes();
+            let key = [&[INDEX_PREFIX, filter as u8], &time[..], &self.rank.id.0].concat();
+            make_write(key, value)
+        };
+        let make_key =
+            |state: &State| make_entry_key(self.key, state.is_settled(), &self.rank.id.0);
+        let (filter, old_filter) = (
+            self.state.get_filter(),
+            previous.and_then(State::get_filter),
+        );
+        let added_filters = (previous.is_none().then_some(EditFilter::All).into_iter())
+            .chain(filter.filter(|_| filter != old_filter));
+        let mut writes: Vec<_> = added_filters
+            .map(|filter| make_index_write(filter, Some(encode(&self.key))))
+            .collect();
+        writes.push(make_write(make_key(&self.state), Some(encode(self))));
+        let moved_state = previous.filter(|state| state.is_settled() != self.state.is_settled());
+        writes.extend(moved_state.map(|state| make_write(make_key(state), None)));
+        let removed_filter = old_filter.filter(|_| filter != old_filter);
+        writes.extend(removed_filter.map(|filter| make_index_write(filter, None)));
+        writes
+    }
+}
+
+/// Returns `None` if the video is not tracked, and `Some(None)` before its first examination.
+pub(super) fn read_examined_rank(
+    reader: &dyn StoreReader,
+    key: VideoKey,
+) -> Result<Option<Option<Rank>>, StoreError> {
+    match read_value(reader, &make_video_key(VIDEO_PREFIX, key)) {
+        Err(StoreError::Corrupt(_)) => Ok(Some(None)),
+        result => result,
+    }
+}
+
+pub(super) fn make_examined_rank_write(key: VideoKey, rank: Option<Rank>) -> Write {
+    make_write(make_video_key(VIDEO_PREFIX, key), Some(encode(&rank)))
+}
+
+/// Lists the first `limit` items of an index from `cursor`, which is empty at the start.
+pub(super) fn list_index(
+    reader: &dyn StoreReader,
+    filter: EditFilter,
+    cursor: &[u8],
+    limit: usize,
+) -> Result<Vec<IndexItem>, StoreError> {
+    let prefix = [INDEX_PREFIX, filter as u8];
+    let entries = reader.list_metadata(Table::Authoring, &[&prefix, cursor].concat(), limit)?;
+    let items = entries.iter().filter_map(|(key, value)| {
+        let suffix = key.strip_prefix(&prefix)?;
+        Some(IndexItem {
+            key: decode(value).ok()?,
+            id: RecordId(*suffix.last_chunk()?),
+            cursor: [suffix, &[0]].concat(),
+        })
+    });
+    Ok(items.collect())
+}
+
+fn read_value<T: Serialize + DeserializeOwned>(
+    reader: &dyn StoreReader,
+    key: &[u8],
+) -> Result<Option<T>, StoreError> {
+    let bytes = reader.get_metadata(Table::Authoring, key)?;
+    (bytes.map(|bytes| decode(&bytes)).transpose())
+        .map_err(|error| StoreError::Corrupt(error.to_string()))
+}
+
+fn make_video_key(prefix: u8, key: VideoKey) -> Vec<u8> {
+    [&[prefix], &key.0.to_be_bytes()[..]].concat()
+}
+
+fn make_entry_key(key: VideoKey, is_settled: bool, suffix: &[u8]) -> Vec<u8> {
+    [
+        &make_video_key(ENTRY_PREFIX, key),
+        &[u8::from(is_settled)][..],
+        suffix,
+    ]
+    .concat()
+}
+
+fn make_write(key: Vec<u8>, value: Option<Vec<u8>>) -> Write {
+    Write::Metadata {
+        table: Table::Authoring,
+        key,
+        value,
+    }
+}

@@ -1,0 +1,217 @@
+//! One page of a video's history: reading it from a store, and combining the pages of several peers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use bifrost_record::{
+    CommunityId, Edit, EditId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey, verify_edits,
+};
+use postcard::experimental::serialized_size;
+use serde::{Deserialize, Serialize};
+
+use super::message::{compress_page, decompress_page};
+use crate::authority::{ShortId, shorten_id};
+use crate::message::Violation;
+use crate::store::{StoreError, StoreReader, VersionKind};
+
+/// Limit on the versions that one request covers.
+const MAX_REQUESTED_COUNT: usize = 256;
+/// Limit on the headers that a peer reads for another, the most recently stored first.
+const MAX_SERVED_DEPTH: usize = 16_384;
+
+/// Selects the highest `limit` versions of a video whose rank is below `before`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HistoryQuery {
+    pub key: VideoKey,
+    pub before: Option<Rank>,
+    pub limit: usize,
+}
+
+/// The result of a [`HistoryQuery`].
+#[derive(Clone, Debug, Default)]
+pub struct HistoryPage {
+    /// In descending rank. All are authentic, but some may be revoked.
+    pub versions: Vec<VerifiedEdit>,
+    /// Whether lower versions may exist. The page can then be shorter than the limit.
+    pub has_more: bool,
+}
+
+/// Asks for the versions of `query` other than `known_ids`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionsRequest {
+    query: HistoryQuery,
+    known_ids: Vec<ShortId>,
+}
+
+/// The answer to a [`VersionsRequest`]. It is sent as one zstd frame.
+#[derive(Serialize, Deserialize)]
+pub(super) struct VersionsResponse<T> {
+    versions: Vec<T>,
+    /// The lowest version that the response covers, if the server has lower ones.
+    last_id: Option<EditId>,
+}
+
+/// The versions that a lookup has collected so far.
+pub(super) struct PageBuilder {
+    query: HistoryQuery,
+    versions: BTreeMap<Rank, VerifiedEdit>,
+    /// The highest rank below which a source has versions that it did not send.
+    min_covered_rank: Option<Rank>,
+}
+
+impl HistoryQuery {
+    /// Returns the stored versions that match. Corrupt ones are left out.
+    pub(super) fn read_versions(
+        &self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+    ) -> Result<PageBuilder, StoreError> {
+        let (ranks, has_more) = self.list_ranks(reader, roles, usize::MAX)?;
+        let versions = (ranks.iter()).filter_map(|rank| reader.get_edit(&rank.id).ok()?);
+        Ok(PageBuilder {
+            query: *self,
+            versions: versions.map(|edit| (*edit.rank(), edit)).collect(),
+            min_covered_rank: ranks.last().copied().filter(|_| has_more),
+        })
+    }
+
+    /// Returns the matching ranks in descending order, and whether lower ones exist.
+    fn list_ranks(
+        &self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        max_depth: usize,
+    ) -> Result<(Vec<Rank>, bool), StoreError> {
+        let (mut ranks, mut depth, mut has_more) = (BTreeSet::new(), 0, false);
+        reader.visit_versions(self.key, &mut |summary| {
+            depth += 1;
+            // A retained edit can be pending or a proposal, and is then no version.
+            let is_version = summary.kind != VersionKind::Retained
+                || roles.check_headers(summary.get_headers()) == Validity::Valid;
+            if is_version && self.before.is_none_or(|before| summary.rank < before) {
+                ranks.insert(summary.rank);
+            }
+            if ranks.len() > self.limit {
+                ranks.pop_first();
+                has_more = true;
+            }
+            match depth >= max_depth {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        })?;
+        Ok((ranks.into_iter().rev().collect(), has_more))
+    }
+}
+
+impl VersionsRequest {
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.query.limit.max(self.known_ids.len()) <= MAX_REQUESTED_COUNT
+    }
+
+    /// Returns the payload of the response, which takes no further edit once it has `target_bytes`.
+    pub(super) fn compute_response(
+        &self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        target_bytes: usize,
+    ) -> Result<Vec<u8>, StoreError> {
+        let (mut ranks, mut has_more) = self.query.list_ranks(reader, roles, MAX_SERVED_DEPTH)?;
+        let (mut versions, mut byte_count) = (Vec::new(), 0);
+        for (index, rank) in ranks.iter().enumerate() {
+            if byte_count >= target_bytes {
+                ranks.truncate(index);
+                has_more = true;
+                break;
+            }
+            if !self.known_ids.contains(&shorten_id(&rank.id))
+                && let Ok(Some(edit)) = reader.get_edit(&rank.id)
+            {
+                byte_count += serialized_size(&*edit).unwrap_or(0);
+                versions.push(Edit::clone(&edit));
+            }
+        }
+        let last_id = ranks.last().filter(|_| has_more).map(|rank| rank.id);
+        Ok(compress_page(&VersionsResponse { versions, last_id }))
+    }
+}
+
+impl VersionsResponse<VerifiedEdit> {
+    /// Parses and verifies the payload of a response to `query`.
+    pub fn from_bytes(
+        community: &CommunityId,
+        query: &HistoryQuery,
+        payload: &[u8],
+    ) -> Result<Self, Violation> {
+        let VersionsResponse::<Edit> { versions, last_id } = decompress_page(payload)?;
+        if versions.len() > query.limit.min(MAX_REQUESTED_COUNT) {
+            return Err(Violation(
+                "a history response exceeds the requested limit".into(),
+            ));
+        }
+        let versions = verify_edits(community, versions).into_iter();
+        let versions = versions.collect::<Result<Vec<_>, _>>()?;
+        let is_match = |edit: &VerifiedEdit| {
+            edit.key() == query.key && query.before.is_none_or(|before| *edit.rank() < before)
+        };
+        if !versions.iter().all(is_match) {
+            return Err(Violation(
+                "a history response has an edit that was not requested".into(),
+            ));
+        }
+        Ok(Self { versions, last_id })
+    }
+}
+
+impl PageBuilder {
+    pub fn get_query(&self) -> HistoryQuery {
+        self.query
+    }
+
+    pub fn make_request(&self) -> VersionsRequest {
+        let limit = self.query.limit.min(MAX_REQUESTED_COUNT);
+        let ranks = self.versions.keys().rev().take(limit);
+        VersionsRequest {
+            query: HistoryQuery {
+                limit,
+                ..self.query
+            },
+            known_ids: ranks.map(|rank| shorten_id(&rank.id)).collect(),
+        }
+    }
+
+    /// Anyone can sign an invalid edit, so one counts only as `required_id` or as the parent of
+    /// another version.
+    pub fn add_response(
+        &mut self,
+        mut response: VersionsResponse<VerifiedEdit>,
+        roles: &RoleTable,
+        required_id: Option<EditId>,
+    ) {
+        let parents = self.versions.values().filter_map(VerifiedEdit::parent);
+        let mut named_ids: BTreeSet<_> = parents.chain(required_id).collect();
+        response.versions.sort_by_key(|edit| *edit.rank());
+        for edit in response.versions.into_iter().rev() {
+            if named_ids.contains(&edit.id()) || roles.check_edit(&edit) == Validity::Valid {
+                named_ids.extend(edit.parent());
+                self.versions.entry(*edit.rank()).or_insert(edit);
+            }
+        }
+        let last_rank = (self.versions.keys()).find(|rank| Some(rank.id) == response.last_id);
+        self.min_covered_rank = self.min_covered_rank.max(last_rank.copied());
+    }
+
+    pub fn contains_version(&self, id: &EditId) -> bool {
+        self.versions.keys().any(|rank| rank.id == *id)
+    }
+
+    pub fn into_page(self) -> HistoryPage {
+        let has_more = self.min_covered_rank.is_some() || self.versions.len() > self.query.limit;
+        let versions = (self.versions.into_values().rev().take(self.query.limit))
+            .take_while(|edit| Some(*edit.rank()) >= self.min_covered_rank);
+        HistoryPage {
+            versions: versions.collect(),
+            has_more,
+        }
+    }
+}

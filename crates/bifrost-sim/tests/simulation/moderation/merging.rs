@@ -1,0 +1,435 @@
+//! The reapplication of edits that lose to concurrent ones, and their outcomes.
+
+use std::sync::Arc;
+
+use bifrost_protocol::authoring::{ConflictCause, EditFilter, Outcome, OutcomeReport};
+use bifrost_protocol::custody::ImportRow;
+use bifrost_record::{Body, EditId, Field, Target};
+
+use super::rollback::{make_rollback, start_rollback};
+use super::*;
+
+/// The sides of the partition in [`start_partition`]. Peers 0 and 1 are moderators.
+const LEFT: [usize; 5] = [0, 2, 3, 4, 5];
+const RIGHT: [usize; 5] = [1, 6, 7, 8, 9];
+
+fn start_partition(seed: u64) -> Simulation {
+    let mut simulation = start_community(Blueprint::with_roles(seed, 2, 8, 0).with_catalog(1));
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    simulation
+}
+
+fn heal_partition(simulation: &mut Simulation) {
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    assert!(simulation.is_converged());
+    assert_no_version_decreased(simulation);
+}
+
+/// Submits the text that peer `index` shows for video 0, after `change`.
+pub(super) fn change_body(
+    simulation: &mut Simulation,
+    index: usize,
+    change: impl FnOnce(&mut Body),
+) -> VerifiedEdit {
+    let mut body = get_body(simulation, index);
+    change(&mut body);
+    let request = EditRequest::new(make_video(0), body.into());
+    let edit = simulation.call(index, |peer| peer.submit_edit(request));
+    simulation.run_for(seconds(2));
+    edit.unwrap()
+}
+
+pub(super) fn set_title(simulation: &mut Simulation, index: usize, title: &str) -> VerifiedEdit {
+    change_body(simulation, index, |body| body.title = title.to_owned())
+}
+
+pub(super) fn add_tag(simulation: &mut Simulation, index: usize, tag: &str) -> VerifiedEdit {
+    change_body(simulation, index, |body| body.tags.push(tag.to_owned()))
+}
+
+/// Makes the branch of peer `index` outrank any with fewer than `count` edits.
+fn extend_branch(simulation: &mut Simulation, index: usize, count: usize) {
+    for _ in 0..count {
+        change_body(simulation, index, |body| body.synopsis += " More.");
+    }
+}
+
+pub(super) fn get_body(simulation: &Simulation, index: usize) -> Body {
+    let winner = simulation.get_shown(index, make_video(0));
+    winner.unwrap().body.clone()
+}
+
+fn get_report(simulation: &Simulation, edit: &VerifiedEdit) -> OutcomeReport {
+    let index = simulation.find_index(&edit.author()).unwrap();
+    let winner = simulation.get_shown(index, edit.video());
+    let reader = simulation.get_peer(index).get_outcome_reader();
+    reader.get_outcome(edit, winner.as_ref()).unwrap().unwrap()
+}
+
+pub(super) fn get_outcome(simulation: &Simulation, edit: &VerifiedEdit) -> Outcome {
+    get_report(simulation, edit).outcome
+}
+
+fn list_own_ids(simulation: &Simulation, index: usize, filter: EditFilter) -> Vec<EditId> {
+    let reader = simulation.get_peer(index).get_outcome_reader();
+    let page = reader.list_edits(filter, &[], 10_000).unwrap();
+    page.edits.iter().map(VerifiedEdit::id).collect()
+}
+
+fn count_reapplications(simulation: &Simulation) -> u64 {
+    sum_counter(simulation, "reapplications", "signed")
+}
+
+#[test]
+fn separate_changes_survive_a_partition() {
+    let mut simulation = start_partition(1);
+    let loser = set_title(&mut simulation, 2, "Corrected");
+    let winner = add_tag(&mut simulation, 6, "noir");
+    heal_partition(&mut simulation);
+    let body = get_body(&simulation, 9);
+    assert_eq!((&*body.title, &body.tags), ("Corrected", &winner.body.tags));
+    assert_eq!(get_outcome(&simulation, &loser), Outcome::Reapplied);
+    assert_eq!(get_outcome(&simulation, &winner), Outcome::Included);
+    set_title(&mut simulation, 7, "Video 0");
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &loser), Outcome::Changed);
+    assert_eq!(count_reapplications(&simulation), 1);
+}
+
+#[test]
+fn conflict_is_listed_until_it_is_dismissed() {
+    let mut simulation = start_partition(2);
+    let loser = set_title(&mut simulation, 2, "Left");
+    set_title(&mut simulation, 6, "Right");
+    heal_partition(&mut simulation);
+    let expected_cause = ConflictCause::Overlap(vec![Field::Title]);
+    assert_eq!(
+        get_report(&simulation, &loser).conflict,
+        Some(expected_cause)
+    );
+    simulation.kill(2);
+    simulation.start(2);
+    simulation.wait_until_ready();
+    add_tag(&mut simulation, 6, "noir");
+    assert_eq!(
+        list_own_ids(&simulation, 2, EditFilter::Conflict),
+        [loser.id()]
+    );
+    (simulation.call(2, |peer| peer.dismiss_conflict(&loser.id()))).unwrap();
+    set_title(&mut simulation, 6, "Video 0");
+    assert_eq!(list_own_ids(&simulation, 2, EditFilter::Conflict), []);
+    assert_eq!(count_reapplications(&simulation), 0);
+}
+
+#[test]
+fn chain_of_own_edits_is_reapplied_as_one_edit() {
+    let mut simulation = start_partition(3);
+    let mut edits = Vec::from_iter(
+        (0..20).map(|number| set_title(&mut simulation, 2, &format!("Draft {number} extra"))),
+    );
+    edits.push(set_title(&mut simulation, 2, "Draft 19"));
+    extend_branch(&mut simulation, 6, 22);
+    heal_partition(&mut simulation);
+    let body = get_body(&simulation, 9);
+    assert_eq!(
+        (&*body.title, body.synopsis.matches("More").count()),
+        ("Draft 19", 22)
+    );
+    assert_eq!(count_reapplications(&simulation), 1);
+    assert_eq!(get_outcome(&simulation, &edits[0]), Outcome::Changed);
+    let ids = edits.iter().rev().map(VerifiedEdit::id);
+    assert!(ids.eq(list_own_ids(&simulation, 2, EditFilter::All)));
+}
+
+#[test]
+fn successors_on_the_losing_side_keep_their_effect() {
+    let mut simulation = start_partition(4);
+    change_body(&mut simulation, 2, |body| {
+        body.title += " a new long subtitle";
+        body.tags.push("mistake".to_owned());
+    });
+    change_body(&mut simulation, 3, |body| body.tags.truncate(2));
+    set_title(&mut simulation, 4, "Video 0 a new subtitle");
+    extend_branch(&mut simulation, 6, 4);
+    simulation.take_observations();
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 9, 0), "Video 0 a new subtitle");
+    let mut shown_edits = list_shown(&simulation).filter(|(index, _)| RIGHT.contains(index));
+    assert!(shown_edits.all(|(_, edit)| edit.body.tags.len() == 2));
+}
+
+#[test]
+fn returning_author_fetches_history_only_if_its_text_is_gone() {
+    let mut simulation = start_community(Blueprint::with_members(5, 8).with_catalog(1));
+    let edit = set_title(&mut simulation, 2, "Corrected");
+    for (title, expected_outcome) in [
+        ("Corrected", Outcome::Included),
+        ("Video 0", Outcome::Changed),
+    ] {
+        assert_eq!(
+            sum_counter(&simulation, "sync_request_bytes", "versions"),
+            0
+        );
+        simulation.stop(2);
+        extend_branch(&mut simulation, 3, 3);
+        set_title(&mut simulation, 4, title);
+        simulation.run_for(seconds(120));
+        simulation.start(2);
+        simulation.run_for(seconds(60));
+        assert_eq!(get_outcome(&simulation, &edit), expected_outcome);
+    }
+    assert!(sum_counter(&simulation, "sync_request_bytes", "versions") > 0);
+    assert_eq!(count_reapplications(&simulation), 0);
+}
+
+#[test]
+fn unavailable_history_makes_a_conflict() {
+    let mut simulation = start_partition(6);
+    let loser = set_title(&mut simulation, 2, "Corrected");
+    simulation.stop(9);
+    extend_branch(&mut simulation, 6, 3);
+    simulation.run_for(seconds(120));
+    simulation.start(9);
+    simulation.run_for(seconds(120));
+    RIGHT[..4].iter().for_each(|index| simulation.stop(*index));
+    heal_partition(&mut simulation);
+    assert_eq!(
+        get_report(&simulation, &loser).conflict,
+        Some(ConflictCause::MissingHistory)
+    );
+    assert_eq!(count_reapplications(&simulation), 0);
+}
+
+#[test]
+fn crash_at_any_time_reapplies_exactly_once() {
+    for delay_ms in (0..400).step_by(25) {
+        let mut simulation = start_partition(7);
+        change_body(&mut simulation, 2, |body| body.title += " again");
+        let winner = add_tag(&mut simulation, 6, "noir");
+        simulation.heal();
+        simulation.wait_until(seconds(60), "the winner", |simulation| {
+            simulation.is_showing(2, &winner)
+        });
+        simulation.run_for(Duration::from_millis(delay_ms));
+        simulation.kill(2);
+        simulation.start(2);
+        heal_partition(&mut simulation);
+        assert_eq!(
+            get_title(&simulation, 9, 0),
+            "Video 0 again",
+            "{delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn restored_backup_does_not_reapply_again() {
+    let mut simulation = start_partition(8);
+    let edits = [
+        set_title(&mut simulation, 2, "Mistake"),
+        add_tag(&mut simulation, 2, "mistake"),
+    ];
+    let snapshot = simulation.take_snapshot(2);
+    extend_branch(&mut simulation, 6, 3);
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 9, 0), "Mistake");
+    let revert = submit_edit(&mut simulation, 7, 0, "Video 0");
+    simulation.run_for(seconds(60));
+    simulation.kill(2);
+    simulation.restore(2, &snapshot);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    simulation.wait_until_shown(seconds(0), &revert);
+    assert_eq!(
+        edits.map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Changed; 2]
+    );
+}
+
+#[test]
+fn lost_protected_fix_is_reapplied_only_onto_a_protected_winner() {
+    for is_protected in [true, false] {
+        let mut simulation = start_partition(9);
+        let loser = set_title(&mut simulation, 0, "Fixed");
+        add_tag(&mut simulation, 1, "noir");
+        if !is_protected {
+            submit_fix(&mut simulation, 1, 0, "Video 0", false);
+        }
+        heal_partition(&mut simulation);
+        let winner = simulation.get_shown(9, make_video(0)).unwrap();
+        let expected = match is_protected {
+            true => ("Fixed", 3, Outcome::Reapplied),
+            false => ("Video 0", 2, Outcome::Conflict),
+        };
+        assert_eq!(
+            (
+                &*winner.body.title,
+                winner.body.tags.len(),
+                get_outcome(&simulation, &loser)
+            ),
+            expected
+        );
+        assert_eq!(winner.is_protected(), is_protected);
+    }
+}
+
+#[test]
+fn edit_that_loses_to_a_protected_fix_becomes_a_proposal() {
+    let mut simulation = start_partition(10);
+    let loser = add_tag(&mut simulation, 2, "noir");
+    let fix = set_title(&mut simulation, 1, "Fixed");
+    heal_partition(&mut simulation);
+    simulation.wait_until_shown(seconds(0), &fix);
+    assert_eq!(
+        list_own_ids(&simulation, 2, EditFilter::Waiting),
+        [loser.id()]
+    );
+    let proposal_id = get_report(&simulation, &loser).reapplied_as.unwrap();
+    (simulation.call(1, |peer| peer.decide_review(&proposal_id, true, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    let body = get_body(&simulation, 9);
+    assert_eq!((&*body.title, &body.tags), ("Fixed", &loser.body.tags));
+    assert_eq!(get_outcome(&simulation, &loser), Outcome::Reapplied);
+    assert_eq!(list_own_ids(&simulation, 2, EditFilter::Waiting), []);
+}
+
+#[test]
+fn guests_pending_edits_merge_and_its_last_words_win() {
+    let mut simulation = start_community(Blueprint::with_roles(11, 1, 4, 1).with_catalog(1));
+    simulation.partition(&[vec![5], (0..5).collect()]);
+    add_tag(&mut simulation, 5, "a");
+    let overridden = change_body(&mut simulation, 5, |body| {
+        body.title = "First".to_owned();
+        body.tags.push("b".to_owned());
+    });
+    set_title(&mut simulation, 5, "Second");
+    heal_partition(&mut simulation);
+    let mut body = get_body(&simulation, 0);
+    body.tags.sort();
+    assert_eq!(
+        (&*body.title, body.tags.join(" ")),
+        ("Second", "a b documentary railways".to_owned())
+    );
+    assert_eq!(get_outcome(&simulation, &overridden), Outcome::Changed);
+}
+
+#[test]
+fn rollback_of_the_parent_removes_its_text_and_keeps_the_reapplied_change() {
+    let mut simulation = start_partition(12);
+    let honest_edit = add_tag(&mut simulation, 2, "noir");
+    extend_branch(&mut simulation, 7, 2);
+    let spam = set_title(&mut simulation, 6, "Spam");
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &honest_edit), Outcome::Reapplied);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(6)), false);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(60));
+    let body = get_body(&simulation, 9);
+    assert_eq!(
+        (&*body.title, &body.tags),
+        ("Video 0", &honest_edit.body.tags)
+    );
+    assert!(body.synopsis.ends_with("More. More."));
+    assert_eq!(get_outcome(&simulation, &spam), Outcome::Revoked);
+    assert_eq!(
+        list_own_ids(&simulation, 6, EditFilter::Revoked),
+        [spam.id()]
+    );
+}
+
+/// The importer is offline while more videos change than its queue holds.
+#[test]
+fn imported_edits_are_tracked_only_once_they_lose() {
+    const ROW_COUNT: u64 = 1500;
+    let mut simulation = start_partition(13);
+    let mut import_catalog = |index: usize, synopsis: Option<&str>, tags: Option<Vec<String>>| {
+        let rows = (1..=ROW_COUNT).map(|number| ImportRow {
+            video: make_video(number + u64::from(index == 1) * 100),
+            title: if (index, number) == (1, 1) {
+                "Other"
+            } else {
+                "Imported"
+            }
+            .to_owned(),
+            tags: tags.clone(),
+            synopsis: synopsis.map(str::to_owned),
+        });
+        for rows in Vec::from_iter(rows).chunks(250) {
+            simulation.call(index, |peer| {
+                peer.import_rows(Arc::from(rows), 0, false, |_, result| {
+                    assert_eq!(result.unwrap().len(), 250)
+                })
+            });
+            simulation.run_for(seconds(1));
+        }
+    };
+    import_catalog(0, Some("A synopsis."), None);
+    import_catalog(1, None, Some(vec!["noir".to_owned()]));
+    simulation.run_for(seconds(30));
+    assert_eq!(list_own_ids(&simulation, 0, EditFilter::All), []);
+    simulation.kill(0);
+    heal_partition(&mut simulation);
+    simulation.start(0);
+    heal_partition(&mut simulation);
+    for number in 102..=ROW_COUNT {
+        let winner = simulation.get_shown(9, make_video(number)).unwrap();
+        assert_eq!(
+            (&*winner.body.synopsis, winner.body.tags.len()),
+            ("A synopsis.", 1)
+        );
+    }
+    assert_eq!(list_own_ids(&simulation, 0, EditFilter::Conflict).len(), 1);
+    assert_eq!(
+        list_own_ids(&simulation, 0, EditFilter::All).len() as u64,
+        ROW_COUNT - 100
+    );
+    assert_eq!(list_own_ids(&simulation, 1, EditFilter::All), []);
+}
+
+#[test]
+fn busy_video_keeps_every_separate_change() {
+    const EDIT_COUNT: usize = 300;
+    let mut simulation = start_community(Blueprint::with_members(14, 24).with_catalog(1));
+    change_body(&mut simulation, 1, |body| {
+        body.synopsis = (0..EDIT_COUNT)
+            .map(|number| format!("line {number} old\n"))
+            .collect();
+    });
+    for number in 0..EDIT_COUNT {
+        let index = 1 + number * 7 % 23;
+        let mut body = get_body(&simulation, index);
+        body.synopsis =
+            (body.synopsis).replace(&format!(" {number} old"), &format!(" {number} new"));
+        let request = EditRequest::new(make_video(0), body.into());
+        simulation
+            .call(index, |peer| peer.submit_edit(request))
+            .unwrap();
+        simulation.run_for(Duration::from_millis([10, 30, 560][number % 3]));
+    }
+    simulation.run_for(seconds(60));
+    assert!(count_reapplications(&simulation) > 30);
+    assert_eq!(
+        get_body(&simulation, 0).synopsis.matches("new").count(),
+        EDIT_COUNT
+    );
+    assert_eq!(
+        sum_counter(&simulation, "sync_request_bytes", "versions"),
+        0
+    );
+}
+
+#[test]
+fn restarted_author_gets_an_event_when_its_edit_is_superseded() {
+    let mut simulation = start_community(Blueprint::with_members(15, 5).with_catalog(1));
+    let edit = set_title(&mut simulation, 2, "Corrected");
+    simulation.stop(2);
+    simulation.start(2);
+    simulation.run_for(seconds(20));
+    simulation.take_observations();
+    add_tag(&mut simulation, 3, "noir");
+    let mut events = simulation.list_events(2);
+    assert!(
+        events.any(|(_, event)| matches!(event, Event::EditStatusChanged(id) if *id == edit.id()))
+    );
+}
