@@ -10,6 +10,7 @@ mod extract;
 mod gate;
 mod guard;
 mod limits;
+mod lineage;
 mod local_list;
 mod nickname;
 mod problem;

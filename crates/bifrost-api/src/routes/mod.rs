@@ -20,11 +20,13 @@ mod changes;
 mod edits;
 mod events;
 mod export;
+mod history;
 mod ids;
 mod import;
 mod infohash;
 mod invites;
 mod login;
+mod merge;
 mod metrics;
 mod moderation_log;
 mod names;
@@ -34,7 +36,6 @@ mod reputation;
 mod review;
 mod revocations;
 mod roles;
-mod rollbacks;
 mod search;
 mod status;
 mod videos;
@@ -47,11 +48,13 @@ merge_routers! {
     edits,
     events,
     export,
+    history,
     ids,
     import,
     infohash,
     invites,
     login,
+    merge,
     metrics,
     moderation_log,
     names,
@@ -61,7 +64,6 @@ merge_routers! {
     review,
     revocations,
     roles,
-    rollbacks,
     search,
     status,
     videos,

@@ -13,6 +13,8 @@ mod fetch;
 mod flood;
 mod generations;
 mod greeting;
+mod history;
+mod history_page;
 mod load;
 mod lookup;
 pub mod message;
@@ -44,6 +46,8 @@ pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
 pub use disk_marker::DiskState;
 pub use greeting::{Greeting, Warning};
+pub use history::HistoryScope;
+pub use history_page::{HistoryPage, HistoryQuery, VersionsRequest};
 pub use message::SyncMessage;
 pub use quorum::SyncingCause;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
@@ -103,6 +107,8 @@ pub(crate) enum SyncTimer {
     Response(LinkId),
     /// No archive peer has supplied this edit.
     Archive(EditId),
+    /// The current stage of this history lookup has timed out.
+    History(u64),
 }
 
 #[derive(Default)]
@@ -135,6 +141,7 @@ pub(crate) struct SyncState {
     claims: generations::ClaimQueue,
     video_fetches: video_fetch::VideoFetches,
     archives: archive::ArchiveLookups,
+    histories: history::HistoryLookups,
     load: load::LoadMeter,
     flood: flood::FloodState,
     /// When the responses so far would have arrived at the download limit.
@@ -216,6 +223,7 @@ impl Peer {
                     self.advance_pull(id);
                 }
             }
+            SyncTimer::History(number) => self.start_history_stage(number),
             SyncTimer::Archive(id) => self.finish_archive_lookup(id, None),
             SyncTimer::Response(link) => self.handle_response_timeout(link),
         }

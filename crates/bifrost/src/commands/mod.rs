@@ -9,6 +9,7 @@ mod key;
 mod log;
 mod names;
 mod open;
+mod own_edits;
 mod reputation;
 mod review;
 mod roles;
@@ -55,6 +56,10 @@ define_commands! {
     Edit(edit::Edit),
     Fix(edit::Fix),
     Delete(edit::Delete),
+    Edits(own_edits::Edits),
+    Resolve(own_edits::Resolve),
+    Dismiss(own_edits::Dismiss),
+    UndoEdit(own_edits::UndoEdit),
     Reputation(reputation::Reputation),
     Guests(reputation::Guests),
     Transfers(reputation::Transfers),
