@@ -345,6 +345,7 @@ fn imported_edits_are_tracked_only_once_they_lose() {
     let mut simulation = start_partition(13);
     let mut import_catalog = |index: usize, synopsis: Option<&str>, tags: Option<Vec<String>>| {
         let rows = (1..=ROW_COUNT).map(|number| ImportRow {
+            base: None,
             video: make_video(number + u64::from(index == 1) * 100),
             title: if (index, number) == (1, 1) {
                 "Other"
@@ -357,9 +358,15 @@ fn imported_edits_are_tracked_only_once_they_lose() {
         });
         for rows in Vec::from_iter(rows).chunks(250) {
             simulation.call(index, |peer| {
-                peer.import_rows(Arc::from(rows), 0, false, |_, result| {
-                    assert_eq!(result.unwrap().len(), 250)
-                })
+                peer.import_rows(
+                    Arc::from(rows),
+                    0,
+                    bifrost_protocol::custody::ImportOptions {
+                        should_push: false,
+                        ..Default::default()
+                    },
+                    |_, result| assert_eq!(result.unwrap().len(), 250),
+                )
             });
             simulation.run_for(seconds(1));
         }
