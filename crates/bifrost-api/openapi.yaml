@@ -288,7 +288,7 @@ paths:
       responses:
         "200":
           description: One page
-          content: { application/json: { schema: { type: object, properties: { total_count: *count, roles: { type: array, items: &key_role { $ref: "#/components/schemas/KeyRole" } } } } } }
+          content: { application/json: { schema: { type: object, properties: { term: &term { type: integer, deprecated: true, description: No longer changes }, total_count: *count, roles: { type: array, items: &key_role { $ref: "#/components/schemas/KeyRole" } } } } } }
         default: *problem
   /v1/roles/{peer_id}:
     parameters: [&peer_id { name: peer_id, in: path, required: true, schema: *id }]
@@ -811,6 +811,7 @@ components:
     Policy:
       type: object
       properties:
+        term: *term
         endorsement_price_bytes: *count
         guest_allowance: *rate
         member_rate: *rate

@@ -191,7 +191,7 @@ async fn list_roles(
             .select(&entries)
             .map(|(_, key)| describe_role(roles, key))
             .collect();
-        json!({ "total_count": entries.len(), "roles": documents })
+        json!({ "term": roles.get_legacy_term(), "total_count": entries.len(), "roles": documents })
     })
     .await
 }
@@ -359,6 +359,7 @@ async fn get_policy(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
         let status = peer.get_allowance_status();
         let mut document = json!(peer.get_roles().get_policy());
 
+        document["term"] = json!(peer.get_roles().get_legacy_term());
         document["allowance_status"] = json!({
             "closed": status.is_closed,
             "under_attack": status.is_under_attack,

@@ -136,6 +136,11 @@ impl RoleTable {
         self.policy
     }
 
+    /// Returns the term of the last roster of format 1, or 0.
+    pub fn get_legacy_term(&self) -> u64 {
+        (self.legacy.roster.as_ref()).map_or(0, |(_, roster)| roster.term)
+    }
+
     /// Returns the timestamp of the latest policy change.
     pub fn get_policy_timestamp_ms(&self) -> Option<u64> {
         let latest_change = self.policy_changes.last();

@@ -165,9 +165,9 @@ impl RoleTable {
     /// Checks one header and its endorsement, but no header that it carries.
     fn evaluate_header(&self, headers: EditHeaders<'_>) -> Evaluation {
         let mut author = self.check_part(&headers.get_header_part());
-        let roster = self.legacy.roster.as_ref();
+
         if let Basis::LegacyFix { term, .. } = headers.header.basis
-            && term > roster.map_or(0, |(_, roster)| roster.term)
+            && term > self.get_legacy_term()
         {
             author.validity = author.validity.min(Validity::Unauthorized);
         }

@@ -388,15 +388,13 @@ fn check_contents(entries: &[Entry], report: &mut AuditReport) {
             report.add_violation("edit_changed", entry, format!("{version:?} was {known:?}"));
         }
         if matches!(entry.fact, Fact::Shown { .. }) {
-            if version.is_protected && protected_ids.insert(&*version.edit_id) {
+            // A version string ends with the ids of the last fix and of the signed edit.
+            let mut ids = version.version.rsplit('-').filter(|part| part.len() == 64);
+            let signed_id = ids.next().unwrap_or(&version.edit_id);
+            if version.is_protected && protected_ids.insert(signed_id) {
                 report.add_count("protected_fixes");
             }
-            // A version string contains the id of the fix that it builds on.
-            if version
-                .version
-                .split('-')
-                .any(|id| id != version.edit_id && protected_ids.contains(id))
-            {
+            if (ids.next()).is_some_and(|id| id != signed_id && protected_ids.contains(id)) {
                 report.add_violation("fix_displaced", entry, format!("{version:?}"));
             }
         }
