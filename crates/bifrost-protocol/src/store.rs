@@ -20,9 +20,6 @@ pub use crate::checksum::CatalogChecksum;
 /// The longest key prefix for which [`StoreReader::get_fingerprint`] answers.
 pub const MAX_FINGERPRINT_PREFIX_BITS: u32 = 16;
 
-/// The videos that [`StoreReader::visit_principal_edits`] lists at a time.
-const PRINCIPAL_PAGE_LENGTH: usize = 1024;
-
 /// The position of a write among those since the store was opened, starting at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WriteSequence(pub u64);
@@ -215,28 +212,9 @@ pub trait StoreReader: Send + Sync {
         limit: usize,
     ) -> Result<Vec<VideoKey>, StoreError>;
 
-    /// Visits each stored edit of which `principal` signed a part, with the time of its arrival.
-    fn visit_principal_edits(
-        &self,
-        principal: Principal,
-        visit: &mut dyn FnMut(EditHeaders, u64) -> ControlFlow<()>,
-    ) -> Result<(), StoreError> {
-        let mut next_key = Some(VideoKey(0));
-        while let Some(first_key) = next_key {
-            let keys = self.list_principal_videos(principal, first_key, PRINCIPAL_PAGE_LENGTH)?;
-            next_key = keys
-                .last()
-                .and_then(|key| key.0.checked_add(1).map(VideoKey));
-            self.prefetch_winners(&keys);
-            for key in keys {
-                for version in list_first_copies(self, key, principal)? {
-                    if visit(version.get_headers(), version.stored_at_ms).is_break() {
-                        return Ok(());
-                    }
-                }
-            }
-        }
-        Ok(())
+    /// Calls `work` on as many threads at once as `read_count` reads repay, and waits for all.
+    fn run_on_threads(&self, _read_count: usize, work: &(dyn Fn() + Sync)) {
+        work();
     }
 
     /// Lists the first `limit` winners in `keys`, in key order.
@@ -315,29 +293,6 @@ pub fn list_dated_principals(headers: EditHeaders) -> impl Iterator<Item = (Prin
             .chain(is_allowance.then_some(Principal::Allowance))
             .map(move |principal| (principal, part.timestamp_ms))
     })
-}
-
-/// Lists the earliest stored copy of each edit of `key` of which `principal` signed a part.
-fn list_first_copies(
-    reader: &(impl StoreReader + ?Sized),
-    key: VideoKey,
-    principal: Principal,
-) -> Result<Vec<VersionSummary>, StoreError> {
-    let mut versions = Vec::new();
-    reader.visit_versions(key, &mut |version| {
-        if list_dated_principals(version.get_headers()).any(|(signer, _)| signer == principal) {
-            versions.push(version);
-        }
-        ControlFlow::Continue(())
-    })?;
-    versions.sort_by_key(|version| {
-        let is_retained = version.kind == VersionKind::Retained;
-        (version.rank.id, is_retained, version.stored_at_ms)
-    });
-    versions.dedup_by(|later, first| {
-        later.rank == first.rank && later.endorsement == first.endorsement
-    });
-    Ok(versions)
 }
 
 impl WinnerVersion {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::{ControlFlow, RangeInclusive};
+use std::thread;
 
 use bifrost_protocol::store::{
     CatalogChecksum, Change, Fingerprint, MetadataEntry, Principal, StoreError, StoreReader, Table,
@@ -15,6 +16,10 @@ use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use crate::database::is_absence;
 use crate::principals;
 use crate::staging::{Shared, StagedWinner};
+
+/// The reads, about 1 ms, that repay starting a thread.
+const MIN_READS_PER_THREAD: usize = 64;
+const MAX_READ_THREAD_COUNT: usize = 8;
 
 impl Shared {
     pub fn get_winner_short_id(&self, key: VideoKey) -> Result<Option<u128>, StoreError> {
@@ -41,6 +46,20 @@ impl StoreReader for Shared {
 
     fn prefetch_winners(&self, keys: &[VideoKey]) {
         self.database.prefetch_winners(keys);
+    }
+
+    fn run_on_threads(&self, read_count: usize, work: &(dyn Fn() + Sync)) {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = (read_count / MIN_READS_PER_THREAD)
+            .min(core_count)
+            .min(MAX_READ_THREAD_COUNT);
+        thread::scope(|scope| {
+            for _ in 1..thread_count {
+                // Without a thread, the others do its share.
+                let _ = thread::Builder::new().spawn_scoped(scope, work);
+            }
+            work();
+        });
     }
 
     fn get_winner_version(&self, key: VideoKey) -> Result<WinnerVersion, StoreError> {

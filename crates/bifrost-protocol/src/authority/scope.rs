@@ -1,9 +1,10 @@
 //! Listing the stored records of a target, from which a revocation's lists are made.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 
 use bifrost_record::{IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
 
+use crate::restoration::visit_principal_edits;
 use crate::store::{Principal, StoreError, StoreReader};
 
 /// The records that a new revocation covers.
@@ -67,11 +68,11 @@ pub(crate) fn visit_target_parts(
             visit(part, stored_at_ms);
         }
     };
-    for principal in list_target_principals(roles, target) {
-        reader.visit_principal_edits(principal, &mut |headers, stored_at_ms| {
-            (headers.list_parts()).for_each(|part| visit_if_targeted(part, stored_at_ms));
-            ControlFlow::Continue(())
-        })?;
+    let principals = list_target_principals(roles, target).into_iter().collect();
+    visit_principal_edits(reader, &principals, |headers, stored_at_ms| {
+        (headers.list_parts()).for_each(|part| visit_if_targeted(part, stored_at_ms));
+    })?;
+    for principal in principals {
         if let Principal::Key(key) = principal {
             (roles.list_moderator_records(key))
                 .filter_map(|record| record.get_part(record.id()))

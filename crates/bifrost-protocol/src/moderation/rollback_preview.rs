@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 
 use bifrost_record::{Body, Insertion, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey};
 
-use crate::restoration::{find_remaining_edit, is_revoked, read_version};
+use crate::restoration::{
+    find_remaining_edit, is_revoked, list_affected_videos, read_version, read_videos,
+};
 use crate::store::{Principal, StoreError, StoreReader, VersionSummary};
 
-/// The videos that one read of the store's index lists.
-const PAGE_LENGTH: usize = 1024;
 /// Limit on the ancestors of a remaining edit that are searched for revoked text.
 const MAX_ANCESTOR_COUNT: usize = 64;
 
@@ -85,8 +85,9 @@ impl RollbackEffect {
             ..RollbackPreview::default()
         };
         let mut uncertain_keys = Vec::new();
-        for key in list_videos(reader, &principals)? {
-            let remaining = find_remaining_edit(reader, &roles, key, &|_| false)?;
+        let keys = list_affected_videos(reader, principals)?;
+        let find_remaining = |key| find_remaining_edit(reader, &roles, key, &|_| false);
+        read_videos(reader, &keys, find_remaining, |key, remaining| {
             if remaining.revoked_winner.is_some() {
                 preview.total_count += 1;
                 preview.removed_count += usize::from(remaining.best.is_none());
@@ -97,7 +98,8 @@ impl RollbackEffect {
                 let revert = is_revert.then_some((key, remaining.is_certain));
                 preview.add_details(reader, &roles, remaining.best, revert, limit)?;
             }
-        }
+            Ok(())
+        })?;
         preview.truncate_reverts(limit);
         Ok(Self {
             preview,
@@ -147,23 +149,6 @@ impl RollbackPreview {
         (self.reverts).sort_by_key(|revert| Reverse(revert.winner.rank().timestamp_ms));
         self.reverts.truncate(limit);
     }
-}
-
-fn list_videos(
-    reader: &dyn StoreReader,
-    principals: &[Principal],
-) -> Result<BTreeSet<VideoKey>, StoreError> {
-    let mut videos = BTreeSet::new();
-    for principal in principals {
-        let mut next_key = Some(0);
-        while let Some(first_key) = next_key {
-            let keys =
-                reader.list_principal_videos(*principal, VideoKey(first_key), PAGE_LENGTH)?;
-            next_key = keys.last().and_then(|key| key.0.checked_add(1));
-            videos.extend(keys);
-        }
-    }
-    Ok(videos)
 }
 
 /// Returns the latest revoked ancestor of `edit` whose change `edit` has kept.

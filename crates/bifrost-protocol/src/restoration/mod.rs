@@ -5,6 +5,7 @@
 //! task is stored before its role record, and deleted after its last restoration, so a restart
 //! repeats it. Until then the store withholds revoked winners from users.
 
+mod principal_scan;
 mod queue;
 mod remaining;
 mod voucher;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use bifrost_record::{RoleChange, RoleTable, VideoKey, decode, encode};
 
+pub use principal_scan::{list_affected_videos, read_videos, visit_principal_edits};
 use queue::{Examination, RevalidationQueue, Scope, Task};
 pub(crate) use remaining::search_versions;
 pub use remaining::{Exclusion, Remaining, find_remaining_edit, is_revoked, read_version};

@@ -1,0 +1,101 @@
+//! Reads all that a set of principals has signed, for the lists and the preview of a revocation.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bifrost_record::{EditHeaders, VideoKey};
+
+use crate::store::{
+    Principal, StoreError, StoreReader, VersionKind, VersionSummary, list_dated_principals,
+};
+
+/// The videos that are listed, or read, at a time.
+const PAGE_LENGTH: usize = 4096;
+
+/// Lists, in order, the videos of which one of `principals` signed a part of a stored edit.
+pub fn list_affected_videos(
+    reader: &dyn StoreReader,
+    principals: impl IntoIterator<Item = Principal>,
+) -> Result<Vec<VideoKey>, StoreError> {
+    let mut videos = Vec::new();
+    for principal in principals {
+        let mut next_key = Some(0);
+        while let Some(first_key) = next_key {
+            let keys = reader.list_principal_videos(principal, VideoKey(first_key), PAGE_LENGTH)?;
+            next_key = keys
+                .get(PAGE_LENGTH - 1)
+                .and_then(|key| key.0.checked_add(1));
+            videos.extend(keys);
+        }
+    }
+    videos.sort_unstable();
+    videos.dedup();
+    Ok(videos)
+}
+
+/// Calls `read` for each of `keys` in parallel, and `visit` with the results in order.
+pub fn read_videos<T: Send + Sync>(
+    reader: &dyn StoreReader,
+    keys: &[VideoKey],
+    read: impl Fn(VideoKey) -> Result<T, StoreError> + Sync,
+    mut visit: impl FnMut(VideoKey, T) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    for page in keys.chunks(PAGE_LENGTH) {
+        let results = Vec::from_iter(page.iter().map(|key| (*key, OnceLock::new())));
+        let next_index = AtomicUsize::new(0);
+        reader.run_on_threads(page.len(), &|| {
+            while let Some((key, result)) = results.get(next_index.fetch_add(1, Ordering::Relaxed))
+            {
+                result.get_or_init(|| read(*key));
+            }
+        });
+        for (key, result) in results {
+            visit(key, result.into_inner().expect("every index was taken")?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Visits each stored edit of which one of `principals` signed a part, with the time of its arrival,
+/// which is 0 for an edit that is only retained.
+pub fn visit_principal_edits(
+    reader: &dyn StoreReader,
+    principals: &BTreeSet<Principal>,
+    mut visit: impl FnMut(EditHeaders, u64),
+) -> Result<(), StoreError> {
+    let keys = list_affected_videos(reader, principals.iter().copied())?;
+    let read = |key| list_first_copies(reader, key, principals);
+    read_videos(reader, &keys, read, |_, versions| {
+        for version in versions {
+            visit(version.get_headers(), version.stored_at_ms);
+        }
+        Ok(())
+    })
+}
+
+/// Lists the earliest stored copy of each edit of `key` of which one of `principals` signed a part.
+fn list_first_copies(
+    reader: &dyn StoreReader,
+    key: VideoKey,
+    principals: &BTreeSet<Principal>,
+) -> Result<Vec<VersionSummary>, StoreError> {
+    let mut versions = Vec::new();
+    reader.visit_versions(key, &mut |version| {
+        if list_dated_principals(version.get_headers())
+            .any(|(signer, _)| principals.contains(&signer))
+        {
+            versions.push(version);
+        }
+        ControlFlow::Continue(())
+    })?;
+    versions.sort_by_key(|version| {
+        let is_retained = version.kind == VersionKind::Retained;
+        (version.rank.id, is_retained, version.stored_at_ms)
+    });
+    versions.dedup_by(|later, first| {
+        later.rank == first.rank && later.endorsement == first.endorsement
+    });
+    Ok(versions)
+}
