@@ -16,8 +16,8 @@ const RESERVE_DIVISOR: u64 = 10;
 /// History keeps one part in this many of the other data, even beyond the limit. With less, the
 /// cleaner would copy ever more bytes for each that it frees.
 const MIN_HISTORY_DIVISOR: u64 = 16;
-/// The search index is at most about one part in this many of the catalog's size.
-const SEARCH_INDEX_DIVISOR: u64 = 3;
+/// The size of the search index, as a percentage of that of the catalog.
+const SEARCH_INDEX_PERCENT: u64 = 90;
 
 /// The size of a store's files, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -89,7 +89,7 @@ pub(crate) fn check_search_space(shared: &Shared) -> Result<(), SearchError> {
         return Ok(());
     };
     let catalog_bytes = measure_disk_usage(shared).get_required_bytes();
-    let required_bytes = catalog_bytes / SEARCH_INDEX_DIVISOR;
+    let required_bytes = catalog_bytes * SEARCH_INDEX_PERCENT / 100;
     let available_bytes = compute_free_bytes(limit_bytes, catalog_bytes);
     if required_bytes > available_bytes {
         return Err(SearchError::DiskLimit {

@@ -11,6 +11,8 @@ use super::view::View;
 
 /// Limit on the words that are corrected. The rarest ones are the likeliest typos.
 const MAX_CORRECTED_WORD_COUNT: usize = 3;
+/// A word that this many titles and tags have is taken to be complete and correct.
+const MIN_COMMON_WORD_COUNT: u64 = 10_000;
 /// Limit on the corrections of one word. The most frequent ones are kept.
 const MAX_CORRECTION_COUNT: usize = 16;
 /// Shorter words are neither completed nor corrected, because too many words resemble them.
@@ -36,12 +38,23 @@ pub(super) fn build_approximate_condition(
         }
         // Another number is another year, episode or sequel, and no typo.
         if word.term.chars().count() >= MIN_LETTER_COUNT && !word.term.contains(char::is_numeric) {
-            candidates.push((view.count_documents(&word.term)?, index));
-            if index + 1 == words.len() {
+            let document_count = view.count_documents(&word.term)?;
+            candidates.push((document_count, index));
+            if index + 1 == words.len() && document_count < MIN_COMMON_WORD_COUNT {
                 alternatives[index].push(Condition::Prefix(word.term.clone()));
             }
         }
     }
+    // A word that no title or tag has explains the failure, so the known ones stay as typed.
+    let has_unknown_word = candidates.iter().any(|(count, _)| *count == 0);
+    candidates.retain(|(count, _)| {
+        *count
+            < if has_unknown_word {
+                1
+            } else {
+                MIN_COMMON_WORD_COUNT
+            }
+    });
     candidates.sort_unstable();
     for (_, index) in candidates.into_iter().take(MAX_CORRECTED_WORD_COUNT) {
         alternatives[index].extend(list_corrections(view, &words[index].term)?);

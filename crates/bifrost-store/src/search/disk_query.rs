@@ -17,11 +17,13 @@ use super::query::{Condition, PREFIX_SCORE, score_length};
 /// Pruning by score visits every term at every block of 128 postings of any term, and such a visit
 /// costs about half as much as testing one document of the rarest term.
 const PRUNING_COST_DIVISOR: u64 = 256;
-/// Matches in synopses are not ranked if that could take more tests of documents than this. All
-/// words are then common, so BM25 says little.
-const MAX_RANKING_COST: u64 = 40_000;
-/// Comparing the positions of a phrase costs about this many tests of a document.
-const PHRASE_COST: u64 = 8;
+/// A longer query is ranked by this many of its rarest terms, which contribute most to BM25.
+const MAX_SCORED_TERM_COUNT: usize = 3;
+/// For each tier, the number of candidates above which matches are listed in the order of the index.
+/// All words of the query are then common, so BM25 says little.
+const MAX_RANKED_COUNTS: [u64; TIER_COUNT] = [400_000, 400_000, 40_000];
+/// Comparing the positions of a phrase costs as much as scoring this many candidates.
+const PHRASE_COST: u64 = 4;
 
 /// Returns the best `limit` documents that match `condition` in `tier`, best first.
 pub(super) fn search_tier(
@@ -30,26 +32,30 @@ pub(super) fn search_tier(
     condition: &Condition,
     limit: usize,
 ) -> tantivy::Result<Vec<(Score, VideoKey)>> {
-    let terms = condition.list_required_terms();
-    let frequencies = (terms.iter()).map(|term| searcher.doc_freq(&make_term(tier, term)));
-    let frequencies = frequencies.collect::<tantivy::Result<Vec<_>>>()?;
-    let rarest_frequency = match frequencies.iter().min() {
-        Some(0) => return Ok(Vec::new()),
-        frequency => frequency.copied().unwrap_or(0),
-    };
-    let pruning_cost = frequencies.iter().sum::<u64>() * terms.len() as u64 / PRUNING_COST_DIVISOR;
-    let ranking_cost = match condition.list_leaves().len() {
-        _ if condition.has_phrase() => rarest_frequency * PHRASE_COST,
-        // Pruning skips little once there are more terms.
-        ..=2 => rarest_frequency.min(pruning_cost),
-        _ => rarest_frequency,
-    };
-    if tier == TIER_COUNT - 1 && ranking_cost > MAX_RANKING_COST {
+    let mut terms = Vec::new();
+    for text in condition.list_required_terms() {
+        match searcher.doc_freq(&make_term(tier, text))? {
+            0 => return Ok(Vec::new()),
+            frequency => terms.push((frequency, text)),
+        }
+    }
+    terms.sort_unstable();
+    // Pruning by score skips little once there is a phrase, or more terms.
+    let is_long = terms.len() > MAX_SCORED_TERM_COUNT;
+    if is_long
+        || condition
+            .list_parts()
+            .iter()
+            .any(|part| matches!(part, Condition::Phrase(_)))
+    {
         return read_keys(
             searcher,
-            list_first_matches(searcher, tier, condition, limit)?,
+            search_intersection(searcher, tier, condition, &terms, limit)?,
         );
     }
+    let rarest_frequency = terms.first().map_or(0, |(frequency, _)| *frequency);
+    let posting_count: u64 = terms.iter().map(|(frequency, _)| frequency).sum();
+    let pruning_cost = posting_count * terms.len() as u64 / PRUNING_COST_DIVISOR;
     let mut query = build_query(tier, condition);
     if rarest_frequency < pruning_cost {
         // The wrapper keeps all scores, and makes the library follow the rarest term unpruned.
@@ -91,49 +97,74 @@ fn build_query(tier: usize, condition: &Condition) -> Box<dyn Query> {
     }
 }
 
-/// Returns the first `limit` matches in the order of the index, with the score 0. `condition` must
-/// have a required term.
-fn list_first_matches(
+/// Tests and scores only the documents that have all `terms`, which are the required ones of
+/// `condition` with their frequencies, rarest first.
+fn search_intersection(
     searcher: &Searcher,
     tier: usize,
     condition: &Condition,
+    terms: &[(u64, &str)],
     limit: usize,
 ) -> tantivy::Result<Vec<(Score, DocAddress)>> {
-    let weight =
-        build_query(tier, condition).weight(EnableScoring::disabled_from_searcher(searcher))?;
-    let terms = condition.list_required_terms();
-    let has_only_terms = !condition.has_phrase() && condition.list_leaves().len() == terms.len();
+    let candidate_cost = if condition.has_phrase() {
+        PHRASE_COST
+    } else {
+        1
+    };
+    let is_ranked = terms[0].0 * candidate_cost <= MAX_RANKED_COUNTS[tier];
+    let scored_terms = &terms[..terms.len().min(MAX_SCORED_TERM_COUNT)];
+    let is_evaluated = |part: &&Condition| match part {
+        Condition::Term(text) => is_ranked && scored_terms.iter().any(|(_, term)| term == text),
+        _ => true,
+    };
+    let scoring = EnableScoring::enabled_from_searcher(searcher);
+    let weights = (condition.list_parts().iter().filter(is_evaluated))
+        .map(|part| build_query(tier, part).weight(scoring))
+        .collect::<tantivy::Result<Vec<_>>>()?;
     let mut hits = Vec::new();
     for (segment_index, segment) in (0..).zip(searcher.segment_readers()) {
-        let mut lists = Vec::new();
-        for term in terms.iter().map(|term| make_term(tier, term)) {
-            let postings = segment.inverted_index(term.field())?;
-            lists.extend(postings.read_block_postings(&term, IndexRecordOption::Basic)?);
-        }
-        if lists.len() < terms.len() {
+        let mut candidates = intersect_terms(segment, tier, terms)?.flatten().peekable();
+        if candidates.peek().is_none() {
             continue;
         }
-        // Creating a scorer already searches for its first match, so it waits for a candidate.
-        let mut scorer = None;
-        for document in Intersection::new(lists, segment.max_doc()).flatten() {
-            if !has_only_terms {
-                let scorer = match &mut scorer {
-                    Some(scorer) => scorer,
-                    None => scorer.insert(weight.scorer(segment, 1.0)?),
-                };
-                if scorer.doc() > document || scorer.seek(document) != document {
-                    continue;
-                }
+        let scorers = weights.iter().map(|weight| weight.scorer(segment, 1.0));
+        let mut scorers = scorers.collect::<tantivy::Result<Vec<_>>>()?;
+        for document in candidates.filter(|document| !segment.is_deleted(*document)) {
+            if !(scorers.iter_mut())
+                .all(|scorer| scorer.doc() <= document && scorer.seek(document) == document)
+            {
+                continue;
             }
-            if !segment.is_deleted(document) {
-                hits.push((0.0, DocAddress::new(segment_index, document)));
-            }
-            if hits.len() == limit {
+            let score = if is_ranked {
+                scorers.iter_mut().map(|scorer| scorer.score()).sum()
+            } else {
+                0.0
+            };
+            hits.push((score, DocAddress::new(segment_index, document)));
+            if !is_ranked && hits.len() == limit {
                 return Ok(hits);
             }
         }
     }
+    hits.sort_by(|left: &(Score, _), right| right.0.total_cmp(&left.0));
+    hits.truncate(limit);
     Ok(hits)
+}
+
+fn intersect_terms(
+    segment: &SegmentReader,
+    tier: usize,
+    terms: &[(u64, &str)],
+) -> tantivy::Result<Intersection> {
+    let mut lists = Vec::with_capacity(terms.len());
+    for term in terms.iter().map(|(_, text)| make_term(tier, text)) {
+        let postings = segment.inverted_index(term.field())?;
+        match postings.read_block_postings(&term, IndexRecordOption::Basic)? {
+            Some(list) => lists.push(list),
+            None => return Ok(Intersection::new(Vec::new(), 0)),
+        }
+    }
+    Ok(Intersection::new(lists, segment.max_doc()))
 }
 
 fn read_keys(

@@ -12,16 +12,16 @@ const RANGE_LENGTH: usize = 1 << 14;
 const SEEK_COST: u64 = 12;
 
 pub(super) struct Intersection {
-    /// Shortest first, and at least one.
+    /// Shortest first.
     lists: Vec<BlockSegmentPostings>,
     next_document: DocId,
     document_count: DocId,
 }
 
 impl Intersection {
-    /// `lists` are from one segment of `document_count` documents, and must not be empty.
-    pub fn new(mut lists: Vec<BlockSegmentPostings>, document_count: DocId) -> Self {
-        lists.sort_by_key(BlockSegmentPostings::doc_freq);
+    /// `lists` are from one segment of `document_count` documents, shortest first. Without a list the
+    /// intersection is empty.
+    pub fn new(lists: Vec<BlockSegmentPostings>, document_count: DocId) -> Self {
         Self {
             lists,
             next_document: 0,
@@ -132,7 +132,7 @@ mod tests {
                 .unwrap()
         };
         for divisors in [&[1][..], &[1, 2, 3], &[2, 5], &[1, 3, 997], &[5, 997]] {
-            let lists = divisors.iter().map(read_list).collect();
+            let lists = divisors.iter().rev().map(read_list).collect();
             let expected = (0..DOCUMENT_COUNT)
                 .filter(|document| divisors.iter().all(|divisor| has_term(*document, *divisor)));
             assert!(

@@ -105,6 +105,8 @@ struct Matches {
     /// What the winners of `keys` matched when they were indexed.
     condition: Condition,
     is_approximate: bool,
+    /// A current winner up to this position is the one that was indexed.
+    indexed_position: u64,
     /// `None` if the index is complete.
     progress: Option<IndexProgress>,
 }
@@ -173,6 +175,7 @@ pub(crate) fn search_winners(
         keys,
         condition,
         is_approximate,
+        indexed_position,
         progress,
     } = find_matches(shared, &query, result_count + 1, Instant::now() + timeout)?;
     let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
@@ -181,12 +184,11 @@ pub(crate) fn search_winners(
     let mut winners = Vec::new();
     for key in keys {
         // The winner may have changed since the lookup.
-        winners.extend(read_match(
-            &shared.database,
-            *key,
-            &condition,
-            TIER_COUNT - 1,
-        )?);
+        winners.extend(
+            read_intact_winner(&shared.database, *key)?.filter(|winner| {
+                winner.position <= indexed_position || is_match(winner, &condition, TIER_COUNT - 1)
+            }),
+        );
     }
     match progress {
         Some(progress) => Err(SearchError::Indexing {
@@ -267,6 +269,7 @@ fn find_matches(
         keys,
         condition,
         is_approximate: false,
+        indexed_position: 0,
         progress: Some(progress),
     })
 }
@@ -284,6 +287,7 @@ fn search_complete_view(
             is_approximate: is_approximate && !keys.is_empty(),
             keys,
             condition,
+            indexed_position: view.get_position(),
             progress: None,
         })
     };
@@ -296,20 +300,11 @@ fn search_complete_view(
     Ok(matches)
 }
 
-/// Returns the winner of `key` if it matches `condition` in `tier`.
-fn read_match(
-    database: &Database,
-    key: VideoKey,
-    condition: &Condition,
-    tier: usize,
-) -> Result<Option<StoredEdit>, StoreError> {
-    let is_match = |winner: &StoredEdit| {
-        condition.is_match(
-            &Analysis::from_first_tiers(&winner.edit.body, (tier + 1).max(TAG_TIER + 1)),
-            tier,
-        )
-    };
-    Ok(read_intact_winner(database, key)?.filter(is_match))
+fn is_match(winner: &StoredEdit, condition: &Condition, tier: usize) -> bool {
+    condition.is_match(
+        &Analysis::from_first_tiers(&winner.edit.body, tier.max(TAG_TIER) + 1),
+        tier,
+    )
 }
 
 fn record_usage(shared: &Shared, state: &mut SearchState) {

@@ -147,6 +147,14 @@ impl Condition {
         }
     }
 
+    /// Returns the conditions that a match must all satisfy.
+    pub fn list_parts(&self) -> &[Self] {
+        match self {
+            Self::All(parts) => parts,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
     /// Returns the terms that every match contains.
     pub fn list_required_terms(&self) -> Vec<&str> {
         match self {

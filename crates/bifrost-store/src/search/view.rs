@@ -14,7 +14,7 @@ use tantivy_fst::Automaton;
 
 use super::analyzer::{Analysis, TAG_TIER, TIER_COUNT, is_tag_term, select_tier};
 use super::query::{Condition, PREFIX_SCORE, score_length};
-use super::{SearchError, analyze_changes, disk, disk_query, read_match};
+use super::{SearchError, analyze_changes, disk, disk_query, is_match, read_intact_winner};
 use crate::database::Database;
 
 /// Limit on the winners in memory: about 20 MB.
@@ -58,6 +58,10 @@ impl View {
             position,
             is_complete: false,
         }
+    }
+
+    pub fn get_position(&self) -> u64 {
+        self.position
     }
 
     pub fn count_recent_winners(&self) -> usize {
@@ -224,7 +228,9 @@ impl View {
         let (mut hits, has_phrase) = (Vec::new(), condition.has_phrase());
         for (score, key) in candidates {
             if hits.len() < limit
-                && (!has_phrase || read_match(database, key, condition, tier)?.is_some())
+                && (!has_phrase
+                    || read_intact_winner(database, key)?
+                        .is_some_and(|winner| is_match(&winner, condition, tier)))
             {
                 hits.push((score, key));
             }
