@@ -15,7 +15,7 @@ use clap::{Arg, Command, CommandFactory, FromArgMatches};
 
 use crate::client::ClientError;
 use crate::exit_code::Failure;
-use crate::video_argument::parse_video_argument;
+use crate::video_argument::{identify_torrent_file, parse_video_argument};
 use crate::{CommandLine, Context};
 
 /// These commands exist for keys that this peer has not met, so they take any full key.
@@ -134,6 +134,9 @@ impl UnresolvedArguments {
         text: &str,
     ) -> anyhow::Result<Option<String>> {
         let (kinds, is_full_id) = (id_type.kinds, (id_type.is_full_id)(text));
+        if kinds == "video" && is_full_id && bifrost_api::parse_video_id(text).is_err() {
+            return identify_torrent_file(&self.context, text).map(Some);
+        }
         // The command itself fetches an unknown edit or creates an unknown video, or else fails.
         let is_exempt = self.context.is_forced || matches!(kinds, "edit" | "video");
         if text.parse::<IdPrefix>().is_err() || is_full_id && is_exempt {

@@ -9,9 +9,8 @@ use serde_json::Value;
 
 use crate::Context;
 use crate::client::{Client, ClientError};
-use crate::exit_code::Failure;
 use crate::output::{format_value, list_items};
-use crate::video_argument::parse_video_argument;
+use crate::video_argument::identify_torrent_file;
 
 /// The pause before a search is repeated. The peer itself also waits for its index.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -52,10 +51,7 @@ impl Search {
         } = self;
         let mut text = Vec::from_iter(words.into_iter().map(quote_tag_argument)).join(" ");
         if text.to_ascii_lowercase().ends_with(".torrent") && Path::new(&text).is_file() {
-            let video = parse_video_argument(&text).map_err(|message| {
-                Failure::InvalidInput.with_message(format!("{text}: {message}"))
-            })?;
-            text = video.to_string();
+            text = identify_torrent_file(context, &text)?;
         }
         let query = String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
         let path = format!("/v1/search?q={query}&limit={limit}&offset={offset}&local={is_local}");

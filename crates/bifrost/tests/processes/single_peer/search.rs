@@ -97,6 +97,31 @@ fn words_of_32_letters_are_searched_and_not_taken_for_an_infohash() {
 }
 
 #[test]
+fn all_ids_of_a_hybrid_torrent_reach_one_description() {
+    let mut peer = TestPeer::start_founder();
+    // The second torrent is described by its version 2 id before the peer sees the file.
+    for (name, published_index) in [("a", 0), ("b", 1)] {
+        let torrent = format!("d4:infod9:file treede4:name1:{name}6:pieces0:ee");
+        let ids = bifrost_api::compute_infohashes(torrent.as_bytes()).unwrap();
+        let ids = Vec::from_iter(ids.iter().map(ToString::to_string));
+        std::fs::write(peer.get_path("film.torrent"), torrent).unwrap();
+        if published_index == 1 {
+            peer.run_edit(&["edit", &ids[1], "--title", "Old"]);
+        }
+        peer.run_edit(&["edit", "film.torrent", "--title", name]);
+        peer.stop();
+        peer.start();
+        for id in &ids {
+            assert_eq!(
+                peer.run_json(&["show", id])["video_id"],
+                ids[published_index]
+            );
+            assert_eq!(list_titles(&peer.run_json(&["search", id])), [name]);
+        }
+    }
+}
+
+#[test]
 fn torrent_file_finds_its_video() {
     let peer = TestPeer::start_founder();
     let torrent = "d4:infod6:lengthi1e4:name1:a6:pieces0:ee";
