@@ -34,6 +34,7 @@ struct Arguments {
 fn main() {
     let arguments = Arguments::parse();
     let mut simulation = start_community(
+        Default::default(),
         arguments.seed,
         arguments.peers,
         arguments.videos,

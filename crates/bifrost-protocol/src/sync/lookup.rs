@@ -58,12 +58,24 @@ impl Peer {
         lookups.versions.insert(number, (sources.len(), finish));
         // In parallel, so that the timeouts of silent neighbors do not add up.
         for link in sources {
-            self.send_sync_request(link, Request::Version(id), move |peer, response| {
-                let edit = response.map(|payload| Ok(decode(&payload)?));
-                let edit = peer.verify_lookup(link, edit, |edit| edit.id() == id);
-                peer.handle_version_answer(number, id, edit.flatten());
+            self.request_version(link, id, move |peer, edit| {
+                peer.handle_version_answer(number, id, edit)
             });
         }
+    }
+
+    /// Gives `finish` the edit `id`, if the neighbor on `link` supplies it.
+    pub(super) fn request_version(
+        &mut self,
+        link: LinkId,
+        id: EditId,
+        finish: impl FnOnce(&mut Self, Option<VerifiedEdit>) + Send + 'static,
+    ) {
+        self.send_sync_request(link, Request::Version(id), move |peer, response| {
+            let edit = response.map(|payload| Ok(decode(&payload)?));
+            let edit = peer.verify_lookup(link, edit, |edit| edit.id() == id);
+            finish(peer, edit.flatten());
+        });
     }
 
     /// Replaces the winner of `key`, which failed its checksum, with the neighbors' copy.

@@ -6,6 +6,7 @@
 
 mod advertisement;
 mod archive;
+mod backfill;
 mod changes;
 mod descent;
 mod disk_marker;
@@ -96,6 +97,8 @@ pub(crate) enum SyncTimer {
     Response(LinkId),
     /// No archive peer has supplied this edit.
     Archive(EditId),
+    /// Examines the next winners for missing ancestors.
+    Backfill,
 }
 
 #[derive(Default)]
@@ -126,6 +129,7 @@ pub(crate) struct SyncState {
     lookups: lookup::Lookups,
     video_fetches: video_fetch::VideoFetches,
     archives: archive::ArchiveLookups,
+    backfill: backfill::Backfill,
     load: load::LoadMeter,
     flood: flood::FloodState,
     /// When the responses so far would have arrived at the download limit.
@@ -205,6 +209,7 @@ impl Peer {
                     self.advance_pull(id);
                 }
             }
+            SyncTimer::Backfill => self.backfill_next_page(),
             SyncTimer::Archive(id) => self.finish_archive_lookup(id, None),
             SyncTimer::Response(link) => self.handle_response_timeout(link),
         }
@@ -260,6 +265,7 @@ impl Peer {
     }
 
     pub(crate) fn apply_roles_to_sync(&mut self) {
+        self.start_backfill();
         for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
             self.retry_refused_edits(link);
         }

@@ -30,6 +30,8 @@ const PARTNER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a further ready, trusted neighbor whose catalog differs widely can delay readiness
 /// without supplying winners.
 const DISSENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for one whose first response has yet to show whether its catalog differs.
+const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Each winner that it supplies adds this, so it is awaited while it yields 50 a second.
 const DISSENT_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
 /// A longer time between two evaluations means that the process was suspended.
@@ -272,6 +274,7 @@ impl Peer {
             self.set_checkpoint(self.now);
         }
         self.confirm_disk_marker();
+        self.start_backfill();
         self.on_ready();
         self.set_anti_entropy_timer();
         self.schedule_pulls();
@@ -310,7 +313,10 @@ impl Peer {
                 DISSENT_TIMEOUT + DISSENT_TIMEOUT_PER_WINNER.mul_f64(pull.won_count as f64);
             let is_awaited = (pull.descent.is_difference_large || pull.won_count > 0)
                 && (self.now - quorum_at < timeout || pull.is_delayed_locally());
-            self.rank_partner(id.link) == (true, true) && is_awaited
+            let is_unanswered = pull.received_bytes == 0
+                && pull.started_at < quorum_at
+                && self.now - quorum_at < FIRST_RESPONSE_TIMEOUT;
+            self.rank_partner(id.link) == (true, true) && (is_awaited || is_unanswered)
         })
     }
 

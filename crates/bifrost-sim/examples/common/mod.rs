@@ -41,6 +41,7 @@ pub fn write_edits(
 
 /// Starts members, two thirds of them outbound-only, and lets the routes settle.
 pub fn start_community(
+    network: bifrost_trace::network::NetworkKind,
     seed: u64,
     peer_count: usize,
     video_count: u64,
@@ -50,6 +51,7 @@ pub fn start_community(
     for (index, spec) in blueprint.peers.iter_mut().enumerate() {
         spec.inbound = index % 3 == 0;
     }
+    blueprint.network = network;
     blueprint.thread_count = thread_count;
     let mut simulation = Simulation::new(blueprint);
     simulation.wait_until_ready();

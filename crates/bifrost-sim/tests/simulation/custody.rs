@@ -1,5 +1,6 @@
 //! Saving edits: acknowledgements, the choice of custodians, and what holders do on return.
 
+mod archive;
 mod totals;
 mod waiting;
 
