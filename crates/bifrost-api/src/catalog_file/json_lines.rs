@@ -51,7 +51,7 @@ pub(super) fn read_rows(
             let visit_value = |line, value| visit(line, parser.parse_row(value));
             return read_values(bytes.as_slice().chain(input), line, visit_value);
         }
-        is_first_value &= text.is_empty();
+        is_first_value &= !text.starts_with(b"{");
         let should_continue = if bytes.len() > MAX_ROW_BYTES && !bytes.ends_with(b"\n") {
             input.skip_until(b'\n')?;
             visit(line, Err(format!("the line exceeds {MAX_ROW_BYTES} bytes")))

@@ -46,7 +46,7 @@ impl Show {
             None => format!("/v1/videos/{video}?local={is_local}"),
         };
         let version = context.connect()?.get(&path)?;
-        if version["video_id"] != video.to_string().as_str() {
+        if self.edit_id.is_some() && version["video_id"] != video.to_string().as_str() {
             let message = format!("the edit belongs to video {}", version["video_id"]);
             return Err(Failure::NotFound.with_message(message));
         }
