@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bifrost_record::PeerId;
@@ -14,8 +15,8 @@ use crate::peer::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
-/// The targets of a lookup that does not meet the report.
-const LOOKUP_TARGET_COUNT: u8 = 16;
+/// The targets of a lookup that does not meet the report, in a small and in a large community.
+const LOOKUP_TARGET_COUNTS: RangeInclusive<u8> = 16..=56;
 
 /// The same for the own report, which every start looks up.
 const RECOVERY_TARGET_COUNT: u8 = 10;
@@ -270,7 +271,10 @@ impl Peer {
         }
         let (purpose, target_count) = match is_own {
             true => (WalkPurpose::Recovery, RECOVERY_TARGET_COUNT),
-            false => (WalkPurpose::Lookup, LOOKUP_TARGET_COUNT),
+            false => (
+                WalkPurpose::Lookup,
+                self.scale_target_count(LOOKUP_TARGET_COUNTS),
+            ),
         };
         let walk = Walk::new(key, purpose, version, target_count);
         self.start_walk(walk, !is_first_attempt);

@@ -1,5 +1,6 @@
 //! Signing this peer's report, and starting its replication.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bifrost_reputation::ReportVersion;
@@ -10,8 +11,9 @@ use crate::peer::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Instant, Peer};
 
-/// The targets that get a major version. With 60% of them offline, 1 report in 170 has no holder.
-const MAJOR_REPLICA_COUNT: u8 = 10;
+/// The targets that get a major version, in a small and in a large community. With 60% of them
+/// offline, 1 report in 170, or in 3,500, has no holder.
+const MAJOR_REPLICA_COUNTS: RangeInclusive<u8> = 10..=16;
 
 /// The targets that get any other version.
 const MINOR_REPLICA_COUNT: u8 = 4;
@@ -52,7 +54,7 @@ pub(super) struct PublicationState {
     /// Each missing token doubles the interval.
     backoff: TokenBucket,
     published_at: Option<Instant>,
-    /// The last version that was sent to [`MAJOR_REPLICA_COUNT`] targets, or that this run loaded.
+    /// The last version that was sent to [`MAJOR_REPLICA_COUNTS`] targets, or that this run loaded.
     major_version: ReportVersion,
     /// When `major_version` last rose.
     major_version_at: Instant,
@@ -150,6 +152,7 @@ impl Peer {
 
     /// Starts the replication that is due, if any, and sets the time of the next.
     pub(super) fn replicate_own_report(&mut self) {
+        let major_replica_count = self.scale_target_count(MAJOR_REPLICA_COUNTS);
         let key = self.get_own_reporter_key();
         let (version, now) = (self.get_stored_version(key), self.now);
         let timer = Timer::Transfers(TransfersTimer::Replicate);
@@ -162,7 +165,7 @@ impl Peer {
         if state.renewal_at <= now {
             state.renewal_at = now + RENEWAL_INTERVAL;
             if version > ReportVersion(0) {
-                (state.pending_replica_count, state.attempt_count) = (MAJOR_REPLICA_COUNT, 0);
+                (state.pending_replica_count, state.attempt_count) = (major_replica_count, 0);
             }
         }
         let mut delay = state.renewal_at - now;
@@ -188,11 +191,12 @@ impl Peer {
     }
 
     fn replicate_new_version(&mut self) {
+        let major_replica_count = self.scale_target_count(MAJOR_REPLICA_COUNTS);
         let version = self.get_stored_version(self.get_own_reporter_key());
         let state = &mut self.transfers.publication;
         if state.is_major(version) {
             (state.major_version, state.major_version_at) = (version, self.now);
-            state.pending_replica_count = MAJOR_REPLICA_COUNT;
+            state.pending_replica_count = major_replica_count;
         }
         state.pending_replica_count = state.pending_replica_count.max(MINOR_REPLICA_COUNT);
         state.attempt_count = 0;

@@ -4,6 +4,7 @@
 //! so they cannot attract walks. Relays tell each other which relays their neighbors are.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -23,6 +24,8 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(2);
 const MAX_ANNOUNCED_COUNT: usize = 128;
 
 const TYPICAL_RELAY_LINK_COUNT: usize = 30;
+
+const LARGE_MEMBER_COUNT: usize = 24_000;
 
 #[derive(Default)]
 pub(super) struct RelayState {
@@ -68,6 +71,15 @@ impl Peer {
         };
         let (_, _, next_relay, _, link) = self.links.iter().filter_map(rank_link).min()?;
         Some((link, next_relay))
+    }
+
+    /// Interpolates the targets of a walk between the values for the smallest community, and for
+    /// one of [`LARGE_MEMBER_COUNT`]. There, each step sees only a tenth of the relays, so two
+    /// short walks towards one key often have no target in common.
+    pub(super) fn scale_target_count(&self, counts: RangeInclusive<u8>) -> u8 {
+        let member_count = self.roles.get_grant_count().min(LARGE_MEMBER_COUNT);
+        let range_length = usize::from(counts.end() - counts.start());
+        counts.start() + (range_length * member_count / LARGE_MEMBER_COUNT) as u8
     }
 
     /// Returns the factor by which this peer's links let it relay more than a typical relay.

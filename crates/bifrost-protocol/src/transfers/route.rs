@@ -12,7 +12,7 @@ use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// Limit on the peers of a walk, and so of a route.
-pub(super) const MAX_ROUTE_LENGTH: usize = 40;
+pub(super) const MAX_ROUTE_LENGTH: usize = 120;
 
 /// The headers of one packet.
 pub(super) const PACKET_OVERHEAD_BYTES: usize = 40;

@@ -390,7 +390,7 @@ fn uploader_that_never_reports_causes_few_lookups() {
 
 #[test]
 fn walk_with_an_invalid_route_disconnects_its_sender() {
-    for (visited_count, source_index) in [(0, 0), (41, 0), (2, 2)] {
+    for (visited_count, source_index) in [(0, 0), (121, 0), (2, 2)] {
         let mut simulation = start_full_mesh();
         let walk = Walk {
             key: ReporterKey::from(&SOURCE),
