@@ -408,8 +408,11 @@ paths:
 
   /v1/transfers:
     get:
-      summary: The transfer log, largest partners first
-      parameters: [*limit]
+      summary: The transfer log, largest partners first, each with its verdict
+      parameters: &verdict_list_parameters
+        - *limit
+        - { name: offset, in: query, schema: *count }
+        - &ask_neighbors { name: ask_neighbors, in: query, description: "Fetch missing reports and ask the neighbors for their votes, waiting up to 2 s. In a list, this covers the first 100 rows", schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The totals and the partners
@@ -420,7 +423,9 @@ paths:
                 properties:
                   totals: &counters { $ref: "#/components/schemas/Counters" }
                   partner_count: *count
-                  partners: { type: array, items: { allOf: [*counters], properties: { partner: *id } } }
+                  client_totals: *counters
+                  next_offset: { type: [integer, "null"] }
+                  partners: { type: array, items: { allOf: [*counters, &judgement { $ref: "#/components/schemas/Judgement" }], properties: { partner: *id } } }
         default: *problem
     post:
       summary: Add increments to the transfer log, as this peer saw them
@@ -428,7 +433,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: array, maxItems: 10000, items: { type: object, required: [partner], properties: { partner: *id, uploaded_bytes: *count, downloaded_bytes: *count } } }
+            schema: { type: array, maxItems: 10000, items: { type: object, required: [partner], properties: { partner: { description: "With null, an increment of the client totals", anyOf: [*id, { type: "null" }] }, uploaded_bytes: *count, downloaded_bytes: *count } } }
       responses:
         "200": { description: On disk, content: { application/json: { schema: { type: object, properties: { recorded_count: *count } } } } }
         default: *problem
@@ -437,14 +442,14 @@ paths:
       summary: This peer's opinion of another; zeros and unknown for a stranger
       parameters:
         - *peer_id
-        - { name: ask_neighbors, in: query, description: "Ask the neighbors whether they credit the peer, and wait up to 0.5 s. That can move a negative score towards 0", schema: { type: boolean, default: false } }
+        - *ask_neighbors
       responses:
         "200": { description: The assessment, content: { application/json: { schema: { $ref: "#/components/schemas/Reputation" } } } }
         default: *problem
   /v1/guests:
     get:
-      summary: Guests by credit, highest first
-      parameters: [*limit]
+      summary: Guests by credit, highest first, each with its verdict
+      parameters: *verdict_list_parameters
       responses:
         "200":
           description: The guests
@@ -728,8 +733,20 @@ components:
     Rollback:
       type: object
       properties: { rollback_id: *count, targets: *targets, since_ms: *count, reason: *string, created_at_ms: *count, reverted_count: *count, complete: *boolean }
+    Judgement:
+      type: object
+      required: [verdict, reason, reason_code, score]
+      properties:
+        verdict: { enum: [fair, unfair, unknown] }
+        reason: *string
+        reason_code: { enum: [blocked, no_report, low_ratio, intermediate_ratio, too_few_votes, too_little_backing, confirmed] }
+        score: { type: number }
+        stated_totals: { anyOf: [*counters, { type: "null" }] }
+        votes: { type: object, properties: { supporting_millivotes: *count, opposing_millivotes: *count } }
+        neighbor_poll: { type: object, properties: { asked_count: *count, answer_count: *count, witness_count: *count } }
     Reputation:
       type: object
+      allOf: [*judgement]
       required: [credit_bytes, debit_bytes, maxflow_bytes, score, verdict]
       properties:
         peer_id: *id
@@ -737,10 +754,7 @@ components:
         credit_bytes: *count
         debit_bytes: *count
         maxflow_bytes: *count
-        score: { type: number }
-        verdict: { enum: [fair, unfair, unknown] }
         first_hand: *counters
-        neighbor_poll: { type: object, properties: { asked_count: *count, answer_count: *count, witness_count: *count } }
         credit_path_count: *count
         debit_path_count: *count
         credit_paths: &paths { type: array, items: { type: object, properties: { via: *optional_string, reported_bytes: *count, first_hand_bytes: *count, flow_bytes: *count } } }

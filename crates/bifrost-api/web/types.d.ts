@@ -159,13 +159,17 @@ interface FlowPath {
   flow_bytes: number;
 }
 
-interface Reputation {
+interface Judgement {
+  verdict: "fair" | "unfair" | "unknown";
+  reason: string;
+}
+
+interface Reputation extends Judgement {
   neighbor_poll?: { asked_count: number; answer_count: number; witness_count: number };
   credit_bytes: number;
   debit_bytes: number;
   maxflow_bytes: number;
   score: number;
-  verdict: "fair" | "unfair" | "unknown";
   credit_path_count: number;
   debit_path_count: number;
   credit_paths: FlowPath[];

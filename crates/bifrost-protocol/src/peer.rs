@@ -420,12 +420,14 @@ impl Peer {
         self.refresh_broadcast();
         self.resume_custody();
         self.resume_admission();
+        self.resume_transfers();
         self.resume_moderation();
     }
 
     /// The role table changed.
     pub(crate) fn on_roles_changed(&mut self) {
         self.emit(Event::RolesChanged);
+        self.apply_roles_to_transfers();
         self.update_link_trust();
         self.update_store_archive();
         self.apply_roles_to_sync();

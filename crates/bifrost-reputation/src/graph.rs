@@ -8,7 +8,7 @@ use crate::peer_table::{BYTES_PER_PEER, PeerTable, push_with_small_reserve};
 use crate::report::MAX_PAIR_COUNT;
 use crate::row::{INDEX_LIMIT, Row, SEARCH_LANE_COUNT};
 use crate::row_filter::RowFilter;
-use crate::{Counters, FlowPath, ReportVersion, TransferReport};
+use crate::{CLIENT_TOTALS_ID, Counters, FlowPath, ReportVersion, TransferReport};
 
 /// An upper estimate of one reporter's tree entries, which allows for half-full nodes.
 const TREE_BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, u32)>() + 2 * size_of::<RowRank>());
@@ -40,7 +40,7 @@ impl Direction {
 struct Reporter {
     id: PeerId,
     version: ReportVersion,
-    /// `c(reporter→viewer)`.
+    /// `c(reporter→viewer)`, or zero if the report is excluded.
     first_hand_bytes: u64,
     /// Indexed by [`Direction`].
     rows: [Row; 2],
@@ -123,6 +123,7 @@ impl Graph {
                 .map(|reporter| &reporter.rows[direction as usize]);
             for (reporter, amount) in reporters.zip(Row::find_amounts(rows, peer_index)) {
                 let row = &reporter.rows[direction as usize];
+                let amount = amount.filter(|_| reporter.first_hand_bytes > 0);
                 paths.extend(amount.map(|amount| FlowPath {
                     via: Some(reporter.id),
                     reported_bytes: amount,
@@ -132,6 +133,15 @@ impl Graph {
             }
         }
         paths
+    }
+
+    /// Returns the peers that `reporter` says it received from, with the bytes.
+    pub fn iter_uploaders(&self, reporter: &PeerId) -> impl Iterator<Item = (PeerId, u64)> {
+        let index = self.reporter_indexes.get(reporter);
+        let row =
+            index.map(|&index| &self.reporters[index as usize].rows[Direction::Received as usize]);
+        (row.into_iter().flat_map(Row::iter_pairs))
+            .filter_map(|(peer_index, amount)| Some((self.peers.get_peer(peer_index)?, amount)))
     }
 
     /// Replaces all pairs of `report.reporter`. Pairs with `viewer` count in the reporter's totals,
@@ -145,7 +155,8 @@ impl Graph {
         let rows = Direction::ALL.map(|direction| {
             let mut listed_bytes = 0;
             let mut pairs = Vec::new();
-            for pair in report.pairs.iter().take(MAX_PAIR_COUNT) {
+            let listed_pairs = report.pairs.iter().take(MAX_PAIR_COUNT);
+            for pair in listed_pairs.filter(|pair| pair.partner != CLIENT_TOTALS_ID) {
                 let amount = direction.select_bytes(&pair.counters);
                 listed_bytes += u128::from(amount);
                 if amount > 0 && pair.partner != *viewer {
@@ -267,8 +278,8 @@ impl Reporter {
         })
     }
 
-    /// Returns the `(peer index, flow)` pairs that the row adds to credits. Debit is only needed
-    /// for a verdict, so it is summed on demand.
+    /// Returns the `(peer index, flow)` pairs that the row adds to credits. Debit is only
+    /// displayed, so it is summed on demand.
     fn iter_credit_flows(&self, direction: Direction) -> impl Iterator<Item = (u32, u64)> {
         let row = &self.rows[direction as usize];
         let pairs = row

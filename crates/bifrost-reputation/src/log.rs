@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bifrost_record::PeerId;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Counters, MAX_PAIRS_PER_DIRECTION, Pair, TransferReport};
+use crate::{
+    CLIENT_TOTALS_ID, Counters, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport,
+};
 
 /// The limit of each total counter (1 EiB). It keeps every sum of flows within a `u64`.
 pub const MAX_TOTAL_BYTES: u64 = 1 << 60;
@@ -15,6 +17,8 @@ pub const MAX_TOTAL_BYTES: u64 = 1 << 60;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Transfer {
+    /// `null` stands for [`CLIENT_TOTALS_ID`].
+    #[serde(deserialize_with = "deserialize_partner")]
     pub partner: PeerId,
     /// Bytes that this peer sent to `partner`.
     #[serde(default)]
@@ -22,6 +26,10 @@ pub struct Transfer {
     /// Bytes that this peer received from `partner`.
     #[serde(default)]
     pub downloaded_bytes: u64,
+}
+
+fn deserialize_partner<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PeerId, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or(CLIENT_TOTALS_ID))
 }
 
 /// Why a batch of transfers was refused. The log is unchanged.
@@ -43,6 +51,7 @@ pub struct TransferLog {
     entries: BTreeMap<PeerId, Entry>,
     /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
     totals: Entry,
+    client_totals: Entry,
 }
 
 /// Counters, split at the start of this process so that recovery counts no byte twice.
@@ -82,9 +91,28 @@ impl TransferLog {
             has_recovered: false,
             entries: BTreeMap::new(),
             totals: Entry::default(),
+            client_totals: Entry::default(),
         };
         log.merge_earlier_run(pairs, totals);
         log
+    }
+
+    /// Builds a log from stored `pairs` that no report includes, so that they stay on top of a
+    /// recovered one.
+    pub fn from_unpublished(owner: PeerId, run_id: u32, pairs: Vec<Pair>) -> Self {
+        let mut log = Self::new(owner, run_id, [], Counters::default());
+        for pair in pairs {
+            log.add_increment(pair.partner, pair.counters);
+        }
+        log
+    }
+
+    /// Returns the version of [`Self::build_report`].
+    pub fn get_version(&self) -> ReportVersion {
+        (self
+            .get_totals()
+            .saturating_add(self.client_totals.get_counters()))
+        .into()
     }
 
     /// Returns the peer whose log this is.
@@ -94,6 +122,9 @@ impl TransferLog {
 
     /// Returns the counters for `partner`, which are zero for a stranger.
     pub fn get_counters(&self, partner: &PeerId) -> Counters {
+        if *partner == CLIENT_TOTALS_ID {
+            return self.client_totals.get_counters();
+        }
         self.entries
             .get(partner)
             .map(Entry::get_counters)
@@ -132,6 +163,11 @@ impl TransferLog {
         }
         pairs.sort_unstable_by_key(|pair: &Pair| pair.partner);
         pairs.dedup();
+        let counters = self.client_totals.get_counters();
+        pairs.extend((counters != Counters::default()).then_some(Pair {
+            partner: CLIENT_TOTALS_ID,
+            counters,
+        }));
         TransferReport {
             reporter: self.owner,
             run_id: self.run_id,
@@ -142,12 +178,13 @@ impl TransferLog {
 
     /// Adds all of `transfers`, or none.
     pub(crate) fn record(&mut self, transfers: &[Transfer]) -> Result<(), TransferError> {
-        let mut totals = self.get_totals();
+        let mut sums = [self.get_totals(), self.client_totals.get_counters()];
         for (index, transfer) in transfers.iter().enumerate() {
             if transfer.partner == self.owner {
                 return Err(TransferError::PartnerIsSelf { index });
             }
-            totals = totals.saturating_add(transfer.to_counters());
+            let totals = &mut sums[usize::from(transfer.partner == CLIENT_TOTALS_ID)];
+            *totals = totals.saturating_add(transfer.to_counters());
             if totals.uploaded_bytes.max(totals.downloaded_bytes) > MAX_TOTAL_BYTES {
                 return Err(TransferError::TotalTooLarge { index });
             }
@@ -180,16 +217,20 @@ impl TransferLog {
         if self.has_recovered {
             // The other run may be a second machine with the same key, whose report includes this
             // run's increments. Adding them on top each time would grow both logs without end.
-            for entry in self.entries.values_mut().chain([&mut self.totals]) {
+            for entry in self
+                .entries
+                .values_mut()
+                .chain([&mut self.totals, &mut self.client_totals])
+            {
                 *entry = Entry {
                     earlier_runs: entry.get_counters(),
                     current_run: Counters::default(),
                 };
             }
         }
-        let old_totals = self.get_totals();
+        let old_version = self.get_version();
         let changed_partners = self.merge_earlier_run(report.pairs.iter().copied(), report.totals);
-        self.has_recovered |= self.get_totals() != old_totals;
+        self.has_recovered |= self.get_version() != old_version;
         changed_partners
     }
 
@@ -202,8 +243,17 @@ impl TransferLog {
         if increment == Counters::default() {
             return;
         }
-        for entry in [self.entries.entry(partner).or_default(), &mut self.totals] {
-            entry.current_run = entry.current_run.saturating_add(increment);
+        let entry = self.get_or_insert_entry(partner);
+        entry.current_run = entry.current_run.saturating_add(increment);
+        if partner != CLIENT_TOTALS_ID {
+            self.totals.current_run = self.totals.current_run.saturating_add(increment);
+        }
+    }
+
+    fn get_or_insert_entry(&mut self, partner: PeerId) -> &mut Entry {
+        match partner {
+            CLIENT_TOTALS_ID => &mut self.client_totals,
+            _ => self.entries.entry(partner).or_default(),
         }
     }
 
@@ -214,7 +264,7 @@ impl TransferLog {
     ) -> Vec<PeerId> {
         let mut changed_partners = Vec::new();
         for pair in pairs {
-            let counters = &mut self.entries.entry(pair.partner).or_default().earlier_runs;
+            let counters = &mut self.get_or_insert_entry(pair.partner).earlier_runs;
             let merged = counters.merge_maxima(pair.counters);
             if std::mem::replace(counters, merged) != merged {
                 changed_partners.push(pair.partner);

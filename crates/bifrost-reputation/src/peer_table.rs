@@ -70,6 +70,10 @@ impl PeerTable {
             .copied()
     }
 
+    pub fn get_peer(&self, index: u32) -> Option<PeerId> {
+        self.slots[index as usize].get_peer().copied()
+    }
+
     pub fn get_credit_bytes(&self, peer: &PeerId) -> u64 {
         let credit = self
             .find_index(peer)

@@ -8,7 +8,12 @@ use crate::Counters;
 /// A report lists this many of the largest uploaders, and as many of the largest downloaders.
 pub const MAX_PAIRS_PER_DIRECTION: usize = 1024;
 
-pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION;
+/// One more pair holds the client totals.
+pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION + 1;
+
+/// The partner under which a log and a report count all bytes of the torrent client, attributed or
+/// not. It is no valid key. These bytes carry no flow, and are no part of the totals over partners.
+pub const CLIENT_TOTALS_ID: PeerId = PeerId([u8::MAX; 32]);
 
 /// The counters for one partner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +22,7 @@ pub struct Pair {
     pub counters: Counters,
 }
 
-/// The order of one reporter's reports: the sum of the three total counters.
+/// The order of one reporter's reports: the sum of its totals and its client totals.
 ///
 /// Counters only grow, so this needs neither a clock nor a stored sequence number, and the almost
 /// empty report of a peer that lost its disk cannot replace the report that it has to recover.
@@ -49,13 +54,35 @@ impl From<Counters> for ReportVersion {
 impl TransferReport {
     /// Returns the version. A report with a higher version replaces this one whole.
     pub fn get_version(&self) -> ReportVersion {
-        self.totals.into()
+        self.totals.saturating_add(self.get_client_totals()).into()
     }
 
-    pub(crate) fn find_pair_index(&self, partner: &PeerId) -> Option<usize> {
-        self.pairs
-            .binary_search_by(|pair| pair.partner.cmp(partner))
-            .ok()
+    /// Returns all that the reporter says it traded, with known partners or not.
+    pub fn get_stated_totals(&self) -> Counters {
+        self.totals.merge_maxima(self.get_client_totals())
+    }
+
+    /// Returns whether no counter is lower than in `earlier`, as holds unless a log was lost.
+    pub fn is_successor_of(&self, earlier: &Self) -> bool {
+        let is_truncated = self.pairs.len() >= MAX_PAIRS_PER_DIRECTION;
+        let is_at_least = |new: Counters, old| new.merge_maxima(old) == new;
+        is_at_least(self.totals, earlier.totals)
+            && earlier.pairs.iter().all(|pair| {
+                (self.find_counters(&pair.partner)).map_or(is_truncated, |counters| {
+                    is_at_least(counters, pair.counters)
+                })
+            })
+    }
+
+    fn get_client_totals(&self) -> Counters {
+        self.find_counters(&CLIENT_TOTALS_ID).unwrap_or_default()
+    }
+
+    fn find_counters(&self, partner: &PeerId) -> Option<Counters> {
+        let index = self
+            .pairs
+            .binary_search_by(|pair| pair.partner.cmp(partner));
+        Some(self.pairs[index.ok()?].counters)
     }
 }
 
@@ -68,14 +95,18 @@ impl Payload for TransferReport {
     }
 
     fn check_structure(&self) -> Result<(), RecordError> {
-        let reason = if self.pairs.len() > MAX_PAIR_COUNT {
+        let partners = self
+            .pairs
+            .iter()
+            .filter(|pair| pair.partner != CLIENT_TOTALS_ID);
+        let reason = if partners.count() > 2 * MAX_PAIRS_PER_DIRECTION {
             "a transfer report lists more than 2048 pairs"
         } else if !self
             .pairs
             .is_sorted_by(|left, right| left.partner < right.partner)
         {
             "the partners of a transfer report are not in strictly ascending order"
-        } else if self.find_pair_index(&self.reporter).is_some() {
+        } else if self.find_counters(&self.reporter).is_some() {
             "a transfer report lists its reporter as a partner"
         } else {
             return Ok(());

@@ -1,24 +1,30 @@
 //! One peer's view: its own log, and the reports of its uploaders.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::PeerId;
 
 use crate::graph::{Direction, Graph};
+use crate::verdict::Evidence;
 use crate::{
-    Assessment, FlowPath, ReportVersion, Transfer, TransferError, TransferLog, TransferReport,
-    VerdictRule,
+    Assessment, CLIENT_TOTALS_ID, Counters, FAIR_BACKING_BYTES, FlowPath, Judgement, NeighborPoll,
+    ReportVersion, Transfer, TransferError, TransferLog, TransferReport, Votes,
 };
 
 /// The default limit on the heap size of a [`Reputation`]. It holds close to 3 million pairs among
 /// 40,000 peers.
 pub const DEFAULT_MEMORY_BUDGET_BYTES: usize = 16_000_000;
 
+/// Limit on the reports that the backing of one peer scans; those of the largest uploaders go first.
+const MAX_BACKING_PATH_COUNT: usize = 8;
+
 /// The viewer's subjective reputation of all other peers. It allocates nothing while empty.
 #[derive(Clone, Debug)]
 pub struct Reputation {
     log: TransferLog,
     graph: Graph,
+    excluded_reporters: BTreeSet<PeerId>,
     memory_budget_bytes: usize,
 }
 
@@ -28,6 +34,7 @@ impl Reputation {
         Self {
             log,
             graph: Graph::default(),
+            excluded_reporters: BTreeSet::new(),
             memory_budget_bytes,
         }
     }
@@ -42,25 +49,70 @@ impl Reputation {
         (self.get_first_hand_bytes(peer) / 2).saturating_add(self.graph.get_credit_bytes(peer))
     }
 
-    /// Returns whether `peer` has enough credit for this view to count in a [`crate::NeighborPoll`].
-    pub fn is_witness_for(&self, peer: &PeerId) -> bool {
-        self.get_credit_bytes(peer) >= VerdictRule::default().prior_bytes
-    }
-
     /// Returns the bytes that the viewer itself received from `peer`.
     pub fn get_first_hand_bytes(&self, peer: &PeerId) -> u64 {
-        self.log.get_counters(peer).downloaded_bytes
+        self.get_first_hand_counters(peer).downloaded_bytes
     }
 
-    /// Returns the credit, debit and verdict of `peer`, with one binary search for each row that
+    /// Returns the credit and debit of `peer`, with one binary search for each row that
     /// passes a Bloom filter.
     pub fn assess_peer(&self, peer: &PeerId) -> Assessment {
-        let counters = self.log.get_counters(peer);
+        let counters = self.get_first_hand_counters(peer);
         let mut credit_paths = self.graph.find_paths(peer, Direction::Received);
         credit_paths.extend(FlowPath::from_own_log(counters.downloaded_bytes));
         let mut debit_paths = self.graph.find_paths(peer, Direction::Sent);
         debit_paths.extend(FlowPath::from_own_log(counters.uploaded_bytes));
         Assessment::from_paths(credit_paths, debit_paths)
+    }
+
+    /// Returns the verdict on `peer`, whose own verified report has `stated_totals`.
+    pub fn judge_peer(
+        &self,
+        peer: &PeerId,
+        stated_totals: Option<Counters>,
+        is_blocked: bool,
+        poll: &NeighborPoll,
+    ) -> Judgement {
+        let mut votes = poll.votes;
+        votes.add_view(self.count_votes(peer));
+        let evidence = Evidence {
+            is_blocked,
+            stated_totals,
+            first_hand: self.get_first_hand_counters(peer),
+            credit_bytes: self.get_credit_bytes(peer),
+            votes,
+        };
+        evidence.decide_verdict(|| self.is_backed(peer))
+    }
+
+    /// Returns the votes of the viewer and its uploaders on `peer`.
+    pub fn count_votes(&self, peer: &PeerId) -> Votes {
+        let mut voters = BTreeMap::<_, Counters>::new();
+        for path in self.graph.find_paths(peer, Direction::Received) {
+            let counters = voters.entry((path.via, path.first_hand_bytes)).or_default();
+            counters.downloaded_bytes = path.reported_bytes;
+        }
+        for path in self.graph.find_paths(peer, Direction::Sent) {
+            let counters = voters.entry((path.via, path.first_hand_bytes)).or_default();
+            counters.uploaded_bytes = path.reported_bytes;
+        }
+        let mut votes = Votes::default();
+        votes.add_vote(self.get_first_hand_counters(peer), u64::MAX);
+        for ((_, first_hand_bytes), counters) in voters {
+            votes.add_vote(counters, first_hand_bytes);
+        }
+        votes
+    }
+
+    /// Makes the report of `reporter` count for nothing, or count again.
+    pub fn set_report_excluded(&mut self, reporter: &PeerId, is_excluded: bool) {
+        let is_changed = match is_excluded {
+            true => self.excluded_reporters.insert(*reporter),
+            false => self.excluded_reporters.remove(reporter),
+        };
+        if is_changed {
+            self.rescale_flows([reporter].into_iter());
+        }
     }
 
     /// Returns the `limit` peers with the most credit among those that `is_included` accepts,
@@ -141,16 +193,72 @@ impl Reputation {
         {
             return false;
         }
-        self.graph
-            .replace_report(&self.log.get_owner(), report, first_hand_bytes);
+        self.graph.replace_report(
+            &self.log.get_owner(),
+            report,
+            self.get_capacity_bytes(&report.reporter),
+        );
         self.graph.prune(self.get_graph_budget_bytes());
         true
+    }
+
+    /// Returns whether [`FAIR_BACKING_BYTES`] flow from `peer` to the viewer within two hops.
+    ///
+    /// What an uploader gave the viewer first backs that uploader. The surplus goes to its own
+    /// uploaders in a fixed order, so the result does not depend on the order of calls.
+    fn is_backed(&self, peer: &PeerId) -> bool {
+        let mut missing_bytes = FAIR_BACKING_BYTES.saturating_sub(self.get_first_hand_bytes(peer));
+        if missing_bytes == 0 {
+            return true;
+        }
+        let mut paths = self.graph.find_paths(peer, Direction::Received);
+        paths.sort_unstable_by_key(|path| (Reverse(path.first_hand_bytes), path.via));
+        paths.iter().take(MAX_BACKING_PATH_COUNT).any(|path| {
+            let (rank, claimed_bytes) = self.rank_backing_claim(*peer, path.reported_bytes);
+            let preceding_bytes: u64 = (path.via.iter())
+                .flat_map(|reporter| self.graph.iter_uploaders(reporter))
+                .map(|(uploader, reported_bytes)| self.rank_backing_claim(uploader, reported_bytes))
+                .filter_map(|(other_rank, bytes)| (other_rank > rank).then_some(bytes))
+                .sum();
+            let surplus_bytes =
+                (path.first_hand_bytes).saturating_sub(FAIR_BACKING_BYTES + preceding_bytes);
+            missing_bytes = missing_bytes.saturating_sub(claimed_bytes.min(surplus_bytes));
+            missing_bytes == 0
+        })
+    }
+
+    /// Returns the priority and the size of the claim of `peer` on the surplus of a reporter that
+    /// received `reported_bytes` from it. The viewer's uploaders go first, then its downloaders.
+    fn rank_backing_claim(&self, peer: PeerId, reported_bytes: u64) -> (impl Ord + use<>, u64) {
+        let counters = self.get_first_hand_counters(&peer);
+        let missing_bytes = FAIR_BACKING_BYTES.saturating_sub(counters.downloaded_bytes);
+        let is_partner = (counters.downloaded_bytes > 0, counters.uploaded_bytes > 0);
+        (
+            (is_partner, reported_bytes, peer),
+            reported_bytes.min(missing_bytes),
+        )
+    }
+
+    /// Returns what the viewer itself traded with `peer`.
+    pub fn get_first_hand_counters(&self, peer: &PeerId) -> Counters {
+        match *peer {
+            CLIENT_TOTALS_ID => Counters::default(),
+            _ => self.log.get_counters(peer),
+        }
+    }
+
+    /// Returns the bytes that limit the flows through `reporter`.
+    fn get_capacity_bytes(&self, reporter: &PeerId) -> u64 {
+        match self.excluded_reporters.contains(reporter) {
+            true => 0,
+            false => self.get_first_hand_bytes(reporter),
+        }
     }
 
     fn rescale_flows<'a>(&mut self, partners: impl Iterator<Item = &'a PeerId>) {
         for partner in partners {
             self.graph
-                .set_first_hand_bytes(partner, self.get_first_hand_bytes(partner));
+                .set_first_hand_bytes(partner, self.get_capacity_bytes(partner));
         }
         self.graph.prune(self.get_graph_budget_bytes());
     }

@@ -1,8 +1,6 @@
-//! Coverage and accuracy of each formula, and the calibration of the verdict.
+//! Coverage and accuracy of each formula.
 
 use std::collections::BTreeMap;
-
-use bifrost_reputation::{Verdict, VerdictRule};
 
 use crate::flow::{Evidence, Method};
 use crate::graph::{Graph, Model, PEER_COUNT, sum_bytes};
@@ -21,14 +19,14 @@ fn list_viewers() -> impl Iterator<Item = usize> {
     (0..PEER_COUNT).step_by(VIEWER_STRIDE)
 }
 
-fn compute_upload_ratios(graph: &Graph) -> Vec<f64> {
+pub fn compute_upload_ratios(graph: &Graph) -> Vec<f64> {
     (graph.sent.iter().zip(&graph.received))
         .map(|(sent, received)| sum_bytes(sent) as f64 / sum_bytes(received).max(1) as f64)
         .collect()
 }
 
 /// Returns whether a peer with this ratio is clearly fair, or `None` if it is neither.
-fn classify_ratio(ratio: f64) -> Option<bool> {
+pub fn classify_ratio(ratio: f64) -> Option<bool> {
     (!(MAX_FREE_RIDER_RATIO..MIN_FAIR_RATIO).contains(&ratio)).then_some(ratio >= MIN_FAIR_RATIO)
 }
 
@@ -107,7 +105,7 @@ pub fn print_comparison(model: Model, methods: &[Method], seed: u64) {
                 100.0
                     * top_peers
                         .iter()
-                        .filter(|&&peer| evidence[peer].is_present() || evidence[peer].has_witness)
+                        .filter(|&&peer| evidence[peer].is_present())
                         .count() as f64
                     / top_peers.len() as f64,
                 compute_auc(known_peers().filter_map(label_peer)),
@@ -126,82 +124,6 @@ pub fn print_comparison(model: Model, methods: &[Method], seed: u64) {
         println!(
             "| {method:?} | {all:.0}% | {top:.0}% ({:.0}%) | {auc:.3} | {auc_all:.3} | {auc_split:.3} |",
             get_column(1, 0.1)
-        );
-    }
-}
-
-pub fn print_calibration(model: Model, seed: u64) {
-    let graph = Graph::generate(model, seed);
-    let ratios = compute_upload_ratios(&graph);
-    let mut samples: Vec<(Evidence, bool)> = Vec::new();
-    for viewer in list_viewers() {
-        let evidence = Method::Shared
-            .compute_evidence(&graph, viewer)
-            .into_iter()
-            .zip(&ratios);
-        samples.extend(
-            evidence.filter_map(|(evidence, &ratio)| Some((evidence, classify_ratio(ratio)?))),
-        );
-    }
-    println!("\n{}: all viewers pooled\n", model.name);
-    println!(
-        "| Prior | Least evidence | Fair from | Unfair to | AUC | Fair peers: fair / unfair | Free riders: fair / unfair |\n|---|---|---|---|---|---|---|"
-    );
-    let default_rule = VerdictRule::default();
-    let class_sizes =
-        [false, true].map(|is_fair| samples.iter().filter(|sample| sample.1 == is_fair).count());
-    samples.retain(|(evidence, _)| evidence.is_present());
-    let priors =
-        [100, 1000, 10_000, 100_000, 1_000_000, 100_000_000].map(|prior_bytes| VerdictRule {
-            prior_bytes,
-            ..default_rule
-        });
-    let minimums = [100_000, 3_000_000, 10_000_000].map(|min_evidence_bytes| VerdictRule {
-        min_evidence_bytes,
-        ..default_rule
-    });
-    let thresholds =
-        [(0.2, -0.3), (-0.5, -0.9), (-0.8, -0.99)].map(|(min_fair_score, max_unfair_score)| {
-            VerdictRule {
-                min_fair_score,
-                max_unfair_score,
-                ..default_rule
-            }
-        });
-    let rules = priors.into_iter().chain(minimums).chain(thresholds);
-    for rule in rules {
-        let get_percent = |is_fair: bool, verdict: Verdict| {
-            let class = || samples.iter().filter(|sample| sample.1 == is_fair);
-            let decide = |evidence: &Evidence| {
-                rule.decide_verdict(
-                    evidence.credit as u64,
-                    evidence.debit as u64,
-                    evidence.largest_accusation as u64,
-                )
-            };
-            100.0
-                * class()
-                    .filter(|(evidence, _)| decide(evidence) == verdict)
-                    .count() as f64
-                / class_sizes[usize::from(is_fair)] as f64
-        };
-
-        let auc = compute_auc(samples.iter().map(|(evidence, is_fair)| {
-            (
-                rule.compute_score(evidence.credit as u64, evidence.debit as u64),
-                *is_fair,
-            )
-        }));
-        println!(
-            "| {} kB | {} MB | {} | {} | {auc:.3} | {:.1}% / {:.2}% | {:.2}% / {:.1}% |",
-            rule.prior_bytes as f64 / 1e3,
-            rule.min_evidence_bytes as f64 / 1e6,
-            rule.min_fair_score,
-            rule.max_unfair_score,
-            get_percent(true, Verdict::Fair),
-            get_percent(true, Verdict::Unfair),
-            get_percent(false, Verdict::Fair),
-            get_percent(false, Verdict::Unfair),
         );
     }
 }

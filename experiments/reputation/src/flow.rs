@@ -2,13 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bifrost_reputation::{
-    DEFAULT_MEMORY_BUDGET_BYTES, MAX_PAIRS_PER_DIRECTION, NeighborPoll, Reputation, VerdictRule,
-};
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use bifrost_reputation::{DEFAULT_MEMORY_BUDGET_BYTES, MAX_PAIRS_PER_DIRECTION};
 
-use crate::graph::{Edges, Graph, PEER_COUNT, make_peer_id, sum_bytes};
+use crate::graph::{Edges, Graph, make_peer_id, sum_bytes};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Method {
@@ -31,8 +27,6 @@ pub enum Method {
     /// `Shared`, with a negative score moved towards 0 by each path of the given kind. A ring can
     /// reach no more than the score of a new key.
     Offset(OffsetPaths),
-    /// `Shared`, after a poll of this many random neighbors. It calls the production code.
-    Polled(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -49,12 +43,6 @@ pub enum OffsetPaths {
 pub struct Evidence {
     pub credit: f64,
     pub debit: f64,
-    /// The largest part of `debit` that rests on one report. Only `Shared` sets it.
-    pub largest_accusation: f64,
-    /// Only `Shared` and `Polled` set it.
-    pub score: f64,
-    /// Only `Polled` sets it.
-    pub has_witness: bool,
     /// Only `Offset` sets it.
     pub offset_path_count: f64,
     /// Only `Offset` sets it.
@@ -71,7 +59,6 @@ impl Method {
     pub fn compute_score(self, evidence: &Evidence) -> f64 {
         match self {
             Self::Classic => evidence.credit - evidence.debit,
-            Self::Polled(_) => evidence.score,
             Self::Offset(_) => {
                 let score = Self::Shared.compute_score(evidence);
                 let weight = evidence.debit_path_count
@@ -81,9 +68,7 @@ impl Method {
             Self::PathCount | Self::PathCountOracle => {
                 (evidence.credit + 0.5) / (evidence.debit + 5.0)
             }
-            _ => {
-                VerdictRule::default().compute_score(evidence.credit as u64, evidence.debit as u64)
-            }
+            _ => (evidence.credit - evidence.debit) / (evidence.credit + evidence.debit + 1000.0),
         }
     }
 
@@ -91,8 +76,7 @@ impl Method {
     pub fn compute_evidence(self, graph: &Graph, viewer: usize) -> Vec<Evidence> {
         let mut evidence = match self {
             Self::Classic => compute_classic(graph, viewer),
-            Self::Shared => compute_production(graph, viewer, 0),
-            Self::Polled(neighbor_count) => compute_production(graph, viewer, neighbor_count),
+            Self::Shared => compute_production(graph, viewer),
             Self::PathCount | Self::PathCountOracle => count_paths(graph, viewer),
             Self::Offset(paths) => compute_offset(graph, viewer, paths),
             _ => compute_variant(graph, viewer, self),
@@ -147,7 +131,7 @@ fn count_paths(graph: &Graph, viewer: usize) -> Vec<Evidence> {
 }
 
 fn compute_offset(graph: &Graph, viewer: usize, paths: OffsetPaths) -> Vec<Evidence> {
-    let mut evidence = compute_production(graph, viewer, 0);
+    let mut evidence = compute_production(graph, viewer);
     for (entry, counts) in evidence.iter_mut().zip(count_paths(graph, viewer)) {
         (entry.offset_path_count, entry.debit_path_count) = (counts.credit, counts.debit);
     }
@@ -171,45 +155,16 @@ fn compute_offset(graph: &Graph, viewer: usize, paths: OffsetPaths) -> Vec<Evide
     evidence
 }
 
-fn build_view(graph: &Graph, viewer: usize) -> Reputation {
+fn compute_production(graph: &Graph, viewer: usize) -> Vec<Evidence> {
     let mut view = graph.build_first_hand_view(viewer, DEFAULT_MEMORY_BUDGET_BYTES);
     for &(uploader, _) in &graph.received[viewer] {
         view.insert_report(&graph.build_report(uploader));
     }
-    view
-}
-
-fn compute_production(graph: &Graph, viewer: usize, neighbor_count: usize) -> Vec<Evidence> {
-    let view = build_view(graph, viewer);
-    // Neighbors in the overlay are independent of trade.
-    let mut rng = ChaCha8Rng::seed_from_u64(viewer as u64);
-    let neighbor_views: Vec<_> = (0..neighbor_count)
-        .map(|_| build_view(graph, rng.random_range(0..PEER_COUNT)))
-        .collect();
     let assess_peer = |peer| {
-        let peer_id = make_peer_id(peer);
-        let mut assessment = view.assess_peer(&peer_id);
-        let witnesses = neighbor_views
-            .iter()
-            .filter(|view| view.is_witness_for(&peer_id));
-        let witness_count = witnesses.count();
-        if neighbor_count > 0 {
-            assessment.apply_poll(NeighborPoll {
-                asked_count: neighbor_count,
-                answer_count: neighbor_count,
-                witness_count,
-            });
-        }
-        let accusation = assessment
-            .debit_paths
-            .iter()
-            .find(|path| path.via.is_some());
+        let assessment = view.assess_peer(&make_peer_id(peer));
         Evidence {
             credit: assessment.credit_bytes as f64,
             debit: assessment.debit_bytes as f64,
-            score: assessment.score,
-            has_witness: witness_count > 0,
-            largest_accusation: accusation.map_or(0.0, |path| path.flow_bytes as f64),
             ..Evidence::default()
         }
     };

@@ -1,12 +1,13 @@
 //! Compares flow formulas and pruning rules on synthetic graphs of 40,000 peers.
 //!
-//! Usage: `cargo run --release -- accuracy|limit|poll|ring|calibration|pruning|latency [SEED]`. It prints Markdown tables.
+//! Usage: `cargo run --release -- accuracy|limit|verdicts|ring|pruning|latency [SEED]`. It prints Markdown tables.
 
 mod accuracy;
 mod flow;
 mod graph;
 mod pruning;
 mod ring;
+mod verdicts;
 
 use std::alloc::System;
 
@@ -77,16 +78,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 accuracy::print_comparison(model, &methods, seed);
             }
         }
-        Some("poll") => {
-            for model in [SPARSE, EVEN, SKEWED, CLUSTERED, DENSE] {
-                let methods = [Method::Shared, Method::Polled(9)];
-                accuracy::print_comparison(model, &methods, seed);
+        Some("verdicts") => {
+            verdicts::print_heading();
+            for model in [SKEWED, CLUSTERED, SPARSE] {
+                for attributed_share in [1.0, 1.0 / 3.0] {
+                    verdicts::print_accuracy(model, attributed_share, seed);
+                }
             }
         }
         Some("ring") => ring::print_ring_gain(SKEWED, &METHODS, seed),
-        Some("calibration") => [SPARSE, SKEWED, DENSE]
-            .into_iter()
-            .for_each(|model| accuracy::print_calibration(model, seed)),
         Some("pruning") => [SKEWED, DENSE]
             .into_iter()
             .for_each(|model| pruning::print_pruning(model, seed)),
@@ -95,7 +95,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             .for_each(|model| pruning::print_latency(model, seed)),
         _ => {
             return Err(
-                "usage: reputation-study accuracy|limit|poll|ring|calibration|pruning|latency [SEED]"
+                "usage: reputation-study accuracy|limit|verdicts|ring|pruning|latency [SEED]"
                     .into(),
             );
         }

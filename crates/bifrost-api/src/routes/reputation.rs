@@ -11,7 +11,7 @@ use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::transfers::{MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
 use bifrost_qbittorrent::AdapterHandle;
 use bifrost_record::{PeerId, Role};
-use bifrost_reputation::{NeighborPoll, Pair, Transfer};
+use bifrost_reputation::{CLIENT_TOTALS_ID, Pair, Transfer};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -22,9 +22,14 @@ use crate::state::ApiState;
 const DEFAULT_LIMIT: usize = 100;
 const MAX_LIMIT: usize = 1000;
 
-/// A poll of the neighbors is read at this interval, and for at most half a second.
-const POLL_READ_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_POLL_READ_COUNT: usize = 25;
+/// The interval at which a request checks whether its evidence has arrived.
+const EVIDENCE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Limit on the rows of one list that `ask_neighbors` applies to.
+const MAX_POLLED_ROW_COUNT: usize = 100;
+
+/// The verdicts in one call on the event loop, each of which can take a millisecond.
+const VERDICT_BATCH_SIZE: usize = 10;
 
 /// Allows a full batch with indentation.
 const MAX_BODY_BYTES: usize = 256 * MAX_TRANSFERS_PER_BATCH;
@@ -44,6 +49,10 @@ pub(super) fn create_router() -> Router<ApiState> {
 #[derive(Deserialize)]
 struct ListQuery {
     limit: Option<usize>,
+    #[serde(default)]
+    offset: usize,
+    #[serde(default)]
+    ask_neighbors: bool,
 }
 
 impl ListQuery {
@@ -88,10 +97,14 @@ async fn list_partners(
     Query(query): Query<ListQuery>,
 ) -> ApiResult<Json<Value>> {
     let limit = query.get_limit()?;
-    let (totals, mut pairs) = state
+    let (totals, client_totals, mut pairs) = state
         .call(|peer| {
             let log = peer.get_reputation().get_log();
-            (log.get_totals(), log.iter_pairs().collect::<Vec<Pair>>())
+            (
+                log.get_totals(),
+                log.get_counters(&CLIENT_TOTALS_ID),
+                log.iter_pairs().collect::<Vec<Pair>>(),
+            )
         })
         .await?;
     pairs.sort_by_key(|pair| {
@@ -101,15 +114,19 @@ async fn list_partners(
                 .saturating_add(pair.counters.downloaded_bytes),
         )
     });
-    let partners = pairs.iter().take(limit).map(|pair| {
+    let page = pairs.iter().skip(query.offset).take(limit);
+    let rows = page.map(|pair| {
         let mut document = json!(pair.counters);
         document["partner"] = json!(pair.partner);
-        document
+        (pair.partner, document)
     });
+    let rows = rows.collect();
     Ok(Json(json!({
         "totals": totals,
+        "client_totals": client_totals,
         "partner_count": pairs.len(),
-        "partners": partners.collect::<Vec<_>>(),
+        "partners": add_verdicts(&state, rows, query.ask_neighbors).await?,
+        "next_offset": Some(query.offset.saturating_add(limit)).filter(|&offset| offset < pairs.len()),
     })))
 }
 
@@ -119,17 +136,63 @@ struct ReputationQuery {
     ask_neighbors: bool,
 }
 
-async fn wait_for_poll(state: &ApiState, peer_id: PeerId) -> ApiResult<NeighborPoll> {
-    let read_poll = || state.call(move |peer| peer.poll_neighbors(&peer_id));
-    let mut poll = read_poll().await?;
-    for _ in 0..MAX_POLL_READ_COUNT {
-        if poll.answer_count == poll.asked_count {
-            break;
+/// Asks the network about `subjects`, and waits for the answers or their timeouts.
+async fn collect_evidence(state: &ApiState, mut subjects: Vec<PeerId>) -> ApiResult<()> {
+    loop {
+        subjects = state
+            .call(move |peer| {
+                subjects.retain(|subject| {
+                    peer.request_subject_report(subject);
+                    peer.poll_neighbors(subject);
+                    peer.is_evidence_pending(subject)
+                });
+                subjects
+            })
+            .await?;
+        if subjects.is_empty() {
+            return Ok(());
         }
-        tokio::time::sleep(POLL_READ_INTERVAL).await;
-        poll = read_poll().await?;
+        tokio::time::sleep(EVIDENCE_CHECK_INTERVAL).await;
     }
-    Ok(poll)
+}
+
+/// Returns the object of each of `rows`, extended by the verdict on that row's peer.
+async fn add_verdicts(
+    state: &ApiState,
+    rows: Vec<(PeerId, Value)>,
+    ask_neighbors: bool,
+) -> ApiResult<Vec<Value>> {
+    let (subjects, mut documents): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+    let polled_count = usize::from(ask_neighbors) * subjects.len().min(MAX_POLLED_ROW_COUNT);
+    if polled_count > 0 {
+        collect_evidence(state, subjects[..polled_count].to_vec()).await?;
+    }
+    let subjects: Vec<_> = subjects.into_iter().enumerate().collect();
+    for batch in subjects.chunks(VERDICT_BATCH_SIZE) {
+        let batch = batch.to_vec();
+        let results = state.call(move |peer| {
+            let judge_subject = |(index, subject)| {
+                let poll = (index < polled_count).then(|| peer.poll_neighbors(&subject));
+                (
+                    index,
+                    peer.judge_peer(&subject, &poll.unwrap_or_default()),
+                    poll,
+                )
+            };
+            batch.into_iter().map(judge_subject).collect::<Vec<_>>()
+        });
+        for (index, judgement, poll) in results.await? {
+            let document = &mut documents[index];
+            for (name, value) in json!(judgement).as_object().into_iter().flatten() {
+                document[name] = value.clone();
+            }
+            document["reason"] = judgement.to_string().into();
+            if let Some(poll) = poll {
+                document["neighbor_poll"] = json!(poll);
+            }
+        }
+    }
+    Ok(documents)
 }
 
 async fn get_reputation(
@@ -138,32 +201,23 @@ async fn get_reputation(
     Query(query): Query<ReputationQuery>,
 ) -> ApiResult<Json<Value>> {
     let peer_id: PeerId = peer_id.parse()?;
-    let poll = match query.ask_neighbors {
-        true => Some(wait_for_poll(&state, peer_id).await?),
-        false => None,
-    };
-    let (mut assessment, counters, role) = state
+    let document = state
         .call(move |peer| {
             let reputation = peer.get_reputation();
-            let counters = reputation.get_log().get_counters(&peer_id);
-            (
-                reputation.assess_peer(&peer_id),
-                counters,
-                peer.get_roles().get_role(&peer_id),
-            )
+            let counters = reputation.get_first_hand_counters(&peer_id);
+            let mut document = json!(reputation.assess_peer(&peer_id));
+            document["peer_id"] = json!(peer_id);
+            document["role"] = json!(peer.get_roles().get_role(&peer_id).min(Role::Moderator));
+            document["first_hand"] = json!(counters);
+            if counters.uploaded_bytes > 0 {
+                peer.request_subject_report(&peer_id);
+            }
+            document
         })
         .await?;
-    if let Some(poll) = poll {
-        assessment.apply_poll(poll);
-    }
-    let mut document = json!(assessment);
-    if let Some(poll) = poll {
-        document["neighbor_poll"] = json!(poll);
-    }
-    document["peer_id"] = json!(peer_id);
-    document["role"] = json!(role.min(Role::Moderator));
-    document["first_hand"] = json!(counters);
-    Ok(Json(document))
+    let mut documents =
+        add_verdicts(&state, vec![(peer_id, document)], query.ask_neighbors).await?;
+    Ok(Json(documents.remove(0)))
 }
 
 async fn list_guests(
@@ -172,8 +226,11 @@ async fn list_guests(
 ) -> ApiResult<Json<Value>> {
     let limit = query.get_limit()?;
     let guests = state
-        .call(move |peer| peer.list_guests_by_credit(limit))
+        .call(move |peer| peer.list_guests_by_credit(query.offset.saturating_add(limit)))
         .await?;
+    let page = guests.iter().skip(query.offset);
+    let rows = page.map(|guest| (guest.peer_id, json!(guest))).collect();
+    let guests = add_verdicts(&state, rows, query.ask_neighbors).await?;
     Ok(Json(json!({ "guests": guests })))
 }
 

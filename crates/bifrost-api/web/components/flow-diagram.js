@@ -11,6 +11,7 @@ const END_WIDTH = 72;
 const PATH_WIDTH = 112;
 const NODE_HEIGHT = 42;
 const MAX_EDGE_WIDTH = 12;
+const ARROW_LENGTH = 10;
 export const MAX_DRAWN_PATH_COUNT = 8;
 
 /** @param {number} x @param {number} y The center. @param {number} width @param {string[]} lines @param {string} className */
@@ -26,6 +27,14 @@ function renderNode(x, y, width, lines, className) {
     createSvgElement("text", { x, y: y + 4 + 16 * (index - (lines.length - 1) / 2) }, line),
   );
   return createSvgElement("g", { class: className }, createSvgElement("rect", rectangle), texts);
+}
+
+/** @param {number} x @param {number} y The center. @param {number} edgeWidth @param {boolean} isLeftward */
+function renderArrowhead(x, y, edgeWidth, isLeftward) {
+  const [tipOffset, halfHeight] = [(isLeftward ? -ARROW_LENGTH : ARROW_LENGTH) / 2, edgeWidth / 2 + 4];
+  return createSvgElement("polygon", {
+    points: `${x + tipOffset},${y} ${x - tipOffset},${y - halfHeight} ${x - tipOffset},${y + halfHeight}`,
+  });
 }
 
 /**
@@ -45,6 +54,8 @@ export function renderFlowDiagram(peerId, allPaths, kind) {
       const curve = `M${innerX} ${y}H${bendX}C${bendX + side * 24} ${y} ${outerX - side * 24} ${centerY} ${outerX} ${centerY}`;
       return [
         createSvgElement("path", { d: curve, "stroke-width": strokeWidth }),
+        // The edge between a partner and this peer is always that partner's upload.
+        renderArrowhead(innerX + side * 27, y, strokeWidth, kind === "debit" && (side < 0 || !path.via)),
         createSvgElement("text", { x: innerX + side * 27, y: y - strokeWidth / 2 - 6 }, formatBytes(byteCount)),
       ];
     };

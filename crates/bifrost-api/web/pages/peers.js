@@ -4,12 +4,14 @@ import { fetchJson, fetchWatchedAuthors, isModerator, sendJson, session } from "
 import { renderButton, renderField, renderForm, renderSubmitButton } from "../components/controls.js";
 import {
   formatPeer,
+  getOffset,
   renderBadge,
   renderCard,
   renderEmptyState,
   renderHeading,
   renderLinkButton,
   renderNotice,
+  renderPager,
   renderPeer,
   renderRole,
   renderStatistics,
@@ -24,22 +26,25 @@ import { renderRoleButton } from "./roles.js";
 
 /** Transfers have no event. */
 const POLL_INTERVAL_MS = 5000;
-/** Each verdict takes a request. */
-const PARTNER_COUNT = 30;
-/** @type {Record<Reputation["verdict"], [Tone, string]>} */
-const VERDICTS = {
-  fair: ["success", "It uploads about as much as it downloads, or more."],
-  unfair: ["danger", "It downloads far more than it uploads, even without the largest single accusation."],
-  unknown: ["neutral", "Your peer has too little evidence, or the evidence is inconclusive."],
+const PARTNERS_PER_PAGE = 50;
+/** @type {Record<Judgement["verdict"], Tone>} */
+const VERDICT_TONES = { fair: "success", unfair: "danger", unknown: "neutral" };
+const FLOW_TEXTS = {
+  credit: [
+    "Credit: its uploads",
+    "Arrows point from the sender to the receiver. Left: what the peer uploaded to you or to a partner, as the receiver logged it. Right: what that partner uploaded to you. A path counts at most half of that.",
+  ],
+  debit: [
+    "Debit: its downloads",
+    "Arrows point from the sender to the receiver. Left: what you or a partner uploaded to the peer, as the sender logged it. Right: what that partner uploaded to you, which limits the weight of its word.",
+  ],
 };
 
 /** @param {string} peerId @param {Reputation} reputation @param {"credit" | "debit"} kind */
 function renderFlows(peerId, reputation, kind) {
   const [paths, pathCount] = [reputation[`${kind}_paths`], reputation[`${kind}_path_count`]];
-  const [title, report] =
-    kind === "credit" ? ["Credit: its uploads", "received from"] : ["Debit: its downloads", "sent to"];
+  const [title, legend] = FLOW_TEXTS[kind];
   if (!paths.length) return renderCard(title, h("p", { class: "muted" }, "No evidence."));
-  const legend = `Left: what each partner says it ${report} the peer. Right: what that partner uploaded to you. A path counts at most half of that.`;
   const omission = pathCount > MAX_DRAWN_PATH_COUNT && ` The largest ${MAX_DRAWN_PATH_COUNT} of ${pathCount} paths.`;
   return renderCard(title, renderFlowDiagram(peerId, paths, kind), h("small", {}, legend, omission));
 }
@@ -61,7 +66,6 @@ export function renderPeerPage(page) {
         renderEmptyState("No verdict", "Each peer judges only the others, from its own transfers."),
       ];
     }
-    const [tone, explanation] = VERDICTS[reputation.verdict];
     const poll = reputation.neighbor_poll;
     const isWatched = watchedAuthors.some((author) => author.peer_id === peerId);
     const toggleWatch = () =>
@@ -72,13 +76,12 @@ export function renderPeerPage(page) {
     ];
     return [
       renderHeading(`Peer ${formatPeer(peerId)}`, subtitle, actions),
-      renderNotice(tone, h("h2", {}, `Verdict: ${reputation.verdict}`), explanation),
+      renderNotice(VERDICT_TONES[reputation.verdict], h("h2", {}, `Verdict: ${reputation.verdict}`), reputation.reason),
       renderStatistics([
         ["Credit", formatBytes(reputation.credit_bytes)],
         ["Debit", formatBytes(reputation.debit_bytes)],
         ["Score, from −1 to 1", reputation.score.toFixed(2)],
-        ["Neighbors that credit it", `${poll?.witness_count ?? 0} of ${poll?.answer_count ?? 0}`],
-        ["Two-hop maxflow", formatBytes(reputation.maxflow_bytes)],
+        ["Confirming neighbors", `${poll?.witness_count ?? 0} of ${poll?.answer_count ?? 0}`],
       ]),
       h(
         "div",
@@ -94,13 +97,16 @@ export function renderPeerPage(page) {
   });
 }
 
-/** @param {{partner: string, uploaded_bytes: number, downloaded_bytes: number}} pair */
-async function loadPartnerRow({ partner, uploaded_bytes, downloaded_bytes }) {
-  /** @type {Reputation} */
-  const { verdict } = await fetchJson(`/v1/reputation/${partner}`);
+/** @param {Judgement} judgement */
+function renderVerdict({ verdict, reason }) {
+  return h("span", { title: reason }, renderBadge(verdict, VERDICT_TONES[verdict]));
+}
+
+/** @param {Judgement & {partner: string, uploaded_bytes: number, downloaded_bytes: number}} row */
+function renderPartnerRow({ partner, uploaded_bytes, downloaded_bytes, ...judgement }) {
   return [
     renderPeer(partner),
-    renderBadge(verdict, VERDICTS[verdict][0]),
+    renderVerdict(judgement),
     formatBytes(downloaded_bytes),
     formatBytes(uploaded_bytes),
   ];
@@ -109,7 +115,11 @@ async function loadPartnerRow({ partner, uploaded_bytes, downloaded_bytes }) {
 /** @param {Page} page */
 export async function renderUploadersPage(page) {
   const load = async () => {
-    const { totals, partner_count, partners } = await fetchJson("/v1/transfers", { limit: PARTNER_COUNT });
+    const { totals, partner_count, partners, next_offset } = await fetchJson("/v1/transfers", {
+      limit: PARTNERS_PER_PAGE,
+      offset: getOffset(page),
+      ask_neighbors: "true",
+    });
     if (!partner_count)
       return renderEmptyState("No transfers yet", "Connect a torrent client, and its transfers appear here.");
     return [
@@ -118,11 +128,9 @@ export async function renderUploadersPage(page) {
         ["You uploaded", formatBytes(totals.uploaded_bytes)],
         ["With", formatCount(partner_count, "partner")],
       ]),
-      h("h2", {}, "Largest partners"),
-      renderTable(
-        ["Partner", "Verdict", "You downloaded", "You uploaded"],
-        await Promise.all(partners.map(loadPartnerRow)),
-      ),
+      h("h2", {}, "Partners, the largest first"),
+      renderTable(["Partner", "Verdict", "You downloaded", "You uploaded"], partners.map(renderPartnerRow)),
+      renderPager(page, next_offset !== null, PARTNERS_PER_PAGE),
     ];
   };
   const peerId = h("input", {

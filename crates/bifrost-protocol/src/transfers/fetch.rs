@@ -205,9 +205,11 @@ impl Peer {
         }
     }
 
-    /// Returns whether the report of `key` affects this peer's own view or log.
+    /// Returns whether the report of `key` affects this peer's own view or log, or a user requested it.
     pub(super) fn is_report_needed(&self, key: ReporterKey) -> bool {
-        self.transfers.uploaders.contains_key(&key) || key == self.get_own_reporter_key()
+        self.transfers.uploaders.contains_key(&key)
+            || self.transfers.requested_at.contains_key(&key)
+            || key == self.get_own_reporter_key()
     }
 
     fn is_version_useful(&self, key: ReporterKey, version: ReportVersion) -> bool {
@@ -418,12 +420,18 @@ fn verify_answer(
     stored_reporter: Option<PeerId>,
     answer: FetchAnswer,
 ) -> Result<Option<PreparedReport>, RecordError> {
+    let stored_report = stored_reporter.and_then(|reporter| read_report(reader, &reporter));
     let report = match answer {
         FetchAnswer::Report(report) => Some(report.verify(community)?),
-        FetchAnswer::Delta(delta) => stored_reporter
-            .and_then(|reporter| read_report(reader, &reporter))
+        FetchAnswer::Delta(delta) => stored_report
+            .as_ref()
             .and_then(|base| delta.apply(&base.payload).verify(community).ok()),
         FetchAnswer::Redirect(_) | FetchAnswer::Unavailable => None,
     };
-    Ok(report.map(PreparedReport::new))
+    Ok(report.map(|report| {
+        let mut prepared = PreparedReport::new(report);
+        prepared.displaced_report =
+            stored_report.filter(|stored| !prepared.report.is_successor_of(&stored.payload));
+        prepared
+    }))
 }

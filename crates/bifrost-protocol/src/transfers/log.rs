@@ -18,8 +18,11 @@ use crate::store::{StoreError, Table};
 /// Bounds the time for which one batch delays edits.
 pub const MAX_TRANSFERS_PER_BATCH: usize = 10_000;
 
-/// The key of the totals in [`Table::Transfers`]. Every other key is a partner's id.
+/// The key of the totals in [`Table::Transfers`]. A key of 32 bytes is a partner's id.
 const TOTALS_KEY: &[u8] = b"totals";
+
+/// Present, with an empty value, while no report includes any byte of the stored log.
+const UNPUBLISHED_KEY: &[u8] = b"unpublished";
 
 /// Why transfers were not recorded. Nothing has changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -137,6 +140,9 @@ impl Peer {
         let entries = self
             .reader
             .list_metadata(Table::Transfers, &[], usize::MAX)?;
+        let is_unpublished =
+            entries.is_empty() || entries.iter().any(|(key, _)| key == UNPUBLISHED_KEY);
+        self.transfers.recovery.is_log_unpublished = is_unpublished;
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {
@@ -151,28 +157,38 @@ impl Peer {
                 Err(_) => totals = counters,
             }
         }
-        let uploaders = pairs
-            .iter()
-            .filter(|pair| pair.counters.downloaded_bytes > 0);
-        self.transfers.uploaders = uploaders
+        let log = match is_unpublished {
+            true => TransferLog::from_unpublished(self.peer_id(), self.rng.random(), pairs),
+            false => TransferLog::new(self.peer_id(), self.rng.random(), pairs, totals),
+        };
+        self.transfers.uploaders = (log.iter_pairs())
+            .filter(|pair| pair.counters.downloaded_bytes > 0)
             .map(|pair| (ReporterKey::from(&pair.partner), pair.partner))
             .collect();
-        let log = TransferLog::new(self.peer_id(), self.rng.random(), pairs, totals);
         self.transfers.reputation = Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES);
+        self.apply_roles_to_transfers();
         Ok(())
+    }
+
+    /// Records that a report may include bytes of the stored log, before any such report exists.
+    pub(super) fn mark_log_published(&mut self) {
+        if std::mem::take(&mut self.transfers.recovery.is_log_unpublished) {
+            self.write_metadata(Table::Transfers, UNPUBLISHED_KEY, None);
+        }
     }
 
     /// Raises the log to what this peer's own verified `report` states.
     pub(super) fn recover_transfer_log(&mut self, report: &TransferReport) {
-        let old_totals = self.get_reputation().get_log().get_totals();
+        let old_version = self.get_reputation().get_log().get_version();
         let partners = self.transfers.reputation.recover_log(report);
-        if self.get_reputation().get_log().get_totals() == old_totals && partners.is_empty() {
+        if self.get_reputation().get_log().get_version() == old_version && partners.is_empty() {
             return;
         }
         tracing::info!(
             partner_count = partners.len(),
             "recovered transfers from the own report"
         );
+        self.mark_log_published();
         self.save_log_entries(partners.iter().copied());
         self.follow_uploaders(partners);
         self.schedule_publication(true);
@@ -189,6 +205,7 @@ impl Peer {
                 .insert(uploader.into(), *uploader)
                 .is_none()
             {
+                self.apply_role_to_uploader(uploader);
                 self.adopt_cached_report(uploader);
             }
         }
@@ -196,6 +213,9 @@ impl Peer {
     }
 
     fn save_log_entries(&mut self, partners: impl IntoIterator<Item = PeerId>) {
+        if self.transfers.recovery.is_log_unpublished {
+            self.write_metadata(Table::Transfers, UNPUBLISHED_KEY, Some(Vec::new()));
+        }
         for partner in partners {
             let counters = self.get_reputation().get_log().get_counters(&partner);
             self.write_metadata(Table::Transfers, &partner.0, Some(encode(&counters)));

@@ -42,10 +42,6 @@ const START_REFRESH_COUNT: usize = 4;
 /// Limit on the scheduled lookups. Smaller uploaders are added at a later refresh.
 const MAX_LOOKUP_COUNT: usize = 1024;
 
-/// For this long after a start, this peer asks for any version of its own report above the one
-/// that it started with. Transfers logged meanwhile then cannot hide a report from before a wipe.
-const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
-
 /// The lookups of the own report after a start with a report on disk, and without one.
 const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 5];
 
@@ -55,8 +51,8 @@ struct Lookup {
     /// The time of the next attempt. Without one, no new lookup is scheduled before this time.
     due_at: Instant,
     is_pending: bool,
-    /// Whether an upload in this run pays for the first attempt.
-    is_after_upload: bool,
+    /// Whether an upload in this run, or a user's request, caused it.
+    is_urgent: bool,
 }
 
 pub(super) struct LookupState {
@@ -138,6 +134,20 @@ impl Peer {
         }
     }
 
+    /// Repeats all lookups of the own report, since those so far may have reached no holder.
+    pub(super) fn restart_own_lookup(&mut self) {
+        let own_id = self.peer_id();
+        if (self.get_lookup_age(&own_id)).is_none_or(|age| age > FIRST_RETRY_DELAY) {
+            self.transfers.lookup.lookups.remove(&own_id);
+            self.schedule_lookup(own_id, false);
+        }
+    }
+
+    /// Returns the time since the lookup of `reporter` was scheduled.
+    pub(super) fn get_lookup_age(&self, reporter: &PeerId) -> Option<Duration> {
+        Some(self.now - self.transfers.lookup.lookups.get(reporter)?.scheduled_at)
+    }
+
     /// Looks `key` up again, after no offer of it led to a report.
     pub(super) fn repeat_lookup(&mut self, key: ReporterKey) {
         let lookups = &mut self.transfers.lookup.lookups;
@@ -151,7 +161,7 @@ impl Peer {
 
     /// Returns the version above which this peer requests the report of `key`.
     pub(super) fn get_requested_version(&self, key: ReporterKey) -> ReportVersion {
-        if key == self.get_own_reporter_key() && self.now - self.started_at < RECOVERY_PERIOD {
+        if key == self.get_own_reporter_key() && self.transfers.recovery.is_in_progress(self.now) {
             return self.transfers.lookup.recovered_version;
         }
         self.get_stored_version(key)
@@ -164,6 +174,10 @@ impl Peer {
             return;
         }
         let own_id = self.peer_id();
+        self.remove_expired_report_requests();
+        let mut lookups = std::mem::take(&mut self.transfers.lookup.lookups);
+        lookups.retain(|reporter, _| self.is_report_needed(reporter.into()));
+        self.transfers.lookup.lookups = lookups;
         let rank_lookup = |(reporter, lookup): (&PeerId, &Lookup)| {
             let bytes = self.get_reputation().get_first_hand_bytes(reporter);
             let rank = (*reporter != own_id, lookup.attempt_count, Reverse(bytes));
@@ -206,14 +220,15 @@ impl Peer {
     }
 
     /// Does nothing while the subscriptions of the last lookup of `reporter` are alive.
-    fn schedule_lookup(&mut self, reporter: PeerId, is_after_upload: bool) {
+    pub(super) fn schedule_lookup(&mut self, reporter: PeerId, is_urgent: bool) {
+        let is_uploader = self.transfers.uploaders.contains_key(&(&reporter).into());
         let lookups = &mut self.transfers.lookup.lookups;
         let is_allowed = match lookups.get(&reporter) {
             Some(old) if old.is_pending => {
-                is_after_upload && self.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
+                is_urgent && self.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
             }
             Some(old) => old.due_at <= self.now,
-            None => lookups.len() < MAX_LOOKUP_COUNT,
+            None => lookups.len() < MAX_LOOKUP_COUNT || !is_uploader,
         };
         if is_allowed {
             let lookup = Lookup {
@@ -221,7 +236,7 @@ impl Peer {
                 attempt_count: 0,
                 due_at: self.now,
                 is_pending: true,
-                is_after_upload,
+                is_urgent,
             };
             lookups.insert(reporter, lookup);
             self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
@@ -241,7 +256,7 @@ impl Peer {
             return state.pacing.get_wait(now, 2.0);
         }
         let is_first_attempt = lookup.attempt_count == 0;
-        let is_exempt = is_own || is_missing && is_first_attempt && lookup.is_after_upload;
+        let is_exempt = is_own || is_missing && is_first_attempt && lookup.is_urgent;
         let budget = match (is_missing, is_first_attempt) {
             (true, true) => &mut state.backlog_budget,
             (true, false) => &mut state.retry_budget,
@@ -270,6 +285,10 @@ impl Peer {
             self.subscribe_at_reporter(link);
         }
         let (purpose, target_count) = match is_own {
+            true if self.may_have_lost_log() => (
+                WalkPurpose::Recovery,
+                self.scale_target_count(RECOVERY_TARGET_COUNT..=*LOOKUP_TARGET_COUNTS.end()),
+            ),
             true => (WalkPurpose::Recovery, RECOVERY_TARGET_COUNT),
             false => (
                 WalkPurpose::Lookup,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bifrost_record::{PeerId, Signed};
-use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport};
+use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport, Votes};
 use serde::{Deserialize, Serialize};
 
 /// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
@@ -42,11 +42,11 @@ pub enum TransfersMessage {
     },
     Walk(Walk),
     Routed(RoutedReportMessage),
-    /// Asks whether this peer has credit in the receiver's view.
-    CreditRequest(PeerId),
-    CreditAnswer {
+    /// Asks for the votes on this peer in the receiver's view.
+    VoteRequest(PeerId),
+    VoteAnswer {
         key: ReporterKey,
-        is_witness: bool,
+        votes: Votes,
     },
 }
 
@@ -108,6 +108,8 @@ pub enum ReportMessage {
     },
     /// The replication of this version of the destination's report has succeeded.
     Replicated(ReportVersion),
+    /// A report of the destination, with transfers that its newer version lacks.
+    Displaced(Box<Signed<TransferReport>>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,7 +14,9 @@
 //! | `walk` | handling walks, and the subscriptions that they leave |
 //! | `route` | messages along the path of a walk, and the limits on bytes |
 //! | `fetch`, `serve` | moving one report from a holder to a peer that asks for it |
-//! | `poll` | asking the neighbors whether they credit a peer |
+//! | `poll` | asking the neighbors for their votes on a peer |
+//! | `verdicts` | collecting the evidence for a verdict |
+//! | `recovery` | keeping a lost disk from erasing the last report |
 //! | `storage` | the stored reports, within their size limits |
 //! | `hosts` | which peer runs at the IP address of a torrent client |
 
@@ -25,10 +27,12 @@ mod lookup;
 mod message;
 mod poll;
 mod publication;
+mod recovery;
 mod relays;
 mod route;
 mod serve;
 mod storage;
+mod verdicts;
 mod walk;
 
 use std::collections::BTreeMap;
@@ -46,7 +50,7 @@ use self::route::TrustBudget;
 use crate::message::Violation;
 use crate::peer::Timer;
 use crate::store::StoreError;
-use crate::{LinkId, Peer};
+use crate::{Instant, LinkId, Peer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TransfersTimer {
@@ -64,6 +68,9 @@ pub(crate) struct TransfersState {
     reputation: Reputation,
     /// The full ids of the peers that uploaded to this one.
     uploaders: BTreeMap<ReporterKey, PeerId>,
+    /// The other peers whose verdict a user has requested.
+    requested_at: BTreeMap<ReporterKey, Instant>,
+    recovery: recovery::RecoveryState,
     hosts: hosts::HostTable,
     storage: storage::StorageState,
     /// Whether the stored reports are loaded, and this run has had a neighbor.
@@ -86,6 +93,8 @@ impl Default for TransfersState {
         Self {
             reputation: Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES),
             uploaders: BTreeMap::new(),
+            requested_at: BTreeMap::new(),
+            recovery: recovery::RecoveryState::default(),
             hosts: hosts::HostTable::default(),
             storage: storage::StorageState::default(),
             is_gossip_started: false,
@@ -134,9 +143,9 @@ impl Peer {
             TransfersMessage::Routed(message) => {
                 self.handle_routed_report_message(link, message)?
             }
-            TransfersMessage::CreditRequest(subject) => self.answer_credit_request(link, &subject),
-            TransfersMessage::CreditAnswer { key, is_witness } => {
-                self.handle_credit_answer(link, key, is_witness);
+            TransfersMessage::VoteRequest(subject) => self.answer_vote_request(link, &subject),
+            TransfersMessage::VoteAnswer { key, votes } => {
+                self.transfers.polls.add_answer(link, key, votes)
             }
         }
         Ok(())
@@ -168,7 +177,7 @@ impl Peer {
         self.subscribe_at_reporter(link);
         if !std::mem::replace(&mut self.transfers.is_gossip_started, true) {
             self.run_due_lookups();
-            self.start_replication();
+            self.resume_transfers();
         }
     }
 

@@ -1,4 +1,4 @@
-//! Asking the neighbors whether they credit a peer, when a user requests its reputation.
+//! Asking the neighbors for their votes on a peer, when a user requests its verdict.
 //!
 //! Each neighbor has its own two-hop view, so a few answers cover far more of the community than
 //! this peer's graph. Only trusted neighbors are asked, and a request is never forwarded.
@@ -7,19 +7,27 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bifrost_record::PeerId;
-use bifrost_reputation::NeighborPoll;
+use bifrost_reputation::{NeighborPoll, Votes};
 
 use super::{ReporterKey, TransfersMessage};
+use crate::routing::push_bounded;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// A poll's answers are reused for this long.
 const POLL_LIFETIME: Duration = Duration::from_secs(60);
 
-/// Past this, the oldest poll is dropped.
-const MAX_POLL_COUNT: usize = 64;
+/// How long a caller should wait for missing answers.
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Limit on the neighbors that one poll asks; the nearest go first.
-const MAX_ASKED_COUNT: usize = 24;
+/// Past this, the oldest poll is dropped.
+const MAX_POLL_COUNT: usize = 256;
+
+/// Limit on the neighbors that one poll asks; the nearest go first. Votes add up, so more answers
+/// would let more free riders reach the minimum.
+const MAX_ASKED_COUNT: usize = 9;
+
+/// Counting the votes is charged as serving this many bytes.
+const ANSWER_COST_BYTES: usize = 500;
 
 struct Poll {
     subject: PeerId,
@@ -31,12 +39,34 @@ struct Poll {
 #[derive(Default)]
 pub(super) struct PollTable(VecDeque<Poll>);
 
+impl PollTable {
+    fn find_poll(&self, subject: &PeerId, now: Instant) -> Option<&Poll> {
+        (self.0.iter())
+            .find(|poll| poll.subject == *subject && now - poll.started_at < POLL_LIFETIME)
+    }
+
+    /// Returns whether answers on `subject` are still expected.
+    pub fn is_pending(&self, subject: &PeerId, now: Instant) -> bool {
+        self.find_poll(subject, now).is_some_and(|poll| {
+            !poll.unanswered_links.is_empty() && now - poll.started_at < POLL_TIMEOUT
+        })
+    }
+
+    /// Counts the first answer of each neighbor that was asked.
+    pub fn add_answer(&mut self, link: LinkId, key: ReporterKey, votes: Votes) {
+        for poll in &mut self.0 {
+            if ReporterKey::from(&poll.subject) == key && poll.unanswered_links.contains(&link) {
+                poll.unanswered_links.retain(|other| *other != link);
+                poll.result.add_answer(votes);
+            }
+        }
+    }
+}
+
 impl Peer {
     /// Returns the answers so far on `subject`. The first call in a minute sends the requests.
     pub fn poll_neighbors(&mut self, subject: &PeerId) -> NeighborPoll {
-        let (polls, now) = (&mut self.transfers.polls.0, self.now);
-        polls.retain(|poll| now - poll.started_at < POLL_LIFETIME);
-        if let Some(poll) = polls.iter().find(|poll| poll.subject == *subject) {
+        if let Some(poll) = self.transfers.polls.find_poll(subject, self.now) {
             return poll.result;
         }
         let mut links = self.list_usable_link_ids();
@@ -44,48 +74,34 @@ impl Peer {
         links.sort_by_key(|link| self.links[link].round_trip);
         links.truncate(MAX_ASKED_COUNT);
         for &link in &links {
-            let request = TransfersMessage::CreditRequest(*subject);
-            self.send(link, Channel::Datagram, request);
+            self.send(
+                link,
+                Channel::Datagram,
+                TransfersMessage::VoteRequest(*subject),
+            );
         }
         let result = NeighborPoll {
             asked_count: links.len(),
             ..NeighborPoll::default()
         };
-        let polls = &mut self.transfers.polls.0;
-        if polls.len() >= MAX_POLL_COUNT {
-            polls.pop_front();
-        }
-        polls.push_back(Poll {
+        let poll = Poll {
             subject: *subject,
-            started_at: now,
+            started_at: self.now,
             unanswered_links: links,
             result,
-        });
+        };
+        push_bounded(&mut self.transfers.polls.0, poll, MAX_POLL_COUNT);
         result
     }
 
-    /// The answer is smaller than the request, so it needs no rate limit.
-    pub(super) fn answer_credit_request(&mut self, link: LinkId, subject: &PeerId) {
-        let answer = TransfersMessage::CreditAnswer {
-            key: subject.into(),
-            is_witness: self.get_reputation().is_witness_for(subject),
-        };
-        self.send(link, Channel::Datagram, answer);
-    }
-
-    /// Counts the first answer of each neighbor that was asked.
-    pub(super) fn handle_credit_answer(
-        &mut self,
-        link: LinkId,
-        key: ReporterKey,
-        is_witness: bool,
-    ) {
-        for poll in &mut self.transfers.polls.0 {
-            if ReporterKey::from(&poll.subject) == key && poll.unanswered_links.contains(&link) {
-                poll.unanswered_links.retain(|other| *other != link);
-                poll.result.answer_count += 1;
-                poll.result.witness_count += usize::from(is_witness);
-            }
+    pub(super) fn answer_vote_request(&mut self, link: LinkId, subject: &PeerId) {
+        let is_trusted = self.is_neighbor_trusted(link);
+        if (self.transfers.serve_budget).try_take(self.now, is_trusted, ANSWER_COST_BYTES) {
+            let answer = TransfersMessage::VoteAnswer {
+                key: subject.into(),
+                votes: self.get_reputation().count_votes(subject),
+            };
+            self.send(link, Channel::Datagram, answer);
         }
     }
 }

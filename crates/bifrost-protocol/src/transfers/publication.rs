@@ -27,9 +27,6 @@ const LARGE_LOG_PAIR_COUNT: usize = 64;
 const SETTLING_PERIOD: Duration = Duration::from_secs(120);
 const MINOR_INTERVAL: Duration = Duration::from_secs(1200);
 
-/// The lead of the first lookup of the own report, which a replication could overwrite.
-const RECOVERY_LEAD: Duration = Duration::from_millis(500);
-
 /// The relays nearest to a key change with churn, so the report is also replicated this long after
 /// the first link, and then periodically.
 const FIRST_RENEWAL_DELAY: Duration = Duration::from_secs(30);
@@ -61,8 +58,8 @@ pub(super) struct PublicationState {
     /// The targets of the replication that is due or unconfirmed; zero if there is none.
     pending_replica_count: u8,
     attempt_count: u32,
-    /// No replication starts before this time. `None` until the first link.
-    replication_allowed_at: Option<Instant>,
+    /// Nothing is signed or replicated before this time. `None` until the recovery starts.
+    allowed_at: Option<Instant>,
     renewal_at: Instant,
 }
 
@@ -75,7 +72,7 @@ impl Default for PublicationState {
             major_version_at: Instant(0),
             pending_replica_count: 0,
             attempt_count: 0,
-            replication_allowed_at: None,
+            allowed_at: None,
             renewal_at: Instant(0),
         }
     }
@@ -95,10 +92,11 @@ impl Peer {
         self.schedule_publication(false);
     }
 
-    /// The first link has opened.
-    pub(super) fn start_replication(&mut self) {
+    /// Lets this peer sign and replicate its report after `delay`.
+    pub(super) fn allow_publication(&mut self, delay: Duration) {
+        self.set_timer(Timer::Transfers(TransfersTimer::Publish), delay);
         let state = &mut self.transfers.publication;
-        state.replication_allowed_at = Some(self.now + RECOVERY_LEAD);
+        state.allowed_at = Some(self.now + delay);
         state.renewal_at = self.now + FIRST_RENEWAL_DELAY;
         self.replicate_own_report();
     }
@@ -113,7 +111,7 @@ impl Peer {
         let mut interval = MIN_INTERVAL.mul_f64(doubling_count.exp2());
         let log = self.get_reputation().get_log();
         if log.iter_pairs().len() > LARGE_LOG_PAIR_COUNT
-            && !state.is_major(log.get_totals().into())
+            && !state.is_major(log.get_version())
             && self.now - state.major_version_at > SETTLING_PERIOD
         {
             interval = interval.max(MINOR_INTERVAL);
@@ -129,9 +127,13 @@ impl Peer {
     }
 
     pub(super) fn publish_own_report(&mut self) {
+        if !self.check_publication_allowed(TransfersTimer::Publish) {
+            return;
+        }
         if !self.is_own_report_outdated() {
             return;
         }
+        self.mark_log_published();
         self.transfers.publication.backoff.try_take(self.now, 1.0);
         self.transfers.publication.published_at = Some(self.now);
         let report = self.get_reputation().get_log().build_report();
@@ -152,16 +154,14 @@ impl Peer {
 
     /// Starts the replication that is due, if any, and sets the time of the next.
     pub(super) fn replicate_own_report(&mut self) {
+        if !self.check_publication_allowed(TransfersTimer::Replicate) {
+            return;
+        }
         let major_replica_count = self.scale_target_count(MAJOR_REPLICA_COUNTS);
         let key = self.get_own_reporter_key();
         let (version, now) = (self.get_stored_version(key), self.now);
         let timer = Timer::Transfers(TransfersTimer::Replicate);
         let state = &mut self.transfers.publication;
-        match state.replication_allowed_at {
-            None => return,
-            Some(time) if time > now => return self.set_timer(timer, time - now),
-            Some(_) => {}
-        }
         if state.renewal_at <= now {
             state.renewal_at = now + RENEWAL_INTERVAL;
             if version > ReportVersion(0) {
@@ -203,8 +203,19 @@ impl Peer {
         self.replicate_own_report();
     }
 
+    /// Returns whether the recovery's lead is over. If it is running, `timer` is set to its end.
+    fn check_publication_allowed(&mut self, timer: TransfersTimer) -> bool {
+        let Some(allowed_at) = self.transfers.publication.allowed_at else {
+            return false;
+        };
+        if allowed_at > self.now {
+            self.set_timer(Timer::Transfers(timer), allowed_at - self.now);
+        }
+        allowed_at <= self.now
+    }
+
     fn is_own_report_outdated(&self) -> bool {
-        let log_version = ReportVersion::from(self.get_reputation().get_log().get_totals());
+        let log_version = self.get_reputation().get_log().get_version();
         log_version > self.get_stored_version(self.get_own_reporter_key())
     }
 }

@@ -96,6 +96,9 @@ impl Peer {
                 self.handle_fetch_answer(link, key, fetch_id, answer, route.peers.len());
             }
             ReportMessage::Replicated(version) => self.finish_replication(version),
+            ReportMessage::Displaced(report) => {
+                self.merge_displaced_report(*report, route.is_trusted)
+            }
         }
         Ok(())
     }
@@ -155,7 +158,7 @@ impl Peer {
         message.route.truncate(index);
         message.return_route.push((&self.peer_id()).into());
         let channel = match message.content {
-            ReportMessage::Answer { .. } => Channel::Bulk,
+            ReportMessage::Answer { .. } | ReportMessage::Displaced(_) => Channel::Bulk,
             _ => Channel::Datagram,
         };
         self.send_within_budget(link, channel, TransfersMessage::Routed(message));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bifrost_record::{PeerId, Signed, Verified, decode, encode};
-use bifrost_reputation::{ReportVersion, TransferReport};
+use bifrost_reputation::{Counters, ReportVersion, TransferReport};
 
 use super::{KeyPrefix, ReporterKey};
 use crate::Peer;
@@ -30,6 +30,7 @@ pub(super) struct StoredReport {
     pub reporter: PeerId,
     pub version: ReportVersion,
     pub size_bytes: usize,
+    pub stated_totals: Counters,
     /// `version` without the spent bytes, which affect no other peer's view.
     traded_bytes: u64,
 }
@@ -43,13 +44,19 @@ pub(super) struct StorageState {
 /// A verified report, encoded off the event loop.
 pub(super) struct PreparedReport {
     pub report: Verified<TransferReport>,
+    /// The stored report, if it has transfers that `report` lacks.
+    pub displaced_report: Option<Signed<TransferReport>>,
     bytes: Vec<u8>,
 }
 
 impl PreparedReport {
     pub fn new(report: Verified<TransferReport>) -> Self {
         let bytes = encode(report.as_signed());
-        Self { report, bytes }
+        Self {
+            report,
+            displaced_report: None,
+            bytes,
+        }
     }
 }
 
@@ -120,7 +127,11 @@ impl Peer {
 
     /// Stores `prepared` and offers it to subscribers, if it is newer than the stored version.
     pub(super) fn store_report(&mut self, prepared: PreparedReport) -> bool {
-        let PreparedReport { report, bytes } = prepared;
+        let PreparedReport {
+            report,
+            displaced_report,
+            bytes,
+        } = prepared;
         let key = ReporterKey::from(&report.reporter);
         let get_traded_bytes = |peer: &Self| {
             peer.transfers
@@ -134,6 +145,11 @@ impl Peer {
             return false;
         }
         self.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
+        if let Some(displaced_report) = displaced_report {
+            self.transfers
+                .recovery
+                .keep_displaced_report(displaced_report);
+        }
         if get_traded_bytes(self) != old_traded_bytes {
             self.notify_subscribers(key, report.get_version());
         }
@@ -203,10 +219,8 @@ impl Peer {
             reporter: report.reporter,
             version: report.get_version(),
             size_bytes,
-            traded_bytes: report
-                .totals
-                .uploaded_bytes
-                .saturating_add(report.totals.downloaded_bytes),
+            stated_totals: report.get_stated_totals(),
+            traded_bytes: report.get_version().0 - report.totals.spent_bytes,
         };
         storage.reports.insert(key, stored);
         true

@@ -133,6 +133,7 @@ impl Peer {
         let missed_count = failure_count.saturating_add(u8::from(is_too_long) * walk.target_count);
         let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
         let (key, version, route) = (walk.key, walk.version, walk.get_route(0));
+        self.return_displaced_report(key, route.clone());
         if !self.forward_walk(walk) && is_success {
             self.send_on_route(key, route, ReportMessage::Replicated(version));
         }

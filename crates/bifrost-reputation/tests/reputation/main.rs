@@ -5,7 +5,10 @@ mod reports;
 mod scenarios;
 
 use bifrost_record::PeerId;
-use bifrost_reputation::{Counters, Pair, Reputation, Transfer, TransferLog, TransferReport};
+use bifrost_reputation::{
+    Counters, Judgement, NeighborPoll, Pair, Reputation, Transfer, TransferLog, TransferReport,
+    Verdict, Votes,
+};
 
 const MEGABYTE: u64 = 1_000_000;
 const GIGABYTE: u64 = 1_000 * MEGABYTE;
@@ -68,4 +71,31 @@ fn sum_credits(view: &Reputation, peers: impl IntoIterator<Item = usize>) -> u64
         .into_iter()
         .map(|index| view.get_credit_bytes(&make_peer_id(index)))
         .sum()
+}
+
+/// Returns the verdict on `peer` if it states `(uploaded, downloaded)`, and each of 9 neighbors
+/// answers `(supporting, opposing)`.
+fn judge_peer(
+    view: &Reputation,
+    peer: usize,
+    totals: Option<(u64, u64)>,
+    answer: (u64, u64),
+) -> Judgement {
+    let mut poll = NeighborPoll::default();
+    for _ in 0..9 {
+        poll.add_answer(Votes {
+            supporting_millivotes: answer.0,
+            opposing_millivotes: answer.1,
+        });
+    }
+    let totals = totals
+        .map(|(uploaded, downloaded)| make_report(peer, [(VIEWER, uploaded, downloaded)]).totals);
+    view.judge_peer(&make_peer_id(peer), totals, false, &poll)
+}
+
+/// Counts the `fair` ones among `peers`, if all state huge uploads and all neighbors support them.
+fn count_fair_peers(view: &Reputation, peers: impl Iterator<Item = usize>) -> u64 {
+    let verdicts =
+        peers.map(|peer| judge_peer(view, peer, Some((u64::MAX, 0)), (u64::MAX, 0)).verdict);
+    verdicts.filter(|verdict| *verdict == Verdict::Fair).count() as u64
 }

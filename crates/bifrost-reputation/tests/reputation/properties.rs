@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_reputation::{Counters, NeighborPoll, Reputation, TransferReport, Verdict};
+use bifrost_reputation::{Counters, FAIR_BACKING_BYTES, Reputation, TransferReport, Verdict};
 use petgraph::algo::ford_fulkerson;
 use petgraph::graph::{DiGraph, NodeIndex};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::{VIEWER, make_peer_id, make_report, make_view, record_transfer, sum_credits};
+use crate::{
+    GIGABYTE, VIEWER, count_fair_peers, judge_peer, make_peer_id, make_report, make_view,
+    record_transfer, sum_credits,
+};
 
 const PEER_COUNT: usize = 24;
 
@@ -42,6 +45,11 @@ fn generate_bytes(max_bits: u32) -> impl Strategy<Value = u64> {
 }
 
 fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
+    generate_steps_below(40)
+}
+
+/// Each real upload is below `2^max_upload_bits` bytes.
+fn generate_steps_below(max_upload_bits: u32) -> impl Strategy<Value = Vec<Step>> {
     let receiver = prop_oneof![Just(VIEWER), 0..PEER_COUNT, 0..PEER_COUNT];
     let lie = || {
         prop_oneof![
@@ -51,9 +59,9 @@ fn generate_steps() -> impl Strategy<Value = Vec<Step>> {
     };
     let pairs = proptest::collection::btree_map(0..PEER_COUNT, lie(), 0..PEER_COUNT);
     let step = prop_oneof![
-        8 => (1..PEER_COUNT, receiver, generate_bytes(40))
+        8 => (1..PEER_COUNT, receiver, generate_bytes(max_upload_bits))
             .prop_map(|(sender, receiver, bytes)| Step::Upload { sender, receiver, bytes }),
-        1 => (1..PEER_COUNT, generate_bytes(40))
+        1 => (1..PEER_COUNT, generate_bytes(max_upload_bits))
             .prop_map(|(receiver, bytes)| Step::Upload { sender: VIEWER, receiver, bytes }),
         3 => (1..PEER_COUNT, any::<bool>())
             .prop_map(|(reporter, is_delivered)| Step::SignTruth { reporter, is_delivered }),
@@ -244,22 +252,60 @@ proptest! {
     }
 
     #[test]
-    fn any_poll_only_moves_a_negative_score_towards_zero(
-        steps in generate_steps(),
-        witness_count in prop_oneof![0..30_usize, any::<usize>()],
+    fn each_fair_key_of_a_ring_costs_50_megabytes_of_real_uploads(
+        steps in generate_steps_below(27),
+        memory_budget_bytes in 0..20_000_usize,
     ) {
-        let network = replay_steps(steps, 0);
-        let poll = NeighborPoll { witness_count, ..NeighborPoll::default() };
+        let mut network = Network::new(memory_budget_bytes);
+        for step in steps {
+            network.apply_step(step);
+            let max_fair_count = network.compute_ring_bound() / FAIR_BACKING_BYTES;
+            prop_assert!(count_fair_peers(&network.full_view, FIRST_RING_INDEX..PEER_COUNT) <= max_fair_count);
+            prop_assert!(count_fair_peers(&network.pruned_view, FIRST_RING_INDEX..PEER_COUNT) <= max_fair_count);
+        }
+    }
+
+    /// Each gateway uploads its share to the viewer or to one of its 3 honest uploaders.
+    #[test]
+    fn one_gigabyte_makes_at_most_20_keys_fair(
+        gateways in vec((1..100_u64, 0..4_usize, generate_bytes(60)), 1..40),
+    ) {
+        const RING: std::ops::Range<usize> = 10..110;
+        let mut view = make_view(1, usize::MAX);
+        let weight_sum: u64 = gateways.iter().map(|gateway| gateway.0).sum();
+        let mut honest_pairs = [const { Vec::new() }; 4];
+        for (gateway, (weight, receiver, claimed_bytes)) in RING.zip(gateways) {
+            let bytes = GIGABYTE * weight / weight_sum;
+            match receiver {
+                VIEWER => record_transfer(&mut view, gateway, 0, bytes),
+                _ => honest_pairs[receiver].push((gateway, 0, bytes)),
+            }
+            let fakes = RING.filter(|&fake| fake != gateway);
+            view.insert_report(&make_report(gateway, fakes.map(|fake| (fake, 0, claimed_bytes))));
+        }
+        for (uploader, pairs) in honest_pairs.into_iter().enumerate().skip(1) {
+            record_transfer(&mut view, uploader, 0, 100 * GIGABYTE);
+            view.insert_report(&make_report(uploader, pairs));
+        }
+        prop_assert!(count_fair_peers(&view, RING) <= 20);
+    }
+
+    #[test]
+    fn no_report_or_answer_of_another_peer_decides_an_unfair(
+        steps in generate_steps(),
+        totals in proptest::option::of((generate_bytes(45), generate_bytes(45))),
+        answer in (generate_bytes(64), generate_bytes(64)),
+    ) {
+        let view = replay_steps(steps, 0).full_view;
+        let first_hand_view = Reputation::new(view.get_log().clone(), usize::MAX);
         for peer in 1..PEER_COUNT {
-            let original = network.full_view.assess_peer(&make_peer_id(peer));
-            let mut polled = original.clone();
-            polled.apply_poll(poll);
-            prop_assert!((original.score..=original.score.max(0.0)).contains(&polled.score));
-            prop_assert!(original.verdict != Verdict::Unfair || polled.score == original.score);
-            let is_unbacked = peer >= FIRST_RING_INDEX && network.compute_ring_bound() == 0;
-            prop_assert!(!is_unbacked || polled.score <= 0.0 && polled.verdict != Verdict::Fair);
-            polled.score = original.score;
-            prop_assert_eq!(polled, original);
+            let judgement = judge_peer(&view, peer, totals, answer);
+            let expected = judge_peer(&first_hand_view, peer, totals, (0, 0));
+            prop_assert_eq!(judgement.verdict == Verdict::Unfair, expected.verdict == Verdict::Unfair);
+            prop_assert_eq!(judgement.score.min(0.0), expected.score.min(0.0));
+            prop_assert!(totals.is_some() || judgement.verdict == Verdict::Unknown);
+            prop_assert!(judgement.score.abs() < 1.0);
+            prop_assert_eq!(judgement.score > 0.0, judgement.verdict == Verdict::Fair);
         }
     }
 
@@ -291,9 +337,6 @@ proptest! {
             prop_assert_eq!(network.full_view.get_credit_bytes(&peer_id), expected_credit);
             prop_assert_eq!((assessment.credit_bytes, assessment.debit_bytes), (expected_credit, expected_debit));
             prop_assert_eq!(ranking.contains(&(peer_id, expected_credit)), expected_credit > 0);
-            prop_assert!(assessment.score.abs() < 1.0);
-            let has_one_witness = assessment.debit_path_count == 1 && assessment.debit_paths[0].via.is_some();
-            prop_assert!(!has_one_witness || assessment.verdict != Verdict::Unfair);
         }
     }
 

@@ -1,22 +1,19 @@
 //! Attacks and failures with known outcomes.
 
 use bifrost_reputation::{
-    DEFAULT_MEMORY_BUDGET_BYTES, MAX_TOTAL_BYTES, Reputation, Transfer, TransferError, Verdict,
+    CLIENT_TOTALS_ID, DEFAULT_MEMORY_BUDGET_BYTES, MAX_TOTAL_BYTES, Reason, Reputation, Transfer,
+    TransferError, Verdict,
 };
 
 use crate::{
-    GIGABYTE, MEGABYTE, TERABYTE, VIEWER, make_peer_id, make_report, make_view, record_transfer,
-    sum_credits,
+    GIGABYTE, MEGABYTE, TERABYTE, VIEWER, count_fair_peers, judge_peer, make_peer_id, make_report,
+    make_view, record_transfer, sum_credits,
 };
 
 const ENDORSEMENT_PRICE_BYTES: u64 = 50 * MEGABYTE;
 
 fn make_default_view() -> Reputation {
     make_view(1, DEFAULT_MEMORY_BUDGET_BYTES)
-}
-
-fn get_verdict(view: &Reputation, peer: usize) -> Verdict {
-    view.assess_peer(&make_peer_id(peer)).verdict
 }
 
 #[test]
@@ -29,6 +26,7 @@ fn ring_of_500_shares_one_real_gigabyte_that_classic_maxflow_counts_500_times() 
         .sum();
     assert_eq!(maxflow_sum, 500 * GIGABYTE);
     assert!((GIGABYTE - 500..=GIGABYTE).contains(&sum_credits(&view, 1..=500)));
+    assert_eq!(count_fair_peers(&view, 1..=500), 20);
 }
 
 #[test]
@@ -95,7 +93,6 @@ fn stranger_is_unknown_and_a_new_key_gains_no_credit() {
     record_transfer(&mut view, 1, 10 * GIGABYTE, 0);
     assert!(!view.insert_report(&make_report(1, [(2, 0, TERABYTE)])));
     assert!(!view.insert_report(&make_report(2, [(VIEWER, TERABYTE, 0)])));
-    assert_eq!(get_verdict(&view, 1), Verdict::Unfair);
     let stranger = view.assess_peer(&make_peer_id(2));
     assert_eq!(
         (
@@ -105,18 +102,73 @@ fn stranger_is_unknown_and_a_new_key_gains_no_credit() {
         ),
         (0, 0, 0)
     );
+    let stranger = judge_peer(&view, 2, Some((TERABYTE, 0)), (u64::MAX, 0));
     assert_eq!((stranger.score, stranger.verdict), (0.0, Verdict::Unknown));
 }
 
 #[test]
-fn unfair_needs_more_than_the_word_of_one_partner() {
+fn each_condition_of_the_verdict_has_its_reason() {
     let mut view = make_default_view();
-    record_transfer(&mut view, 9, 1000, 0);
-    for (accuser, expected_verdict) in [(1, Verdict::Unknown), (2, Verdict::Unfair)] {
-        record_transfer(&mut view, accuser, 0, 10 * GIGABYTE);
-        view.insert_report(&make_report(accuser, [(9, TERABYTE, 0)]));
-        assert_eq!(get_verdict(&view, 9), expected_verdict);
+    record_transfer(&mut view, 1, 40 * MEGABYTE, 0);
+    record_transfer(&mut view, 2, 0, 2 * MEGABYTE);
+    record_transfer(&mut view, 3, 0, 50 * MEGABYTE);
+    record_transfer(&mut view, 4, 10 * GIGABYTE, 0);
+    let (support, opposition) = ((1000, 0), (200, 3800));
+    for (peer, totals, answer, expected_reason) in [
+        (
+            1,
+            Some((0, 40 * MEGABYTE)),
+            support,
+            Reason::IntermediateRatio,
+        ),
+        (
+            1,
+            Some((4 * GIGABYTE, 40 * MEGABYTE)),
+            support,
+            Reason::TooLittleBacking,
+        ),
+        (2, Some((0, 20 * GIGABYTE)), support, Reason::LowRatio),
+        (2, Some((TERABYTE, 0)), support, Reason::TooLittleBacking),
+        (
+            3,
+            Some((GIGABYTE, 2 * GIGABYTE)),
+            support,
+            Reason::Confirmed,
+        ),
+        (3, Some((TERABYTE, 0)), (0, 0), Reason::TooFewVotes),
+        (3, Some((TERABYTE, 0)), opposition, Reason::TooFewVotes),
+        (4, None, opposition, Reason::NoReport),
+        (4, Some((GIGABYTE, 0)), support, Reason::LowRatio),
+    ] {
+        let judgement = judge_peer(&view, peer, totals, answer);
+        assert_eq!(
+            judgement.reason_code, expected_reason,
+            "peer {peer}: {judgement}"
+        );
     }
+}
+
+#[test]
+fn client_totals_enter_the_ratio_but_no_flow_and_are_recovered() {
+    let mut view = make_default_view();
+    record_transfer(&mut view, 1, 0, 2 * GIGABYTE);
+    let mut report = make_report(1, [(2, 0, GIGABYTE), (3, TERABYTE, TERABYTE)]);
+    report.pairs[1].partner = CLIENT_TOTALS_ID;
+    report.totals = report.pairs[0].counters;
+    view.insert_report(&report);
+    assert_eq!(sum_credits(&view, [2]), GIGABYTE);
+    assert_eq!(view.get_credit_bytes(&CLIENT_TOTALS_ID), 0);
+    assert_eq!(report.get_stated_totals(), report.pairs[1].counters);
+
+    report.reporter = make_peer_id(VIEWER);
+    let mut wiped_view = make_default_view();
+    wiped_view.recover_log(&report);
+    let new_report = wiped_view.get_log().build_report();
+    assert_eq!(
+        (new_report.totals, new_report.pairs),
+        (report.totals, report.pairs)
+    );
+    assert_eq!(wiped_view.get_credit_bytes(&CLIENT_TOTALS_ID), 0);
 }
 
 #[test]
@@ -125,7 +177,7 @@ fn even_trader_and_second_hand_uploader_are_fair() {
     record_transfer(&mut view, 1, GIGABYTE, GIGABYTE);
     view.insert_report(&make_report(1, [(2, 0, 4 * GIGABYTE)]));
     assert_eq!(
-        [1, 2].map(|peer| get_verdict(&view, peer)),
+        [1, 2].map(|peer| judge_peer(&view, peer, Some((GIGABYTE, GIGABYTE)), (200, 0)).verdict),
         [Verdict::Fair; 2]
     );
     let path = view.assess_peer(&make_peer_id(2)).credit_paths[0];

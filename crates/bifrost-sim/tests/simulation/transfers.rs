@@ -12,7 +12,9 @@ use bifrost_protocol::transfers::{
     TransfersMessage, Walk, WalkPurpose,
 };
 use bifrost_record::PeerId;
-use bifrost_reputation::{Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport};
+use bifrost_reputation::{
+    Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport, Votes,
+};
 use bifrost_sim::{Blueprint, Simulation};
 
 const GIGABYTE: u64 = 1_000_000_000;
@@ -214,6 +216,44 @@ fn wiped_peer_recovers_its_log_beneath_newer_transfers() {
         simulation.start(VIEWER);
         simulation.run_for(Duration::from_secs(60));
         assert_eq!(get_credit(&simulation, VIEWER, &SOURCE), 3 * GIGABYTE / 2);
+    }
+}
+
+#[test]
+fn wiped_peer_that_trades_and_restarts_without_a_link_loses_no_byte() {
+    for seed in SEEDS {
+        let mut simulation = start_cluster(seed, 12);
+        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+        simulation.run_for(Duration::from_secs(2));
+        simulation.wipe(VIEWER);
+        let others = (0..12).filter(|&index| index != VIEWER);
+        simulation.partition(&[vec![VIEWER], others.collect()]);
+        simulation.start(VIEWER);
+        record_download(&mut simulation, VIEWER, SOURCE, 2 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(200));
+        simulation.stop(VIEWER);
+        simulation.heal();
+        simulation.start(VIEWER);
+        wait_until_downloaded(&mut simulation, VIEWER, 3 * GIGABYTE);
+    }
+}
+
+#[test]
+fn report_that_the_recovery_missed_is_returned_by_its_holder() {
+    for seed in SEEDS {
+        let mut simulation = start_cluster(seed, 12);
+        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+        simulation.run_for(Duration::from_secs(2));
+        simulation.wipe(VIEWER);
+        simulation.set_filter(|_, message| {
+            !matches!(message, Message::Transfers(TransfersMessage::Walk(walk)) if walk.purpose == WalkPurpose::Recovery)
+        });
+        simulation.start(VIEWER);
+        record_download(&mut simulation, VIEWER, PeerId([8; 32]), 2 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(60));
+        let log = simulation.get_peer(VIEWER).get_reputation().get_log();
+        assert_eq!(log.get_counters(&SOURCE).downloaded_bytes, GIGABYTE);
+        assert_eq!(log.get_totals().downloaded_bytes, 3 * GIGABYTE);
     }
 }
 
@@ -511,10 +551,14 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
         record_download(&mut simulation, witness, subject_id, bytes);
     }
     simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id));
+    let votes = Votes {
+        supporting_millivotes: 1000,
+        opposing_millivotes: 0,
+    };
     for sender in [SUBJECT, GUEST, 3, 3] {
-        let answer = TransfersMessage::CreditAnswer {
+        let answer = TransfersMessage::VoteAnswer {
             key: ReporterKey::from(&subject_id),
-            is_witness: true,
+            votes,
         };
         assert!(simulation.inject_message(sender, VIEWER, Channel::Control, answer));
     }
@@ -523,6 +567,7 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
         asked_count: 3,
         answer_count: 3,
         witness_count: 1,
+        votes,
     };
     assert_eq!(
         simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id)),

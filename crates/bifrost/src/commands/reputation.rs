@@ -35,6 +35,9 @@ pub struct Transfers {
     /// The greatest number of partners to list
     #[arg(long, default_value_t = 20, value_name = "COUNT")]
     limit: usize,
+    /// The number of partners to skip
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    offset: usize,
 }
 
 /// List the guests that have uploaded, by credit
@@ -57,11 +60,11 @@ impl Reputation {
         ))?;
         context.print(&document, |document| {
             format!(
-                "Verdict  {} (score {:+.2})\nCredit   {} (classic maxflow {})\n{}Debit    {}\n{}{}",
+                "Verdict  {} (score {:+.2})\nReason   {}\nCredit   {}\n{}Debit    {}\n{}{}",
                 format_value(&document["verdict"]),
                 document["score"].as_f64().unwrap_or(0.0),
+                format_value(&document["reason"]),
                 format_bytes(&document["credit_bytes"]),
-                format_bytes(&document["maxflow_bytes"]),
                 format_paths(document, "credit", ("received", "from")),
                 format_bytes(&document["debit_bytes"]),
                 format_paths(document, "debit", ("sent", "to")),
@@ -87,9 +90,10 @@ impl LogTransfer {
 
 impl Transfers {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        let document = context
-            .connect()?
-            .get(&format!("/v1/transfers?limit={}", self.limit))?;
+        let document = context.connect()?.get(&format!(
+            "/v1/transfers?ask_neighbors=true&limit={}&offset={}",
+            self.limit, self.offset
+        ))?;
         context.print(&document, |document| {
             let mut total_row = document["totals"].clone();
             total_row["partner"] = format!("All {} partners", document["partner_count"]).into();
@@ -106,9 +110,10 @@ impl Transfers {
 
 impl Guests {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
-        let document = context
-            .connect()?
-            .get(&format!("/v1/guests?limit={}", self.limit))?;
+        let document = context.connect()?.get(&format!(
+            "/v1/guests?ask_neighbors=true&limit={}",
+            self.limit
+        ))?;
         context.print(&document, |document| {
             match list_items(&document["guests"]) {
                 [] => "No guest has credit at this peer.".to_owned(),
@@ -169,7 +174,7 @@ fn format_bytes(value: &Value) -> String {
 fn format_poll(poll: &Value) -> String {
     match poll["answer_count"].as_u64() {
         Some(answer_count @ 1..) => format!(
-            "It has credit at {} of the {answer_count} neighbors that answered\n",
+            "{} of the {answer_count} neighbors that answered know of its uploads\n",
             poll["witness_count"]
         ),
         _ => String::new(),
@@ -206,13 +211,14 @@ fn format_paths(document: &Value, kind: &str, (verb, preposition): (&str, &str))
     text
 }
 
-/// Formats a column of text, then columns of byte counts. Each is `(heading, member name)`.
+/// Formats a column of text, then columns of byte counts, then any verdicts. A column is
+/// `(heading, member name)`.
 fn format_table<'a>(
     rows: impl IntoIterator<Item = &'a Value>,
     (heading, name): (&str, &str),
     byte_columns: &[(&str, &str)],
 ) -> String {
-    let mut lines = vec![(
+    let mut lines: Vec<(_, Vec<_>)> = vec![(
         heading.to_owned(),
         byte_columns
             .iter()
@@ -220,11 +226,18 @@ fn format_table<'a>(
             .collect(),
     )];
     for row in rows {
-        let cells: Vec<_> = byte_columns
+        let mut cells: Vec<_> = byte_columns
             .iter()
             .map(|(_, name)| format_bytes(&row[name]))
             .collect();
+        cells.extend(row.get("verdict").map(format_value));
         lines.push((format_value(&row[name]), cells));
+    }
+    if lines
+        .iter()
+        .any(|(_, cells)| cells.len() > byte_columns.len())
+    {
+        lines[0].1.push("Verdict".to_owned());
     }
     let width = lines
         .iter()

@@ -284,6 +284,7 @@ fn check_reputation(scenario: &Scenario) -> Result<()> {
         (OBSERVER, MODERATOR, 40, 150),
         (PARTNER, MEMBER, 200, 700),
         (MODERATOR, MEMBER, 0, 2000),
+        (MEMBER, MODERATOR, 2000, 0),
     ];
     for (peer, partner, uploaded, downloaded) in transfers_in_megabytes {
         let transfers = json!([{

@@ -68,36 +68,86 @@ async fn second_hand_credit_follows_updates_and_survives_a_kill_and_a_wipe() -> 
     wait_until_credited(&cluster, VIEWER, SOURCE, 3 * GIGABYTE).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn witnesses_move_a_negative_score_towards_zero_and_give_no_credit() -> Result<()> {
-    const WITNESS: usize = 0;
-    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 2)]).await?;
-    let subject = "aa".repeat(32);
-    let (viewer, witness) = (cluster.get_client(VIEWER)?, cluster.get_client(WITNESS)?);
-    viewer.post_transfers(&[(&subject, 200_000, 0)]).await?;
-    witness.post_transfers(&[(&subject, 0, GIGABYTE)]).await?;
-    let path = format!("/v1/reputation/{subject}");
-    let plain = viewer.call_json(Method::GET, &path, None).await?;
-    assert!(plain["score"].as_f64() < Some(-0.98), "{plain}");
-    let polled = poll_until(TIMEOUT, POLL_INTERVAL, || async {
-        let path = format!("{path}?ask_neighbors=true");
-        let document = viewer.call_json(Method::GET, &path, None).await?;
+async fn wait_for_verdict(cluster: &Cluster, subject: usize, expected: [&str; 2]) -> Result<()> {
+    let path = format!(
+        "/v1/reputation/{}?ask_neighbors=true",
+        cluster.get_peer_id(subject)
+    );
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        let document = cluster
+            .get_client(VIEWER)?
+            .call_json(Method::GET, &path, None)
+            .await?;
         ensure!(
-            document["neighbor_poll"]["witness_count"] == 1,
+            document["verdict"] == expected[0] && document["reason_code"] == expected[1],
             "{document}"
         );
-        Ok(document)
+        Ok(())
     })
-    .await?;
-    assert!(
-        polled["score"]
-            .as_f64()
-            .is_some_and(|score| (-0.5..-0.49).contains(&score)),
-        "{polled}"
-    );
-    assert_eq!(
-        (&polled["credit_bytes"], &polled["verdict"]),
-        (&0.into(), &"unknown".into())
-    );
+    .await
+}
+
+/// Logs a transfer at both of its ends.
+async fn record_transfer(
+    cluster: &Cluster,
+    sender: usize,
+    receiver: usize,
+    bytes: u64,
+) -> Result<()> {
+    let upload = (cluster.get_peer_id(receiver), bytes, 0);
+    cluster
+        .get_client(sender)?
+        .post_transfers(&[upload])
+        .await?;
+    record_download(cluster, receiver, sender, bytes).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verdicts_rest_on_the_subjects_own_report_and_on_the_neighbors_votes() -> Result<()> {
+    let [witness, uploader, downloader, free_rider] = [0, 2, 3, 4];
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    for (sender, receiver, megabytes) in [
+        (uploader, VIEWER, 100),
+        (uploader, witness, 4000),
+        (VIEWER, downloader, 40),
+        (downloader, witness, 4000),
+        (downloader, free_rider, 100),
+        (free_rider, VIEWER, 60),
+        (witness, free_rider, 20_000),
+    ] {
+        record_transfer(&cluster, sender, receiver, megabytes * 1_000_000).await?;
+    }
+    let slander = (cluster.get_peer_id(downloader), 900 * GIGABYTE, 0);
+    cluster
+        .get_client(uploader)?
+        .post_transfers(&[slander])
+        .await?;
+    wait_for_verdict(&cluster, uploader, ["fair", "confirmed"]).await?;
+    wait_for_verdict(&cluster, free_rider, ["unfair", "low_ratio"]).await?;
+    wait_for_verdict(&cluster, downloader, ["unknown", "too_little_backing"]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_counts_for_nothing_while_its_reporter_is_blocked() -> Result<()> {
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 3)]).await?;
+    record_transfer(&cluster, SOURCE, REPORTER, GIGABYTE).await?;
+    record_transfer(&cluster, REPORTER, VIEWER, 2 * GIGABYTE).await?;
+    wait_until_credited(&cluster, VIEWER, SOURCE, GIGABYTE).await?;
+    let path = format!("/v1/roles/{}", cluster.get_peer_id(REPORTER));
+    for (role, expected_bytes, expected_verdict) in [
+        ("blocked", 0, ["unknown", "blocked"]),
+        ("member", GIGABYTE, ["fair", "confirmed"]),
+    ] {
+        let body = serde_json::json!({ "role": role });
+        cluster
+            .get_client(0)?
+            .call_json(Method::PUT, &path, Some(&body))
+            .await?;
+        wait_until_credited(&cluster, VIEWER, SOURCE, expected_bytes).await?;
+        cluster.stop_peer(VIEWER, StopMode::Term).await?;
+        cluster.start_peer(VIEWER).await?;
+        wait_for_verdict(&cluster, REPORTER, expected_verdict).await?;
+        wait_until_credited(&cluster, VIEWER, SOURCE, expected_bytes).await?;
+    }
     Ok(())
 }

@@ -71,6 +71,12 @@ fn released_data_directory_gives_the_same_replies() {
         if release == "0.1.0" {
             expected_replies["/v1/status"]["catalog_digest"] = compute_digest_from_log(release);
         }
+        // A verdict is not stored. The samples' subject is blocked, which those releases ignored.
+        for reply in expected_replies.as_object_mut().unwrap().values_mut() {
+            if reply.get("verdict").is_some() {
+                (reply["verdict"], reply["score"]) = ("unknown".into(), 0.0.into());
+            }
+        }
         for (path, expected_reply) in expected_replies.as_object().unwrap() {
             assert_contains(&peer.get_json(path), expected_reply, path);
         }

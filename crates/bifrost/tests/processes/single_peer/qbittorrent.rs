@@ -281,7 +281,9 @@ fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
         .as_u64()
         .unwrap();
     assert_eq!(get_credit(), downloaded_bytes / 2);
-    assert_eq!(downloader.get_json(&uploader_path)["verdict"], "fair");
+    wait_until("the uploader's report", || {
+        downloader.get_json(&uploader_path)["reason_code"] == "too_few_votes"
+    });
 }
 
 #[test]

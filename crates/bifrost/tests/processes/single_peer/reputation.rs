@@ -10,6 +10,7 @@ fn logged_transfers_add_up_and_are_explained() {
     let transfers = json!([
         { "partner": uploader, "uploaded_bytes": 2, "downloaded_bytes": 1_000_000_000 },
         { "partner": free_rider, "uploaded_bytes": 5_000_000_000_u64, "downloaded_bytes": 0 },
+        { "partner": null, "uploaded_bytes": 7 },
     ]);
     assert_eq!(
         peer.send_json("POST", "/v1/transfers", transfers).status,
@@ -26,11 +27,11 @@ fn logged_transfers_add_up_and_are_explained() {
     };
     assert_eq!(
         get_summary(&uploader),
-        json!([2_000_000_000_u64, 1, 4_000_000_000_u64, "fair"])
+        json!([2_000_000_000_u64, 1, 4_000_000_000_u64, "unknown"])
     );
     assert_eq!(
         get_summary(&free_rider),
-        json!([0, 2_500_000_000_u64, 0, "unfair"])
+        json!([0, 2_500_000_000_u64, 0, "unknown"])
     );
     assert_eq!(get_summary(&stranger), json!([0, 0, 0, "unknown"]));
     let text = String::from_utf8(peer.run_command(&["reputation", &uploader]).stdout).unwrap();
@@ -39,13 +40,30 @@ fn logged_transfers_add_up_and_are_explained() {
         "{text}"
     );
 
+    assert!(text.contains("has not found a transfer report"), "{text}");
+    for command in ["transfers", "guests"] {
+        let table = String::from_utf8(peer.run_command(&[command]).stdout).unwrap();
+        assert!(
+            table.contains("Verdict\n") && table.contains("unknown\n"),
+            "{table}"
+        );
+    }
+    let last_page = peer.run_json(&["transfers", "--offset", "1"]);
+    assert_eq!(last_page["partners"][0]["partner"], uploader);
+    assert_eq!(last_page["client_totals"]["uploaded_bytes"], 7);
     assert_eq!(peer.get_json("/v1/status")["transfer_pair_count"], 2);
     assert_eq!(
         peer.run_json(&["transfers"])["partners"][0]["partner"],
         free_rider
     );
-    let expected_guests = json!([{ "peer_id": uploader, "credit_bytes": 2_000_000_000_u64, "first_hand_bytes": 4_000_000_000_u64 }]);
-    assert_eq!(peer.run_json(&["guests"])["guests"], expected_guests);
+    let guests = peer.run_json(&["guests"])["guests"].clone();
+    assert_eq!(guests.as_array().unwrap().len(), 1);
+    assert_eq!(
+        json!(
+            ["peer_id", "credit_bytes", "first_hand_bytes", "verdict"].map(|name| &guests[0][name])
+        ),
+        json!([uploader, 2_000_000_000_u64, 4_000_000_000_u64, "unknown"])
+    );
 }
 
 #[test]
@@ -74,6 +92,7 @@ fn invalid_batch_is_refused_whole() {
             422,
             "unknown field",
         ),
+        (json!({ "uploaded_bytes": 1 }), 422, "missing field"),
         (json!({ "partner": "bb" }), 422, "64 hex digits"),
     ] {
         let reply = peer.send_json("POST", "/v1/transfers", json!([valid_transfer, transfer]));

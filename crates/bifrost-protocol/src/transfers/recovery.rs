@@ -1,0 +1,102 @@
+//! Keeping a reporter that lost its disk from erasing its own last report.
+//!
+//! A peer signs nothing before it has looked for its report among ready neighbors. If it still
+//! missed that report, the first holder that gets the new version sends the displaced one back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bifrost_record::Signed;
+use bifrost_reputation::TransferReport;
+
+use super::route::Route;
+use super::{ReportMessage, ReporterKey};
+use crate::routing::push_bounded;
+use crate::{Instant, Peer};
+
+/// The lead of the lookups of the own report over its first publication in a run: with a log on
+/// disk, and with a log that may have been lost. The latter covers three lookups.
+const RECOVERY_LEADS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(10)];
+
+/// For this long, this peer asks for any version of its own report above the one that it started
+/// with. Transfers logged meanwhile then cannot hide a report from before a wipe.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(90);
+
+/// Limit on the displaced reports in memory, each up to 130 kB.
+const MAX_DISPLACED_COUNT: usize = 16;
+
+/// Verifying a returned report is charged as relaying this many bytes.
+const VERIFICATION_COST_BYTES: usize = 4000;
+
+#[derive(Default)]
+pub(super) struct RecoveryState {
+    /// When this run was first ready and had had a neighbor.
+    started_at: Option<Instant>,
+    /// Whether the log began empty, and has been neither signed nor merged with a report since.
+    pub is_log_unpublished: bool,
+    displaced_reports: VecDeque<Signed<TransferReport>>,
+}
+
+impl RecoveryState {
+    pub fn is_in_progress(&self, now: Instant) -> bool {
+        (self.started_at).is_none_or(|time| now - time < RECOVERY_PERIOD)
+    }
+
+    pub fn keep_displaced_report(&mut self, report: Signed<TransferReport>) {
+        push_bounded(&mut self.displaced_reports, report, MAX_DISPLACED_COUNT);
+    }
+}
+
+impl Peer {
+    /// Starts the lead before publication, once this peer is ready and has had a neighbor.
+    pub(crate) fn resume_transfers(&mut self) {
+        let state = &self.transfers;
+        if !state.is_gossip_started || !self.is_ready() || state.recovery.started_at.is_some() {
+            return;
+        }
+        self.transfers.recovery.started_at = Some(self.now);
+        let may_have_lost_log = self.may_have_lost_log();
+        if may_have_lost_log {
+            self.restart_own_lookup();
+        }
+        self.allow_publication(RECOVERY_LEADS[usize::from(may_have_lost_log)]);
+    }
+
+    pub(super) fn may_have_lost_log(&self) -> bool {
+        self.transfers.recovery.is_log_unpublished && !self.config.sync.is_new_identity
+    }
+
+    /// Sends the displaced report of `key`, if any, on `route`, which leads to its reporter.
+    pub(super) fn return_displaced_report(&mut self, key: ReporterKey, route: Route) {
+        let reports = &mut self.transfers.recovery.displaced_reports;
+        let index = (reports.iter()).position(|report| key == (&report.payload.reporter).into());
+        if let Some(report) = index.and_then(|index| reports.remove(index)) {
+            self.send_on_route(key, route, ReportMessage::Displaced(report.into()));
+        }
+    }
+
+    pub(super) fn merge_displaced_report(
+        &mut self,
+        report: Signed<TransferReport>,
+        is_trusted: bool,
+    ) {
+        if report.payload.reporter != self.peer_id()
+            || !(self.transfers.relay_budget).try_take(
+                self.now,
+                is_trusted,
+                VERIFICATION_COST_BYTES,
+            )
+        {
+            return;
+        }
+        let community = self.community;
+        self.run_job(
+            move || report.verify(&community),
+            |peer, result| {
+                if let Ok(report) = result {
+                    peer.recover_transfer_log(&report);
+                }
+            },
+        );
+    }
+}
