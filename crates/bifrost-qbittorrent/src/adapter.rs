@@ -1,20 +1,26 @@
 //! The polling thread.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bifrost_node::{NodeHandle, NodeStopped};
+use bifrost_protocol::transfers::TorrentConnection;
+use bifrost_reputation::CLIENT_TOTALS_ID;
 use pollster::block_on;
 use serde::Serialize;
 
 use crate::attribution::Attribution;
 use crate::client::{Client, ClientError};
-use crate::meter::Meter;
+use crate::meter::{ConnectionId, Meter};
 use crate::{Bytes, QbittorrentSettings, Totals};
 
 /// A connection's counters vanish when it closes, so up to this much of its traffic is missed.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The interval of the polls that also read the list of torrents.
+const LIST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// With many active torrents, polls take at most one part in this many of qBittorrent's time.
 const POLL_DUTY_DIVISOR: u32 = 10;
@@ -22,7 +28,7 @@ const POLL_DUTY_DIVISOR: u32 = 10;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each batch costs a disk write, so bytes are collected for this long.
-const LOG_INTERVAL: Duration = Duration::from_secs(5);
+const LOG_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The adapter's relation to qBittorrent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -64,8 +70,8 @@ impl AdapterHandle {
     }
 }
 
-/// Starts a thread that logs qBittorrent's transfers in `node` until that stops. Hosts in a swarm
-/// are probed on the node's own port and on `default_port`.
+/// Starts a thread that logs qBittorrent's transfers in `node` until that stops. With `probe_hosts`,
+/// hosts in a swarm are probed on the node's own port and on `default_port`.
 pub fn start_adapter(
     settings: QbittorrentSettings,
     node: NodeHandle,
@@ -85,6 +91,8 @@ pub fn start_adapter(
         client: Client::new(settings),
         meter: Meter::default(),
         attribution: Attribution::default(),
+        logged_total_bytes: Bytes::default(),
+        list_due_at: Instant::now(),
         node,
         probe_ports,
         handle: handle.clone(),
@@ -99,6 +107,9 @@ struct Adapter {
     client: Client,
     meter: Meter,
     attribution: Attribution,
+    /// The part of the meter's total that is in the log's client totals.
+    logged_total_bytes: Bytes,
+    list_due_at: Instant,
     node: NodeHandle,
     probe_ports: Vec<u16>,
     handle: AdapterHandle,
@@ -111,6 +122,10 @@ impl Adapter {
             let started_at = Instant::now();
             let result = self.poll_client();
             let poll_duration = started_at.elapsed();
+            for (connection, increment) in self.meter.take_increments() {
+                self.attribution
+                    .add_increment(connection, increment, started_at);
+            }
             let (state, delay) = match result {
                 Ok(()) => (
                     AdapterState::Connected,
@@ -134,26 +149,48 @@ impl Adapter {
     }
 
     fn poll_client(&mut self) -> Result<(), ClientError> {
-        self.meter
-            .update_torrents(self.client.fetch_torrent_changes()?);
-        for hash in self.meter.list_active_torrents() {
+        let now = Instant::now();
+        let is_list_due = now >= self.list_due_at;
+        if is_list_due {
+            self.meter
+                .update_torrents(self.client.fetch_torrent_changes()?, now);
+            self.list_due_at = now + LIST_INTERVAL;
+        }
+        for hash in self.meter.list_due_torrents(is_list_due) {
             let connections = self.client.fetch_connections(&hash)?;
-            for (address, increment) in self.meter.update_connections(&hash, connections) {
-                self.attribution
-                    .add_increment(address, increment, Instant::now());
-            }
+            self.meter
+                .update_connections(&hash, connections, Instant::now());
         }
         Ok(())
     }
 
     fn log_transfers(&mut self) -> Result<(), NodeStopped> {
-        let addresses = self.attribution.list_pending_addresses(Instant::now());
+        let listen_address = self.node.get_local_address();
+        let describe_connection = |((infohash, remote_ip), bytes): (&ConnectionId, Bytes)| {
+            Some(TorrentConnection {
+                infohash: infohash.clone(),
+                remote_ip: *remote_ip,
+                local_ip: find_local_ip(listen_address, *remote_ip).ok()?,
+                pending_bytes: bytes.uploaded_bytes.saturating_add(bytes.downloaded_bytes),
+            })
+        };
+        let pending_bytes = self.attribution.list_pending_bytes(Instant::now());
+        let connections: Vec<_> = pending_bytes.filter_map(describe_connection).collect();
         let probe_ports = self.probe_ports.clone();
         let identities: Vec<_> = block_on(self.node.call(move |peer| {
-            let identities = peer.identify_hosts(&addresses, &probe_ports);
-            addresses.into_iter().zip(identities).collect()
+            let identities = peer.identify_partners(&connections, &probe_ports);
+            let ids = connections
+                .into_iter()
+                .map(|connection| (connection.infohash, connection.remote_ip));
+            ids.zip(identities).collect()
         }))?;
-        let transfers = self.attribution.build_transfers(&identities);
+        let mut transfers = self.attribution.build_transfers(&identities);
+        let total_bytes = self.meter.get_total_bytes();
+        transfers.extend(
+            total_bytes
+                .saturating_sub(self.logged_total_bytes)
+                .to_transfer(CLIENT_TOTALS_ID),
+        );
         if !transfers.is_empty()
             && let Err(error) = block_on(
                 self.node
@@ -163,7 +200,8 @@ impl Adapter {
             tracing::debug!(%error, "qBittorrent's transfers stay pending");
             return Ok(());
         }
-        self.attribution.resolve_waiting_addresses(&identities);
+        self.attribution.resolve_connections(&identities);
+        self.logged_total_bytes = total_bytes;
         Ok(())
     }
 
@@ -183,4 +221,15 @@ impl Adapter {
         status.totals = self.attribution.get_totals();
         status.unobserved = self.meter.get_unobserved_bytes();
     }
+}
+
+/// Returns the source address of packets from `listen_address` to `remote_ip`. It sends none.
+fn find_local_ip(listen_address: SocketAddr, remote_ip: IpAddr) -> io::Result<IpAddr> {
+    let destination_ip = match (listen_address, remote_ip) {
+        (SocketAddr::V6(_), IpAddr::V4(ip)) => ip.to_ipv6_mapped().into(),
+        _ => remote_ip,
+    };
+    let socket = UdpSocket::bind((listen_address.ip(), 0))?;
+    socket.connect((destination_ip, listen_address.port()))?;
+    Ok(socket.local_addr()?.ip().to_canonical())
 }

@@ -51,6 +51,13 @@ pub(crate) struct TorrentChanges {
     pub full_update: bool,
     pub torrents: BTreeMap<String, TorrentChange>,
     pub torrents_removed: Vec<String>,
+    pub server_state: ServerState,
+}
+
+#[derive(Default, Deserialize)]
+pub(crate) struct ServerState {
+    /// The milliseconds between two updates of the torrents' fields. Connections are always current.
+    pub refresh_interval: Option<u32>,
 }
 
 /// The fields of one torrent that changed.
@@ -60,6 +67,9 @@ pub(crate) struct TorrentChange {
     pub num_leechs: Option<i64>,
     pub uploaded_session: Option<u64>,
     pub downloaded_session: Option<u64>,
+    /// The bytes of the selected files that the client has.
+    pub completed: Option<i64>,
+    pub state: Option<String>,
 }
 
 #[derive(Deserialize)]

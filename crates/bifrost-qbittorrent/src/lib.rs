@@ -1,12 +1,14 @@
 //! Logs the transfers of a qBittorrent client in a bifrost peer.
 //!
 //! A thread polls the Web API (`client`), turns the counters of each connection into increments
-//! (`meter`), and logs those whose address belongs to exactly one peer (`attribution`). Whenever
+//! (`meter`), removes what the client discarded (`kept_bytes`), and logs the rest once exactly one
+//! peer is known at the other end (`attribution`). Whenever
 //! it is unclear whether bytes were counted before, they are left out.
 
 mod adapter;
 mod attribution;
 mod client;
+mod kept_bytes;
 mod meter;
 mod settings;
 

@@ -6,10 +6,24 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 
 use crate::client::TorrentChanges;
+use crate::kept_bytes::KeptBytes;
+
+/// qBittorrent's default, until it states its own.
+const DEFAULT_REFRESH_INTERVAL: Duration = Duration::from_millis(1500);
+
+/// Allows for a refresh that is late.
+const REFRESH_MARGIN: Duration = Duration::from_millis(500);
+
+/// The states in which a download can begin and end between two refreshes.
+const DOWNLOADING_STATES: [&str; 3] = ["downloading", "stalledDL", "forcedDL"];
+
+/// The torrents without a known connection that are read after each poll of the list, in turn.
+const IDLE_TORRENTS_PER_POLL: usize = 4;
 
 /// Limit on the remembered addresses of one torrent.
 const MAX_ADDRESSES_PER_TORRENT: usize = 1024;
@@ -38,6 +52,9 @@ impl Bytes {
     }
 }
 
+/// The hash of a torrent, and the address of a partner in it.
+pub(crate) type ConnectionId = (String, IpAddr);
+
 #[derive(Default)]
 struct Torrent {
     /// The connections of the previous poll.
@@ -48,21 +65,30 @@ struct Torrent {
     has_full_history: bool,
     seed_count: i64,
     leecher_count: i64,
+    is_downloading: bool,
+    read_at: Option<Instant>,
     session_bytes: Bytes,
+    completed_bytes: i64,
+    kept_bytes: KeptBytes,
 }
 
 #[derive(Default)]
 pub(crate) struct Meter {
     torrents: BTreeMap<String, Torrent>,
     has_polled: bool,
-    /// The growth of the torrents' own counters since the first poll.
+    /// The growth of the torrents' own counters since the first poll, without discarded bytes.
     total_bytes: Bytes,
     /// The sum of all increments returned.
     observed_bytes: Bytes,
+    increments: Vec<(ConnectionId, Bytes)>,
+    refresh_interval: Option<Duration>,
 }
 
 impl Meter {
-    pub fn update_torrents(&mut self, changes: TorrentChanges) {
+    pub fn update_torrents(&mut self, changes: TorrentChanges, now: Instant) {
+        if let Some(interval_ms) = changes.server_state.refresh_interval {
+            self.refresh_interval = Some(Duration::from_millis(interval_ms.into()));
+        }
         if changes.full_update {
             self.torrents
                 .retain(|hash, _| changes.torrents.contains_key(hash));
@@ -72,8 +98,9 @@ impl Meter {
         }
         for (hash, change) in changes.torrents {
             let torrent = self.torrents.entry(hash).or_insert_with(|| Torrent {
-                // An earlier run may have counted any torrent that existed at the first poll.
-                has_full_history: self.has_polled,
+                // An earlier run may have counted any torrent that had traded before the first poll.
+                has_full_history: self.has_polled
+                    || [change.uploaded_session, change.downloaded_session] == [Some(0); 2],
                 ..Torrent::default()
             });
             torrent.seed_count = change.num_seeds.unwrap_or(torrent.seed_count);
@@ -85,41 +112,71 @@ impl Meter {
                     .downloaded_session
                     .unwrap_or(old_bytes.downloaded_bytes),
             };
+            if let Some(state) = change.state {
+                torrent.is_downloading = DOWNLOADING_STATES.contains(&state.as_str());
+            }
+            let old_completed_bytes = torrent.completed_bytes;
+            torrent.completed_bytes = change.completed.unwrap_or(old_completed_bytes);
             if self.has_polled {
-                self.total_bytes = self
-                    .total_bytes
-                    .saturating_add(torrent.session_bytes.saturating_sub(old_bytes));
+                let mut growth = torrent.session_bytes.saturating_sub(old_bytes);
+                let completed_change = torrent.completed_bytes.saturating_sub(old_completed_bytes);
+                growth.downloaded_bytes = torrent
+                    .kept_bytes
+                    .add_progress(growth.downloaded_bytes, completed_change);
+                self.total_bytes = self.total_bytes.saturating_add(growth);
             }
         }
         self.has_polled = true;
+        for (hash, torrent) in &mut self.torrents {
+            for (ip, downloaded_bytes) in torrent.kept_bytes.release_increments(now) {
+                let increment = Bytes {
+                    uploaded_bytes: 0,
+                    downloaded_bytes,
+                };
+                self.increments.push(((hash.clone(), ip), increment));
+            }
+        }
     }
 
-    /// Lists the torrents that have connections, or had some at the last poll.
-    pub fn list_active_torrents(&self) -> Vec<String> {
+    /// Lists the torrents that have or expect connections. With `includes_idle`, adds the others
+    /// that were read least recently, because the counts of connections are refreshed late.
+    pub fn list_due_torrents(&self, includes_idle: bool) -> Vec<String> {
         let is_active = |torrent: &Torrent| {
-            torrent.seed_count > 0 || torrent.leecher_count > 0 || !torrent.connections.is_empty()
+            torrent.is_downloading
+                || torrent.seed_count > 0
+                || torrent.leecher_count > 0
+                || !torrent.connections.is_empty()
         };
-        self.torrents
+        let (active, mut idle): (Vec<_>, Vec<_>) = self
+            .torrents
             .iter()
-            .filter(|(_, torrent)| is_active(torrent))
+            .partition(|(_, torrent)| is_active(torrent));
+        idle.retain(|_| includes_idle);
+        idle.sort_by_key(|(_, torrent)| torrent.read_at);
+        idle.truncate(IDLE_TORRENTS_PER_POLL);
+        active
+            .into_iter()
+            .chain(idle)
             .map(|(hash, _)| hash.clone())
             .collect()
     }
 
-    /// Returns the bytes in `connections` that no earlier call has returned.
+    /// Counts the bytes in `connections` that no earlier call has counted.
     pub fn update_connections(
         &mut self,
         hash: &str,
         connections: BTreeMap<SocketAddr, Bytes>,
-    ) -> Vec<(IpAddr, Bytes)> {
+        now: Instant,
+    ) {
         let Some(torrent) = self.torrents.get_mut(hash) else {
-            return Vec::new();
+            return;
         };
+        let release_at =
+            now + self.refresh_interval.unwrap_or(DEFAULT_REFRESH_INTERVAL) + REFRESH_MARGIN;
         if torrent.peak_readings.len() > MAX_ADDRESSES_PER_TORRENT {
             torrent.peak_readings.clear();
             torrent.has_full_history = false;
         }
-        let mut increments = Vec::new();
         for (address, &reading) in &connections {
             let unknown_peak = if torrent.has_full_history {
                 Bytes::default()
@@ -133,11 +190,31 @@ impl Meter {
             let baseline = torrent.connections.get(address).copied().unwrap_or(*peak);
             *peak = peak.combine(reading, u64::max);
             let increment = reading.saturating_sub(baseline);
-            self.observed_bytes = self.observed_bytes.saturating_add(increment);
-            increments.push((address.ip(), increment));
+            torrent
+                .kept_bytes
+                .hold_increment(address.ip(), increment.downloaded_bytes, release_at);
+            if increment.uploaded_bytes > 0 {
+                let upload = Bytes {
+                    downloaded_bytes: 0,
+                    ..increment
+                };
+                self.increments
+                    .push(((hash.to_owned(), address.ip()), upload));
+            }
         }
-        torrent.connections = connections;
-        increments
+        (torrent.connections, torrent.read_at) = (connections, Some(now));
+    }
+
+    /// Returns the uploaded and the kept bytes that no earlier call has returned.
+    pub fn take_increments(&mut self) -> Vec<(ConnectionId, Bytes)> {
+        let amounts = self.increments.iter().map(|(_, bytes)| *bytes);
+        self.observed_bytes = amounts.fold(self.observed_bytes, Bytes::saturating_add);
+        std::mem::take(&mut self.increments)
+    }
+
+    /// Returns all bytes that the client uploaded and kept since the first poll.
+    pub fn get_total_bytes(&self) -> Bytes {
+        self.total_bytes
     }
 
     /// Returns the bytes that the torrents moved, but no reading of a connection showed.
@@ -155,34 +232,36 @@ mod tests {
 
     const HASH: &str = "hash";
 
-    fn list_torrent(meter: &mut Meter, downloaded_bytes: u64) {
-        let changes = json!({ "torrents": { HASH: { "num_seeds": 1, "downloaded_session": downloaded_bytes } } });
-        meter.update_torrents(serde_json::from_value(changes).unwrap());
+    fn list_torrent(meter: &mut Meter, uploaded_bytes: u64) {
+        let changes =
+            json!({ "torrents": { HASH: { "num_seeds": 1, "uploaded_session": uploaded_bytes } } });
+        meter.update_torrents(serde_json::from_value(changes).unwrap(), Instant::now());
     }
 
     /// Returns a meter that saw the torrent being added.
     fn create_meter() -> Meter {
         let mut meter = Meter::default();
-        meter.update_torrents(TorrentChanges::default());
+        meter.update_torrents(TorrentChanges::default(), Instant::now());
         list_torrent(&mut meter, 0);
         meter
     }
 
-    /// Reads one host's connection, if it has one, as `(port, downloaded bytes)`.
+    /// Reads one host's connection, if it has one, as `(port, uploaded bytes)`.
     fn read_connection(meter: &mut Meter, connection: Option<(u16, u64)>) -> u64 {
-        let connections = connection.map(|(port, downloaded_bytes)| {
+        let connections = connection.map(|(port, uploaded_bytes)| {
             (
                 SocketAddr::from(([127, 0, 0, 2], port)),
                 Bytes {
-                    uploaded_bytes: 0,
-                    downloaded_bytes,
+                    downloaded_bytes: 0,
+                    uploaded_bytes,
                 },
             )
         });
-        let increments = meter.update_connections(HASH, connections.into_iter().collect());
-        increments
+        meter.update_connections(HASH, connections.into_iter().collect(), Instant::now());
+        meter
+            .take_increments()
             .iter()
-            .map(|(_, bytes)| bytes.downloaded_bytes)
+            .map(|(_, bytes)| bytes.uploaded_bytes)
             .sum()
     }
 
@@ -204,12 +283,41 @@ mod tests {
         assert_eq!(read_connection(&mut meter, Some((1, 5000))), 0);
         assert_eq!(read_connection(&mut meter, Some((1, 5700))), 700);
         list_torrent(&mut meter, 6000);
-        assert_eq!(meter.get_unobserved_bytes().downloaded_bytes, 300);
+        assert_eq!(meter.get_unobserved_bytes().uploaded_bytes, 300);
+    }
+
+    #[test]
+    fn download_between_two_refreshes_is_counted_only_if_the_client_kept_it() {
+        for completed_bytes in [0, 6_000_000] {
+            let (mut meter, start) = (create_meter(), Instant::now());
+            let parse_changes =
+                |fields| serde_json::from_value(json!({ "torrents": { HASH: fields } })).unwrap();
+            meter.update_torrents(
+                parse_changes(json!({ "num_seeds": 0, "state": "stalledDL" })),
+                start,
+            );
+            assert_eq!(meter.list_due_torrents(false), [HASH]);
+            let reading = Bytes {
+                uploaded_bytes: 0,
+                downloaded_bytes: 6_000_000,
+            };
+            meter.update_connections(HASH, [(([127, 0, 0, 2], 1).into(), reading)].into(), start);
+            meter.update_connections(HASH, BTreeMap::new(), start);
+            meter.update_torrents(TorrentChanges::default(), start + Duration::from_secs(1));
+            let fields = json!({ "downloaded_session": 6_000_000, "completed": completed_bytes });
+            meter.update_torrents(parse_changes(fields), start + Duration::from_secs(2));
+            let counted_bytes = meter
+                .take_increments()
+                .into_iter()
+                .map(|(_, bytes)| bytes.downloaded_bytes);
+            assert_eq!(counted_bytes.sum::<u64>(), completed_bytes);
+            assert_eq!(meter.get_total_bytes().downloaded_bytes, completed_bytes);
+        }
     }
 
     #[derive(Clone, Debug)]
     enum Step {
-        Download(u64),
+        Upload(u64),
         Poll,
         PollWhileDisconnected,
         Reconnect { port: u16, is_remembered: bool },
@@ -218,7 +326,7 @@ mod tests {
 
     fn generate_step() -> impl Strategy<Value = Step> {
         prop_oneof![
-            4 => (0..10_000_u64).prop_map(Step::Download),
+            4 => (0..10_000_u64).prop_map(Step::Upload),
             4 => Just(Step::Poll),
             1 => Just(Step::PollWhileDisconnected),
             2 => (1..3_u16, any::<bool>()).prop_map(|(port, is_remembered)| Step::Reconnect { port, is_remembered }),
@@ -233,7 +341,7 @@ mod tests {
             let (mut real_bytes, mut counted_bytes, mut counter, mut current_port) = (0, 0, 0, 1);
             for step in steps {
                 match step {
-                    Step::Download(bytes) => (real_bytes, counter) = (real_bytes + bytes, counter + bytes),
+                    Step::Upload(bytes) => (real_bytes, counter) = (real_bytes + bytes, counter + bytes),
                     Step::Poll => counted_bytes += read_connection(&mut meter, Some((current_port, counter))),
                     Step::PollWhileDisconnected => counted_bytes += read_connection(&mut meter, None),
                     Step::Reconnect { port, is_remembered } => {

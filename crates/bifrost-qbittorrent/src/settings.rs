@@ -16,9 +16,10 @@ pub struct QbittorrentSettings {
     pub password: Option<String>,
     /// For qBittorrent 5.2 and later.
     pub api_key: Option<String>,
-    /// Whether to ask the hosts in a swarm if they run a peer of this community. Without it, only
-    /// those that happen to be gossip neighbors are identified. Off by default, because a probe
-    /// reveals this peer's address and community to those hosts, also if qBittorrent uses a VPN.
+    /// Whether to ask all hosts in a swarm if they run a peer of this community. That also credits
+    /// reachable partners that run no adapter. Off by default, because a probe reveals this peer's
+    /// address and community to those hosts, also if qBittorrent uses a VPN. Turn it on if all
+    /// your torrents are private to the community. See `journal/attribution.md`.
     pub probe_hosts: bool,
 }
 

@@ -30,6 +30,7 @@ pub enum RecordKind {
     InviteProof = 14,
     AddressProof = 15,
     Nickname = 32,
+    ConnectionProof = 40,
 }
 
 /// A value that can be signed.

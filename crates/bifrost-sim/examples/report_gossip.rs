@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bifrost_protocol::store::{Store, Table};
+use bifrost_protocol::transfers::{HostIdentity, TorrentConnection};
 use bifrost_reputation::{ReportVersion, Transfer};
 use bifrost_sim::{Blueprint, Simulation};
 use bifrost_trace::Role;
@@ -60,7 +61,7 @@ struct Options {
     /// The first part of phase 4, whose bytes are not counted: returning peers fetch their history
     #[arg(long, default_value_t = 60)]
     settling_minutes: u64,
-    /// The second part of phase 4; 0 skips the phase
+    /// The second part of phase 4; 0 replaces the phase by the identification of torrent partners
     #[arg(long, default_value_t = 30)]
     steady_minutes: u64,
     /// Leaves out the run without transfers, and so the IP bytes
@@ -293,6 +294,41 @@ impl Run {
         downloaders.into_iter().map(download).collect()
     }
 
+    /// Connects the torrent clients of up to 500 pairs of online peers, and prints how many of their
+    /// peers identify each other.
+    fn measure_attribution(&mut self) {
+        let peers: Vec<_> = self
+            .simulation
+            .list_active_peers()
+            .skip(1)
+            .take(1000)
+            .collect();
+        let ends: Vec<_> = (peers.chunks_exact(2))
+            .flat_map(|pair| [(pair[0], pair[1]), (pair[1], pair[0])])
+            .collect();
+        let mut elapsed_seconds = 0;
+        for seconds in [0, 5, 10, 5] {
+            self.advance_time(seconds);
+            elapsed_seconds += seconds;
+            let is_identified = |&&(own, partner): &&(usize, usize)| {
+                let connection = TorrentConnection {
+                    infohash: String::new(),
+                    remote_ip: self.simulation.get_address(partner).ip(),
+                    local_ip: self.simulation.get_address(own).ip(),
+                    pending_bytes: u64::MAX,
+                };
+                self.simulation
+                    .call(own, |peer| peer.identify_partners(&[connection], &[]))
+                    == [HostIdentity::Partner(self.simulation.get_peer_id(partner))]
+            };
+            let identified_count = ends.iter().filter(is_identified).count();
+            println!(
+                "torrent partners, after {elapsed_seconds} s: {identified_count} of {} identified",
+                ends.len()
+            );
+        }
+    }
+
     fn trade_with_churn(&mut self, options: Options, minutes: u64) -> BTreeSet<Pair> {
         let mut pairs = BTreeSet::new();
         for _ in 0..60 * minutes {
@@ -326,7 +362,7 @@ fn measure_run(options: Options) -> Option<Totals> {
         0 => BTreeSet::new(),
         _ => run.download_from_offline_peers(),
     };
-    for (label, seconds) in [("5 s", 5), ("30 s", 25), ("2 min", 90)] {
+    for (label, seconds) in [("5 s", 5), ("30 s", 25)] {
         run.advance_time(seconds);
         run.print_coverage(&format!("offline reporters, after {label}"), &late_pairs);
     }
@@ -337,6 +373,7 @@ fn measure_run(options: Options) -> Option<Totals> {
         println!("phases 1 to 3: {kilobytes:.0} kB of messages per peer");
     }
     if options.steady_minutes == 0 {
+        run.measure_attribution();
         return None;
     }
     let mut new_pairs = run.trade_with_churn(options, options.settling_minutes);

@@ -1,7 +1,7 @@
 //! The settings of `bifrost run`. Each is an option, and a key in `config.toml`.
 
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::Path;
 
 use anyhow::Context as _;
@@ -24,7 +24,7 @@ const MIN_DISK_LIMIT_BYTES: u64 = 10_000_000;
 #[derive(Debug, Default, Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// The UDP address of all peer traffic; port 0 picks a free port [default: 0.0.0.0:7420]
+    /// The UDP address of all peer traffic; port 0 picks a free port [default: port 7420, IPv4 and IPv6]
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
     /// The loopback address of the HTTP API [default: that of the last run, or else a free port]
@@ -72,6 +72,15 @@ pub enum LogFormat {
     Json,
 }
 
+/// Returns the dual-stack wildcard, on which torrent partners on IPv6 can be identified, or the IPv4
+/// one on a host without IPv6.
+fn choose_default_listen_address() -> SocketAddr {
+    match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+        Ok(_) => (Ipv6Addr::UNSPECIFIED, DEFAULT_LISTEN_PORT).into(),
+        Err(_) => (Ipv4Addr::UNSPECIFIED, DEFAULT_LISTEN_PORT).into(),
+    }
+}
+
 impl Settings {
     /// Fills the settings that were not given as options from the data directory's file.
     pub fn merge_config_file(self, data_directory: &Path) -> anyhow::Result<Self> {
@@ -102,8 +111,8 @@ impl Settings {
     pub fn create_node_config(&self, data_directory: &Path) -> anyhow::Result<NodeConfig> {
         self.check_values()
             .map_err(|message| Failure::InvalidInput.with_message(message))?;
-        let default_address = (Ipv4Addr::UNSPECIFIED, DEFAULT_LISTEN_PORT).into();
-        let mut config = NodeConfig::new(data_directory, self.listen.unwrap_or(default_address));
+        let listen_address = self.listen.unwrap_or_else(choose_default_listen_address);
+        let mut config = NodeConfig::new(data_directory, listen_address);
         config.upload_bytes_per_second = self.upload_limit.map(|size| size.as_u64());
         config.enable_port_mapping = self.port_mapping.unwrap_or(config.enable_port_mapping);
         config.protocol.advertised_address = self.advertise;

@@ -118,6 +118,12 @@ pub(crate) fn is_plausible_address(address: SocketAddr, source: SocketAddr) -> b
 }
 
 impl Peer {
+    /// Returns the port of a known peer at `ip`.
+    pub(crate) fn find_known_port(&self, ip: IpAddr) -> Option<u16> {
+        let addresses = SocketAddr::new(ip, 0)..=SocketAddr::new(ip, u16::MAX);
+        Some(self.overlay.book.entries.range(addresses).next()?.0.port())
+    }
+
     /// Records that `peer` accepts links at `address`.
     pub(super) fn record_neighbor_address(
         &mut self,

@@ -13,6 +13,7 @@ use super::address_book::is_plausible_address;
 use super::puzzle::Solution;
 use super::{AddressProof, OverlayMessage, OverlayTimer};
 use crate::message::Violation;
+use crate::transfers::{ConnectionProbe, ReporterKey};
 use crate::{Channel, Instant, LinkId, Output, Peer};
 
 const SAMPLE_SIZE: usize = 8;
@@ -56,6 +57,8 @@ pub enum Probe {
         nonce: [u8; 4],
         solution: Solution,
     },
+    /// Is answered only towards a host that the torrent client trades with.
+    Connection(ReporterKey, ConnectionProbe),
 }
 
 /// What a pong says of its sender. Nothing authenticates it; it only orders the candidates.
@@ -206,7 +209,7 @@ impl Peer {
         nonce.to_le_bytes()
     }
 
-    pub(super) fn send_probe(&mut self, address: SocketAddr, probe: &Probe) {
+    pub(crate) fn send_probe(&mut self, address: SocketAddr, probe: &Probe) {
         let payload = encode(probe);
         self.metrics
             .add("sent_message_bytes", "probe", payload.len());
@@ -241,6 +244,7 @@ impl Peer {
             Ok(Probe::Solution { nonce, solution }) => {
                 self.handle_solution(address, nonce, &solution)
             }
+            Ok(Probe::Connection(key, probe)) => self.handle_connection_probe(address, key, probe),
             Ok(Probe::Ping { .. }) | Err(_) => {}
         }
     }
@@ -317,6 +321,7 @@ impl Peer {
         };
         if !state.is_inbound && is_plausible_address(address, state.address) {
             self.overlay.discovery.observed_address = Some(address);
+            self.record_observed_address(link, address);
             self.announce_forwarded_port(link);
         }
     }

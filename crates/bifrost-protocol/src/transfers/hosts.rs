@@ -1,18 +1,22 @@
 //! Which peer runs at the IP address of a torrent client.
 //!
-//! Only an authenticated link from or to an address binds it. A signed claim would not do: anyone
-//! could claim a seeder's address, and take its credit.
+//! A partner that also watches its client proves the connection itself (`connections`). For any
+//! other, only an authenticated link from or to the address binds it. That earns credit, but no
+//! debit: the host may have forwarded the link to a victim.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use crate::{Instant, LinkId, Peer};
+use super::route::QUERY_COST_BYTES;
+use super::{TorrentConnection, TransfersMessage};
+use crate::{Channel, Instant, LinkId, Peer};
 
-/// How long an address stays bound after its last link. Home addresses are reassigned.
-const BINDING_LIFETIME: Duration = Duration::from_secs(900);
+/// How long an address stays bound after its last proof. Home addresses are reassigned.
+pub(super) const BINDING_LIFETIME: Duration = Duration::from_secs(600);
 
 /// How often an address in use is probed while there is no link to it.
 const PROBE_INTERVAL: Duration = Duration::from_secs(300);
@@ -21,117 +25,185 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_HOST_COUNT: usize = 4096;
 
 /// Limit on the addresses probed in one call, which spreads the handshakes of a large swarm.
-const MAX_PROBE_COUNT: usize = 8;
+const MAX_PROBE_COUNT: usize = 4;
 
-/// Who runs at an IP address.
+/// Who is at the other end of a torrent connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HostIdentity {
-    /// There has been no recent link to the address.
     Unknown,
-    /// Exactly one peer has had a recent link from the address.
-    Peer(PeerId),
-    /// Several peers have, so bytes cannot be assigned to one.
+    /// This peer has proved its address, and that its own client has the connection.
+    Partner(PeerId),
+    /// This peer has had a link from the address, and watches no client. Only downloads from the
+    /// address may be logged for it.
+    Host(PeerId),
+    /// Several peers qualify, so bytes cannot be assigned to one.
     Shared,
 }
 
+/// The two peers that most recently proved one address, the latest first.
 #[derive(Default)]
-struct Host {
-    /// The two most recently linked peers, the latest first.
-    linked_peers: [Option<(PeerId, Instant)>; 2],
-    probed_at: Option<Instant>,
-    is_pong_expected: bool,
-    requested_at: Instant,
-}
+pub(super) struct Binding([Option<(PeerId, Instant)>; 2]);
 
-impl Host {
-    fn record_link(&mut self, peer: PeerId, now: Instant) {
-        if self.linked_peers[0].is_some_and(|(latest, _)| latest != peer) {
-            self.linked_peers[1] = self.linked_peers[0];
+impl Binding {
+    pub fn add_peer(&mut self, peer: PeerId, now: Instant) {
+        if self.0[0].is_some_and(|(latest, _)| latest != peer) {
+            self.0[1] = self.0[0];
         }
-        self.linked_peers[0] = Some((peer, now));
+        self.0[0] = Some((peer, now));
     }
 
-    fn get_identity(&self, now: Instant) -> HostIdentity {
-        match self
-            .linked_peers
-            .map(|link| link.filter(|&(_, time)| now - time < BINDING_LIFETIME))
-        {
-            [Some((peer, _)), None] => HostIdentity::Peer(peer),
+    pub fn get_identity(
+        &self,
+        now: Instant,
+        make_identity: fn(PeerId) -> HostIdentity,
+    ) -> HostIdentity {
+        match (self.0).map(|proof| proof.filter(|&(_, time)| now - time < BINDING_LIFETIME)) {
+            [Some((peer, _)), None] => make_identity(peer),
             [Some(_), Some(_)] => HostIdentity::Shared,
             [None, _] => HostIdentity::Unknown,
         }
     }
 }
 
-/// The addresses that the application has recently asked about.
 #[derive(Default)]
-pub(super) struct HostTable(BTreeMap<IpAddr, Host>);
+struct Host {
+    binding: Binding,
+    /// The last linked peer that was asked whether it watches a client, and the last that denied it.
+    asked_peer: Option<PeerId>,
+    clientless_peer: Option<PeerId>,
+    probed_at: Option<Instant>,
+    is_pong_expected: bool,
+    requested_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct HostTable {
+    /// The addresses that the application has recently asked about.
+    hosts: BTreeMap<IpAddr, Host>,
+    /// Whether the application has called [`Peer::identify_partners`] in this run.
+    is_watching_client: bool,
+}
 
 impl Peer {
-    /// Returns who runs at each of `addresses`. An address without a link gets a probe on each of
-    /// `probe_ports`, and is dialed if it answers, so a later call may know more.
-    pub fn identify_hosts(
+    /// Returns who is at the other end of each of `connections`, and starts to identify the unknown
+    /// ones, the largest first. Unless `probe_ports` is empty, hosts outside the community get
+    /// probes on those ports.
+    pub fn identify_partners(
         &mut self,
-        addresses: &[IpAddr],
+        connections: &[TorrentConnection],
         probe_ports: &[u16],
     ) -> Vec<HostIdentity> {
-        let (hosts, now) = (&mut self.transfers.hosts.0, self.now);
-        hosts.retain(|_, host| now - host.requested_at < BINDING_LIFETIME);
-        for address in addresses.iter().map(IpAddr::to_canonical) {
-            if hosts.len() < MAX_HOST_COUNT || hosts.contains_key(&address) {
-                hosts.entry(address).or_default().requested_at = now;
+        self.transfers.connections.remove_expired(self.now);
+        self.track_hosts(connections);
+        let public_address = self.estimate_public_address();
+        let mut indexes: Vec<_> = (0..connections.len()).collect();
+        indexes.sort_by_key(|&index| Reverse(connections[index].pending_bytes));
+        let mut identities = vec![HostIdentity::Unknown; connections.len()];
+        let mut probe_count = 0;
+        for index in indexes {
+            let ip = connections[index].remote_ip;
+            identities[index] = self.identify_connection(&connections[index], public_address);
+            if identities[index] == HostIdentity::Unknown {
+                identities[index] = self.identify_host(ip);
+                probe_count +=
+                    usize::from(probe_count < MAX_PROBE_COUNT && self.probe_host(ip, probe_ports));
             }
-        }
-        for link in self.links.keys().copied().collect::<Vec<_>>() {
-            self.bind_link_host(link);
-        }
-        let mut probed_addresses = Vec::new();
-        let mut identify = |address: IpAddr| {
-            let Some(host) = self.transfers.hosts.0.get_mut(&address) else {
-                return HostIdentity::Unknown;
-            };
-            let contacted_at = host
-                .probed_at
-                .max(host.linked_peers[0].map(|(_, time)| time));
-            if contacted_at.is_none_or(|time| now - time >= PROBE_INTERVAL)
-                && probed_addresses.len() < MAX_PROBE_COUNT
-            {
-                (host.probed_at, host.is_pong_expected) = (Some(now), !probe_ports.is_empty());
-                probed_addresses.push(address);
-            }
-            host.get_identity(now)
-        };
-        let identities = addresses
-            .iter()
-            .map(|address| identify(address.to_canonical()))
-            .collect();
-        for address in probed_addresses {
-            probe_ports
-                .iter()
-                .for_each(|&port| self.send_ping_probe((address, port).into()));
         }
         identities
     }
 
-    /// Dials `address` if it answers a probe of [`Self::identify_hosts`].
+    /// Dials `address` if it answers a probe of [`Self::identify_partners`].
     pub(crate) fn handle_host_pong(&mut self, address: SocketAddr) {
-        if let Some(host) = self.transfers.hosts.0.get_mut(&address.ip().to_canonical())
+        if let Some(host) = self.transfers.hosts.hosts.get_mut(&address.ip())
             && std::mem::take(&mut host.is_pong_expected)
         {
             self.dial(address);
         }
     }
 
-    pub(super) fn bind_link_host(&mut self, link: LinkId) {
-        if let Some(state) = self.links.get(&link)
-            && let Some(host) = self
-                .transfers
-                .hosts
-                .0
-                .get_mut(&state.address.ip().to_canonical())
-        {
-            host.record_link(state.peer, self.now);
+    /// Asks the neighbor again, since it may have restarted with other settings.
+    pub(super) fn add_host_link(&mut self, link: LinkId) {
+        if let Some((host, _)) = self.find_link_host(link) {
+            (host.asked_peer, host.clientless_peer) = (None, None);
         }
+        self.bind_link_host(link);
+    }
+
+    fn bind_link_host(&mut self, link: LinkId) {
+        let now = self.now;
+        if let Some((host, peer)) = self.find_link_host(link) {
+            host.binding.add_peer(peer, now);
+            if host.binding.0[1].is_none_or(|(_, time)| time < now)
+                && host.asked_peer.replace(peer) != Some(peer)
+            {
+                self.send(link, Channel::Control, TransfersMessage::ClientQuery);
+            }
+        }
+    }
+
+    pub(super) fn answer_client_query(&mut self, link: LinkId) {
+        let is_trusted = self.is_neighbor_trusted(link);
+        if !self.transfers.hosts.is_watching_client
+            && (self.transfers.serve_budget).try_take(self.now, is_trusted, QUERY_COST_BYTES)
+        {
+            self.send(link, Channel::Control, TransfersMessage::ClientAbsent);
+        }
+    }
+
+    pub(super) fn handle_client_absence(&mut self, link: LinkId) {
+        if let Some((host, peer)) = self.find_link_host(link) {
+            host.clientless_peer = Some(peer);
+        }
+    }
+
+    fn find_link_host(&mut self, link: LinkId) -> Option<(&mut Host, PeerId)> {
+        let state = self.links.get(&link)?;
+        Some((
+            self.transfers.hosts.hosts.get_mut(&state.address.ip())?,
+            state.peer,
+        ))
+    }
+
+    fn track_hosts(&mut self, connections: &[TorrentConnection]) {
+        self.transfers.hosts.is_watching_client = true;
+        let (hosts, now) = (&mut self.transfers.hosts.hosts, self.now);
+        hosts.retain(|_, host| now - host.requested_at < BINDING_LIFETIME);
+        for connection in connections {
+            if hosts.len() < MAX_HOST_COUNT || hosts.contains_key(&connection.remote_ip) {
+                hosts.entry(connection.remote_ip).or_default().requested_at = now;
+            }
+        }
+        for link in self.list_link_ids() {
+            self.bind_link_host(link);
+        }
+    }
+
+    /// Several peers at `ip` give `Unknown`, since one of them may still prove the connection.
+    fn identify_host(&self, ip: IpAddr) -> HostIdentity {
+        let identity = self.transfers.hosts.hosts.get(&ip).and_then(|host| {
+            let identity = host.binding.get_identity(self.now, HostIdentity::Host);
+            (identity == HostIdentity::Host(host.clientless_peer?)).then_some(identity)
+        });
+        identity.unwrap_or(HostIdentity::Unknown)
+    }
+
+    /// Probes `ip` if that is due: at a port that the overlay already knows, or else at
+    /// `probe_ports`. Returns whether it did.
+    fn probe_host(&mut self, ip: IpAddr, probe_ports: &[u16]) -> bool {
+        let ports =
+            (self.find_known_port(ip)).map_or_else(|| probe_ports.to_vec(), |port| vec![port]);
+        let Some(host) = self.transfers.hosts.hosts.get_mut(&ip) else {
+            return false;
+        };
+        let contacted_at = host.probed_at.max(host.binding.0[0].map(|(_, time)| time));
+        if ports.is_empty() || contacted_at.is_some_and(|time| self.now - time < PROBE_INTERVAL) {
+            return false;
+        }
+        (host.probed_at, host.is_pong_expected) = (Some(self.now), true);
+        for port in ports {
+            self.send_ping_probe((ip, port).into());
+        }
+        true
     }
 }
 
@@ -142,14 +214,15 @@ mod tests {
     #[test]
     fn address_is_shared_until_the_other_peers_binding_expires() {
         let [first, second] = [1, 2].map(|byte| PeerId([byte; 32]));
-        let mut host = Host::default();
-        host.record_link(first, Instant(0));
-        host.record_link(second, Instant(1));
-        host.record_link(second, Instant(2));
-        assert_eq!(host.get_identity(Instant(2)), HostIdentity::Shared);
+        let mut binding = Binding::default();
+        binding.add_peer(first, Instant(0));
+        binding.add_peer(second, Instant(1));
+        binding.add_peer(second, Instant(2));
+        let get_identity = |now| binding.get_identity(now, HostIdentity::Host);
+        assert_eq!(get_identity(Instant(2)), HostIdentity::Shared);
         assert_eq!(
-            host.get_identity(Instant(1) + BINDING_LIFETIME),
-            HostIdentity::Peer(second)
+            get_identity(Instant(1) + BINDING_LIFETIME),
+            HostIdentity::Host(second)
         );
     }
 }

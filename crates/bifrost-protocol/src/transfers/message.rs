@@ -6,9 +6,12 @@ use bifrost_record::{PeerId, Signed};
 use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport, Votes};
 use serde::{Deserialize, Serialize};
 
+use super::Introduction;
+
 /// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
+/// In a rendezvous, it is a hash of the torrent connection instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ReporterKey([u8; 8]);
+pub struct ReporterKey(pub(super) [u8; 8]);
 
 /// The first 4 bytes of a peer's id: its position in the key space, and its name in a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,6 +51,10 @@ pub enum TransfersMessage {
         key: ReporterKey,
         votes: Votes,
     },
+    /// Asks for a `ClientAbsent`, if that is true.
+    ClientQuery,
+    /// The sender watches no torrent client, so it cannot prove a torrent connection.
+    ClientAbsent,
 }
 
 /// A request that visits the relays nearest to `key`, one after the other.
@@ -82,6 +89,8 @@ pub enum WalkPurpose {
         /// The targets so far that did not get it.
         failure_count: u8,
     },
+    /// Asks every visited peer to exchange this with other walks of the same key.
+    Rendezvous(Introduction),
 }
 
 /// A message about the report of `key` on a source route.
@@ -110,6 +119,8 @@ pub enum ReportMessage {
     Replicated(ReportVersion),
     /// A report of the destination, with transfers that its newer version lacks.
     Displaced(Box<Signed<TransferReport>>),
+    /// From another rendezvous with the same key.
+    Introduction(Introduction),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,7 +19,9 @@
 //! | `recovery` | keeping a lost disk from erasing the last report |
 //! | `storage` | the stored reports, within their size limits |
 //! | `hosts` | which peer runs at the IP address of a torrent client |
+//! | `connections`, `rendezvous` | finding and verifying the other end of a torrent connection |
 
+mod connections;
 mod fetch;
 mod hosts;
 mod log;
@@ -29,6 +31,7 @@ mod poll;
 mod publication;
 mod recovery;
 mod relays;
+mod rendezvous;
 mod route;
 mod serve;
 mod storage;
@@ -40,6 +43,7 @@ use std::collections::BTreeMap;
 use bifrost_record::PeerId;
 use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, TransferLog};
 
+pub use self::connections::{ConnectionProbe, Introduction, TorrentConnection};
 pub use self::hosts::HostIdentity;
 pub use self::log::{CreditedGuest, MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
 pub use self::message::{
@@ -72,6 +76,8 @@ pub(crate) struct TransfersState {
     requested_at: BTreeMap<ReporterKey, Instant>,
     recovery: recovery::RecoveryState,
     hosts: hosts::HostTable,
+    connections: connections::ConnectionTable,
+    rendezvous: rendezvous::RendezvousTable,
     storage: storage::StorageState,
     /// Whether the stored reports are loaded, and this run has had a neighbor.
     is_gossip_started: bool,
@@ -96,6 +102,8 @@ impl Default for TransfersState {
             requested_at: BTreeMap::new(),
             recovery: recovery::RecoveryState::default(),
             hosts: hosts::HostTable::default(),
+            connections: connections::ConnectionTable::default(),
+            rendezvous: rendezvous::RendezvousTable::default(),
             storage: storage::StorageState::default(),
             is_gossip_started: false,
             publication: publication::PublicationState::default(),
@@ -143,6 +151,8 @@ impl Peer {
             TransfersMessage::Routed(message) => {
                 self.handle_routed_report_message(link, message)?
             }
+            TransfersMessage::ClientQuery => self.answer_client_query(link),
+            TransfersMessage::ClientAbsent => self.handle_client_absence(link),
             TransfersMessage::VoteRequest(subject) => self.answer_vote_request(link, &subject),
             TransfersMessage::VoteAnswer { key, votes } => {
                 self.transfers.polls.add_answer(link, key, votes)
@@ -168,7 +178,7 @@ impl Peer {
     }
 
     pub(crate) fn add_transfers_link(&mut self, link: LinkId) {
-        self.bind_link_host(link);
+        self.add_host_link(link);
         self.schedule_relay_announcement();
         self.resume_redirected_fetches(link);
         if !self.transfers.storage.is_loaded {
@@ -190,6 +200,7 @@ impl Peer {
     pub(crate) fn remove_transfers_link(&mut self, link: LinkId) {
         self.reroute_walks(link);
         self.remove_relay_link(link);
+        self.transfers.connections.observed_addresses.remove(&link);
     }
 
     fn is_neighbor_trusted(&self, link: LinkId) -> bool {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 use bifrost_reputation::{NeighborPoll, Votes};
 
+use super::route::QUERY_COST_BYTES;
 use super::{ReporterKey, TransfersMessage};
 use crate::routing::push_bounded;
 use crate::{Channel, Instant, LinkId, Peer};
@@ -25,9 +26,6 @@ const MAX_POLL_COUNT: usize = 256;
 /// Limit on the neighbors that one poll asks; the nearest go first. Votes add up, so more answers
 /// would let more free riders reach the minimum.
 const MAX_ASKED_COUNT: usize = 9;
-
-/// Counting the votes is charged as serving this many bytes.
-const ANSWER_COST_BYTES: usize = 500;
 
 struct Poll {
     subject: PeerId,
@@ -96,7 +94,7 @@ impl Peer {
 
     pub(super) fn answer_vote_request(&mut self, link: LinkId, subject: &PeerId) {
         let is_trusted = self.is_neighbor_trusted(link);
-        if (self.transfers.serve_budget).try_take(self.now, is_trusted, ANSWER_COST_BYTES) {
+        if (self.transfers.serve_budget).try_take(self.now, is_trusted, QUERY_COST_BYTES) {
             let answer = TransfersMessage::VoteAnswer {
                 key: subject.into(),
                 votes: self.get_reputation().count_votes(subject),

@@ -17,6 +17,9 @@ pub(super) const MAX_ROUTE_LENGTH: usize = 120;
 /// The headers of one packet.
 pub(super) const PACKET_OVERHEAD_BYTES: usize = 40;
 
+/// Answering a neighbor's query is charged as serving this many bytes.
+pub(super) const QUERY_COST_BYTES: usize = 500;
+
 /// A way to reach a peer, and the trust of the work that is done for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Route {
@@ -96,6 +99,9 @@ impl Peer {
                 self.handle_fetch_answer(link, key, fetch_id, answer, route.peers.len());
             }
             ReportMessage::Replicated(version) => self.finish_replication(version),
+            ReportMessage::Introduction(introduction) => {
+                _ = self.accept_introduction(key, introduction)
+            }
             ReportMessage::Displaced(report) => {
                 self.merge_displaced_report(*report, route.is_trusted)
             }

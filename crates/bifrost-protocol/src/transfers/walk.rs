@@ -96,6 +96,10 @@ impl Peer {
                 self.answer_lookup(&mut walk);
                 self.forward_walk(walk);
             }
+            WalkPurpose::Rendezvous(introduction) => {
+                self.answer_rendezvous(&mut walk, introduction);
+                self.forward_walk(walk);
+            }
             WalkPurpose::Replication { source_index, .. } => {
                 if usize::from(source_index) >= walk.visited.len() {
                     return Err(Violation(format!(

@@ -1,5 +1,6 @@
 //! Tests of the protocol on the simulator.
 
+mod attribution;
 mod broadcast;
 mod custody;
 mod flood;

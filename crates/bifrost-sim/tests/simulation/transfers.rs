@@ -8,8 +8,8 @@ use bifrost_protocol::Channel;
 use bifrost_protocol::message::Message;
 use bifrost_protocol::store::Table;
 use bifrost_protocol::transfers::{
-    FetchAnswer, HostIdentity, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage,
-    TransfersMessage, Walk, WalkPurpose,
+    FetchAnswer, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage,
+    Walk, WalkPurpose,
 };
 use bifrost_record::PeerId;
 use bifrost_reputation::{
@@ -27,7 +27,7 @@ const SOURCE: PeerId = PeerId([9; 32]);
 const VIEWER: usize = 1;
 
 /// Starts `peer_count` members, of which two thirds accept no inbound connection.
-fn start_cluster(seed: u64, peer_count: usize) -> Simulation {
+pub fn start_cluster(seed: u64, peer_count: usize) -> Simulation {
     let mut blueprint = Blueprint::with_members(seed, peer_count);
     for (index, peer) in blueprint.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
@@ -573,31 +573,4 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
         simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id)),
         expected_poll
     );
-}
-
-#[test]
-fn host_is_identified_only_through_a_link_and_the_binding_expires() {
-    let mut simulation = start_cluster(1, 100);
-    let neighbors = simulation.list_neighbors(VIEWER);
-    let host = (0..100)
-        .step_by(3)
-        .find(|index| !neighbors.contains(index))
-        .unwrap();
-    let address = simulation.get_address(host);
-    let identify_host = |simulation: &mut Simulation| {
-        simulation.call(VIEWER, |peer| {
-            peer.identify_hosts(&[address.ip()], &[address.port()])
-        })[0]
-    };
-    assert_eq!(identify_host(&mut simulation), HostIdentity::Unknown);
-    simulation.run_for(Duration::from_secs(5));
-    assert_eq!(
-        identify_host(&mut simulation),
-        HostIdentity::Peer(simulation.get_peer_id(host))
-    );
-    simulation.stop(host);
-    simulation.run_for(Duration::from_secs(600));
-    identify_host(&mut simulation);
-    simulation.run_for(Duration::from_secs(400));
-    assert_eq!(identify_host(&mut simulation), HostIdentity::Unknown);
 }

@@ -1,0 +1,455 @@
+//! The connections of the torrent client, and the proof of who is at their other end.
+//!
+//! Both ends derive one secret from the infohash and their two addresses. They meet at the relays
+//! nearest to its hash (`rendezvous`), and only then send each other a challenge, which also opens
+//! both NATs. A signature over the secret and the challenge shows that the signer receives packets
+//! at that address, and that its own client has this connection. So no packet goes to a host
+//! outside the community, and no message on a relay contains an address.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use bifrost_record::{CommunityId, Payload, PeerId, RecordKind, Signature, Signed, encode};
+use rand::RngExt;
+use serde::{Deserialize, Serialize};
+
+use super::hosts::Binding;
+use super::{HostIdentity, ReporterKey};
+use crate::overlay::Probe;
+use crate::token_bucket::TokenBucket;
+use crate::{Instant, LinkId, Peer};
+
+/// A walk costs 1 to 10 kB, so a connection gets its first one, and each later one, only while
+/// this many of its bytes are unattributed.
+const MIN_PENDING_BYTES: [u64; 2] = [1_000_000, 10_000_000];
+
+/// The waits after the first walk, which may have been lost, and after each later one.
+const WALK_INTERVALS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
+
+/// How long a connection is kept after its last bytes.
+const CONNECTION_LIFETIME: Duration = Duration::from_secs(900);
+
+/// Limit on the tracked connections. Further ones are unknown until others expire.
+const MAX_CONNECTION_COUNT: usize = 4096;
+
+/// The packets and signature operations that others can cause for one connection, between two
+/// calls of [`Peer::identify_partners`] that list it.
+const MAX_OPERATION_COUNT: u8 = 24;
+
+/// One host can use all addresses that differ only in these bits.
+const IPV6_INTERFACE_MASK: u128 = u64::MAX as u128;
+
+/// What the torrent client has traded with one address, in one torrent.
+#[derive(Clone, Debug)]
+pub struct TorrentConnection {
+    /// In lower-case hex.
+    pub infohash: String,
+    pub remote_ip: IpAddr,
+    /// This host's address on the route to `remote_ip`.
+    pub local_ip: IpAddr,
+    /// The bytes in both directions that are not yet attributed.
+    pub pending_bytes: u64,
+}
+
+/// Tells the other end of a connection where the sender's peer listens, within the sender's network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Introduction {
+    port: u16,
+    /// Zero for IPv4.
+    masked_interface_id: u64,
+    /// A keyed hash of the whole socket address.
+    checksum: [u8; 8],
+}
+
+/// The packets that the two ends of the connection `key` send each other directly.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ConnectionProbe {
+    Challenge {
+        nonce: [u8; 16],
+        /// If false, the receiver also challenges the sender, whose NAT is now open.
+        is_reply: bool,
+    },
+    Proof {
+        peer: PeerId,
+        signature: Signature,
+    },
+}
+
+#[derive(Serialize)]
+struct ConnectionProof {
+    peer: PeerId,
+    secret: Secret,
+    /// Keeps the challenger from passing the proof off as one of its own side.
+    challenger_network: IpAddr,
+    nonce: [u8; 16],
+}
+
+impl Payload for ConnectionProof {
+    const KIND: RecordKind = RecordKind::ConnectionProof;
+    const NAME: &'static str = "connection proof";
+
+    fn get_signer(&self) -> PeerId {
+        self.peer
+    }
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Secret([u8; 32]);
+
+impl Secret {
+    fn derive_bytes(&self, input: &impl Serialize) -> [u8; 8] {
+        let hash = blake3::keyed_hash(&self.0, &encode(input));
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    fn derive_interface_mask(&self) -> u64 {
+        u64::from_le_bytes(self.derive_bytes(&"interface"))
+    }
+}
+
+/// The two ends of a connection, as both see them.
+#[derive(Clone, Copy)]
+struct Endpoints {
+    own_address: SocketAddr,
+    remote_ip: IpAddr,
+    secret: Secret,
+}
+
+/// Returns the part of `ip` that identifies its host to the host at `other_ip`.
+fn get_network(ip: IpAddr, other_ip: IpAddr) -> IpAddr {
+    let get_prefix = |ip: Ipv6Addr| ip.to_bits() & !IPV6_INTERFACE_MASK;
+    match (ip, other_ip) {
+        (IpAddr::V6(ip), IpAddr::V6(other_ip)) if get_prefix(ip) != get_prefix(other_ip) => {
+            Ipv6Addr::from_bits(get_prefix(ip)).into()
+        }
+        _ => ip,
+    }
+}
+
+impl Endpoints {
+    fn new(
+        community: &CommunityId,
+        infohash: &str,
+        own_address: SocketAddr,
+        remote_ip: IpAddr,
+    ) -> Self {
+        let own_ip = own_address.ip();
+        let mut networks = [
+            get_network(own_ip, remote_ip),
+            get_network(remote_ip, own_ip),
+        ];
+        networks.sort_unstable();
+        let input = encode(&(community, infohash, networks));
+        Self {
+            own_address,
+            remote_ip,
+            secret: Secret(blake3::derive_key("bifrost torrent connection", &input)),
+        }
+    }
+
+    fn get_key(&self) -> ReporterKey {
+        ReporterKey(self.secret.derive_bytes(&"rendezvous"))
+    }
+
+    fn get_remote_network(&self) -> IpAddr {
+        get_network(self.remote_ip, self.own_address.ip())
+    }
+
+    fn is_remote_host(&self, ip: IpAddr) -> bool {
+        get_network(ip, self.own_address.ip()) == self.get_remote_network()
+    }
+
+    fn build_introduction(&self) -> Introduction {
+        Introduction {
+            port: self.own_address.port(),
+            masked_interface_id: match self.own_address.ip() {
+                IpAddr::V4(_) => 0,
+                IpAddr::V6(ip) => ip.to_bits() as u64 ^ self.secret.derive_interface_mask(),
+            },
+            checksum: self.secret.derive_bytes(&("address", self.own_address)),
+        }
+    }
+
+    /// Returns the address in `introduction`, if that is from the other end.
+    fn open_introduction(&self, introduction: Introduction) -> Option<SocketAddr> {
+        let mut address = SocketAddr::new(self.remote_ip, introduction.port);
+        if let IpAddr::V6(ip) = self.remote_ip {
+            let interface_id =
+                introduction.masked_interface_id ^ self.secret.derive_interface_mask();
+            let bits = ip.to_bits() & !IPV6_INTERFACE_MASK | u128::from(interface_id);
+            address.set_ip(Ipv6Addr::from_bits(bits).into());
+        }
+        let is_authentic = introduction.checksum == self.secret.derive_bytes(&("address", address));
+        (is_authentic && self.is_remote_host(address.ip())).then_some(address)
+    }
+}
+
+struct Connection {
+    endpoints: Endpoints,
+    /// Sent only to the remote host, and replaced for each walk.
+    nonce: [u8; 16],
+    binding: Binding,
+    listed_at: Instant,
+    /// `None` before the first walk, and after a proof.
+    next_walk_at: Option<Instant>,
+    remaining_operation_count: u8,
+}
+
+pub(super) struct ConnectionTable {
+    connections: BTreeMap<ReporterKey, Connection>,
+    /// This peer's address, as each neighbor that it dialed sees it.
+    pub observed_addresses: BTreeMap<LinkId, SocketAddr>,
+    /// Limits what a large swarm of strangers costs the relays.
+    walk_budget: TokenBucket,
+}
+
+impl Default for ConnectionTable {
+    fn default() -> Self {
+        Self {
+            connections: BTreeMap::new(),
+            observed_addresses: BTreeMap::new(),
+            walk_budget: TokenBucket::new(1.0 / 60.0, 100.0),
+        }
+    }
+}
+
+impl ConnectionTable {
+    pub fn remove_expired(&mut self, now: Instant) {
+        (self.connections).retain(|_, connection| now - connection.listed_at < CONNECTION_LIFETIME);
+    }
+
+    /// Returns the connection `key`, if it exists and may cause one more operation.
+    fn charge_operation(&mut self, key: ReporterKey) -> Option<&mut Connection> {
+        let connection = self.connections.get_mut(&key)?;
+        connection.remaining_operation_count =
+            connection.remaining_operation_count.checked_sub(1)?;
+        Some(connection)
+    }
+}
+
+impl Peer {
+    /// Returns who has proved to be at the other end of `listed`. While nobody has, this starts
+    /// walks, so a later call may know more.
+    pub(super) fn identify_connection(
+        &mut self,
+        listed: &TorrentConnection,
+        public_address: Option<SocketAddr>,
+    ) -> HostIdentity {
+        let own_address = self.choose_own_address(listed, public_address);
+        let endpoints = Endpoints::new(
+            &self.community,
+            &listed.infohash,
+            own_address,
+            listed.remote_ip,
+        );
+        let (table, key, now) = (
+            &mut self.transfers.connections,
+            endpoints.get_key(),
+            self.now,
+        );
+        if table.connections.len() >= MAX_CONNECTION_COUNT && !table.connections.contains_key(&key)
+        {
+            return HostIdentity::Unknown;
+        }
+        let connection = table.connections.entry(key).or_insert_with(|| Connection {
+            endpoints,
+            nonce: self.rng.random(),
+            binding: Binding::default(),
+            listed_at: now,
+            next_walk_at: None,
+            remaining_operation_count: 0,
+        });
+        (connection.endpoints, connection.listed_at) = (endpoints, now);
+        connection.remaining_operation_count = MAX_OPERATION_COUNT;
+        let identity = connection.binding.get_identity(now, HostIdentity::Partner);
+        let is_retry = connection.next_walk_at.is_some();
+        if identity == HostIdentity::Unknown
+            && listed.pending_bytes >= MIN_PENDING_BYTES[usize::from(is_retry)]
+            && connection.next_walk_at <= Some(now)
+            && !self.links.is_empty()
+            && table.walk_budget.try_take(now, 1.0)
+        {
+            connection.next_walk_at = Some(now + WALK_INTERVALS[usize::from(is_retry)]);
+            connection.nonce = self.rng.random();
+            self.start_rendezvous(key, endpoints.build_introduction(), is_retry);
+        }
+        identity
+    }
+
+    pub(crate) fn record_observed_address(&mut self, link: LinkId, address: SocketAddr) {
+        (self.transfers.connections.observed_addresses).insert(link, address);
+    }
+
+    /// Returns the address that most neighbors see, trusted ones first, with any forwarded port.
+    pub(super) fn estimate_public_address(&self) -> Option<SocketAddr> {
+        let observations = &self.transfers.connections.observed_addresses;
+        let count_observers = |address: &SocketAddr| {
+            let observers = (observations.iter()).filter(|(_, other)| other.ip() == address.ip());
+            let is_trusted = |link| self.links.get(link).is_some_and(|state| state.is_trusted);
+            (
+                observers
+                    .clone()
+                    .filter(|(link, _)| is_trusted(*link))
+                    .count(),
+                observers.count(),
+            )
+        };
+        let observed_address = observations.values().copied().max_by_key(count_observers);
+        let is_observed = |address: &SocketAddr| {
+            observed_address.is_none_or(|observed| observed.ip() == address.ip())
+        };
+        (self.config.advertised_address)
+            .or(self.get_public_address().filter(is_observed))
+            .or(observed_address)
+    }
+
+    /// Returns this peer's address as the other end of `listed` sees it. Only IPv4 packets that
+    /// leave the local network are translated.
+    fn choose_own_address(
+        &self,
+        listed: &TorrentConnection,
+        public_address: Option<SocketAddr>,
+    ) -> SocketAddr {
+        let is_public_ipv4 = |ip| matches!(ip, IpAddr::V4(ip) if !(ip.is_private() || ip.is_loopback() || ip.is_link_local()));
+        let local_port = self
+            .config
+            .local_address
+            .map_or(0, |address| address.port());
+        public_address
+            .filter(|address| is_public_ipv4(address.ip()) && is_public_ipv4(listed.remote_ip))
+            .unwrap_or(SocketAddr::new(listed.local_ip, local_port))
+    }
+
+    /// Challenges the sender of `introduction`, if this peer's client has the connection `key`.
+    /// Returns the introduction in the other direction.
+    pub(super) fn accept_introduction(
+        &mut self,
+        key: ReporterKey,
+        introduction: Introduction,
+    ) -> Option<Introduction> {
+        let endpoints = self.transfers.connections.connections.get(&key)?.endpoints;
+        self.send_connection_challenge(key, endpoints.open_introduction(introduction)?, false);
+        Some(endpoints.build_introduction())
+    }
+
+    pub(crate) fn handle_connection_probe(
+        &mut self,
+        address: SocketAddr,
+        key: ReporterKey,
+        probe: ConnectionProbe,
+    ) {
+        let (own_id, table) = (self.peer_id(), &mut self.transfers.connections);
+        if !(table.connections.get(&key))
+            .is_some_and(|known| known.endpoints.is_remote_host(address.ip()))
+        {
+            return;
+        }
+        let Some(connection) = table.charge_operation(key) else {
+            return;
+        };
+        let endpoints = connection.endpoints;
+        match probe {
+            ConnectionProbe::Challenge { nonce, is_reply } => {
+                let payload = ConnectionProof {
+                    peer: own_id,
+                    secret: endpoints.secret,
+                    challenger_network: endpoints.get_remote_network(),
+                    nonce,
+                };
+                if let Ok(proof) = self.identity.sign(&self.community, payload) {
+                    let (peer, signature) = (own_id, proof.into_signed().signature);
+                    self.send_probe(
+                        address,
+                        &Probe::Connection(key, ConnectionProbe::Proof { peer, signature }),
+                    );
+                }
+                if !is_reply {
+                    self.send_connection_challenge(key, address, true);
+                }
+            }
+            ConnectionProbe::Proof { peer, signature } => {
+                let payload = ConnectionProof {
+                    peer,
+                    secret: endpoints.secret,
+                    challenger_network: get_network(
+                        endpoints.own_address.ip(),
+                        endpoints.remote_ip,
+                    ),
+                    nonce: connection.nonce,
+                };
+                if peer != own_id
+                    && (Signed { payload, signature })
+                        .verify(&self.community)
+                        .is_ok()
+                {
+                    connection.binding.add_peer(peer, self.now);
+                    connection.next_walk_at = None;
+                }
+            }
+        }
+    }
+
+    fn send_connection_challenge(&mut self, key: ReporterKey, address: SocketAddr, is_reply: bool) {
+        if let Some(&mut Connection { nonce, .. }) =
+            self.transfers.connections.charge_operation(key)
+        {
+            self.record_contact(address);
+            self.send_probe(
+                address,
+                &Probe::Connection(key, ConnectionProbe::Challenge { nonce, is_reply }),
+            );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn make_endpoints(infohash: &str, own_address: &str, remote_ip: &str) -> Endpoints {
+        Endpoints::new(
+            &CommunityId([1; 32]),
+            infohash,
+            own_address.parse().unwrap(),
+            remote_ip.parse().unwrap(),
+        )
+    }
+
+    #[test]
+    fn only_the_other_end_of_the_same_torrent_opens_an_introduction() {
+        for [
+            first_address,
+            first_client_ip,
+            second_address,
+            second_client_ip,
+        ] in [
+            ["192.0.2.1:1", "192.0.2.1", "192.0.2.2:2", "192.0.2.2"],
+            [
+                "[2001:db8:1::a]:1",
+                "2001:db8:1::b",
+                "[2001:db8:2::c]:2",
+                "2001:db8:2::d",
+            ],
+            [
+                "[2001:db8::a]:1",
+                "2001:db8::a",
+                "[2001:db8::c]:2",
+                "2001:db8::c",
+            ],
+        ] {
+            let first = make_endpoints("aa", first_address, second_client_ip);
+            let second = make_endpoints("aa", second_address, first_client_ip);
+            let other_torrent = make_endpoints("bb", second_address, first_client_ip);
+            assert_eq!(first.get_key(), second.get_key());
+            assert_ne!(first.get_key(), other_torrent.get_key());
+            let introduction = first.build_introduction();
+            assert_eq!(
+                second.open_introduction(introduction),
+                Some(first.own_address)
+            );
+            assert_eq!(first.open_introduction(introduction), None);
+            assert_eq!(other_torrent.open_introduction(introduction), None);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Introducing two peers whose walks have the same key, because their torrent clients are connected.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use bifrost_reputation::ReportVersion;
+
+use super::route::Route;
+use super::{Introduction, ReportMessage, ReporterKey, Walk, WalkPurpose};
+use crate::routing::push_bounded;
+use crate::{Instant, Peer};
+
+/// The targets of a walk that meets no other, in a small and in a large community.
+const TARGET_COUNTS: RangeInclusive<u8> = 5..=16;
+
+/// The targets after a meeting. Each repeats the introduction, in case a packet was lost.
+const REPETITION_TARGET_COUNT: u8 = 1;
+
+/// While one peer is bound to a connection, a second one behind the same NAT must be introduced too.
+const REGISTRATION_LIFETIME: Duration = super::hosts::BINDING_LIFETIME;
+
+/// Limits on the untrusted and the trusted registrations. The oldest is dropped first.
+const MAX_REGISTRATION_COUNTS: [usize; 2] = [256, 1024];
+
+/// Limit on the registrations that one walk is introduced to at one peer.
+const MAX_MATCH_COUNT: usize = 3;
+
+#[derive(Clone)]
+struct Registration {
+    key: ReporterKey,
+    introduction: Introduction,
+    route: Route,
+    expires_at: Instant,
+}
+
+/// The recent walks that passed this peer, indexed by their trust.
+#[derive(Default)]
+pub(super) struct RendezvousTable([VecDeque<Registration>; 2]);
+
+impl RendezvousTable {
+    /// Adds `new`, and returns the latest other registrations of its key.
+    fn register(&mut self, new: Registration, now: Instant) -> Vec<Registration> {
+        let trust_index = usize::from(new.route.is_trusted);
+        self.0[trust_index].retain(|old| {
+            old.expires_at > now && (old.key != new.key || old.route.peers[0] != new.route.peers[0])
+        });
+        let matches = (self.0.iter().flatten().rev()).filter(|old| {
+            old.key == new.key && old.introduction != new.introduction && old.expires_at > now
+        });
+        let matches = matches.take(MAX_MATCH_COUNT).cloned().collect();
+        push_bounded(
+            &mut self.0[trust_index],
+            new,
+            MAX_REGISTRATION_COUNTS[trust_index],
+        );
+        matches
+    }
+}
+
+impl Peer {
+    pub(super) fn start_rendezvous(
+        &mut self,
+        key: ReporterKey,
+        introduction: Introduction,
+        is_retry: bool,
+    ) {
+        let purpose = WalkPurpose::Rendezvous(introduction);
+        let target_count = self.scale_target_count(TARGET_COUNTS);
+        self.metrics.add("report_walks", "rendezvous", 1);
+        self.start_walk(
+            Walk::new(key, purpose, ReportVersion(0), target_count),
+            is_retry,
+        );
+    }
+
+    /// Introduces the origin of `walk` to the other end: this peer, or the origin of an earlier walk.
+    pub(super) fn answer_rendezvous(&mut self, walk: &mut Walk, introduction: Introduction) {
+        let (key, route) = (walk.key, walk.get_route(0));
+        let registration = Registration {
+            key,
+            introduction,
+            route: route.clone(),
+            expires_at: self.now + REGISTRATION_LIFETIME,
+        };
+        let mut replies = Vec::from_iter(self.accept_introduction(key, introduction));
+        for other in self.transfers.rendezvous.register(registration, self.now) {
+            self.send_on_route(key, other.route, ReportMessage::Introduction(introduction));
+            replies.push(other.introduction);
+        }
+        for reply in replies {
+            self.send_on_route(key, route.clone(), ReportMessage::Introduction(reply));
+            walk.target_count = walk.target_count.min(REPETITION_TARGET_COUNT);
+        }
+    }
+}
