@@ -35,7 +35,8 @@ impl KeptBytes {
             .saturating_add_signed(completed_change_bytes);
         let balance_bytes = self.completion_lead_bytes + i128::from(completed_change_bytes)
             - i128::from(received_bytes);
-        self.completion_lead_bytes = balance_bytes.clamp(0, MAX_COMPLETION_LEAD_BYTES);
+        self.completion_lead_bytes =
+            balance_bytes.clamp(0, MAX_COMPLETION_LEAD_BYTES.min(received_bytes.into()));
         let discarded_bytes = (-balance_bytes).clamp(0, u64::MAX.into()) as u64;
         for increments in self.held_increments.values_mut() {
             let mut remaining_bytes = discarded_bytes;
@@ -80,7 +81,6 @@ mod tests {
         ) {
             let (mut filter, now) = (KeptBytes::default(), Instant::now());
             filter.add_progress(0, rechecked_bytes);
-            let tolerance_bytes = filter.completion_lead_bytes as u64;
             let get_sender = |index: usize| IpAddr::from([127, 0, 0, index as u8]);
             for (index, (kept, discarded)) in deliveries.iter().enumerate() {
                 filter.hold_increment(get_sender(index), kept + discarded, now);
@@ -88,12 +88,12 @@ mod tests {
             let kept_sum: u64 = deliveries.iter().map(|delivery| delivery.0).sum();
             let discarded_sum: u64 = deliveries.iter().map(|delivery| delivery.1).sum();
             let total_bytes = filter.add_progress(kept_sum + discarded_sum, kept_sum as i64);
-            prop_assert!((kept_sum..=kept_sum + tolerance_bytes).contains(&total_bytes));
+            prop_assert_eq!(total_bytes, kept_sum);
             let released = BTreeMap::from_iter(filter.release_increments(now));
             for (index, &(kept, discarded)) in deliveries.iter().enumerate() {
                 let bytes = released.get(&get_sender(index)).copied().unwrap_or(0);
                 let min_bytes = kept.saturating_sub(discarded_sum - discarded);
-                prop_assert!((min_bytes..=kept + tolerance_bytes).contains(&bytes));
+                prop_assert!((min_bytes..=kept).contains(&bytes));
             }
         }
     }

@@ -16,8 +16,8 @@ use crate::kept_bytes::KeptBytes;
 /// qBittorrent's default, until it states its own.
 const DEFAULT_REFRESH_INTERVAL: Duration = Duration::from_millis(1500);
 
-/// Allows for a refresh that is late.
-const REFRESH_MARGIN: Duration = Duration::from_millis(500);
+/// libtorrent can take a second to mark a torrent as changed, so one refresh may skip it.
+const REFRESH_MARGIN: Duration = Duration::from_millis(1200);
 
 /// The states in which a download can begin and end between two refreshes.
 const DOWNLOADING_STATES: [&str; 3] = ["downloading", "stalledDL", "forcedDL"];
@@ -117,7 +117,9 @@ impl Meter {
             }
             let old_completed_bytes = torrent.completed_bytes;
             torrent.completed_bytes = change.completed.unwrap_or(old_completed_bytes);
-            if self.has_polled {
+            // Progress without a connection or a received byte comes from a recheck.
+            let is_trading = !torrent.connections.is_empty() || torrent.session_bytes != old_bytes;
+            if self.has_polled && is_trading {
                 let mut growth = torrent.session_bytes.saturating_sub(old_bytes);
                 let completed_change = torrent.completed_bytes.saturating_sub(old_completed_bytes);
                 growth.downloaded_bytes = torrent

@@ -55,6 +55,9 @@ struct Options {
     /// Downloads in each peer's history
     #[arg(long, default_value_t = 10)]
     uploaders: usize,
+    /// Gives a history only to the peers that are online at the start, which shortens phase 1
+    #[arg(long)]
+    skip_offline_history: bool,
     /// Downloads of each online peer in phase 4
     #[arg(long, default_value_t = 6.0)]
     downloads_per_hour: f64,
@@ -251,15 +254,25 @@ impl Run {
         }
     }
 
-    fn log_history(&mut self, uploader_count: usize) -> BTreeSet<Pair> {
+    fn log_history(&mut self, options: Options) -> BTreeSet<Pair> {
         let peers = 0..self.simulation.count_peers();
-        let downloaders =
-            (peers.clone()).flat_map(|peer| std::iter::repeat_n(peer, uploader_count));
-        let pairs = downloaders
-            .map(|downloader| self.add_transfer(downloader, true, |_, _| true))
+        let has_history = |simulation: &Simulation, peer| {
+            !options.skip_offline_history || simulation.is_running(peer)
+        };
+        let downloaders: Vec<_> = (peers
+            .clone()
+            .filter(|&peer| has_history(&self.simulation, peer)))
+        .flat_map(|peer| std::iter::repeat_n(peer, options.uploaders))
+        .collect();
+        let pairs = (downloaders.into_iter())
+            .map(|downloader| self.add_transfer(downloader, true, has_history))
             .collect();
         self.advance_time(STEP_SECONDS);
         (peers.clone()).for_each(|peer| self.log_pending_transfers(peer));
+        if options.skip_offline_history {
+            self.advance_time(STEP_SECONDS);
+            return pairs;
+        }
         for group in 0..GROUP_COUNT {
             let visitors: Vec<_> = (peers.clone().skip(group).step_by(GROUP_COUNT))
                 .filter(|&peer| !self.simulation.is_running(peer))
@@ -284,9 +297,10 @@ impl Run {
 
     fn download_from_offline_peers(&mut self) -> BTreeSet<Pair> {
         let downloaders: Vec<_> = self.simulation.list_active_peers().collect();
+        let versions = self.versions.clone();
         let download = |downloader| {
             let pair = self.add_transfer(downloader, false, |simulation, uploader| {
-                !simulation.is_running(uploader)
+                !simulation.is_running(uploader) && versions[uploader] > 0
             });
             self.log_pending_transfers(downloader);
             pair
@@ -355,7 +369,7 @@ impl Run {
 /// Returns the totals of the measured part of phase 4, per online peer and edit.
 fn measure_run(options: Options) -> Option<Totals> {
     let mut run = Run::new(options);
-    let history = run.log_history(options.uploaders);
+    let history = run.log_history(options);
     run.print_coverage("history, after phase 1", &history);
     run.redraw_online_peers();
     let late_pairs = match options.uploaders {

@@ -5,150 +5,22 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod namespaces;
 mod router_services;
 
-use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
-use std::process::Command;
 use std::sync::mpsc::Receiver;
 
 use bifrost_node::NodeConfig;
 use bifrost_record::Ticket;
 use common::{TestNode, block_on, wait_until};
-use nix::sched::{CloneFlags, setns, unshare};
+use namespaces::{Home, run_isolated, run_script};
 use router_services::{EXTERNAL_PORT, MappingRequest, Router};
 
-const INNER_RUN_VARIABLE: &str = "BIFROST_TEST_IN_NAMESPACE";
 const PUBLIC_ADDRESS: &str = "203.0.113.1:7000";
 const WILDCARD_ADDRESS: &str = "0.0.0.0:7000";
 
-/// Runs `test` in a process whose network is one bridge, with the host of [`PUBLIC_ADDRESS`].
-fn run_isolated(test: impl FnOnce()) {
-    if std::env::var_os(INNER_RUN_VARIABLE).is_some() {
-        run_script(
-            "ip link set lo up
-             ip link add internet type bridge
-             ip address add 203.0.113.1/24 dev internet
-             ip link set internet up",
-        );
-        return test();
-    }
-    let create_command = || {
-        let mut command = Command::new("unshare");
-        let search_path = std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
-        command
-            .args(["--user", "--map-root-user", "--net"])
-            .env("PATH", search_path);
-        command
-    };
-    let feature_check = "ip link add left type veth peer name right && ip link add internet type bridge && \
-        nft 'add table t; add chain t c { type nat hook postrouting priority 0; masquerade; }'";
-    let output = create_command().args(["sh", "-c", feature_check]).output();
-    if !output.as_ref().is_ok_and(|output| output.status.success()) {
-        return eprintln!(
-            "skipped: this test needs user namespaces, iproute2 and nftables: {output:?}"
-        );
-    }
-    let output = create_command()
-        .arg(std::env::current_exe().unwrap())
-        .args([
-            "--exact",
-            std::thread::current().name().unwrap(),
-            "--nocapture",
-        ])
-        .env(INNER_RUN_VARIABLE, "1")
-        .output()
-        .unwrap();
-    let report = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(
-        output.status.success() && report.contains("1 passed"),
-        "{report}"
-    );
-}
-
-fn run_script(script: &str) {
-    assert!(
-        Command::new("sh")
-            .args(["-ec", script])
-            .status()
-            .unwrap()
-            .success(),
-        "{script}"
-    );
-}
-
-struct Namespace(File);
-
-impl Namespace {
-    fn create() -> Self {
-        let thread = std::thread::spawn(|| {
-            unshare(CloneFlags::CLONE_NEWNET).unwrap();
-            run_script("ip link set lo up");
-            File::open("/proc/thread-self/ns/net").unwrap()
-        });
-        Self(thread.join().unwrap())
-    }
-
-    fn get_path(&self) -> String {
-        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
-    }
-
-    /// Sockets, threads and processes that `function` creates stay in this namespace.
-    fn enter<T: Send>(&self, function: impl FnOnce() -> T + Send) -> T {
-        std::thread::scope(|scope| {
-            let thread = scope.spawn(|| {
-                setns(&self.0, CloneFlags::CLONE_NEWNET).unwrap();
-                function()
-            });
-            thread.join().unwrap()
-        })
-    }
-}
-
-/// A host at 192.168.1.2, behind a router that admits only replies and forwarded ports.
-struct Home {
-    router: Namespace,
-    host: Namespace,
-    public_ip: Ipv4Addr,
-}
-
 impl Home {
-    fn create(number: u8, masquerade_options: &str) -> Self {
-        let (router, host) = (Namespace::create(), Namespace::create());
-        let public_ip = Ipv4Addr::new(203, 0, 113, number);
-        run_script(&format!(
-            "ip link add home{number} type veth peer name wan netns {}
-             ip link set home{number} master internet up",
-            router.get_path()
-        ));
-        let router_script = format!(
-            "ip link add lan type veth peer name eth netns {}
-             ip address add {public_ip}/24 dev wan; ip link set wan up
-             ip address add 192.168.1.1/24 dev lan; ip link set lan up
-             echo 1 > /proc/sys/net/ipv4/ip_forward
-             nft 'add table nat
-                  add chain nat inbound {{ type nat hook prerouting priority -100; }}
-                  add chain nat outbound {{ type nat hook postrouting priority 100; }}
-                  add rule nat outbound oifname wan masquerade {masquerade_options}
-                  add chain nat firewall {{ type filter hook input priority 0; }}
-                  add rule nat firewall iifname wan drop'",
-            host.get_path()
-        );
-        router.enter(|| run_script(&router_script));
-        host.enter(|| {
-            run_script(
-                "ip address add 192.168.1.2/24 dev eth; ip link set eth up
-                 ip route add default via 192.168.1.1",
-            );
-        });
-        Self {
-            router,
-            host,
-            public_ip,
-        }
-    }
-
     fn start_node(&self, ticket: Option<&Ticket>, configure: fn(&mut NodeConfig)) -> TestNode {
         self.host
             .enter(|| TestNode::create(ticket, WILDCARD_ADDRESS, configure))

@@ -12,6 +12,7 @@ mod import;
 mod limits;
 mod names;
 mod openapi;
+#[cfg(target_os = "linux")]
 mod qbittorrent;
 mod reputation;
 mod search;

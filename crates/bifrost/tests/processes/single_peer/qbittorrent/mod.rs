@@ -1,10 +1,17 @@
-//! The qBittorrent adapter against real `qbittorrent-nox` processes, on loopback only.
+//! The qBittorrent adapter against real `qbittorrent-nox` processes, in isolated network namespaces.
 
-use std::net::TcpListener;
+mod home_networks;
+#[path = "../../../../../bifrost-node/tests/home_networks/namespaces.rs"]
+mod namespaces;
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 
 use sha1::{Digest, Sha1};
 
 use super::*;
+
+const WEB_HOST: &str = "127.0.0.1";
 
 const FILE_BYTES: usize = 24 << 20;
 const PIECE_BYTES: usize = 1 << 18;
@@ -20,7 +27,7 @@ struct TorrentClient {
     directory: TempDir,
     process: Child,
     url: String,
-    torrent_address: String,
+    torrent_address: SocketAddr,
     session_cookie: String,
 }
 
@@ -32,28 +39,27 @@ fn find_free_port(host: &str) -> u16 {
         .port()
 }
 
-fn is_qbittorrent_installed() -> bool {
-    let is_installed = Command::new("qbittorrent-nox")
+fn run_with_qbittorrent(test: fn()) {
+    if Command::new("qbittorrent-nox")
         .arg("--version")
         .output()
-        .is_ok();
-    if !is_installed {
-        // Unlike `eprintln!`, this is not captured by the test harness.
-        std::io::Write::write_all(
-            &mut std::io::stderr(),
-            b"skipped: qbittorrent-nox is not installed\n",
-        )
-        .unwrap();
+        .is_ok()
+    {
+        return namespaces::run_isolated(test);
     }
-    is_installed
+    // Unlike `eprintln!`, this is not captured by the test harness.
+    std::io::stderr()
+        .write_all(b"skipped: qbittorrent-nox is not installed\n")
+        .unwrap();
 }
 
 /// Returns the file's content, a torrent without trackers, and its infohash.
-fn create_torrent() -> (Vec<u8>, Vec<u8>, String) {
+fn create_torrent(file_name: &str) -> (Vec<u8>, Vec<u8>, String) {
     let content: Vec<u8> = (0..FILE_BYTES).map(|index| (index % 251) as u8).collect();
     let hashes: Vec<u8> = content.chunks(PIECE_BYTES).flat_map(Sha1::digest).collect();
     let header = format!(
-        "d6:lengthi{FILE_BYTES}e4:name9:video.bin12:piece lengthi{PIECE_BYTES}e6:pieces{}:",
+        "d6:lengthi{FILE_BYTES}e4:name{}:{file_name}12:piece lengthi{PIECE_BYTES}e6:pieces{}:",
+        file_name.len(),
         hashes.len()
     );
     let info = [header.as_bytes(), &hashes, b"e"].concat();
@@ -68,7 +74,7 @@ impl TorrentClient {
     /// Starts a client on `host`, with everything off that would contact another machine.
     fn start(host: &str) -> Self {
         let directory = TempDir::new().unwrap();
-        let (torrent_port, web_port) = (find_free_port(host), find_free_port(host));
+        let (torrent_port, web_port) = (find_free_port(host), find_free_port(WEB_HOST));
         let save_path = directory.path().display();
         let config = format!(
             r#"[LegalNotice]
@@ -91,7 +97,7 @@ Session\GlobalUPSpeedLimit={UPLOAD_LIMIT_KIB_PER_SECOND}
 [Preferences]
 Connection\ResolvePeerCountries=false
 Connection\ResolvePeerHostNames=false
-WebUI\Address={host}
+WebUI\Address={WEB_HOST}
 WebUI\Port={web_port}
 WebUI\UseUPnP=false
 WebUI\Password_PBKDF2="{PASSWORD_HASH}"
@@ -108,12 +114,12 @@ WebUI\Password_PBKDF2="{PASSWORD_HASH}"
         let mut client = Self {
             process: command.spawn().unwrap(),
             directory,
-            url: format!("http://{host}:{web_port}"),
-            torrent_address: format!("{host}:{torrent_port}"),
+            url: format!("http://{WEB_HOST}:{web_port}"),
+            torrent_address: SocketAddr::new(host.parse().unwrap(), torrent_port),
             session_cookie: String::new(),
         };
         wait_until("the Web UI", || {
-            std::net::TcpStream::connect((host, web_port)).is_ok()
+            TcpStream::connect((WEB_HOST, web_port)).is_ok()
         });
         let reply = client.post_form("auth/login", &format!("username=admin&password={PASSWORD}"));
         let cookie = reply.headers()["set-cookie"].to_str().unwrap();
@@ -159,33 +165,56 @@ WebUI\Password_PBKDF2="{PASSWORD_HASH}"
         serde_json::from_reader(self.post_form(path, form).into_body().into_reader()).unwrap()
     }
 
-    /// Adds `torrent`, and waits until it is in `expected_state`.
-    fn add_torrent(&self, torrent: &[u8], expected_state: &str) {
+    /// Adds the torrent of `file_name`, waits until it is started, and returns its infohash.
+    fn add_torrent(&self, file_name: &str, is_seeding: bool) -> String {
+        let (content, torrent, infohash) = create_torrent(file_name);
+        if is_seeding {
+            std::fs::write(self.directory.path().join(file_name), content).unwrap();
+        }
+        let expected_state = if is_seeding { "stalledUP" } else { "stalledDL" };
         let header = b"--boundary\r\nContent-Disposition: form-data; name=\"torrents\"; filename=\"video.torrent\"\r\nContent-Type: application/x-bittorrent\r\n\r\n";
-        let body = [header, torrent, b"\r\n--boundary--\r\n"].concat();
+        let body = [header, &torrent[..], b"\r\n--boundary--\r\n"].concat();
         self.post(
             "torrents/add",
             "multipart/form-data; boundary=boundary",
             &body,
         );
         wait_until(expected_state, || {
-            self.get_torrent()["state"] == expected_state
+            self.fetch_json("torrents/info", &format!("hashes={infohash}"))[0]["state"]
+                == expected_state
         });
+        infohash
+    }
+
+    fn connect_to_partner(&self, infohash: &str, address: SocketAddr) {
+        self.post_form(
+            "torrents/addPeers",
+            &format!("hashes={infohash}&peers={address}"),
+        );
     }
 
     fn get_torrent(&self) -> Value {
         self.fetch_json("torrents/info", "")[0].clone()
     }
 
-    /// Starts `peer` with this client's address as its own, and an adapter that polls this client.
-    fn start_peer(&self, peer: &mut TestPeer, password: &str, expected_state: &str) {
+    fn write_peer_config(&self, peer: &TestPeer, password: &str) {
         let config = format!(
-            "[qbittorrent]\nurl = \"{}\"\npassword = \"{password}\"\nprobe_hosts = true\n",
+            "[qbittorrent]\nurl = \"{}\"\npassword = \"{password}\"\n",
             self.url
         );
         std::fs::write(peer.get_path("data/config.toml"), config).unwrap();
-        let host = self.torrent_address.split(':').next().unwrap();
-        peer.start_with(&["run", "--listen", &format!("{host}:0")]);
+    }
+
+    /// Starts `peer` with this client's address as its own, and an adapter that polls this client.
+    fn start_peer(&self, peer: &mut TestPeer, password: &str, expected_state: &str) {
+        self.write_peer_config(peer, password);
+        peer.start_with(&[
+            "run",
+            "--listen",
+            &format!("{}:0", self.torrent_address.ip()),
+            "--api",
+            "127.0.0.1:0",
+        ]);
         wait_until(expected_state, || {
             peer.get_json("/v1/qbittorrent")["state"] == expected_state
         });
@@ -201,9 +230,10 @@ impl Drop for TorrentClient {
 
 #[test]
 fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
-    if !is_qbittorrent_installed() {
-        return;
-    }
+    run_with_qbittorrent(check_reconnecting_download);
+}
+
+fn check_reconnecting_download() {
     let [seeder, leecher] = ["127.0.0.2", "127.0.0.3"].map(TorrentClient::start);
     let [mut uploader, mut downloader] = [TestPeer::create(), TestPeer::create()];
     uploader.run_json(&["init", "--name", "Test"]);
@@ -220,16 +250,9 @@ fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
             .unwrap()
     };
 
-    let (content, torrent, infohash) = create_torrent();
-    std::fs::write(seeder.directory.path().join("video.bin"), content).unwrap();
-    seeder.add_torrent(&torrent, "stalledUP");
-    leecher.add_torrent(&torrent, "stalledDL");
-    let connect = || {
-        leecher.post_form(
-            "torrents/addPeers",
-            &format!("hashes={infohash}&peers={}", seeder.torrent_address),
-        )
-    };
+    seeder.add_torrent("video.bin", true);
+    let infohash = leecher.add_torrent("video.bin", false);
+    let connect = || leecher.connect_to_partner(&infohash, seeder.torrent_address);
     connect();
     wait_until("credit for a third of the file", || {
         2 * get_credit() > FILE_BYTES as u64 / 3
@@ -267,7 +290,9 @@ fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
         (&uploader, "uploaded_bytes"),
     ] {
         wait_until("all observed bytes to be attributed", || {
-            peer.run_json(&["qbittorrent"])["unknown_address"][direction] == 0
+            let status = peer.run_json(&["qbittorrent"]);
+            status["unknown_address"][direction] == 0
+                && status["attributed"][direction].as_u64() >= Some(FILE_BYTES as u64 / 2)
         });
         let logged_bytes = peer.get_json("/v1/transfers")["totals"][direction]
             .as_u64()
@@ -277,20 +302,72 @@ fn credit_follows_the_bytes_sent_and_no_byte_counts_twice() {
         // Counting the restored counters again would add at least a third of the file.
         assert!((FILE_BYTES / 2..FILE_BYTES * 17 / 16).contains(&(logged_bytes as usize)));
     }
-    let downloaded_bytes = downloader.get_json("/v1/transfers")["totals"]["downloaded_bytes"]
-        .as_u64()
-        .unwrap();
-    assert_eq!(get_credit(), downloaded_bytes / 2);
+    wait_until("a credit of half the logged bytes", || {
+        let totals = &downloader.get_json("/v1/transfers")["totals"];
+        get_credit() == totals["downloaded_bytes"].as_u64().unwrap() / 2
+    });
     wait_until("the uploader's report", || {
         downloader.get_json(&uploader_path)["reason_code"] == "too_few_votes"
     });
 }
 
 #[test]
+fn unrequested_blocks_earn_no_credit_and_do_not_count_as_downloads() {
+    run_with_qbittorrent(check_unrequested_blocks);
+}
+
+/// The founder has the address 127.0.0.1, from which this test connects.
+fn check_unrequested_blocks() {
+    let (founder, mut peer) = (TestPeer::start_founder(), TestPeer::create());
+    let client = TorrentClient::start("127.0.0.2");
+    peer.run_json(&["join", get_text(&founder.run_json(&["invite"])["ticket"])]);
+    client.start_peer(&mut peer, PASSWORD, "connected");
+    let infohash = client.add_torrent("video.bin", true);
+    let infohash = data_encoding::HEXLOWER.decode(infohash.as_bytes()).unwrap();
+    let mut stream = TcpStream::connect(client.torrent_address).unwrap();
+    stream
+        .write_all(
+            &[
+                &b"\x13BitTorrent protocol"[..],
+                &[0; 8],
+                &infohash,
+                &[7; 20],
+            ]
+            .concat(),
+        )
+        .unwrap();
+    stream.read_exact(&mut [0; 68]).unwrap();
+    let mut send_zeros = |message_id: u8, byte_count: usize| {
+        let length = (1 + byte_count as u32).to_be_bytes();
+        stream
+            .write_all(&[&length[..], &[message_id], &vec![0; byte_count]].concat())
+            .unwrap();
+    };
+    let [bitfield_id, interested_id, piece_id] = [5, 2, 7];
+    send_zeros(bitfield_id, FILE_BYTES / PIECE_BYTES / 8);
+    send_zeros(interested_id, 0);
+    (0..1000).for_each(|_| send_zeros(piece_id, 8 + (1 << 14)));
+    wait_until("the client's count of the blocks", || {
+        client.get_torrent()["downloaded_session"].as_u64() >= Some(1000 << 14)
+    });
+    // Kept bytes would be logged within this time.
+    std::thread::sleep(Duration::from_secs(8));
+    let log = peer.get_json("/v1/transfers");
+    assert_eq!(
+        [
+            &log["partner_count"],
+            &log["client_totals"]["downloaded_bytes"]
+        ],
+        [0, 0]
+    );
+}
+
+#[test]
 fn wrong_password_stops_the_adapter_and_not_the_peer() {
-    if !is_qbittorrent_installed() {
-        return;
-    }
+    run_with_qbittorrent(check_wrong_password);
+}
+
+fn check_wrong_password() {
     let client = TorrentClient::start("127.0.0.4");
     let mut peer = TestPeer::create();
     peer.run_json(&["init", "--name", "Test"]);
