@@ -18,6 +18,7 @@ use crate::authority::InviteMessage;
 use crate::message::Violation;
 use crate::moderation::ModerationMessage;
 use crate::overlay::is_plausible_address;
+use crate::source_route::{SourceRoute, check_hop_count};
 use crate::sync::ArchiveMessage;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
@@ -46,7 +47,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A route of four hops breaks after about 10 minutes, because each peer on it can leave.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(300);
 
-/// The messages that find and use routes. In a path, the next link id comes last.
+/// The messages that find and use routes.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RoutingMessage {
     Search {
@@ -56,10 +57,8 @@ pub enum RoutingMessage {
         budget: u16,
         return_path: Vec<u64>,
     },
-    /// With an empty `path`, the receiver is the destination.
     Forward {
-        path: Vec<u64>,
-        return_path: Vec<u64>,
+        route: SourceRoute<u64>,
         content: RoutedContent,
     },
 }
@@ -238,8 +237,7 @@ impl Peer {
     /// Sends `content` along `route`, without acknowledgement.
     pub(crate) fn send_routed(&mut self, route: &Route, content: RoutedContent) {
         let message = RoutingMessage::Forward {
-            path: route.path.clone(),
-            return_path: Vec::new(),
+            route: SourceRoute::new(route.path.clone()),
             content,
         };
         self.send(route.link, Channel::Datagram, message);
@@ -263,20 +261,16 @@ impl Peer {
                         "a search has over {MAX_SEARCH_KEYS} keys"
                     )));
                 }
-                check_path_length(return_path.len())?;
+                check_hop_count(return_path.len(), 0..=MAX_HOP_COUNT)?;
                 self.handle_search(link, nonce, &target, budget.into(), return_path);
                 Ok(())
             }
-            RoutingMessage::Forward {
-                mut path,
-                mut return_path,
-                content,
-            } => {
-                check_path_length(path.len() + return_path.len())?;
-                let Some(next_link) = path.pop() else {
+            RoutingMessage::Forward { mut route, content } => {
+                route.check_length(MAX_HOP_COUNT)?;
+                let Some(&next_link) = route.path.last() else {
                     let route = Route {
                         link,
-                        path: return_path,
+                        path: route.return_path,
                     };
                     // A neighbor that only relayed the content is not responsible for it.
                     return self
@@ -289,12 +283,8 @@ impl Peer {
                             }
                         });
                 };
-                return_path.push(link.0);
-                let message = RoutingMessage::Forward {
-                    path,
-                    return_path,
-                    content,
-                };
+                route.advance_to(route.path.len() - 1, link.0);
+                let message = RoutingMessage::Forward { route, content };
                 let cost_bytes = encode(&message).len() as f64 + SEARCH_BYTES_PER_PEER;
                 let now = self.now;
                 if self.get_relay_limit(link).try_take(now, cost_bytes) {
@@ -483,13 +473,4 @@ impl Peer {
         let limit = self.routing.relay_limits.entry((link, is_trusted));
         limit.or_insert_with(|| TokenBucket::new(rate, RELAY_BURST_BYTES))
     }
-}
-
-fn check_path_length(hop_count: usize) -> Result<(), Violation> {
-    if hop_count > MAX_HOP_COUNT {
-        return Err(Violation(format!(
-            "a route has {hop_count} hops; the limit is {MAX_HOP_COUNT}"
-        )));
-    }
-    Ok(())
 }

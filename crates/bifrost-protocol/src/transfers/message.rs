@@ -7,6 +7,7 @@ use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferRepor
 use serde::{Deserialize, Serialize};
 
 use super::Introduction;
+use crate::SourceRoute;
 
 /// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
 /// In a rendezvous, it is a hash of the torrent connection instead.
@@ -97,10 +98,7 @@ pub enum WalkPurpose {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RoutedReportMessage {
     pub key: ReporterKey,
-    /// The peers after the receiver, the destination first. Empty at the destination.
-    pub route: Vec<KeyPrefix>,
-    /// From the origin to the sender.
-    pub return_route: Vec<KeyPrefix>,
+    pub route: SourceRoute<KeyPrefix>,
     /// As in [`Walk`]. An answer starts with the value of its request.
     pub is_trusted: bool,
     pub content: ReportMessage,

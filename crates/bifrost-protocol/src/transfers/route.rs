@@ -8,6 +8,7 @@ use bifrost_record::encode;
 
 use super::{KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage};
 use crate::message::{Message, Violation};
+use crate::source_route::{SourceRoute, check_hop_count};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
@@ -56,20 +57,14 @@ impl TrustBudget {
 }
 
 pub(super) fn check_route_length(peer_count: usize) -> Result<(), Violation> {
-    if !(1..=MAX_ROUTE_LENGTH).contains(&peer_count) {
-        return Err(Violation(format!(
-            "a report route has {peer_count} peers; it must have 1 to {MAX_ROUTE_LENGTH}"
-        )));
-    }
-    Ok(())
+    check_hop_count(peer_count, 1..=MAX_ROUTE_LENGTH)
 }
 
 impl Peer {
     pub(super) fn send_on_route(&mut self, key: ReporterKey, route: Route, content: ReportMessage) {
         self.forward_on_route(RoutedReportMessage {
             key,
-            route: route.peers,
-            return_route: Vec::new(),
+            route: SourceRoute::new(route.peers),
             is_trusted: route.is_trusted,
             content,
         });
@@ -80,16 +75,16 @@ impl Peer {
         link: LinkId,
         mut message: RoutedReportMessage,
     ) -> Result<(), Violation> {
-        check_route_length(message.return_route.len())?;
-        check_route_length(message.return_route.len() + message.route.len())?;
+        check_route_length(message.route.return_path.len())?;
+        message.route.check_length(MAX_ROUTE_LENGTH)?;
         message.is_trusted &= self.is_neighbor_trusted(link);
-        if !message.route.is_empty() {
+        if !message.route.path.is_empty() {
             self.forward_on_route(message);
             return Ok(());
         }
         let key = message.key;
         let route = Route {
-            peers: message.return_route,
+            peers: message.route.return_path,
             is_trusted: message.is_trusted,
         };
         match message.content {
@@ -119,7 +114,7 @@ impl Peer {
         let (is_trusted, is_direct_answer, kind) = match &message {
             TransfersMessage::Routed(routed) => {
                 let is_answer = matches!(routed.content, ReportMessage::Answer { .. });
-                let is_direct = routed.route.is_empty() && routed.return_route.len() == 1;
+                let is_direct = routed.route.path.is_empty() && routed.route.return_path.len() == 1;
                 let kind = match (is_answer, is_direct) {
                     (true, true) => "direct_answer",
                     (true, false) => "relayed_answer",
@@ -147,10 +142,10 @@ impl Peer {
 
     /// Sends `message` to the last peer of its route, or to an earlier one that is a neighbor.
     fn forward_on_route(&mut self, mut message: RoutedReportMessage) {
-        let last_index = message.route.len().saturating_sub(1);
+        let last_index = message.route.path.len().saturating_sub(1);
         let candidates = self.links.iter().filter_map(|(&link, state)| {
             let prefix = KeyPrefix::from(&state.peer);
-            let index = message.route.iter().position(|peer| *peer == prefix)?;
+            let index = message.route.path.iter().position(|peer| *peer == prefix)?;
             // A key with a given prefix is cheap to find, so a stranger is no shortcut.
             (index == last_index || state.is_trusted && state.is_usable()).then_some((
                 index,
@@ -161,8 +156,7 @@ impl Peer {
         let Some((index, _, link)) = candidates.min() else {
             return;
         };
-        message.route.truncate(index);
-        message.return_route.push((&self.peer_id()).into());
+        message.route.advance_to(index, (&self.peer_id()).into());
         let channel = match message.content {
             ReportMessage::Answer { .. } | ReportMessage::Displaced(_) => Channel::Bulk,
             _ => Channel::Datagram,

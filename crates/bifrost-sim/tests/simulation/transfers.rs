@@ -4,13 +4,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bifrost_protocol::Channel;
 use bifrost_protocol::message::Message;
 use bifrost_protocol::store::Table;
 use bifrost_protocol::transfers::{
     FetchAnswer, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage,
     Walk, WalkPurpose,
 };
+use bifrost_protocol::{Channel, SourceRoute};
 use bifrost_record::PeerId;
 use bifrost_reputation::{
     Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport, Votes,
@@ -457,8 +457,10 @@ fn walk_with_an_invalid_route_disconnects_its_sender() {
 fn inject_report_message(simulation: &mut Simulation, content: ReportMessage) {
     let message = TransfersMessage::Routed(RoutedReportMessage {
         key: ReporterKey::from(&simulation.get_peer_id(3)),
-        route: Vec::new(),
-        return_route: vec![get_prefix(simulation, 2)],
+        route: SourceRoute {
+            path: Vec::new(),
+            return_path: vec![get_prefix(simulation, 2)],
+        },
         is_trusted: true,
         content,
     });

@@ -321,8 +321,7 @@ fn false_reports_bring_no_text_in_and_cause_bounded_work() {
         let content = RoutedContent::Moderation(ModerationMessage::Report(Box::new(report)));
         let neighbors = simulation.list_neighbors(11);
         let message = RoutingMessage::Forward {
-            path: Vec::new(),
-            return_path: Vec::new(),
+            route: bifrost_protocol::SourceRoute::new(Vec::new()),
             content,
         };
         simulation.inject_message(

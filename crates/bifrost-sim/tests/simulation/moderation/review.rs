@@ -201,8 +201,7 @@ fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
             &edit.unwrap(),
         ))));
         let message = RoutingMessage::Forward {
-            path: Vec::new(),
-            return_path: Vec::new(),
+            route: bifrost_protocol::SourceRoute::new(Vec::new()),
             content,
         };
         assert!(simulation.inject_message(2, 0, Channel::Control, message));
