@@ -8,7 +8,7 @@ mod common;
 mod namespaces;
 mod router_services;
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::Receiver;
 
 use bifrost_node::NodeConfig;
