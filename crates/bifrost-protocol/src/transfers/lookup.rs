@@ -43,7 +43,7 @@ const START_REFRESH_COUNT: usize = 4;
 const MAX_LOOKUP_COUNT: usize = 1024;
 
 /// The lookups of the own report after a start with a report on disk, and without one.
-const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 5];
+const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 3];
 
 struct Lookup {
     scheduled_at: Instant,

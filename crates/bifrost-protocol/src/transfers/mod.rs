@@ -187,7 +187,7 @@ impl Peer {
         self.subscribe_at_reporter(link);
         if !std::mem::replace(&mut self.transfers.is_gossip_started, true) {
             self.run_due_lookups();
-            self.resume_transfers();
+            self.start_recovery();
         }
     }
 

@@ -92,12 +92,15 @@ impl Peer {
         self.schedule_publication(false);
     }
 
+    pub(super) fn schedule_first_renewal(&mut self) {
+        self.transfers.publication.renewal_at = self.now + FIRST_RENEWAL_DELAY;
+    }
+
     /// Lets this peer sign and replicate its report after `delay`.
     pub(super) fn allow_publication(&mut self, delay: Duration) {
         self.set_timer(Timer::Transfers(TransfersTimer::Publish), delay);
         let state = &mut self.transfers.publication;
         state.allowed_at = Some(self.now + delay);
-        state.renewal_at = self.now + FIRST_RENEWAL_DELAY;
         self.replicate_own_report();
     }
 

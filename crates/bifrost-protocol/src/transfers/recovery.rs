@@ -12,6 +12,7 @@ use bifrost_reputation::TransferReport;
 use super::route::Route;
 use super::{ReportMessage, ReporterKey};
 use crate::routing::push_bounded;
+use crate::sync::DiskState;
 use crate::{Instant, Peer};
 
 /// The lead of the lookups of the own report over its first publication in a run: with a log on
@@ -20,7 +21,7 @@ const RECOVERY_LEADS: [Duration; 2] = [Duration::from_millis(500), Duration::fro
 
 /// For this long, this peer asks for any version of its own report above the one that it started
 /// with. Transfers logged meanwhile then cannot hide a report from before a wipe.
-const RECOVERY_PERIOD: Duration = Duration::from_secs(90);
+const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 
 /// Limit on the displaced reports in memory, each up to 130 kB.
 const MAX_DISPLACED_COUNT: usize = 16;
@@ -34,6 +35,8 @@ pub(super) struct RecoveryState {
     started_at: Option<Instant>,
     /// Whether the log began empty, and has been neither signed nor merged with a report since.
     pub is_log_unpublished: bool,
+    /// Whether the store was a copy, or was empty although the key has run, at the first link.
+    was_disk_replaced: bool,
     displaced_reports: VecDeque<Signed<TransferReport>>,
 }
 
@@ -48,6 +51,14 @@ impl RecoveryState {
 }
 
 impl Peer {
+    /// The first link has opened.
+    pub(super) fn start_recovery(&mut self) {
+        self.transfers.recovery.was_disk_replaced =
+            self.get_sync_progress().disk == DiskState::Replaced;
+        self.schedule_first_renewal();
+        self.resume_transfers();
+    }
+
     /// Starts the lead before publication, once this peer is ready and has had a neighbor.
     pub(crate) fn resume_transfers(&mut self) {
         let state = &self.transfers;
@@ -63,7 +74,8 @@ impl Peer {
     }
 
     pub(super) fn may_have_lost_log(&self) -> bool {
-        self.transfers.recovery.is_log_unpublished && !self.config.sync.is_new_identity
+        let state = &self.transfers.recovery;
+        state.was_disk_replaced || state.is_log_unpublished && !self.config.sync.is_new_identity
     }
 
     /// Sends the displaced report of `key`, if any, on `route`, which leads to its reporter.
