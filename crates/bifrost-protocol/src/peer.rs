@@ -434,12 +434,14 @@ impl Peer {
         self.resume_custody();
         self.resume_authoring();
         self.resume_admission();
+        self.resume_transfers();
         self.upgrade_next_target();
     }
 
     /// The role table changed.
     pub(crate) fn on_roles_changed(&mut self) {
         self.emit(Event::RolesChanged);
+        self.apply_roles_to_transfers();
         self.update_link_trust();
         self.update_store_archive();
         self.apply_roles_to_restoration();

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bifrost_protocol::store::{Store, Table};
+use bifrost_protocol::transfers::{HostIdentity, TorrentConnection};
 use bifrost_reputation::{ReportVersion, Transfer};
 use bifrost_sim::{Blueprint, Simulation};
 use bifrost_trace::Role;
@@ -54,13 +55,16 @@ struct Options {
     /// Downloads in each peer's history
     #[arg(long, default_value_t = 10)]
     uploaders: usize,
+    /// Gives a history only to the peers that are online at the start, which shortens phase 1
+    #[arg(long)]
+    skip_offline_history: bool,
     /// Downloads of each online peer in phase 4
     #[arg(long, default_value_t = 6.0)]
     downloads_per_hour: f64,
     /// The first part of phase 4, whose bytes are not counted: returning peers fetch their history
     #[arg(long, default_value_t = 60)]
     settling_minutes: u64,
-    /// The second part of phase 4; 0 skips the phase
+    /// The second part of phase 4; 0 replaces the phase by the identification of torrent partners
     #[arg(long, default_value_t = 30)]
     steady_minutes: u64,
     /// Leaves out the run without transfers, and so the IP bytes
@@ -250,15 +254,25 @@ impl Run {
         }
     }
 
-    fn log_history(&mut self, uploader_count: usize) -> BTreeSet<Pair> {
+    fn log_history(&mut self, options: Options) -> BTreeSet<Pair> {
         let peers = 0..self.simulation.count_peers();
-        let downloaders =
-            (peers.clone()).flat_map(|peer| std::iter::repeat_n(peer, uploader_count));
-        let pairs = downloaders
-            .map(|downloader| self.add_transfer(downloader, true, |_, _| true))
+        let has_history = |simulation: &Simulation, peer| {
+            !options.skip_offline_history || simulation.is_running(peer)
+        };
+        let downloaders: Vec<_> = (peers
+            .clone()
+            .filter(|&peer| has_history(&self.simulation, peer)))
+        .flat_map(|peer| std::iter::repeat_n(peer, options.uploaders))
+        .collect();
+        let pairs = (downloaders.into_iter())
+            .map(|downloader| self.add_transfer(downloader, true, has_history))
             .collect();
         self.advance_time(STEP_SECONDS);
         (peers.clone()).for_each(|peer| self.log_pending_transfers(peer));
+        if options.skip_offline_history {
+            self.advance_time(STEP_SECONDS);
+            return pairs;
+        }
         for group in 0..GROUP_COUNT {
             let visitors: Vec<_> = (peers.clone().skip(group).step_by(GROUP_COUNT))
                 .filter(|&peer| !self.simulation.is_running(peer))
@@ -283,14 +297,50 @@ impl Run {
 
     fn download_from_offline_peers(&mut self) -> BTreeSet<Pair> {
         let downloaders: Vec<_> = self.simulation.list_active_peers().collect();
+        let versions = self.versions.clone();
         let download = |downloader| {
             let pair = self.add_transfer(downloader, false, |simulation, uploader| {
-                !simulation.is_running(uploader)
+                !simulation.is_running(uploader) && versions[uploader] > 0
             });
             self.log_pending_transfers(downloader);
             pair
         };
         downloaders.into_iter().map(download).collect()
+    }
+
+    /// Connects the torrent clients of up to 500 pairs of online peers, and prints how many of their
+    /// peers identify each other.
+    fn measure_attribution(&mut self) {
+        let peers: Vec<_> = self
+            .simulation
+            .list_active_peers()
+            .skip(1)
+            .take(1000)
+            .collect();
+        let ends: Vec<_> = (peers.chunks_exact(2))
+            .flat_map(|pair| [(pair[0], pair[1]), (pair[1], pair[0])])
+            .collect();
+        let mut elapsed_seconds = 0;
+        for seconds in [0, 5, 10, 5] {
+            self.advance_time(seconds);
+            elapsed_seconds += seconds;
+            let is_identified = |&&(own, partner): &&(usize, usize)| {
+                let connection = TorrentConnection {
+                    infohash: String::new(),
+                    remote_ip: self.simulation.get_address(partner).ip(),
+                    local_ip: self.simulation.get_address(own).ip(),
+                    pending_bytes: u64::MAX,
+                };
+                self.simulation
+                    .call(own, |peer| peer.identify_partners(&[connection], &[]))
+                    == [HostIdentity::Partner(self.simulation.get_peer_id(partner))]
+            };
+            let identified_count = ends.iter().filter(is_identified).count();
+            println!(
+                "torrent partners, after {elapsed_seconds} s: {identified_count} of {} identified",
+                ends.len()
+            );
+        }
     }
 
     fn trade_with_churn(&mut self, options: Options, minutes: u64) -> BTreeSet<Pair> {
@@ -319,14 +369,14 @@ impl Run {
 /// Returns the totals of the measured part of phase 4, per online peer and edit.
 fn measure_run(options: Options) -> Option<Totals> {
     let mut run = Run::new(options);
-    let history = run.log_history(options.uploaders);
+    let history = run.log_history(options);
     run.print_coverage("history, after phase 1", &history);
     run.redraw_online_peers();
     let late_pairs = match options.uploaders {
         0 => BTreeSet::new(),
         _ => run.download_from_offline_peers(),
     };
-    for (label, seconds) in [("5 s", 5), ("30 s", 25), ("2 min", 90)] {
+    for (label, seconds) in [("5 s", 5), ("30 s", 25)] {
         run.advance_time(seconds);
         run.print_coverage(&format!("offline reporters, after {label}"), &late_pairs);
     }
@@ -337,6 +387,7 @@ fn measure_run(options: Options) -> Option<Totals> {
         println!("phases 1 to 3: {kilobytes:.0} kB of messages per peer");
     }
     if options.steady_minutes == 0 {
+        run.measure_attribution();
         return None;
     }
     let mut new_pairs = run.trade_with_churn(options, options.settling_minutes);

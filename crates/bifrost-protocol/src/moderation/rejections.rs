@@ -236,8 +236,7 @@ impl Peer {
 
     fn send_rejection_message(&mut self, link: LinkId, message: RejectionMessage) {
         let message = RoutingMessage::Forward {
-            path: Vec::new(),
-            return_path: Vec::new(),
+            route: crate::SourceRoute::new(Vec::new()),
             content: RoutedContent::Moderation(ModerationMessage::Rejections(message)),
         };
         self.send(link, Channel::Control, message);

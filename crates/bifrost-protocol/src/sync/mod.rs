@@ -6,6 +6,7 @@
 
 mod advertisement;
 mod archive;
+mod backfill;
 mod changes;
 mod descent;
 mod disk_marker;
@@ -109,6 +110,8 @@ pub(crate) enum SyncTimer {
     Archive(EditId),
     /// The current stage of this history lookup has timed out.
     History(u64),
+    /// Examines the next winners for missing ancestors.
+    Backfill,
 }
 
 #[derive(Default)]
@@ -142,6 +145,7 @@ pub(crate) struct SyncState {
     video_fetches: video_fetch::VideoFetches,
     archives: archive::ArchiveLookups,
     histories: history::HistoryLookups,
+    backfill: backfill::Backfill,
     load: load::LoadMeter,
     flood: flood::FloodState,
     /// When the responses so far would have arrived at the download limit.
@@ -224,6 +228,7 @@ impl Peer {
                 }
             }
             SyncTimer::History(number) => self.start_history_stage(number),
+            SyncTimer::Backfill => self.backfill_next_page(),
             SyncTimer::Archive(id) => self.finish_archive_lookup(id, None),
             SyncTimer::Response(link) => self.handle_response_timeout(link),
         }
@@ -292,6 +297,7 @@ impl Peer {
     }
 
     pub(crate) fn apply_roles_to_sync(&mut self) {
+        self.start_backfill();
         for link in self.sync.links.keys().copied().collect::<Vec<_>>() {
             self.retry_refused_edits(link);
         }

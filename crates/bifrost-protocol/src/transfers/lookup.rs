@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bifrost_record::PeerId;
@@ -14,8 +15,8 @@ use crate::peer::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, Peer};
 
-/// The targets of a lookup that does not meet the report.
-const LOOKUP_TARGET_COUNT: u8 = 16;
+/// The targets of a lookup that does not meet the report, in a small and in a large community.
+const LOOKUP_TARGET_COUNTS: RangeInclusive<u8> = 16..=56;
 
 /// The same for the own report, which every start looks up.
 const RECOVERY_TARGET_COUNT: u8 = 10;
@@ -41,12 +42,8 @@ const START_REFRESH_COUNT: usize = 4;
 /// Limit on the scheduled lookups. Smaller uploaders are added at a later refresh.
 const MAX_LOOKUP_COUNT: usize = 1024;
 
-/// For this long after a start, this peer asks for any version of its own report above the one
-/// that it started with. Transfers logged meanwhile then cannot hide a report from before a wipe.
-const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
-
 /// The lookups of the own report after a start with a report on disk, and without one.
-const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 5];
+const RECOVERY_ATTEMPT_COUNTS: [u32; 2] = [2, 3];
 
 struct Lookup {
     scheduled_at: Instant,
@@ -54,8 +51,8 @@ struct Lookup {
     /// The time of the next attempt. Without one, no new lookup is scheduled before this time.
     due_at: Instant,
     is_pending: bool,
-    /// Whether an upload in this run pays for the first attempt.
-    is_after_upload: bool,
+    /// Whether an upload in this run, or a user's request, caused it.
+    is_urgent: bool,
 }
 
 pub(super) struct LookupState {
@@ -137,6 +134,20 @@ impl Peer {
         }
     }
 
+    /// Repeats all lookups of the own report, since those so far may have reached no holder.
+    pub(super) fn restart_own_lookup(&mut self) {
+        let own_id = self.peer_id();
+        if (self.get_lookup_age(&own_id)).is_none_or(|age| age > FIRST_RETRY_DELAY) {
+            self.transfers.lookup.lookups.remove(&own_id);
+            self.schedule_lookup(own_id, false);
+        }
+    }
+
+    /// Returns the time since the lookup of `reporter` was scheduled.
+    pub(super) fn get_lookup_age(&self, reporter: &PeerId) -> Option<Duration> {
+        Some(self.now - self.transfers.lookup.lookups.get(reporter)?.scheduled_at)
+    }
+
     /// Looks `key` up again, after no offer of it led to a report.
     pub(super) fn repeat_lookup(&mut self, key: ReporterKey) {
         let lookups = &mut self.transfers.lookup.lookups;
@@ -150,7 +161,7 @@ impl Peer {
 
     /// Returns the version above which this peer requests the report of `key`.
     pub(super) fn get_requested_version(&self, key: ReporterKey) -> ReportVersion {
-        if key == self.get_own_reporter_key() && self.now - self.started_at < RECOVERY_PERIOD {
+        if key == self.get_own_reporter_key() && self.transfers.recovery.is_in_progress(self.now) {
             return self.transfers.lookup.recovered_version;
         }
         self.get_stored_version(key)
@@ -163,6 +174,10 @@ impl Peer {
             return;
         }
         let own_id = self.peer_id();
+        self.remove_expired_report_requests();
+        let mut lookups = std::mem::take(&mut self.transfers.lookup.lookups);
+        lookups.retain(|reporter, _| self.is_report_needed(reporter.into()));
+        self.transfers.lookup.lookups = lookups;
         let rank_lookup = |(reporter, lookup): (&PeerId, &Lookup)| {
             let bytes = self.get_reputation().get_first_hand_bytes(reporter);
             let rank = (*reporter != own_id, lookup.attempt_count, Reverse(bytes));
@@ -205,14 +220,15 @@ impl Peer {
     }
 
     /// Does nothing while the subscriptions of the last lookup of `reporter` are alive.
-    fn schedule_lookup(&mut self, reporter: PeerId, is_after_upload: bool) {
+    pub(super) fn schedule_lookup(&mut self, reporter: PeerId, is_urgent: bool) {
+        let is_uploader = self.transfers.uploaders.contains_key(&(&reporter).into());
         let lookups = &mut self.transfers.lookup.lookups;
         let is_allowed = match lookups.get(&reporter) {
             Some(old) if old.is_pending => {
-                is_after_upload && self.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
+                is_urgent && self.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
             }
             Some(old) => old.due_at <= self.now,
-            None => lookups.len() < MAX_LOOKUP_COUNT,
+            None => lookups.len() < MAX_LOOKUP_COUNT || !is_uploader,
         };
         if is_allowed {
             let lookup = Lookup {
@@ -220,7 +236,7 @@ impl Peer {
                 attempt_count: 0,
                 due_at: self.now,
                 is_pending: true,
-                is_after_upload,
+                is_urgent,
             };
             lookups.insert(reporter, lookup);
             self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
@@ -240,7 +256,7 @@ impl Peer {
             return state.pacing.get_wait(now, 2.0);
         }
         let is_first_attempt = lookup.attempt_count == 0;
-        let is_exempt = is_own || is_missing && is_first_attempt && lookup.is_after_upload;
+        let is_exempt = is_own || is_missing && is_first_attempt && lookup.is_urgent;
         let budget = match (is_missing, is_first_attempt) {
             (true, true) => &mut state.backlog_budget,
             (true, false) => &mut state.retry_budget,
@@ -269,8 +285,15 @@ impl Peer {
             self.subscribe_at_reporter(link);
         }
         let (purpose, target_count) = match is_own {
+            true if self.may_have_lost_log() => (
+                WalkPurpose::Recovery,
+                self.scale_target_count(RECOVERY_TARGET_COUNT..=*LOOKUP_TARGET_COUNTS.end()),
+            ),
             true => (WalkPurpose::Recovery, RECOVERY_TARGET_COUNT),
-            false => (WalkPurpose::Lookup, LOOKUP_TARGET_COUNT),
+            false => (
+                WalkPurpose::Lookup,
+                self.scale_target_count(LOOKUP_TARGET_COUNTS),
+            ),
         };
         let walk = Walk::new(key, purpose, version, target_count);
         self.start_walk(walk, !is_first_attempt);

@@ -3,12 +3,16 @@
 use std::net::SocketAddr;
 
 use bifrost_record::{PeerId, Signed};
-use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport};
+use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport, Votes};
 use serde::{Deserialize, Serialize};
 
+use super::Introduction;
+use crate::SourceRoute;
+
 /// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
+/// In a rendezvous, it is a hash of the torrent connection instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ReporterKey([u8; 8]);
+pub struct ReporterKey(pub(super) [u8; 8]);
 
 /// The first 4 bytes of a peer's id: its position in the key space, and its name in a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,12 +46,16 @@ pub enum TransfersMessage {
     },
     Walk(Walk),
     Routed(RoutedReportMessage),
-    /// Asks whether this peer has credit in the receiver's view.
-    CreditRequest(PeerId),
-    CreditAnswer {
+    /// Asks for the votes on this peer in the receiver's view.
+    VoteRequest(PeerId),
+    VoteAnswer {
         key: ReporterKey,
-        is_witness: bool,
+        votes: Votes,
     },
+    /// Asks for a `ClientAbsent`, if that is true.
+    ClientQuery,
+    /// The sender watches no torrent client, so it cannot prove a torrent connection.
+    ClientAbsent,
 }
 
 /// A request that visits the relays nearest to `key`, one after the other.
@@ -82,16 +90,15 @@ pub enum WalkPurpose {
         /// The targets so far that did not get it.
         failure_count: u8,
     },
+    /// Asks every visited peer to exchange this with other walks of the same key.
+    Rendezvous(Introduction),
 }
 
 /// A message about the report of `key` on a source route.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RoutedReportMessage {
     pub key: ReporterKey,
-    /// The peers after the receiver, the destination first. Empty at the destination.
-    pub route: Vec<KeyPrefix>,
-    /// From the origin to the sender.
-    pub return_route: Vec<KeyPrefix>,
+    pub route: SourceRoute<KeyPrefix>,
     /// As in [`Walk`]. An answer starts with the value of its request.
     pub is_trusted: bool,
     pub content: ReportMessage,
@@ -108,6 +115,10 @@ pub enum ReportMessage {
     },
     /// The replication of this version of the destination's report has succeeded.
     Replicated(ReportVersion),
+    /// A report of the destination, with transfers that its newer version lacks.
+    Displaced(Box<Signed<TransferReport>>),
+    /// From another rendezvous with the same key.
+    Introduction(Introduction),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -14,10 +14,14 @@
 //! | `walk` | handling walks, and the subscriptions that they leave |
 //! | `route` | messages along the path of a walk, and the limits on bytes |
 //! | `fetch`, `serve` | moving one report from a holder to a peer that asks for it |
-//! | `poll` | asking the neighbors whether they credit a peer |
+//! | `poll` | asking the neighbors for their votes on a peer |
+//! | `verdicts` | collecting the evidence for a verdict |
+//! | `recovery` | keeping a lost disk from erasing the last report |
 //! | `storage` | the stored reports, within their size limits |
 //! | `hosts` | which peer runs at the IP address of a torrent client |
+//! | `connections`, `rendezvous` | finding and verifying the other end of a torrent connection |
 
+mod connections;
 mod fetch;
 mod hosts;
 mod log;
@@ -25,10 +29,13 @@ mod lookup;
 mod message;
 mod poll;
 mod publication;
+mod recovery;
 mod relays;
+mod rendezvous;
 mod route;
 mod serve;
 mod storage;
+mod verdicts;
 mod walk;
 
 use std::collections::BTreeMap;
@@ -36,6 +43,7 @@ use std::collections::BTreeMap;
 use bifrost_record::PeerId;
 use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, TransferLog};
 
+pub use self::connections::{ConnectionProbe, Introduction, TorrentConnection};
 pub use self::hosts::HostIdentity;
 pub use self::log::{CreditedGuest, MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
 pub use self::message::{
@@ -46,7 +54,7 @@ use self::route::TrustBudget;
 use crate::message::Violation;
 use crate::peer::Timer;
 use crate::store::StoreError;
-use crate::{LinkId, Peer};
+use crate::{Instant, LinkId, Peer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TransfersTimer {
@@ -64,7 +72,12 @@ pub(crate) struct TransfersState {
     reputation: Reputation,
     /// The full ids of the peers that uploaded to this one.
     uploaders: BTreeMap<ReporterKey, PeerId>,
+    /// The other peers whose verdict a user has requested.
+    requested_at: BTreeMap<ReporterKey, Instant>,
+    recovery: recovery::RecoveryState,
     hosts: hosts::HostTable,
+    connections: connections::ConnectionTable,
+    rendezvous: rendezvous::RendezvousTable,
     storage: storage::StorageState,
     /// Whether the stored reports are loaded, and this run has had a neighbor.
     is_gossip_started: bool,
@@ -86,7 +99,11 @@ impl Default for TransfersState {
         Self {
             reputation: Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES),
             uploaders: BTreeMap::new(),
+            requested_at: BTreeMap::new(),
+            recovery: recovery::RecoveryState::default(),
             hosts: hosts::HostTable::default(),
+            connections: connections::ConnectionTable::default(),
+            rendezvous: rendezvous::RendezvousTable::default(),
             storage: storage::StorageState::default(),
             is_gossip_started: false,
             publication: publication::PublicationState::default(),
@@ -134,9 +151,11 @@ impl Peer {
             TransfersMessage::Routed(message) => {
                 self.handle_routed_report_message(link, message)?
             }
-            TransfersMessage::CreditRequest(subject) => self.answer_credit_request(link, &subject),
-            TransfersMessage::CreditAnswer { key, is_witness } => {
-                self.handle_credit_answer(link, key, is_witness);
+            TransfersMessage::ClientQuery => self.answer_client_query(link),
+            TransfersMessage::ClientAbsent => self.handle_client_absence(link),
+            TransfersMessage::VoteRequest(subject) => self.answer_vote_request(link, &subject),
+            TransfersMessage::VoteAnswer { key, votes } => {
+                self.transfers.polls.add_answer(link, key, votes)
             }
         }
         Ok(())
@@ -159,7 +178,7 @@ impl Peer {
     }
 
     pub(crate) fn add_transfers_link(&mut self, link: LinkId) {
-        self.bind_link_host(link);
+        self.add_host_link(link);
         self.schedule_relay_announcement();
         self.resume_redirected_fetches(link);
         if !self.transfers.storage.is_loaded {
@@ -168,7 +187,7 @@ impl Peer {
         self.subscribe_at_reporter(link);
         if !std::mem::replace(&mut self.transfers.is_gossip_started, true) {
             self.run_due_lookups();
-            self.start_replication();
+            self.start_recovery();
         }
     }
 
@@ -181,6 +200,7 @@ impl Peer {
     pub(crate) fn remove_transfers_link(&mut self, link: LinkId) {
         self.reroute_walks(link);
         self.remove_relay_link(link);
+        self.transfers.connections.observed_addresses.remove(&link);
     }
 
     fn is_neighbor_trusted(&self, link: LinkId) -> bool {

@@ -96,6 +96,10 @@ impl Peer {
                 self.answer_lookup(&mut walk);
                 self.forward_walk(walk);
             }
+            WalkPurpose::Rendezvous(introduction) => {
+                self.answer_rendezvous(&mut walk, introduction);
+                self.forward_walk(walk);
+            }
             WalkPurpose::Replication { source_index, .. } => {
                 if usize::from(source_index) >= walk.visited.len() {
                     return Err(Violation(format!(
@@ -133,6 +137,7 @@ impl Peer {
         let missed_count = failure_count.saturating_add(u8::from(is_too_long) * walk.target_count);
         let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
         let (key, version, route) = (walk.key, walk.version, walk.get_route(0));
+        self.return_displaced_report(key, route.clone());
         if !self.forward_walk(walk) && is_success {
             self.send_on_route(key, route, ReportMessage::Replicated(version));
         }

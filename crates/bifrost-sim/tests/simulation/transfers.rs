@@ -4,15 +4,17 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bifrost_protocol::Channel;
 use bifrost_protocol::message::Message;
 use bifrost_protocol::store::Table;
 use bifrost_protocol::transfers::{
-    FetchAnswer, HostIdentity, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage,
-    TransfersMessage, Walk, WalkPurpose,
+    FetchAnswer, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage,
+    Walk, WalkPurpose,
 };
+use bifrost_protocol::{Channel, SourceRoute};
 use bifrost_record::PeerId;
-use bifrost_reputation::{Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport};
+use bifrost_reputation::{
+    Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport, Votes,
+};
 use bifrost_sim::{Blueprint, Simulation};
 
 const GIGABYTE: u64 = 1_000_000_000;
@@ -25,7 +27,7 @@ const SOURCE: PeerId = PeerId([9; 32]);
 const VIEWER: usize = 1;
 
 /// Starts `peer_count` members, of which two thirds accept no inbound connection.
-fn start_cluster(seed: u64, peer_count: usize) -> Simulation {
+pub fn start_cluster(seed: u64, peer_count: usize) -> Simulation {
     let mut blueprint = Blueprint::with_members(seed, peer_count);
     for (index, peer) in blueprint.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
@@ -218,6 +220,44 @@ fn wiped_peer_recovers_its_log_beneath_newer_transfers() {
 }
 
 #[test]
+fn wiped_peer_that_trades_and_restarts_without_a_link_loses_no_byte() {
+    for seed in SEEDS {
+        let mut simulation = start_cluster(seed, 12);
+        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+        simulation.run_for(Duration::from_secs(2));
+        simulation.wipe(VIEWER);
+        let others = (0..12).filter(|&index| index != VIEWER);
+        simulation.partition(&[vec![VIEWER], others.collect()]);
+        simulation.start(VIEWER);
+        record_download(&mut simulation, VIEWER, SOURCE, 2 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(200));
+        simulation.stop(VIEWER);
+        simulation.heal();
+        simulation.start(VIEWER);
+        wait_until_downloaded(&mut simulation, VIEWER, 3 * GIGABYTE);
+    }
+}
+
+#[test]
+fn report_that_the_recovery_missed_is_returned_by_its_holder() {
+    for seed in SEEDS {
+        let mut simulation = start_cluster(seed, 12);
+        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+        simulation.run_for(Duration::from_secs(2));
+        simulation.wipe(VIEWER);
+        simulation.set_filter(|_, message| {
+            !matches!(message, Message::Transfers(TransfersMessage::Walk(walk)) if walk.purpose == WalkPurpose::Recovery)
+        });
+        simulation.start(VIEWER);
+        record_download(&mut simulation, VIEWER, PeerId([8; 32]), 2 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(60));
+        let log = simulation.get_peer(VIEWER).get_reputation().get_log();
+        assert_eq!(log.get_counters(&SOURCE).downloaded_bytes, GIGABYTE);
+        assert_eq!(log.get_totals().downloaded_bytes, 3 * GIGABYTE);
+    }
+}
+
+#[test]
 fn restored_peer_recovers_its_log_and_then_the_reports_of_its_uploaders() {
     for seed in SEEDS {
         let mut simulation = start_cluster(seed, 30);
@@ -390,7 +430,7 @@ fn uploader_that_never_reports_causes_few_lookups() {
 
 #[test]
 fn walk_with_an_invalid_route_disconnects_its_sender() {
-    for (visited_count, source_index) in [(0, 0), (41, 0), (2, 2)] {
+    for (visited_count, source_index) in [(0, 0), (121, 0), (2, 2)] {
         let mut simulation = start_full_mesh();
         let walk = Walk {
             key: ReporterKey::from(&SOURCE),
@@ -417,8 +457,10 @@ fn walk_with_an_invalid_route_disconnects_its_sender() {
 fn inject_report_message(simulation: &mut Simulation, content: ReportMessage) {
     let message = TransfersMessage::Routed(RoutedReportMessage {
         key: ReporterKey::from(&simulation.get_peer_id(3)),
-        route: Vec::new(),
-        return_route: vec![get_prefix(simulation, 2)],
+        route: SourceRoute {
+            path: Vec::new(),
+            return_path: vec![get_prefix(simulation, 2)],
+        },
         is_trusted: true,
         content,
     });
@@ -511,10 +553,14 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
         record_download(&mut simulation, witness, subject_id, bytes);
     }
     simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id));
+    let votes = Votes {
+        supporting_millivotes: 1000,
+        opposing_millivotes: 0,
+    };
     for sender in [SUBJECT, GUEST, 3, 3] {
-        let answer = TransfersMessage::CreditAnswer {
+        let answer = TransfersMessage::VoteAnswer {
             key: ReporterKey::from(&subject_id),
-            is_witness: true,
+            votes,
         };
         assert!(simulation.inject_message(sender, VIEWER, Channel::Control, answer));
     }
@@ -523,36 +569,10 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
         asked_count: 3,
         answer_count: 3,
         witness_count: 1,
+        votes,
     };
     assert_eq!(
         simulation.call(VIEWER, |peer| peer.poll_neighbors(&subject_id)),
         expected_poll
     );
-}
-
-#[test]
-fn host_is_identified_only_through_a_link_and_the_binding_expires() {
-    let mut simulation = start_cluster(1, 100);
-    let neighbors = simulation.list_neighbors(VIEWER);
-    let host = (0..100)
-        .step_by(3)
-        .find(|index| !neighbors.contains(index))
-        .unwrap();
-    let address = simulation.get_address(host);
-    let identify_host = |simulation: &mut Simulation| {
-        simulation.call(VIEWER, |peer| {
-            peer.identify_hosts(&[address.ip()], &[address.port()])
-        })[0]
-    };
-    assert_eq!(identify_host(&mut simulation), HostIdentity::Unknown);
-    simulation.run_for(Duration::from_secs(5));
-    assert_eq!(
-        identify_host(&mut simulation),
-        HostIdentity::Peer(simulation.get_peer_id(host))
-    );
-    simulation.stop(host);
-    simulation.run_for(Duration::from_secs(600));
-    identify_host(&mut simulation);
-    simulation.run_for(Duration::from_secs(400));
-    assert_eq!(identify_host(&mut simulation), HostIdentity::Unknown);
 }

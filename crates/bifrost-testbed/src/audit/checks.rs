@@ -388,13 +388,17 @@ fn check_contents(entries: &[Entry], report: &mut AuditReport) {
             report.add_violation("edit_changed", entry, format!("{version:?} was {known:?}"));
         }
         if matches!(entry.fact, Fact::Shown { .. }) {
-            // A version string ends with the ids of the last fix and of the signed edit.
-            let mut ids = version.version.rsplit('-').filter(|part| part.len() == 64);
-            let signed_id = ids.next().unwrap_or(&version.edit_id);
+            // After the generation, a version string has a group for the protected fix that it
+            // builds on, then one that starts with "x" if a later fix follows, and the edit's id.
+            let signed_id = match version.version.rsplit_once('-') {
+                Some((_, id)) if version.version.starts_with('g') => id,
+                _ => &version.edit_id,
+            };
+            let last_groups = version.version.rsplit("-x").next().unwrap_or_default();
             if version.is_protected && protected_ids.insert(signed_id) {
                 report.add_count("protected_fixes");
             }
-            if (ids.next()).is_some_and(|id| id != signed_id && protected_ids.contains(id)) {
+            if (last_groups.split('-')).any(|id| id != signed_id && protected_ids.contains(id)) {
                 report.add_violation("fix_displaced", entry, format!("{version:?}"));
             }
         }

@@ -123,7 +123,7 @@ fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
                 .any(|(index, edit)| index == pair[0] && edit.id() == edits[1].id())
         })
         .count();
-    assert_eq!(showing_count, if is_edit_on_fix { 4 } else { 0 });
+    assert_eq!(showing_count, if is_edit_on_fix { 4 } else { 2 });
     assert!(
         pairs
             .iter()

@@ -9,6 +9,7 @@ mod raw_input;
 mod repeated_input;
 mod rollback;
 mod scenario;
+mod uploaders;
 mod walkthrough;
 mod webdriver;
 
