@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bifrost_protocol::Event;
 use bifrost_protocol::custody::SaveState;
-use bifrost_protocol::store::StoreReader;
-use bifrost_record::{Edit, EditId, PeerId, Role, Validity, VerifiedEdit, VideoId};
+use bifrost_protocol::store::{StoreReader, WinnerVersion};
+use bifrost_record::{Edit, EditId, PeerId, Role, RoleTable, Validity, VerifiedEdit, VideoId};
 use serde::Serialize;
 
 use super::Coverage;
@@ -85,6 +86,8 @@ pub struct Checker {
     members: BTreeSet<PeerId>,
     /// Keys whose role changed. Peers may disagree on the validity of their edits.
     reassigned_keys: BTreeSet<PeerId>,
+    /// The role tables that running peers had at any check, by digest.
+    role_tables: BTreeMap<u128, Arc<RoleTable>>,
     pub coverage: Coverage,
 }
 
@@ -116,6 +119,7 @@ impl Checker {
             submissions: BTreeMap::new(),
             members: keys.filter(|key| roles.is_member(key)).collect(),
             reassigned_keys: BTreeSet::new(),
+            role_tables: BTreeMap::new(),
             coverage: Coverage::default(),
         }
     }
@@ -170,7 +174,7 @@ impl Checker {
                 .filter(|other| *other != index)
                 .all(|other| {
                     let winner = simulation.get_store(other).get_durable_winner(edit.key());
-                    winner.is_some_and(|winner| winner.rank() >= edit.rank())
+                    winner.is_some_and(|winner| winner.version() >= edit.version())
                 })
         };
         let peer = &mut self.peers[index];
@@ -187,6 +191,10 @@ impl Checker {
 impl Checker {
     /// Consumes the simulation's log, and checks the promises that hold at all times.
     pub fn check_observations(&mut self, simulation: &mut Simulation) -> CheckResult {
+        for index in (0..self.peers.len()).filter(|index| simulation.is_running(*index)) {
+            let roles = simulation.get_peer(index).get_roles();
+            self.role_tables.insert(roles.get_digest(), roles.clone());
+        }
         for Observation { peer, kind, time } in simulation.take_observations() {
             let _span =
                 tracing::info_span!("peer", index = peer, time_ms = time.as_millis()).entered();
@@ -280,9 +288,8 @@ impl Checker {
             && (self.members.contains(&edit.author())
                 || self.members.contains(&get_last_signer(&edit)));
         require!(is_valid, ShownIsValid, "{}", describe());
-        let peer = &mut self.peers[index];
-        if let Some(previous) = peer.shown.insert(edit.video(), edit.clone()) {
-            let is_monotonic = previous.rank() <= edit.rank();
+        if let Some(previous) = self.peers[index].shown.insert(edit.video(), edit.clone()) {
+            let is_monotonic = self.may_follow(&previous, WinnerVersion::from_edit(&edit));
             require!(
                 is_monotonic,
                 NoRegression,
@@ -291,8 +298,11 @@ impl Checker {
                 format_edit(simulation, &previous)
             );
         }
-        let highest = peer.ever_shown.entry(edit.video()).or_insert(edit.clone());
-        if highest.rank() < edit.rank() {
+        let highest = self.peers[index]
+            .ever_shown
+            .entry(edit.video())
+            .or_insert(edit.clone());
+        if highest.version() < edit.version() {
             *highest = edit;
         }
         Ok(())
@@ -300,9 +310,13 @@ impl Checker {
 
     /// Reads every video at a peer that just became ready.
     fn check_catch_up(&mut self, simulation: &Simulation, index: usize) -> CheckResult {
+        let recoverable = std::mem::take(&mut self.peers[index].recoverable);
         let store = simulation.get_store(index);
         let is_regression = |edit: &VerifiedEdit| {
-            (store.get_durable_winner(edit.key())).is_none_or(|winner| winner.rank() < edit.rank())
+            let durable = store.get_durable_winner(edit.key());
+            let version = durable.map(|winner| Ok(WinnerVersion::from_edit(&winner)));
+            !(version.unwrap_or_else(|| store.get_winner_version(edit.key())))
+                .is_ok_and(|version| self.may_follow(edit, version))
         };
         for edit in self.peers[index].shown.values() {
             let edit_text = || format_edit(simulation, edit);
@@ -313,7 +327,7 @@ impl Checker {
                 edit_text()
             );
         }
-        for edit in std::mem::take(&mut self.peers[index].recoverable) {
+        for edit in recoverable {
             let is_disputed = (0..self.peers.len())
                 .filter_map(|other| simulation.get_store(other).get_durable_winner(edit.key()))
                 .any(|winner| self.has_reassigned_signer(&winner));
@@ -430,6 +444,14 @@ impl Checker {
             );
         }
         Ok(())
+    }
+
+    /// The version never falls. The rank falls only if `previous` was revoked.
+    fn may_follow(&self, previous: &VerifiedEdit, version: WinnerVersion) -> bool {
+        let previous_version = WinnerVersion::from_edit(previous);
+        let is_revoked = |roles: &Arc<RoleTable>| roles.check_edit(previous) == Validity::Revoked;
+        previous_version <= version
+            && (previous_version.rank <= version.rank || self.role_tables.values().any(is_revoked))
     }
 
     fn is_disk_intact(&self, index: usize, submission: &Submission) -> bool {

@@ -82,7 +82,7 @@ async fn rollback_of_an_import_is_confirmed_logged_everywhere_and_undone() -> Re
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_log_states_who_did_what_and_why() -> Result<()> {
-    let cluster = launch_cluster(&[(Role::Moderator, 2), (Role::Member, 2)]).await?;
+    let cluster = launch_cluster(&[(Role::Moderator, 2), (Role::Member, 3)]).await?;
     let [owner, moderator, member] = [0, 1, 2].map(|peer| cluster.get_peer_id(peer));
     let invite_id = read_json(&cluster, 0, &format!("role {member}"))?["invite_id"].clone();
     let invite_id = invite_id.as_str().unwrap();
