@@ -24,7 +24,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const FETCH_PAUSES: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(20)];
 /// Limit on the videos whose history is being fetched, and the pause of the others.
 const MAX_FETCH_COUNT: usize = 4;
-const FETCH_QUEUE_PAUSE: Duration = Duration::from_secs(20);
+const FETCH_QUEUE_PAUSE: Duration = Duration::from_secs(10);
 /// Versions requested beyond the difference of the edit numbers, for fixes and concurrent edits.
 const FETCH_MARGIN: usize = 16;
 
@@ -44,6 +44,7 @@ impl Peer {
         let batch = state.schedule.take_batch(self.now);
         if !batch.is_empty() {
             state.is_job_running = true;
+            self.metrics.add("examinations", "started", batch.len());
             let (roles, author) = (self.roles.clone(), self.peer_id());
             let examine_video = move |(key, fetched): (VideoKey, Arc<FetchedHistory>)| {
                 let examiner = Examiner {

@@ -123,7 +123,11 @@ impl Peer {
         let key = winner.key();
         let has_imports = (self.authoring.checkpoint).is_some_and(|state| state.has_imports);
         let is_own = winner.author() == self.peer_id() && winner.original().is_none();
-        if is_own && !has_imports && Entry::read(&*self.reader, key, &winner.id()) == Ok(None) {
+        if is_own
+            && !has_imports
+            && self.is_ready()
+            && Entry::read(&*self.reader, key, &winner.id()) == Ok(None)
+        {
             self.start_tracking(true);
         }
         let Some(checkpoint) = self.authoring.checkpoint else {

@@ -11,7 +11,9 @@ use crate::Instant;
 use crate::store::{StoreError, StoreReader};
 
 /// Limit on the videos that are queued or deferred. The store's change order has the others.
-const MAX_QUEUE_LENGTH: usize = 1024;
+const MAX_QUEUE_LENGTH: usize = 2048;
+/// Scans pause at this length, which leaves room for new winners.
+const MAX_SCANNED_LENGTH: usize = 512;
 /// The videos that one job examines.
 const BATCH_LENGTH: usize = 32;
 /// The changes or index items that one job scans.
@@ -77,7 +79,11 @@ impl Scan {
 
 impl Schedule {
     pub fn has_capacity(&self) -> bool {
-        self.queue.len() + self.deferred.len() < MAX_QUEUE_LENGTH
+        self.count_videos() < MAX_QUEUE_LENGTH
+    }
+
+    fn count_videos(&self) -> usize {
+        self.queue.len() + self.deferred.len()
     }
 
     /// Returns whether every winner so far has been handed out, and none must be examined again.
@@ -120,7 +126,7 @@ impl Schedule {
 
     /// Removes the next scan, if the queue has room for its result.
     pub fn take_scan(&mut self) -> Option<Scan> {
-        if !self.has_capacity() {
+        if self.count_videos() >= MAX_SCANNED_LENGTH {
             return None;
         }
         let changes =
@@ -194,7 +200,7 @@ mod tests {
     fn deferred_videos_pause_scans_and_return_when_due() {
         let mut schedule = Schedule::default();
         schedule.add_scan(Scan::Changes { after_position: 0 });
-        for index in 0..MAX_QUEUE_LENGTH as u64 {
+        for index in 0..MAX_SCANNED_LENGTH as u64 {
             schedule.get_deferral(VideoKey(index.into())).due_at = Some(Instant(10 + index));
         }
         assert_eq!(schedule.take_scan(), None);

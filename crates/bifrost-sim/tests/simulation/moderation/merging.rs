@@ -375,6 +375,7 @@ fn imported_edits_are_tracked_only_once_they_lose() {
     import_catalog(1, None, Some(vec!["noir".to_owned()]));
     simulation.run_for(seconds(30));
     assert_eq!(list_own_ids(&simulation, 0, EditFilter::All), []);
+    assert_eq!(sum_counter(&simulation, "examinations", "started"), 0);
     simulation.kill(0);
     heal_partition(&mut simulation);
     simulation.start(0);

@@ -219,3 +219,34 @@ async fn returning_moderator_accepts_proposals_without_undoing_a_later_fix() -> 
     .await?;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edit_of_a_video_that_an_import_has_not_delivered_merges_or_conflicts() -> Result<()> {
+    let cluster = &launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
+    (cluster.get_emulator()).set_partition(&[vec![LAPTOP], vec![0, 1, 2, 3]], false);
+    let description = Description {
+        title: "Imported".to_owned(),
+        tags: Vec::new(),
+        synopsis: "From the file.".to_owned(),
+    };
+    let videos = [1, 2].map(make_video_id);
+    let rows = videos.iter().map(|video| (&**video, &description));
+    cluster.get_client(OWNER)?.import_videos(rows).await?;
+    for (video, title) in videos.iter().zip(["Imported", "Other"]) {
+        run_command(
+            cluster,
+            LAPTOP,
+            &format!("edit {video} --title {title} --tags noir --timeout 0"),
+        )?;
+    }
+    cluster.get_emulator().heal_partition();
+    wait_for_output(cluster, 2, "show VIDEO", |winner| {
+        winner["synopsis"] == "From the file." && winner["tags"] == json!(["noir"])
+    })
+    .await?;
+    wait_for_output(cluster, OWNER, "edits --outcome conflict", |page| {
+        list_values(&page["edits"], "video_id") == json!([videos[1]])
+    })
+    .await
+    .map(drop)
+}
