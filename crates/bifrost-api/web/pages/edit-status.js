@@ -1,6 +1,7 @@
 // One edit: its durability, its visibility and its diff.
 
-import { fetchEdit, fetchJson, session } from "../api.js";
+import { fetchEdit, fetchJson, isModerator, sendJson, session } from "../api.js";
+import { openReasonDialog, renderButton } from "../components/controls.js";
 import { formatTitle, renderByline, renderDiff } from "../components/description.js";
 import { renderCard, renderHeading, renderLinkButton, renderPeer } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
@@ -55,6 +56,15 @@ function renderOutcomeStep(edit) {
   return renderStep("warning", title, explanation);
 }
 
+/** @param {EditStatus} edit */
+function openAcceptDialog(edit) {
+  openReasonDialog(
+    "Accept",
+    h("p", {}, "This replaces the rejection, and merges the change into the current text."),
+    (reason) => sendJson("POST", `/v1/review/${edit.edit_id}/accept`, { reason }),
+  );
+}
+
 /** @param {Page} page */
 export function renderEditStatusPage(page) {
   /** @type {Version | null | undefined} */
@@ -78,6 +88,7 @@ export function renderEditStatusPage(page) {
     ];
     const actions = [
       renderConflictControls(edit),
+      isModerator() && edit.review?.decision === "rejected" && renderButton("Accept", () => openAcceptDialog(edit)),
       isOwn && renderLinkButton("All my edits", "#/edits"),
       renderLinkButton("Go to the video", `#/videos/${videoId}`, "primary"),
     ];

@@ -17,6 +17,7 @@ import {
   renderBadge,
   renderEmptyState,
   renderHeading,
+  renderLinkButton,
   renderNotice,
   renderPager,
 } from "../components/elements.js";
@@ -55,35 +56,38 @@ function renderRowActions(row) {
     row.decision || !row.isQueued
       ? renderBadge(row.decision ?? "no longer waiting", row.decision === "accepted" ? "success" : "neutral")
       : [
-          renderButton("Accept", () => submitDecision("accept"), "small primary"),
+          row.item.merged?.conflicts.length
+            ? renderLinkButton(
+                "Resolve",
+                `#/videos/${row.item.edit.video_id}/edit?accept=${row.item.edit.edit_id}`,
+                "small primary",
+              )
+            : renderButton("Accept", () => submitDecision("accept"), "small primary"),
           renderButton("Reject", openRejectDialog, "small"),
         ];
   return h("div", { class: "actions decision" }, actions);
 }
 
 /** @param {ReviewItem} item @param {Child} actions */
-async function renderItem({ kind, edit, winner, outdated, author_class, credit_bytes, received_at_ms }, actions) {
-  // Accepting a proposal takes only the fields that it changed.
-  const parent = kind === "proposal" && outdated ? await fetchEdit(edit.parent) : null;
-  const changedFields = Object.entries(edit).filter(
-    ([name, value]) => !parent || JSON.stringify(value) !== JSON.stringify(parent[/** @type {keyof Version} */ (name)]),
-  );
-  const result = /** @type {Version} */ ({
-    ...winner,
-    ...Object.fromEntries(changedFields),
-  });
+async function renderItem(
+  { kind, edit, winner, merged, outdated, author_class, credit_bytes, received_at_ms },
+  actions,
+) {
+  // Without the parent, the peer cannot merge yet, so the item shows the edit's own change.
+  const diff = merged ? renderDiff(winner, merged) : renderDiff(await fetchEdit(edit.parent), edit);
   const badges = [
     renderBadge(kind, "warning"),
     renderBadge(author_class.replace("_", " ")),
     credit_bytes > 0 && renderBadge(`${formatBytes(credit_bytes)} credit`, "success"),
     outdated && renderBadge("based on an older version", "danger"),
+    merged?.conflicts.map((field) => renderBadge(`conflict: ${field}`, "danger")),
   ];
   return h(
     "li",
     { "data-key": edit.edit_id },
     h("div", { class: "row" }, renderTitleLink(winner ?? edit), actions),
     renderByline({ ...edit, protected: false, stored_at_ms: received_at_ms }, badges),
-    renderDiff(winner, result),
+    diff,
   );
 }
 

@@ -135,7 +135,15 @@ fn forged_changed_and_displacing_versions_are_reported() {
             word_hashes,
             ..create_version(1)
         };
-        assert_violations(&[(4, create_read(reapplication))], expected_rules);
+        let submission = Fact::Submit {
+            video: "video".into(),
+            fields: [Some(1), None, None],
+            word_hashes: vec![1],
+        };
+        assert_violations(
+            &[(4, submission), (4, create_read(reapplication))],
+            expected_rules,
+        );
     }
     let fix = Version {
         is_protected: true,

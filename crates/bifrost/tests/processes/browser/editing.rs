@@ -5,6 +5,7 @@ use bifrost_trace::{Role, StopMode};
 use serde_json::json;
 
 use super::scenario::{Scenario, run_scenario};
+use super::webdriver::retry_until_ok;
 
 // Peer indexes.
 const MODERATOR: usize = 0;
@@ -19,6 +20,7 @@ fn author_keeps_drafts_and_resolves_conflicts() -> Result<()> {
             check_draft_after_reload,
             check_conflicts,
             check_conflicting_proposal,
+            check_mistaken_rejection,
             check_protected_deletion,
             check_history_of_returning_peer,
             check_lone_peer,
@@ -89,6 +91,19 @@ fn check_conflicting_proposal(scenario: &Scenario) -> Result<()> {
     scenario
         .show_route(AUTHOR, "/edits")?
         .wait_for_text("Accepted by")?;
+    Ok(())
+}
+
+fn check_mistaken_rejection(scenario: &Scenario) -> Result<()> {
+    let proposal = scenario.patch_video(AUTHOR, 3, json!({ "tags": ["noir"] }))?;
+    let id = proposal["edit_id"].as_str().unwrap();
+    retry_until_ok(|| {
+        scenario.call_api(MODERATOR, "POST", &format!("/v1/review/{id}/reject"), None)
+    })?;
+    let browser = scenario.show_route(MODERATOR, &format!("/edits/{id}"))?;
+    browser.press_control("Accept")?;
+    browser.press_control("Accept")?;
+    scenario.wait_for_winner(AUTHOR, 3, |winner| winner["tags"] == json!(["noir"]))?;
     Ok(())
 }
 
