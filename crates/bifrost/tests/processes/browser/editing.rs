@@ -130,7 +130,7 @@ fn check_history_of_returning_peer(scenario: &Scenario) -> Result<()> {
     let browser = scenario.show_route(reader, &scenario.get_video_route(4))?;
     let text = browser.wait_for_text("Take1Take2")?;
     ensure!(
-        text.contains("3 days ago") && !text.contains("just now"),
+        text.contains("3 d ago") && !text.contains("just now"),
         "{text}"
     );
     browser.press_control("Older")?;
@@ -147,7 +147,8 @@ fn check_lone_peer(scenario: &Scenario) -> Result<()> {
     runtime.block_on(cluster.stop_peers(&[0, 1, 2, 3, 4], StopMode::Term))?;
     runtime.block_on(cluster.start_peer(lone_peer))?;
     let browser = scenario.show_route(lone_peer, &scenario.get_video_route(5))?;
-    browser.press_control("Read the local copy")?;
+    browser.wait_for_text("Read the local copy")?;
+    browser.run_script("document.querySelector('#banner button').click()")?;
     browser.press_control("Edit")?;
     browser.replace_text("title", "Written alone")?;
     browser.press_control("Publish")?;

@@ -173,7 +173,9 @@ async fn proposals_are_reviewed_and_their_authors_see_the_reason() -> Result<()>
 
     read_text(&cluster, 0, &format!("reject {rejected_id} -m unsourced"))?;
     read_text(&cluster, 0, &format!("accept {accepted_id}"))?;
-    assert_exit_code(&cluster, 0, &format!("accept {rejected_id}"), 4);
+    assert_exit_code(&cluster, 0, &format!("accept {accepted_id}"), 4);
+    // A rejected edit can be accepted, but this one conflicts with the accepted title.
+    assert_exit_code(&cluster, 0, &format!("accept {rejected_id}"), 5);
     wait_until_value(&cluster, 0..5, &show_command, "/title", json!("Better")).await?;
     wait_until_value(
         &cluster,
