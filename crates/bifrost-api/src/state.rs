@@ -101,10 +101,10 @@ impl ApiState {
     /// revoked one, unless it is replaced soon.
     pub async fn get_winner(&self, video: VideoId) -> ApiResult<Option<VerifiedEdit>> {
         let deadline = tokio::time::Instant::now() + RESTORATION_TIMEOUT;
-        let mut winner = self.get_reader().get_winner(&video);
+        let mut winner = self.get_reader().try_get_winner(&video);
         while winner == Err(StoreError::Revoked) && tokio::time::Instant::now() < deadline {
             sleep(RESTORATION_POLL_INTERVAL).await;
-            winner = self.get_reader().get_winner(&video);
+            winner = self.get_reader().try_get_winner(&video);
         }
         match winner {
             Err(error @ StoreError::Corrupt(_)) => {

@@ -51,7 +51,7 @@ pub(crate) fn resolve_alias(reader: &CatalogReader, video: VideoId) -> Result<Vi
     };
     for id in [video].into_iter().chain(aliases) {
         // The caller reports or repairs a winner that cannot be read.
-        if !matches!(reader.get_winner(&id), Ok(None)) {
+        if !matches!(reader.try_get_winner(&id), Ok(None)) {
             return Ok(id);
         }
     }

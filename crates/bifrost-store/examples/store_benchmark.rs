@@ -22,6 +22,7 @@ use serde_json::{Value, json};
 
 const COMMUNITY: CommunityId = CommunityId([1; 32]);
 const TIMEOUT: Duration = Duration::from_secs(600);
+const MEMBER_COUNT: usize = 40_000;
 const EDITS_PER_DAY: u64 = 432_000;
 /// Twice the number of the lowest keys that the store trains its dictionary on.
 const TRAINING_VIDEO_COUNT: u128 = 4000;
@@ -65,6 +66,14 @@ enum Command {
         #[arg(long)]
         crash: bool,
     },
+    /// As an archive, writes edits that each replace 18 bytes, and reports the disk space per edit.
+    Archive {
+        #[arg(long)]
+        count: u64,
+        /// Edits all videos equally often, instead of with Zipf popularity.
+        #[arg(long)]
+        uniform: bool,
+    },
     /// Times opening and each kind of read.
     Read {
         /// Evicts the store's files from the page cache first.
@@ -102,13 +111,7 @@ fn main() -> Result<()> {
             warm_up_count,
             crash,
         } => {
-            let select_index = || {
-                let fraction: f64 = rand::random();
-                match uniform {
-                    true => (video_count as f64 * fraction) as usize,
-                    false => (video_count as f64).powf(fraction) as usize - 1,
-                }
-            };
+            let select_index = || draw_index(video_count, uniform);
             for number in 0..warm_up_count {
                 if number % (EDITS_PER_DAY / 2) == 0 {
                     let written_bytes = read_process_value("io", "write_bytes")?;
@@ -135,6 +138,9 @@ fn main() -> Result<()> {
             if crash {
                 std::process::exit(0);
             }
+        }
+        Command::Archive { count, uniform } => {
+            run_archive(&mut opened, video_count, count, uniform)?
         }
         Command::Search => run_searches(&mut opened, video_count)?,
         Command::Read { .. } => run_reads(&opened, video_count)?,
@@ -253,6 +259,85 @@ fn run_edits(
             });
             println!("{report}");
             (written_before, cpu_before) = (written, cpu);
+        }
+    }
+    Ok(())
+}
+
+/// Returns an index below `count`, with uniform or Zipf popularity.
+fn draw_index(count: usize, is_uniform: bool) -> usize {
+    let fraction: f64 = rand::random();
+    match is_uniform {
+        true => (count as f64 * fraction) as usize,
+        false => (count as f64).powf(fraction) as usize - 1,
+    }
+}
+
+fn run_archive(
+    opened: &mut OpenedStore,
+    video_count: usize,
+    edit_count: u64,
+    is_uniform: bool,
+) -> Result<()> {
+    opened.store.write(Write::SetArchive(true));
+    let authors = Vec::from_iter((0..MEMBER_COUNT).map(|_| {
+        (
+            Identity::from_seed(rand::random()),
+            Authority::Grant(RecordId(rand::random()).into()),
+        )
+    }));
+    let (reader, catalog) = (opened.store.get_reader(), opened.reader.clone());
+    let read_winner = |index| {
+        reader
+            .get_winner(get_video(index).compute_key())?
+            .context("a video is missing")
+    };
+    let initial_bytes = catalog.get_metrics().disk_bytes;
+    for number in 1..=edit_count {
+        let parent = read_winner(draw_index(video_count, is_uniform))?;
+        let source = read_winner(draw_index(video_count, true))?;
+        let select_range = |text: &str| {
+            let start = text.floor_char_boundary(rand::random_range(0..=text.len()));
+            start..text.floor_char_boundary(start + 18)
+        };
+        let mut body = parent.body.clone();
+        let inserted = &source.body.synopsis[select_range(&source.body.synopsis)];
+        body.synopsis
+            .replace_range(select_range(&body.synopsis), inserted);
+        body.synopsis.truncate(
+            body.synopsis
+                .floor_char_boundary(bifrost_record::MAX_SYNOPSIS_BYTES),
+        );
+        let ((author, authority), unix_ms) =
+            (&authors[draw_index(MEMBER_COUNT, false)], get_unix_ms());
+        let context = SigningContext::new(*authority, unix_ms);
+        let edit = author.sign_edit(
+            &COMMUNITY,
+            parent.video(),
+            Some(&parent),
+            EditKind::Ordinary,
+            body,
+            context,
+        )?;
+        wait_for_capacity(opened);
+        opened.store.write(Write::Winner { edit, unix_ms });
+        // At a real rate of edits, the cleaner is never behind.
+        if number % 100_000 == 0 || number == edit_count {
+            opened.handle.flush(TIMEOUT)?;
+            let mut disk_bytes = 0;
+            while std::mem::replace(&mut disk_bytes, catalog.get_metrics().disk_bytes) != disk_bytes
+            {
+                thread::sleep(Duration::from_millis(300));
+            }
+            let report = json!({
+                "edit_count": number,
+                "disk_bytes_per_edit": disk_bytes.saturating_sub(initial_bytes) / number,
+                "history_bytes_per_edit": catalog.get_metrics().history_bytes / number,
+                "written_bytes_per_edit": read_process_value("io", "wchar")? / number,
+                "cpu_us_per_edit": measure_cpu_time().as_micros() as u64 / number,
+                "private_kib": read_process_value("status", "RssAnon")?,
+            });
+            println!("{report}");
         }
     }
     Ok(())

@@ -91,8 +91,15 @@ impl CatalogReader {
         Self { shared }
     }
 
-    /// Returns the winner of `video`, or [`StoreError::Revoked`] until a revoked one is replaced.
+    /// Returns the winner of `video`. Waits until a revoked one is replaced.
     pub fn get_winner(&self, video: &VideoId) -> Result<Option<StoredEdit>, StoreError> {
+        self.shared
+            .database
+            .wait_for_visible_winner(video.compute_key())
+    }
+
+    /// Returns the winner of `video`, or [`StoreError::Revoked`] until a revoked one is replaced.
+    pub fn try_get_winner(&self, video: &VideoId) -> Result<Option<StoredEdit>, StoreError> {
         self.shared.database.get_visible_winner(video.compute_key())
     }
 

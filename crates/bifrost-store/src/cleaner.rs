@@ -1,7 +1,6 @@
 //! Reclaims log space: copies what is still needed out of a segment, which is then deleted.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use bifrost_protocol::store::StoreError;
 use bifrost_record::{CommunityId, VideoKey};
@@ -12,7 +11,7 @@ use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, PackedEdit, ShortId, WinnerEntry, shorten_id};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
-use crate::pack::{Pack, build_packs};
+use crate::pack::{Pack, pack_history};
 use crate::principals::{list_copy_keys, list_pack_keys};
 use crate::staging::{Shared, list_ids};
 use crate::totals::SegmentUsage;
@@ -105,7 +104,7 @@ impl Cleaner {
                 None => is_finished = true,
             }
         }
-        // Cold index blocks are read, and packs are compressed, before the lock is taken.
+        // Cold index blocks are read before the lock is taken.
         let mut superseded_keys = BTreeSet::new();
         for (location, frame) in &frames {
             if let Frame::Winner { edit, .. } | Frame::History { edit, .. } = frame {
@@ -116,29 +115,14 @@ impl Cleaner {
                 }
             }
         }
-        let mut packs = Vec::new();
         if shared.engine.lock().is_history_limited == Some(false) {
-            for key in superseded_keys {
-                packs.extend(build_packs(&shared.database, key)?);
-            }
+            pack_history(shared, superseded_keys)?;
         }
         let mut engine = shared.engine.lock();
         let evicts_history = self.victim.evicts_history && engine.is_history_limited == Some(true);
         let community = &shared.database.community;
-        let (sequence, step) = (
-            &shared.database.packing_sequence,
-            u64::from(!packs.is_empty()),
-        );
-        sequence.fetch_add(step, Ordering::SeqCst);
         // Relocations change no winner, so the fingerprints stay.
-        let result = engine.commit_batch(&shared.database, &shared.options, |batch| {
-            for pack in packs {
-                batch.append_frame(&mut Frame::Pack {
-                    pack,
-                    epoch: None,
-                    previous: Vec::new(),
-                })?;
-            }
+        engine.commit_batch(&shared.database, &shared.options, |batch| {
             frames.into_iter().try_for_each(|(location, frame)| {
                 let decision = decide_frame(
                     &batch.transaction,
@@ -149,9 +133,7 @@ impl Cleaner {
                 )?;
                 apply_decision(batch, &shared.database, location, decision)
             })
-        });
-        sequence.fetch_add(step, Ordering::SeqCst);
-        result?;
+        })?;
         if is_finished {
             engine.totals.segments.remove(&self.victim.segment);
         }

@@ -3,6 +3,8 @@
 //! The bodies are compressed together, and the hashes that follow from them are left out. A pack
 //! refers to no other frame, so losing one frame loses nothing else.
 
+use std::sync::atomic::Ordering;
+
 use bifrost_protocol::store::StoreError;
 use bifrost_record::{
     Body, BodyHash, CarriedHeader, CommunityId, Edit, EditHeader, Endorsement, Payload, RecordId,
@@ -15,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use crate::StoredEdit;
 use crate::database::Database;
 use crate::error::convert_decode_error;
+use crate::frame::Frame;
 use crate::index::Key;
+use crate::staging::Shared;
 
 /// A video is packed once it has this many versions outside packs.
 const MIN_LOOSE_VERSION_COUNT: usize = 4;
@@ -23,9 +27,11 @@ const MIN_LOOSE_VERSION_COUNT: usize = 4;
 const MAX_VERSION_COUNT: usize = 64;
 /// A pack with fewer versions is merged into the next one. Each pack costs one whole body.
 const SEALED_VERSION_COUNT: usize = 32;
+/// New edits wait for at most one such commit.
+const PACKS_PER_COMMIT: usize = 16;
 const COMPRESSION_LEVEL: i32 = 9;
 
-/// The payload of [`crate::frame::Frame::Pack`].
+/// The payload of [`Frame::Pack`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pack {
     pub key: VideoKey,
@@ -127,8 +133,41 @@ impl Pack {
     }
 }
 
+/// Packs the history of those of `keys` that have enough of it outside packs.
+pub(crate) fn pack_history(
+    shared: &Shared,
+    keys: impl IntoIterator<Item = VideoKey>,
+) -> Result<(), StoreError> {
+    let mut frames = Vec::new();
+    for key in keys {
+        frames.extend(
+            build_packs(&shared.database, key)?
+                .into_iter()
+                .map(|pack| Frame::Pack {
+                    pack,
+                    epoch: None,
+                    previous: Vec::new(),
+                }),
+        );
+    }
+    let sequence = &shared.database.packing_sequence;
+    for frames in frames.chunks_mut(PACKS_PER_COMMIT) {
+        let mut engine = shared.engine.lock();
+        sequence.fetch_add(1, Ordering::SeqCst);
+        let result = engine.commit_batch(&shared.database, &shared.options, |batch| {
+            frames
+                .iter_mut()
+                .try_for_each(|frame| batch.append_frame(frame))
+        });
+        sequence.fetch_add(1, Ordering::SeqCst);
+        parking_lot::MutexGuard::unlock_fair(engine);
+        result?;
+    }
+    Ok(())
+}
+
 /// Returns the packs that replace the newest history of `key`, if it has enough. Reads only.
-pub(crate) fn build_packs(database: &Database, key: VideoKey) -> Result<Vec<Pack>, StoreError> {
+fn build_packs(database: &Database, key: VideoKey) -> Result<Vec<Pack>, StoreError> {
     let (mut loose_keys, mut pack_key) = (Vec::new(), None);
     for history_key in database.get_index().scan_history(key) {
         match history_key? {

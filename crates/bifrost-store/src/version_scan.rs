@@ -8,11 +8,13 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
 use bifrost_protocol::store::StoreError;
-use bifrost_record::{EditHeader, EditId, PeerId, VideoId};
+use bifrost_record::{
+    CommunityId, EditHeader, EditId, Payload, PeerId, VideoId, compute_restoration_id,
+};
 use parking_lot::Mutex;
 
 use crate::StoredEdit;
-use crate::frame::{Frame, PackedEdit};
+use crate::frame::{Frame, shorten_id};
 use crate::id_prefix::IdPrefix;
 use crate::index::Key;
 use crate::log::{Address, Location, Scanned};
@@ -62,7 +64,8 @@ struct Chunk {
 
 /// A winner or a version in the history, as the log has it.
 struct LoggedVersion {
-    edit: PackedEdit,
+    header: EditHeader,
+    generation: u64,
     location: Location,
     position: u64,
     stored_at_ms: u64,
@@ -70,7 +73,7 @@ struct LoggedVersion {
 }
 
 impl LoggedVersion {
-    fn from_frame(frame: Frame, location: Location) -> Option<Self> {
+    fn list_from_frame(frame: Frame, location: Location, community: &CommunityId) -> Vec<Self> {
         let (edit, position, stored_at_ms, is_relocated) = match frame {
             Frame::Winner {
                 edit,
@@ -91,23 +94,32 @@ impl LoggedVersion {
                 epoch,
                 ..
             } => (edit, position, stored_at_ms, epoch.is_some()),
-            _ => return None,
+            Frame::Pack { pack, .. } => {
+                let convert_version = |stored: StoredEdit| Self {
+                    header: stored.edit.header.payload.clone(),
+                    generation: stored.edit.generation(),
+                    location,
+                    position: stored.position,
+                    stored_at_ms: stored.stored_at_ms,
+                    is_relocated: true,
+                };
+                let versions = pack.unpack(community).unwrap_or_default();
+                return versions.into_iter().map(convert_version).collect();
+            }
+            _ => return Vec::new(),
         };
-        Some(Self {
-            edit,
+        vec![Self {
+            generation: edit.get_generation(),
+            header: edit.header.payload,
             location,
             position,
             stored_at_ms,
             is_relocated,
-        })
-    }
-
-    fn get_header(&self) -> &EditHeader {
-        &self.edit.header.payload
+        }]
     }
 
     fn get_date_ms(&self) -> u64 {
-        self.get_header().timestamp_ms.min(self.stored_at_ms)
+        self.header.timestamp_ms.min(self.stored_at_ms)
     }
 }
 
@@ -120,7 +132,7 @@ impl Chunk {
         };
         let list_prefixes = |get_id: fn(&EditHeader) -> &[u8]| {
             let prefixes =
-                (versions.iter()).filter_map(|version| get_id(version.get_header()).first_chunk());
+                (versions.iter()).filter_map(|version| get_id(&version.header).first_chunk());
             BTreeSet::from_iter(prefixes).into_iter().copied().collect()
         };
         let (first, last) = (versions.first()?.location, versions.last()?.location);
@@ -174,7 +186,7 @@ impl VersionFilter {
             && self.stored_at_ms.contains(&version.stored_at_ms)
             && self.date_ms.contains(&version.get_date_ms())
             && (self.authors.as_ref())
-                .is_none_or(|authors| authors.contains(&version.get_header().author))
+                .is_none_or(|authors| authors.contains(&version.header.author))
     }
 
     /// Assumes that this peer's clock never went back.
@@ -241,7 +253,7 @@ impl VersionScanner {
         self.visit_chunks(|chunk| {
             if contains_prefix(&chunk.video_prefixes, &prefix.get_bound::<2>(0)) {
                 let versions = self.read_chunk(chunk)?;
-                let candidates = versions.iter().map(|version| version.get_header().video);
+                let candidates = versions.iter().map(|version| version.header.video);
                 videos.extend(candidates.filter(|video| prefix.matches(video.as_bytes())));
             }
             Ok(break_if(videos.len() >= limit))
@@ -275,14 +287,11 @@ impl VersionScanner {
         version: &LoggedVersion,
     ) -> Result<Option<StoredEdit>, StoreError> {
         let database = &self.shared.database;
-        let id = version
-            .edit
-            .compute_version(&database.community)?
-            .get_version_id();
-        let Some(key) = id.map(Key::Edit) else {
-            return Ok(None);
-        };
-        match database.read_edits(key) {
+        let mut id = version.header.compute_id(&database.community);
+        if version.generation != version.header.generation {
+            id = compute_restoration_id(version.generation, &id);
+        }
+        match database.read_edits(Key::Edit(shorten_id(&id))) {
             Err(StoreError::Corrupt(_)) => Ok(None),
             result => Ok(result?
                 .into_iter()
@@ -355,7 +364,7 @@ impl VersionScanner {
             };
             self.authors
                 .lock()
-                .extend(versions.iter().map(|version| version.get_header().author));
+                .extend(versions.iter().map(|version| version.header.author));
             offset = chunk.offsets.end;
             chunks.push(Arc::new(chunk));
         }
@@ -382,7 +391,7 @@ impl VersionScanner {
         self.read_versions(chunk.segment, chunk.offsets.clone())
     }
 
-    /// Reads the first [`CHUNK_VERSION_COUNT`] versions in `offsets`.
+    /// Reads the first [`CHUNK_VERSION_COUNT`] versions in `offsets`, and the rest of the last pack.
     fn read_versions(
         &self,
         segment: u64,
@@ -398,7 +407,11 @@ impl VersionScanner {
         while offset < offsets.end && versions.len() < CHUNK_VERSION_COUNT {
             offset += match scanner.read_next()? {
                 Some(Scanned::Frame(location, frame)) => {
-                    versions.extend(LoggedVersion::from_frame(*frame, location));
+                    versions.extend(LoggedVersion::list_from_frame(
+                        *frame,
+                        location,
+                        &self.shared.database.community,
+                    ));
                     location.length
                 }
                 Some(Scanned::Invalid(location)) => location.length,

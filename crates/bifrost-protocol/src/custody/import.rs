@@ -150,7 +150,7 @@ impl Peer {
             return Err(create_failure(SubmitError::Invalid(validity)));
         }
         let winner =
-            (self.reader.get_winner(edit.key())).map_err(|error| create_failure(error.into()))?;
+            (self.read_valid_winner(edit.key())).map_err(|error| create_failure(error.into()))?;
         if winner.as_ref().map(VerifiedEdit::id) != edit.parent() {
             return Err(ImportOutcome::Failed(format!(
                 "the description of {} changed during the import",

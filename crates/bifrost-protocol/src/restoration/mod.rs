@@ -28,8 +28,8 @@ use crate::peer::Timer;
 use crate::store::{Principal, StoreError, StoreReader, Table, WinnerVersion};
 use crate::{Instant, Peer};
 
-/// Limit on the concurrent jobs, which leaves one of the fewest worker threads to other modules.
-const MAX_JOB_COUNT: usize = 3;
+/// Limit on the concurrent jobs. With four worker threads, another module's job waits for about two.
+const MAX_JOB_COUNT: usize = 8;
 /// The videos in one job. Staging their restorations takes the event loop about 2 ms.
 const VIDEOS_PER_JOB: usize = 128;
 /// The wait for a store that has too many staged writes.

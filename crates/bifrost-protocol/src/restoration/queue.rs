@@ -78,6 +78,8 @@ impl Listing {
             }
             keys.extend(page);
         }
+        keys.sort_unstable();
+        keys.dedup();
         (self, Ok(keys))
     }
 }

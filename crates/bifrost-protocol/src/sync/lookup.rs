@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey, decode};
 
 use super::REQUIRED_PARTNER_COUNT;
-use super::message::{RangePage, Request};
+use super::message::{RangePage, Request, apply_generation};
 use super::requests::RequestError;
 use crate::message::Violation;
 use crate::{LinkId, Peer};
@@ -95,7 +95,7 @@ impl Peer {
                     repairing_keys.insert(key, open_count - 1);
                 }
                 if let Some(edit) = answer.flatten() {
-                    peer.accept_edit(&edit);
+                    peer.accept_version(link, &edit);
                 }
             });
         }
@@ -125,7 +125,8 @@ impl Peer {
         sources
     }
 
-    /// Gives `finish` the neighbor's winner of `key`, or `None` if it does not answer.
+    /// Gives `finish` the neighbor's winner of `key`, under the generation that it claims, or
+    /// `None` if it does not answer.
     pub(super) fn request_winner(
         &mut self,
         link: LinkId,
@@ -133,9 +134,15 @@ impl Peer {
         finish: impl FnOnce(&mut Self, Option<Option<VerifiedEdit>>) + Send + 'static,
     ) {
         self.send_sync_request(link, Request::Range(key..=key), move |peer, response| {
-            let edit = response.map(|payload| Ok(RangePage::from_bytes(&payload)?.edits.pop()));
+            let mut generations = Vec::new();
+            let edit = response.map(|payload| {
+                let page = RangePage::from_bytes(&payload)?;
+                generations = page.generations;
+                Ok(page.edits.into_iter().next())
+            });
             let answer = peer.verify_lookup(link, edit, |edit| edit.key() == key);
-            finish(peer, answer);
+            let restore = |edit| apply_generation(&generations, 0, edit);
+            finish(peer, answer.map(|winner| winner.map(restore)));
         });
     }
 

@@ -57,7 +57,8 @@ impl Peer {
         fetches.running.insert(number, fetch);
         for link in sources {
             self.request_winner(link, key, move |peer, answer| {
-                let is_stored = answer.is_some_and(|winner| peer.store_fetched_winner(winner));
+                let is_stored =
+                    answer.is_some_and(|winner| peer.store_fetched_winner(link, winner));
                 peer.count_video_answer(number, is_stored);
             });
         }
@@ -102,15 +103,17 @@ impl Peer {
     }
 
     /// Returns whether the local winner is now at least `winner`. It is not if the roles that make
-    /// `winner` valid have yet to arrive.
-    fn store_fetched_winner(&mut self, winner: Option<VerifiedEdit>) -> bool {
+    /// `winner` valid, or a voucher for its generation, have yet to arrive.
+    fn store_fetched_winner(&mut self, link: LinkId, winner: Option<VerifiedEdit>) -> bool {
         winner.is_none_or(|winner| {
-            let acceptance = self.accept_edit(&winner);
+            let acceptance = self.accept_version(link, &winner);
             self.sync.fetched_count += u64::from(acceptance == Acceptance::Won);
             matches!(
                 acceptance,
                 Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
-            )
+            ) && self
+                .get_generation(winner.key())
+                .is_ok_and(|generation| generation >= winner.generation())
         })
     }
 

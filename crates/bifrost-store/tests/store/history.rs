@@ -141,6 +141,11 @@ fn archive_packs_small_edits_and_serves_them_after_an_index_rebuild() {
     for _ in ["reopened", "rebuilt"] {
         let opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
         let versions = opened.reader.list_versions(&video, usize::MAX).unwrap();
+        let changes = opened
+            .reader
+            .create_scanner()
+            .list_versions(Default::default(), 200);
+        assert_eq!(changes.unwrap(), versions[..200]);
         let versions = versions
             .into_iter()
             .map(|stored| (stored.edit, stored.stored_at_ms));

@@ -50,7 +50,7 @@ fn reads_wait_until_an_invalid_winner_is_replaced() {
         .store
         .set_read_filter(Some(Arc::new(RoleTable::new(owner.peer_id()))));
     assert_eq!(
-        reader.get_winner(&original.video()),
+        reader.try_get_winner(&original.video()),
         Err(StoreError::Revoked)
     );
     assert_eq!(staged_reader.take_awaited_winners(), [original.key()]);
