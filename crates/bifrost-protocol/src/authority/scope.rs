@@ -69,7 +69,7 @@ pub(crate) fn visit_target_parts(
         }
     };
     let principals = list_target_principals(roles, target).into_iter().collect();
-    visit_principal_edits(reader, &principals, |headers, stored_at_ms| {
+    visit_principal_edits(reader, roles, &principals, |headers, stored_at_ms| {
         (headers.list_parts()).for_each(|part| visit_if_targeted(part, stored_at_ms));
     })?;
     for principal in principals {

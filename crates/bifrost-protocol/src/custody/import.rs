@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bifrost_record::{CommunityId, EditKind, Identity, Validity, VerifiedEdit, encode};
+use bifrost_record::{CommunityId, EditDraft, EditKind, Identity, Validity, VerifiedEdit, encode};
 
 use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
 use super::{MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
@@ -45,16 +45,26 @@ impl RowSigner {
 
     fn sign_row(&self, row: &ImportRow) -> SignedRow {
         let (winner, body) = plan_row(&*self.reader, self.identity.peer_id(), row, self.options)?;
-        self.identity
-            .sign_edit(
+        let version = self.reader.get_winner_version(row.video.compute_key());
+        let generation = version.map_or(0, |version| version.generation);
+        EditDraft::new(
+            row.video,
+            winner.as_ref(),
+            EditKind::Ordinary,
+            body,
+            self.context.timestamp_ms,
+        )
+        .and_then(|draft| {
+            self.identity.sign_draft(
                 &self.community,
-                row.video,
-                winner.as_ref(),
-                EditKind::Ordinary,
-                body,
+                EditDraft {
+                    generation,
+                    ..draft
+                },
                 self.context,
             )
-            .map_err(|error| ImportOutcome::Failed(error.to_string()))
+        })
+        .map_err(|error| ImportOutcome::Failed(error.to_string()))
     }
 }
 

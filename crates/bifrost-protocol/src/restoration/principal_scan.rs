@@ -1,12 +1,14 @@
 //! Reads all that a set of principals has signed, for the lists and the preview of a revocation.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bifrost_record::{EditHeaders, VideoKey};
+use bifrost_record::{EditHeaders, RoleTable, VideoKey};
 
+use super::is_revoked;
 use crate::store::{
     Principal, StoreError, StoreReader, VersionKind, VersionSummary, list_dated_principals,
 };
@@ -62,11 +64,12 @@ pub fn read_videos<T: Send + Sync>(
 /// which is 0 for an edit that is only retained.
 pub fn visit_principal_edits(
     reader: &dyn StoreReader,
+    roles: &RoleTable,
     principals: &BTreeSet<Principal>,
     mut visit: impl FnMut(EditHeaders, u64),
 ) -> Result<(), StoreError> {
     let keys = list_affected_videos(reader, principals.iter().copied())?;
-    let read = |key| list_first_copies(reader, key, principals);
+    let read = |key| list_first_copies(reader, key, roles, principals);
     read_videos(reader, &keys, read, |_, versions| {
         for version in versions {
             visit(version.get_headers(), version.stored_at_ms);
@@ -76,26 +79,37 @@ pub fn visit_principal_edits(
 }
 
 /// Lists the earliest stored copy of each edit of `key` of which one of `principals` signed a part.
+/// Old versions can be stored late, so an edit counts as arrived once a higher valid one has.
 fn list_first_copies(
     reader: &dyn StoreReader,
     key: VideoKey,
+    roles: &RoleTable,
     principals: &BTreeSet<Principal>,
 ) -> Result<Vec<VersionSummary>, StoreError> {
     let mut versions = Vec::new();
     reader.visit_versions(key, &mut |version| {
-        if list_dated_principals(version.get_headers())
-            .any(|(signer, _)| principals.contains(&signer))
-        {
-            versions.push(version);
-        }
+        versions.push(version);
         ControlFlow::Continue(())
     })?;
     versions.sort_by_key(|version| {
         let is_retained = version.kind == VersionKind::Retained;
-        (version.rank.id, is_retained, version.stored_at_ms)
+        (Reverse(version.rank), is_retained, version.stored_at_ms)
     });
     versions.dedup_by(|later, first| {
         later.rank == first.rank && later.endorsement == first.endorsement
+    });
+    let mut superseded_at_ms = u64::MAX;
+    for version in versions
+        .iter_mut()
+        .filter(|version| version.kind != VersionKind::Retained)
+    {
+        version.stored_at_ms = version.stored_at_ms.min(superseded_at_ms);
+        if !is_revoked(roles, version.get_headers()) {
+            superseded_at_ms = version.stored_at_ms;
+        }
+    }
+    versions.retain(|version| {
+        list_dated_principals(version.get_headers()).any(|(signer, _)| principals.contains(&signer))
     });
     Ok(versions)
 }
