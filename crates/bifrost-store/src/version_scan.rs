@@ -8,9 +8,7 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
 use bifrost_protocol::store::StoreError;
-use bifrost_record::{
-    CommunityId, EditHeader, EditId, Payload, PeerId, VideoId, compute_restoration_id,
-};
+use bifrost_record::{CommunityId, EditHeader, EditId, Payload, PeerId, VideoId};
 use parking_lot::Mutex;
 
 use crate::StoredEdit;
@@ -65,7 +63,8 @@ struct Chunk {
 /// A winner or a version in the history, as the log has it.
 struct LoggedVersion {
     header: EditHeader,
-    generation: u64,
+    /// The key of its frame once it is superseded.
+    history_key: Key<'static>,
     location: Location,
     position: u64,
     stored_at_ms: u64,
@@ -97,7 +96,7 @@ impl LoggedVersion {
             Frame::Pack { pack, .. } => {
                 let convert_version = |stored: StoredEdit| Self {
                     header: stored.edit.header.payload.clone(),
-                    generation: stored.edit.generation(),
+                    history_key: Key::Pack(pack.key, pack.position),
                     location,
                     position: stored.position,
                     stored_at_ms: stored.stored_at_ms,
@@ -109,7 +108,7 @@ impl LoggedVersion {
             _ => return Vec::new(),
         };
         vec![Self {
-            generation: edit.get_generation(),
+            history_key: Key::History(edit.compute_key(), position),
             header: edit.header.payload,
             location,
             position,
@@ -287,16 +286,19 @@ impl VersionScanner {
         version: &LoggedVersion,
     ) -> Result<Option<StoredEdit>, StoreError> {
         let database = &self.shared.database;
-        let mut id = version.header.compute_id(&database.community);
-        if version.generation != version.header.generation {
-            id = compute_restoration_id(version.generation, &id);
+        let id = shorten_id(&version.header.compute_id(&database.community));
+        // The id of a restored edit refers to only one of its copies.
+        for key in [
+            Key::Edit(id),
+            Key::Winner(version.header.video.compute_key()),
+            version.history_key,
+        ] {
+            let mut copies = database.read_history(key)?.into_iter();
+            if let Some(stored) = copies.find(|stored| stored.position == version.position) {
+                return Ok(Some(stored));
+            }
         }
-        match database.read_edits(Key::Edit(shorten_id(&id))) {
-            Err(StoreError::Corrupt(_)) => Ok(None),
-            result => Ok(result?
-                .into_iter()
-                .find(|stored| stored.position == version.position)),
-        }
+        Ok(None)
     }
 
     /// Visits the chunks from the end of the log. If the cleaner removes a segment meanwhile, it

@@ -29,14 +29,16 @@ fn scans_find_every_stored_version_once_and_in_order() {
             model.commit_writes(&mut opened, 1000);
             let versions = list_all_pages(&scanner, VersionFilter::default());
             assert!(versions.is_sorted_by(|left, right| left.position > right.position));
-            let ids = BTreeSet::from_iter(versions.iter().map(|stored| stored.edit.id()));
+            let ids = BTreeSet::from_iter(versions.iter().map(|stored| stored.edit.version_id()));
             assert_eq!(ids.len(), versions.len());
             let is_evicted = |edit: &bifrost_record::VerifiedEdit| {
                 let history = opened
                     .reader
                     .list_versions(&edit.video(), usize::MAX)
                     .unwrap();
-                history.iter().all(|stored| stored.edit.id() != edit.id())
+                history
+                    .iter()
+                    .all(|stored| stored.edit.version_id() != edit.version_id())
             };
             for edit in model
                 .winners
@@ -44,7 +46,7 @@ fn scans_find_every_stored_version_once_and_in_order() {
                 .map(|(_, edit)| edit)
                 .chain(&model.history)
             {
-                assert!(ids.contains(&edit.id()) || is_evicted(edit));
+                assert!(ids.contains(&edit.version_id()) || is_evicted(edit));
             }
 
             let edit = &model.winners.values().next().unwrap().1;
