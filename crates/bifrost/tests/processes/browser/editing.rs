@@ -5,6 +5,7 @@ use bifrost_trace::{Role, StopMode};
 use serde_json::json;
 
 use super::scenario::{Scenario, run_scenario};
+use super::webdriver::retry_until_ok;
 
 // Peer indexes.
 const MODERATOR: usize = 0;
@@ -19,6 +20,7 @@ fn author_keeps_drafts_and_resolves_conflicts() -> Result<()> {
             check_draft_after_reload,
             check_conflicts,
             check_conflicting_proposal,
+            check_mistaken_rejection,
             check_protected_deletion,
             check_history_of_returning_peer,
             check_lone_peer,
@@ -92,6 +94,19 @@ fn check_conflicting_proposal(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
+fn check_mistaken_rejection(scenario: &Scenario) -> Result<()> {
+    let proposal = scenario.patch_video(AUTHOR, 3, json!({ "tags": ["noir"] }))?;
+    let id = proposal["edit_id"].as_str().unwrap();
+    retry_until_ok(|| {
+        scenario.call_api(MODERATOR, "POST", &format!("/v1/review/{id}/reject"), None)
+    })?;
+    let browser = scenario.show_route(MODERATOR, &format!("/edits/{id}"))?;
+    browser.press_control("Accept")?;
+    browser.press_control("Accept")?;
+    scenario.wait_for_winner(AUTHOR, 3, |winner| winner["tags"] == json!(["noir"]))?;
+    Ok(())
+}
+
 fn check_protected_deletion(scenario: &Scenario) -> Result<()> {
     let route = scenario.get_video_route(3);
     scenario.call_api(MODERATOR, "DELETE", &format!("/v1{route}"), None)?;
@@ -115,7 +130,7 @@ fn check_history_of_returning_peer(scenario: &Scenario) -> Result<()> {
     let browser = scenario.show_route(reader, &scenario.get_video_route(4))?;
     let text = browser.wait_for_text("Take1Take2")?;
     ensure!(
-        text.contains("3 days ago") && !text.contains("just now"),
+        text.contains("3 d ago") && !text.contains("just now"),
         "{text}"
     );
     browser.press_control("Older")?;
@@ -132,7 +147,8 @@ fn check_lone_peer(scenario: &Scenario) -> Result<()> {
     runtime.block_on(cluster.stop_peers(&[0, 1, 2, 3, 4], StopMode::Term))?;
     runtime.block_on(cluster.start_peer(lone_peer))?;
     let browser = scenario.show_route(lone_peer, &scenario.get_video_route(5))?;
-    browser.press_control("Read the local copy")?;
+    browser.wait_for_text("Read the local copy")?;
+    browser.run_script("document.querySelector('#banner button').click()")?;
     browser.press_control("Edit")?;
     browser.replace_text("title", "Written alone")?;
     browser.press_control("Publish")?;
