@@ -30,7 +30,7 @@ pub(crate) struct ApiState(Arc<SharedState>);
 pub(crate) struct Reply<T>(oneshot::Sender<T>);
 
 struct SharedState {
-    scanner: Arc<VersionScanner>,
+    scanner: Arc<tokio::sync::Mutex<VersionScanner>>,
     node: NodeHandle,
     token: String,
     /// The [`Instant`] until which the peer counts as ready without being asked.
@@ -40,7 +40,7 @@ struct SharedState {
 impl ApiState {
     pub fn new(node: NodeHandle, token: String) -> Self {
         Self(Arc::new(SharedState {
-            scanner: Arc::new(node.get_reader().create_scanner()),
+            scanner: Arc::new(node.get_reader().create_scanner().into()),
             node,
             token,
             ready_lease_end: AtomicU64::new(0),
@@ -51,9 +51,9 @@ impl ApiState {
         &self.0.node
     }
 
-    /// Returns the scanner of the log. Call it through [`Self::read_blocking`].
-    pub fn get_scanner(&self) -> Arc<VersionScanner> {
-        self.0.scanner.clone()
+    /// Waits for exclusive use of the log's scanner, so that scans occupy one blocking thread at most.
+    pub async fn lock_scanner(&self) -> tokio::sync::OwnedMutexGuard<VersionScanner> {
+        self.0.scanner.clone().lock_owned().await
     }
 
     pub fn get_token(&self) -> &str {

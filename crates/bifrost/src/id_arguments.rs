@@ -133,13 +133,16 @@ impl UnresolvedArguments {
         id_type: &IdType,
         text: &str,
     ) -> anyhow::Result<Option<String>> {
+        if text.parse::<IdPrefix>().is_err() {
+            return Ok(None);
+        }
         let (kinds, is_full_id) = (id_type.kinds, (id_type.is_full_id)(text));
         if kinds == "video" && is_full_id && bifrost_api::parse_video_id(text).is_err() {
             return identify_torrent_file(&self.context, text).map(Some);
         }
         // The command itself fetches an unknown edit or creates an unknown video, or else fails.
         let is_exempt = self.context.is_forced || matches!(kinds, "edit" | "video");
-        if text.parse::<IdPrefix>().is_err() || is_full_id && is_exempt {
+        if is_full_id && is_exempt {
             return Ok(None);
         }
         // The first lookup after a start can read the whole log.

@@ -74,10 +74,13 @@ async fn list_changes(
     Query(query): Query<ChangeQuery>,
     _: Readable,
 ) -> ApiResult<Json<Value>> {
-    let scanner = state.get_scanner();
+    let scanner = match query.is_indexed() {
+        true => None,
+        false => Some(state.lock_scanner().await),
+    };
     state
         .read_blocking(move |reader| {
-            read_changes(reader, &scanner, &query, page.get_limit()).map(Json)
+            read_changes(reader, scanner.as_deref(), &query, page.get_limit()).map(Json)
         })
         .await
 }
@@ -90,21 +93,21 @@ fn parse_authors(text: &str) -> ApiResult<BTreeSet<PeerId>> {
 
 fn read_changes(
     reader: &CatalogReader,
-    scanner: &VersionScanner,
+    scanner: Option<&VersionScanner>,
     query: &ChangeQuery,
     limit: usize,
 ) -> ApiResult<Value> {
     let (mut filter, mut documents) = (query.create_filter()?, Vec::new());
     'scan: for _ in 0..MAX_SCAN_PAGE_COUNT {
-        let (page, is_last_page) = if query.is_indexed() {
+        let (page, is_last_page) = if let Some(scanner) = scanner {
+            let page = scanner.list_versions(filter.clone(), limit)?;
+            let is_last_page = page.len() < limit;
+            (page, is_last_page)
+        } else {
             let mut page = reader.list_recent_changes(Some(filter.positions.end), limit)?;
             page.retain(|stored| stored.position > query.after);
             // A short page is not the end: it lacks the videos that changed while it was read.
             let is_last_page = page.is_empty();
-            (page, is_last_page)
-        } else {
-            let page = scanner.list_versions(filter.clone(), limit)?;
-            let is_last_page = page.len() < limit;
             (page, is_last_page)
         };
         for stored in &page {

@@ -126,18 +126,26 @@ impl MatchSet {
         }
     }
 
-    fn search_store(&mut self, reader: &CatalogReader, scanner: &VersionScanner) -> ApiResult<()> {
+    fn search_local_lists(&mut self, reader: &CatalogReader) -> ApiResult<()> {
         for (id, _) in [LABELS.list_entries(reader)?, AUTHORS.list_entries(reader)?].concat() {
             match id.parse().map_err(Problem::internal)? {
                 KeyOrInvite::Key(key) => self.add_keys([key]),
                 KeyOrInvite::Invite(invite) => self.add_id(IdKind::Invite, &invite.0),
             }
         }
-        let is_unique = self.is_collision_free();
-        if is_unique && !self.matches.is_empty() {
-            return Ok(());
-        }
-        let limit = if is_unique { 1 } else { MAX_MATCH_COUNT };
+        Ok(())
+    }
+
+    fn search_versions(
+        &mut self,
+        reader: &CatalogReader,
+        scanner: &VersionScanner,
+    ) -> ApiResult<()> {
+        let limit = if self.is_collision_free() {
+            1
+        } else {
+            MAX_MATCH_COUNT
+        };
         if self.kinds.contains(&IdKind::Key) {
             self.add_keys(scanner.find_authors(&self.prefix, limit)?);
         }
@@ -189,11 +197,20 @@ async fn resolve_prefix(
             .map(|()| (set, peer.get_roles().clone()))
     });
     let (mut set, roles) = search.await??;
-    let scanner = state.get_scanner();
+    let search = state.read_blocking(move |reader| {
+        set.search_roles(&roles);
+        set.search_local_lists(reader).map(|()| set)
+    });
+    let mut set = search.await?;
+    if set.is_collision_free()
+        && let Some(entry) = set.matches.pop_first()
+    {
+        return Ok(Json(entry));
+    }
+    let scanner = state.lock_scanner().await;
     state
         .read_blocking(move |reader| {
-            set.search_roles(&roles);
-            set.search_store(reader, &scanner)?;
+            set.search_versions(reader, &scanner)?;
             let mut matches = Vec::from_iter(set.matches.into_iter().take(MAX_MATCH_COUNT));
             if matches.len() > 1 {
                 let ids = Vec::from_iter(matches.iter().map(|entry| entry.id.as_str())).join(", ");

@@ -59,8 +59,8 @@ function renderSummary(status, disk) {
       [
         "State",
         [
-          h("span", { class: "when-connected" }, formatState(status)),
-          h("span", { class: "when-disconnected" }, "No answer"),
+          h("div", { class: "when-connected" }, formatState(status)),
+          h("div", { class: "when-disconnected" }, "No answer"),
         ],
       ],
       ["Neighbors", status.neighbor_count],
