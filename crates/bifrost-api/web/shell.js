@@ -1,7 +1,7 @@
 // What surrounds every page: the navigation, the connection state and the banner.
 
-import { isModerator, session } from "./api.js";
-import { renderButton } from "./components/controls.js";
+import { isModerator, sendJson, session } from "./api.js";
+import { openDialog, renderButton } from "./components/controls.js";
 import { renderActions, renderBadge, renderError, renderNotice, renderProgress } from "./components/elements.js";
 import { getElement, h, updateChildren } from "./dom.js";
 import { requestResync } from "./events.js";
@@ -37,6 +37,12 @@ function renderLinks(labels) {
   );
 }
 
+function openOverrideDialog() {
+  const warning =
+    "This peer's disk was lost or restored. Without its partners, it may show older versions than it showed before.";
+  openDialog("Assume current", renderNotice("warning", warning), () => sendJson("POST", "/v1/assume-current"));
+}
+
 /** @param {Status} status */
 function renderInviteNotice({ has_unredeemed_invite, invite_refusal }) {
   if (invite_refusal)
@@ -58,12 +64,14 @@ function renderCatchUp({ sync, neighbor_count }) {
   return renderNotice(
     "accent",
     h("h2", {}, "Catching up"),
+    sync.cause !== null && h("p", {}, sync.cause),
     renderProgress("Catch-up", sync.fetched_count, totalCount),
     renderActions(
       text,
       session.isReadingLocalCopy
         ? " You are reading the local copy, which may be outdated."
         : renderButton("Read the local copy", readLocalCopy, "small"),
+      sync.disk === "replaced" && renderButton("Assume this copy is current", openOverrideDialog, "small"),
     ),
   );
 }
@@ -87,12 +95,13 @@ export function updateShell(error) {
     return;
   }
   const isSyncing = status.state === "syncing";
-  const connectionText = isSyncing ? "catching up" : formatCount(status.neighbor_count, "neighbor");
+  const connectionText = isSyncing ? "catching up" : formatCount(status.responsive_neighbor_count, "neighbor");
   updateChildren(
     getElement("connection"),
-    renderBadge(connectionText, isSyncing || !status.neighbor_count ? "warning" : "success"),
+    renderBadge(connectionText, isSyncing || !status.responsive_neighbor_count ? "warning" : "success"),
   );
   updateChildren(getElement("banner"), [
+    status.warnings.map(({ detail }) => renderError(detail)),
     isSyncing && renderCatchUp(status),
     !isSyncing &&
       status.is_disconnected &&
