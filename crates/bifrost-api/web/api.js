@@ -30,6 +30,8 @@ export const session = {
   isReadingLocalCopy: false,
   /** The length of a moderator's review queue. */
   reviewCount: 0,
+  /** The user is repeating a moderator's action that needs a neighbor, without one. */
+  isOverridingDisconnection: false,
 };
 
 export function isModerator() {
@@ -65,6 +67,8 @@ export async function sendRequest(path, options) {
 
 /** @param {string} method @param {string} path @param {object} [body] @returns {Promise<any>} */
 export async function sendJson(method, path, body) {
+  if (session.isOverridingDisconnection && method !== "GET" && !path.includes("local="))
+    path += `${path.includes("?") ? "&" : "?"}local=true`;
   return (await sendRequest(path, { method, body: body && JSON.stringify(body) })).json();
 }
 

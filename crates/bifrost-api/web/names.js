@@ -23,11 +23,13 @@ function getNameParts(id) {
   return { name, shortId: id === session.status.peer_id ? "you" : shortenId(id) };
 }
 
-/** @param {string} id */
-export function formatName(id) {
+/** Shortens or omits the name to fit `maxLength` characters, but never the id. @param {string} id @param {number} maxLength */
+export function formatName(id, maxLength) {
   textIds.add(id);
   const { name, shortId } = getNameParts(id);
-  return name ? `${name} (${shortId})` : shortId;
+  const [characters, maxNameLength] = [[...(name ?? "")], maxLength - shortId.length - 1];
+  if (!name || maxNameLength < 3) return shortId;
+  return `${characters.length > maxNameLength ? `${characters.slice(0, maxNameLength - 1).join("")}…` : name} ${shortId}`;
 }
 
 /** The badge follows from the signed roles, and no text can produce it. @param {string} id */

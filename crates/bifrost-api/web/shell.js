@@ -64,7 +64,7 @@ function renderCatchUp({ sync, neighbor_count }) {
   return renderNotice(
     "accent",
     h("h2", {}, "Catching up"),
-    sync.cause !== null && h("p", {}, sync.cause),
+    neighbor_count > 0 && sync.cause !== null && h("p", {}, `Cause: ${sync.cause}.`),
     renderProgress("Catch-up", sync.fetched_count, totalCount),
     renderActions(
       text,

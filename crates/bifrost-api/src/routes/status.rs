@@ -3,6 +3,7 @@
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bifrost_protocol::WIRE_FORMAT_VERSION;
 use bifrost_record::Role;
 use bifrost_store::DiskUsage;
 use data_encoding::HEXLOWER;
@@ -62,6 +63,15 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     status["catalog_digest"] = HEXLOWER.encode(&summary.catalog_digest).into();
     status["listen_address"] = json!(state.get_node().get_local_address());
     status["write_error"] = json!(state.get_reader().get_metrics().write_error);
+    if state.get_node().is_upgrade_needed().await?
+        && let Some(warnings) = status["warnings"].as_array_mut()
+    {
+        let detail = format!(
+            "upgrade needed: other peers refuse wire format {WIRE_FORMAT_VERSION} of this release, or belong to \
+             another community; install the latest release here, or ask their users to"
+        );
+        warnings.push(json!({ "code": "upgrade_needed", "detail": detail }));
+    }
     Ok(Json(status))
 }
 

@@ -1,5 +1,6 @@
 // Forms, buttons and dialogs.
 
+import { ApiError, session } from "../api.js";
 import { getElement, h, setChildren } from "../dom.js";
 import { requestResync } from "../events.js";
 import { UnknownIdError, expandIdInputs } from "../ids.js";
@@ -32,9 +33,28 @@ function createExclusiveListener(action, reportError) {
   };
 }
 
+/** Offers to repeat an `action` that the peer refused for lack of a neighbor. @param {unknown} error @param {() => unknown} action */
+function renderActionError(error, action) {
+  if (!(error instanceof ApiError) || error.problem.code !== "disconnected") return renderError(error);
+  const repeatAction = async () => {
+    session.isOverridingDisconnection = true;
+    try {
+      await action();
+    } finally {
+      session.isOverridingDisconnection = false;
+      notice.remove();
+    }
+  };
+  const notice = renderError(
+    "No other peer is reachable, so this could override changes that your peer has not received.",
+  );
+  notice.append(renderActions(renderButton("Proceed anyway", repeatAction, "small")));
+  return notice;
+}
+
 /** @param {string} text @param {() => unknown} action @param {string} variant */
 export function renderButton(text, action, variant = "") {
-  const onclick = createExclusiveListener(action, (error) => showToast(renderError(error)));
+  const onclick = createExclusiveListener(action, (error) => showToast(renderActionError(error, action)));
   return h("button", { type: "button", class: `button ${variant}`, onclick }, text);
 }
 
@@ -66,7 +86,7 @@ export function renderForm(submit, ...children) {
       "small",
     );
   const onsubmit = createExclusiveListener(expandAndSubmit, (error) => {
-    const notice = renderError(error);
+    const notice = renderActionError(error, expandAndSubmit);
     if (error instanceof UnknownIdError) notice.append(renderActions(renderForceButton(error.id)));
     setChildren(errorElement, notice);
   });

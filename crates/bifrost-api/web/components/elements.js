@@ -61,9 +61,9 @@ export function renderLinkButton(text, href, variant = "") {
   return h("a", { class: `button ${variant}`, href }, text);
 }
 
-/** @param {string} peerId */
-export function formatPeer(peerId) {
-  return formatName(peerId);
+/** @param {string} peerId @param {number} maxLength */
+export function formatPeer(peerId, maxLength = Infinity) {
+  return formatName(peerId, maxLength);
 }
 
 /** Links to a peer, with a color that follows from its id. @param {string} peerId */

@@ -9,6 +9,7 @@ const WIDTH = 440;
 const ROW_HEIGHT = 58;
 const END_WIDTH = 72;
 const PATH_WIDTH = 112;
+const CHARACTER_WIDTH = 7;
 const NODE_HEIGHT = 42;
 const MAX_EDGE_WIDTH = 12;
 const ARROW_LENGTH = 10;
@@ -59,7 +60,10 @@ export function renderFlowDiagram(peerId, allPaths, kind) {
         createSvgElement("text", { x: innerX + side * 27, y: y - strokeWidth / 2 - 6 }, formatBytes(byteCount)),
       ];
     };
-    const lines = [path.via ? formatPeer(path.via) : "direct", `counts ${formatBytes(path.flow_bytes)}`];
+    const lines = [
+      path.via ? formatPeer(path.via, PATH_WIDTH / CHARACTER_WIDTH) : "direct",
+      `counts ${formatBytes(path.flow_bytes)}`,
+    ];
     const node = renderNode(centerX, y, PATH_WIDTH, lines, "partner");
     return [
       renderEdge(-1, path.reported_bytes),
@@ -76,7 +80,7 @@ export function renderFlowDiagram(peerId, allPaths, kind) {
       "aria-label": `Paths of ${kind}`,
     },
     rows,
-    renderNode(END_WIDTH / 2, centerY, END_WIDTH, [formatPeer(peerId)], "end"),
+    renderNode(END_WIDTH / 2, centerY, END_WIDTH, [formatPeer(peerId, END_WIDTH / CHARACTER_WIDTH)], "end"),
     renderNode(WIDTH - END_WIDTH / 2, centerY, END_WIDTH, ["you"], "end"),
   );
 }

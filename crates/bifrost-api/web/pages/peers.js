@@ -22,6 +22,7 @@ import { createLiveRegion, isRoleChange } from "../components/live.js";
 import { h } from "../dom.js";
 import { requestResync } from "../events.js";
 import { formatBytes, formatCount } from "../format.js";
+import { renderLabelButton } from "./names.js";
 import { renderRoleButton } from "./roles.js";
 
 /** Transfers have no event. */
@@ -72,6 +73,8 @@ export function renderPeerPage(page) {
       sendJson(isWatched ? "DELETE" : "PUT", `/v1/watched-authors/${peerId}`).then(requestResync);
     const actions = [
       renderButton(isWatched ? "Unwatch" : "Watch", toggleWatch),
+      renderLabelButton(peerId),
+      renderLinkButton("Edits", `#/?author=${peerId}&view=diffs`),
       isModerator() && [renderRoleButton(keyRole, ""), renderLinkButton("Roll back", `#/rollback?targets=${peerId}`)],
     ];
     return [

@@ -1,9 +1,13 @@
 //! What an open tab shows while its peer restarts, pauses, or is refused.
 
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bifrost_protocol::WIRE_FORMAT_VERSION;
+use bifrost_record::CommunityId;
 use bifrost_trace::{Role, StopMode};
+use bifrost_transport::{Config, Transport};
 use serde_json::json;
 
 use super::scenario::{Scenario, run_scenario};
@@ -20,7 +24,12 @@ fn tab_continues_after_a_restart_with_the_default_api_address() -> Result<()> {
 fn pages_report_a_refused_ticket_and_a_lost_connection() -> Result<()> {
     run_scenario(
         &[(Role::Moderator, 1), (Role::Guest, 2)],
-        &[check_exhausted_ticket, check_suspension],
+        &[
+            check_exhausted_ticket,
+            check_suspension,
+            check_override,
+            check_other_wire_version,
+        ],
     )
 }
 
@@ -115,4 +124,50 @@ fn check_suspension(scenario: &Scenario) -> Result<()> {
         text.contains("No other peer is reachable") && !text.contains("Caught up")
     })?;
     scenario.check_layout("isolated", "No neighbors")
+}
+
+/// The owner has no neighbor, although another member exists.
+fn check_override(scenario: &Scenario) -> Result<()> {
+    let browser = scenario.show_route(OWNER, &scenario.get_video_route(0))?;
+    browser.press_control("Protect")?;
+    browser.press_control("Protect")?;
+    scenario.check_layout("override", "could override changes")?;
+    scenario.wait_for_winner(OWNER, 0, |winner| winner["protected"] == false)?;
+    browser.press_control("Proceed anyway")?;
+    scenario.wait_for_winner(OWNER, 0, |winner| winner["protected"] == true)?;
+    Ok(())
+}
+
+/// A transport of the next wire version takes the owner's address.
+fn check_other_wire_version(scenario: &Scenario) -> Result<()> {
+    let mut status = scenario.call_api(OWNER, "GET", "/v1/status", None)?;
+    let address = serde_json::from_value(status["listen_address"].take())?;
+    let community: CommunityId = serde_json::from_value(status["community_id"].take())?;
+    scenario
+        .runtime
+        .block_on(scenario.cluster.stop_peer(OWNER, StopMode::Term))?;
+    let config = Config::new(
+        address,
+        [7; 32],
+        community.0,
+        (WIRE_FORMAT_VERSION + 1).into(),
+    );
+    let mut transport = Transport::bind(config)?;
+    scenario.cluster.get_emulator().set_link_up(OWNER, true);
+    // The task ends with the scenario's runtime.
+    scenario.runtime.spawn(async move {
+        loop {
+            while transport.receive(Instant::now()) {}
+            transport.flush(Instant::now());
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    scenario.runtime.block_on(scenario.cluster.start_peer(1))?;
+    scenario
+        .browser
+        .open_window(&scenario.create_login_link(1)?)?;
+    scenario.check_layout("upgrade-needed", "Upgrade needed")?;
+    let text = String::from_utf8(scenario.run_command(1, &["status"])?.stdout)?;
+    ensure!(text.contains("upgrade needed"), "{text}");
+    Ok(())
 }

@@ -68,7 +68,7 @@ impl Scenario {
             .output()?)
     }
 
-    fn create_login_link(&self, peer: usize) -> Result<String> {
+    pub fn create_login_link(&self, peer: usize) -> Result<String> {
         let output = self.run_command(peer, &["open", "--json"])?;
         let link: Value = serde_json::from_slice(&output.stdout)?;
         Ok(link["url"].as_str().context("no url")?.to_owned())
