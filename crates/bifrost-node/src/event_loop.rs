@@ -49,6 +49,8 @@ pub(crate) struct EventLoop {
     pub commit_trigger: CommitTrigger,
     /// The address of each outbound handshake in progress.
     pub dials: HashMap<transport::LinkId, SocketAddr>,
+    /// Handshakes that only test the wire version. The protocol never sees their links.
+    pub test_dials: HashMap<transport::LinkId, SocketAddr>,
     pub incompatible_peers: IncompatiblePeers,
 }
 
@@ -177,6 +179,20 @@ impl EventLoop {
                     address: remote_address,
                     payload,
                 },
+                transport::Event::LinkUp { link, .. }
+                    if let Some(address) = self.test_dials.get(&link) =>
+                {
+                    self.incompatible_peers
+                        .record_handshake(*address, false, Instant::now());
+                    self.abort_test_dials();
+                    continue;
+                }
+                transport::Event::LinkDown { link, reason }
+                    if let Some(address) = self.test_dials.remove(&link) =>
+                {
+                    self.record_dial_failure(address, reason);
+                    continue;
+                }
                 transport::Event::LinkUp {
                     link,
                     remote_key,
@@ -186,11 +202,9 @@ impl EventLoop {
                 } => {
                     let peer = PeerId(remote_key);
                     tracing::debug!(link = link.0, ?peer, %remote_address, ?direction, ?rtt, "link opened");
-                    self.incompatible_peers.record_handshake(
-                        remote_address,
-                        false,
-                        std::time::Instant::now(),
-                    );
+                    self.abort_test_dials();
+                    self.incompatible_peers
+                        .record_neighbor(remote_address, Instant::now());
                     Input::LinkOpened {
                         link: LinkId(link.0),
                         peer,
@@ -201,14 +215,7 @@ impl EventLoop {
                 }
                 transport::Event::LinkDown { link, reason } => match self.dials.remove(&link) {
                     Some(address) => {
-                        tracing::debug!(%address, %reason, "dial failed");
-                        let is_incompatible =
-                            matches!(reason, transport::CloseReason::Incompatible);
-                        self.incompatible_peers.record_handshake(
-                            address,
-                            is_incompatible,
-                            std::time::Instant::now(),
-                        );
+                        self.record_dial_failure(address, reason);
                         Input::DialFailed { address }
                     }
                     None => {
@@ -220,6 +227,36 @@ impl EventLoop {
                 },
             };
             self.peer.handle_input(input);
+        }
+    }
+
+    fn record_dial_failure(&mut self, address: SocketAddr, reason: transport::CloseReason) {
+        tracing::debug!(%address, %reason, "dial failed");
+        let is_incompatible = matches!(reason, transport::CloseReason::Incompatible);
+        self.incompatible_peers
+            .record_handshake(address, is_incompatible, Instant::now());
+    }
+
+    /// At the remote peer, a test handshake that finished later would replace the real link.
+    fn abort_test_dials(&mut self) {
+        for (link, _) in self.test_dials.drain() {
+            self.transport.close(
+                Instant::now(),
+                link,
+                bifrost_protocol::CloseReason::Surplus as u8,
+            );
+        }
+    }
+
+    fn test_wire_version(&mut self, probed_address: SocketAddr, now: Instant) {
+        if self.peer.list_neighbors().is_empty()
+            && self.dials.is_empty()
+            && let Some(address) = self
+                .incompatible_peers
+                .record_isolated_probe(probed_address, now)
+            && let Ok(link) = self.transport.connect(now, address)
+        {
+            self.test_dials.insert(link, address);
         }
     }
 
@@ -245,11 +282,13 @@ impl EventLoop {
                     ));
                 }
                 Output::SendProbe { address, payload } => {
+                    self.test_wire_version(address, now);
                     report_send_result(self.transport.send_probe(now, address, &payload))
                 }
                 Output::Dial { address } => match self.transport.connect(now, address) {
                     Ok(link) => {
                         self.dials.insert(link, address);
+                        self.abort_test_dials();
                     }
                     Err(error) => {
                         tracing::debug!(%error, "dial failed");

@@ -6,26 +6,68 @@ use std::time::{Duration, Instant};
 
 const MAX_ADDRESS_COUNT: usize = 256;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(3600);
+/// Test handshakes start after this time without a neighbor.
+const MIN_ISOLATION: Duration = Duration::from_secs(10);
+const MAX_TEST_INTERVAL: Duration = Duration::from_secs(600);
 
-/// The addresses whose last dial failed with a protocol mismatch, oldest first. The handshake
-/// cannot tell another wire version from another community, nor which version is newer.
+/// A handshake cannot tell another wire version from another community, nor which version is newer.
 #[derive(Default)]
-pub(crate) struct IncompatiblePeers(VecDeque<(SocketAddr, Instant)>);
+pub(crate) struct IncompatiblePeers {
+    /// The addresses whose last handshake failed with a protocol mismatch, oldest first.
+    refusals: VecDeque<(SocketAddr, Instant)>,
+    isolation: Option<Isolation>,
+}
+
+/// A period without neighbors.
+struct Isolation {
+    started_at: Instant,
+    next_test_at: Instant,
+    probed_addresses: VecDeque<SocketAddr>,
+}
 
 impl IncompatiblePeers {
+    /// Records a probe to `address`, and returns an address to test with a handshake if one is due.
+    /// The protocol dials only addresses that answer its probes, which another wire version may
+    /// not understand.
+    pub fn record_isolated_probe(
+        &mut self,
+        address: SocketAddr,
+        now: Instant,
+    ) -> Option<SocketAddr> {
+        let isolation = self.isolation.get_or_insert_with(|| Isolation {
+            started_at: now,
+            next_test_at: now + MIN_ISOLATION,
+            probed_addresses: VecDeque::new(),
+        });
+        let addresses = &mut isolation.probed_addresses;
+        if addresses.len() < MAX_ADDRESS_COUNT && !addresses.contains(&address) {
+            addresses.push_back(address);
+        }
+        if now < isolation.next_test_at {
+            return None;
+        }
+        isolation.next_test_at = now + ((now - isolation.started_at) / 4).min(MAX_TEST_INTERVAL);
+        addresses.pop_front()
+    }
+
+    pub fn record_neighbor(&mut self, address: SocketAddr, now: Instant) {
+        self.isolation = None;
+        self.record_handshake(address, false, now);
+    }
+
     pub fn record_handshake(&mut self, address: SocketAddr, is_incompatible: bool, now: Instant) {
-        self.0
+        self.refusals
             .retain(|(other_address, _)| *other_address != address);
         if is_incompatible {
-            if self.0.len() == MAX_ADDRESS_COUNT {
-                self.0.pop_front();
+            if self.refusals.len() == MAX_ADDRESS_COUNT {
+                self.refusals.pop_front();
             }
-            self.0.push_back((address, now));
+            self.refusals.push_back((address, now));
         }
     }
 
     pub fn count_addresses(&self, now: Instant) -> usize {
-        self.0
+        self.refusals
             .iter()
             .filter(|(_, failed_at)| now - *failed_at < ENTRY_LIFETIME)
             .count()
@@ -35,6 +77,21 @@ impl IncompatiblePeers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_handshakes_start_late_take_turns_and_become_rare() {
+        let (mut peers, start) = (IncompatiblePeers::default(), Instant::now());
+        let mut tests = Vec::new();
+        for second in 0..3600 {
+            for port in [1, 2] {
+                let now = start + Duration::from_secs(second);
+                let address = peers.record_isolated_probe(([127, 0, 0, 1], port).into(), now);
+                tests.extend(address.map(|address| (second, address.port())));
+            }
+        }
+        assert_eq!(tests[..3], [(10, 1), (13, 2), (17, 1)]);
+        assert!(tests.len() < 30, "{tests:?}");
+    }
 
     #[test]
     fn address_counts_once_until_it_connects_or_expires() {

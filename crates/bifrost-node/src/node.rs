@@ -161,6 +161,7 @@ impl Node {
             workers,
             commit_trigger,
             dials: HashMap::new(),
+            test_dials: HashMap::new(),
             incompatible_peers: Default::default(),
         };
         let thread = std::thread::Builder::new()

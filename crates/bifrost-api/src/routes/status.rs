@@ -68,7 +68,7 @@ async fn get_status(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     {
         let detail = format!(
             "upgrade needed: other peers refuse wire format {WIRE_FORMAT_VERSION} of this release, or belong to \
-             another community; install the latest release here, or ask their users to"
+             another community; all peers need the same format, so install the latest release"
         );
         warnings.push(json!({ "code": "upgrade_needed", "detail": detail }));
     }

@@ -1,7 +1,7 @@
 // The transfer partners, and the verdict on one peer.
 
 import { fetchJson, fetchWatchedAuthors, isModerator, sendJson, session } from "../api.js";
-import { renderButton, renderField, renderForm, renderSubmitButton } from "../components/controls.js";
+import { renderButton, renderField, renderForm, renderIdInput, renderSubmitButton } from "../components/controls.js";
 import {
   formatPeer,
   getOffset,
@@ -107,12 +107,7 @@ function renderVerdict({ verdict, reason }) {
 
 /** @param {Judgement & {partner: string, uploaded_bytes: number, downloaded_bytes: number}} row */
 function renderPartnerRow({ partner, uploaded_bytes, downloaded_bytes, ...judgement }) {
-  return [
-    renderPeer(partner),
-    renderVerdict(judgement),
-    formatBytes(downloaded_bytes),
-    formatBytes(uploaded_bytes),
-  ];
+  return [renderPeer(partner), renderVerdict(judgement), formatBytes(downloaded_bytes), formatBytes(uploaded_bytes)];
 }
 
 /** @param {Page} page */
@@ -136,12 +131,7 @@ export async function renderUploadersPage(page) {
       renderPager(page, next_offset !== null, PARTNERS_PER_PAGE),
     ];
   };
-  const peerId = h("input", {
-    name: "peer",
-    required: true,
-    placeholder: "64 hex digits",
-    autocomplete: "off",
-  });
+  const peerId = renderIdInput("peer", ["key"], { required: true, placeholder: "At least 4 hex digits" });
   const openPeer = () => (location.hash = `#/peers/${encodeURIComponent(peerId.value.trim())}`);
   return [
     renderHeading("Uploaders", "Your peer's own opinion, from its transfers and its partners' reports."),
