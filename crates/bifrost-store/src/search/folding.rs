@@ -48,18 +48,19 @@ pub(super) fn is_unspaced(character: char) -> bool {
 }
 
 /// It precedes NFKD, which would attach the expansion of a symbol to the previous word.
-fn unify_separator(character: char) -> [Option<char>; 2] {
+fn unify_separator(character: char) -> [Option<char>; 3] {
     let separator = match character {
         // Persian writes the zero-width non-joiner inside words.
         '´' | '‘' | '’' | '′' | '׳' | '\u{2b9}'..='\u{2bf}' | '\u{200c}' => '\'',
         '\u{2010}'..='\u{2013}' => '-',
+        '×' => return ['.', 'x', '.'].map(Some),
         '™' | '℠' | '№' | '℃' | '℉' => '.',
         '²' | '³' | '¹' | '¼'..='¾' | '⁰'..='₉' | '⅐'..='⅞' => {
-            return [Some('.'), Some(character)];
+            return [Some('.'), Some(character), None];
         }
         _ => character,
     };
-    [Some(separator), None]
+    [Some(separator), None, None]
 }
 
 /// Returns the ASCII form of a Latin letter that has no decomposition, or of a digit of any script.
