@@ -88,3 +88,29 @@ Export read, formatted and sent one page at a time on one core: 74, 78 and 79 s.
 and 32 s. Import is bound by the store's writer thread, which also compressed every edit twice. After that and other
 changes to the store it ran at 22,500, 10,900 and 16,400 rows a second, against 15,400, 15,700 and 15,800, on a disk
 that compilers shared. That shows no gain.
+
+## Phrases, spellings and typos
+
+Users typed `greys anatomy`, a quoted phrase or half a word, and found nothing. On 55,619 real titles typed with their
+punctuation removed, 83% of the accented Latin ones, 86% of the Hebrew ones and 88% of the ASCII ones were on the first
+page. Words are now indexed apart and joined, which gives 99.7 to 100%. The titles were first looked at after that run.
+Their misses showed that `×` had become a letter inside a word, which is fixed since.
+
+Phrases needed a choice. Checking candidates by reading them needs no disk, but a time limit would make results silently
+incomplete. Hashed word pairs were estimated to take as much disk as positions, and still need the check. Only positions
+were built. They cost more than I guessed: at 2 million videos, in one run each, the index grew from 0.72 to 2.0 GiB, and
+its build from 524 to 863 s of CPU. A position counts letters and not words, so one phrase matches however words are joined.
+
+| p50 and p99 in ms, one run each, at a load average of 80 | 12 to 24 of the 30 most common words | A title with a typo |
+|---|---|---|
+| Before | 193, 292 | not found |
+| Synopses intersected by blocks and left unranked; every word corrected | 28, 48 | 27, 61 |
+| All tiers intersected so; three terms scored; unchanged winners not analyzed again; only unlikely words corrected | 5, 12 | 11, 41 |
+
+I expected the second row's time in the posting lists. In the profile, a quarter of it was the final check of the 20
+results. A phrase of very common words that occurs nowhere still compares positions in most documents, and takes 0.2 s.
+
+## A third wrong answer
+
+A search missed a video while it was being edited. The list of changes has one entry per video, so the edit moved the
+entry past the position at which the search had decided to stop. A view now reads the list to its end.

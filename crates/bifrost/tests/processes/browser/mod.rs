@@ -7,6 +7,7 @@ mod peer_state;
 mod raw_input;
 mod repeated_input;
 mod scenario;
+mod search;
 mod uploaders;
 mod walkthrough;
 mod webdriver;

@@ -1,0 +1,34 @@
+//! The search page: the second try, and the link of a tag.
+
+use anyhow::Result;
+use bifrost_trace::Role;
+use serde_json::json;
+
+use super::scenario::{Scenario, run_scenario};
+
+#[test]
+fn typo_finds_the_video_and_its_tag_lists_only_videos_with_that_tag() -> Result<()> {
+    run_scenario(&[(Role::Moderator, 1), (Role::Member, 3)], &[check_search])
+}
+
+fn check_search(scenario: &Scenario) -> Result<()> {
+    scenario.patch_video(
+        0,
+        0,
+        json!({ "title": "Harold Potter", "tags": ["film noir"] }),
+    )?;
+    scenario.patch_video(
+        0,
+        1,
+        json!({ "title": "Untagged film noir", "tags": ["noir"] }),
+    )?;
+    let browser = scenario.show_route(0, "/search?q=Harold+Poter")?;
+    browser.wait_for_text("These have similar words")?;
+    browser.press_control("film noir")?;
+    browser.wait_for_page(|text| {
+        text.contains("tag:\"film noir\"")
+            && text.contains("Harold Potter")
+            && !text.contains("Untagged")
+    })?;
+    Ok(())
+}

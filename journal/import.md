@@ -1,0 +1,27 @@
+# Import: files as other programs write them, and edits that survive it
+
+## Edits
+
+Repeating an import replaced every later correction with the file's old text. These rules were considered:
+
+| Rule | Outcome |
+|---|---|
+| Skip a row whose text is in the history | Not built: a row that changed in one field would still erase an edit of another, and history is pruned |
+| Update only the importer's own versions | Not built: it erases the importer's manual edits, and forbids correcting an export in a spreadsheet |
+| Update versions that only imports produced, or that the row names by `edit_id` | Chosen |
+
+An imported edit says so in its signed summary. That needs no table, survives a lost disk and explains itself in the
+history. Earlier imports lack the summary, so they count as edits, which errs on the safe side.
+
+## Quotation marks
+
+The CSV parser never fails: it read `"Big" Film` as `Big Film`, and merged the rows between two unrelated quotation marks.
+Rereading such rows literally was rejected, because a synopsis that looks like rows could then publish other videos after
+a spreadsheet has saved an export. The row's raw bytes are compared with its cells, a mismatch is reported, and
+`--literal-quotes` settles it.
+
+## Real catalogs
+
+Five catalogs with infohashes, from public repositories, were tried unmodified. Two imported whole, with 2,130 and 5,081
+videos. One imported 895 of 970 rows and one 47 of 50; the failures that were inspected are a web address in place of an
+id, a repeated video and surplus cells. One has no header row, and is refused with a message that says so.
