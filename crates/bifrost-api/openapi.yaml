@@ -5,6 +5,7 @@ info:
   description: >-
     The local API of one peer. Its URL and token are in api.json in the data directory.
     Every error is an RFC 9457 problem document. Ids are lower-case hex.
+    Reads of roles, the policy, transfers and reputation take ?local=true as reads of descriptions do.
   license: { name: MIT, identifier: MIT }
 security:
   - bearer: []

@@ -72,6 +72,8 @@ fn founder_with_a_deleted_store_syncs_before_it_is_ready() {
     let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
     let edit = owner.submit_edit(1);
     wait_until("the guest has the edit", || guest.has_edit(&edit));
+    // A guest whose first download is incomplete cannot confirm the founder.
+    wait_until("the guest is ready", || guest.call(|peer| peer.is_ready()));
     let address = owner.handle.get_local_address();
     owner.node.shut_down().unwrap();
     let store_path = owner

@@ -213,7 +213,10 @@ impl Peer {
                 was_ready,
                 had_intact_disk,
             };
-            readiness.partners.insert(state.peer, partner);
+            // A neighbor's restart does not undo the pull from when it was ready.
+            let entry = readiness.partners.entry(state.peer).or_insert(partner);
+            entry.was_ready |= was_ready;
+            entry.had_intact_disk |= had_intact_disk;
         }
     }
 

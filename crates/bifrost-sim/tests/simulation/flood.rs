@@ -22,7 +22,7 @@ const EDIT_INTERVAL: Duration = Duration::from_millis(20);
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Offline members make the community a large one. With `Role::Sybil`, they came by the invite too.
-fn start_community(offline_role: Role) -> Simulation {
+fn describe_community(offline_role: Role) -> Blueprint {
     let mut blueprint = Blueprint::with_members(1, 161).with_catalog(3000);
     blueprint.leaks_member_invite = true;
     for spec in &mut blueprint.peers[INVITED] {
@@ -31,6 +31,14 @@ fn start_community(offline_role: Role) -> Simulation {
     for spec in &mut blueprint.peers[INVITED.end..] {
         (spec.role, spec.online) = (offline_role, false);
     }
+    blueprint
+}
+
+fn start_community(offline_role: Role) -> Simulation {
+    start_blueprint(describe_community(offline_role))
+}
+
+fn start_blueprint(blueprint: Blueprint) -> Simulation {
     let mut simulation = Simulation::new(blueprint);
     simulation.run_for(Duration::from_secs(40));
     simulation
@@ -303,9 +311,15 @@ fn routes_that_a_guest_makes_up_are_not_passed_on() {
 
 #[test]
 fn honest_member_of_a_leaked_invite_becomes_ready_during_the_flood() {
-    let mut simulation = start_community(Role::Member);
+    let mut blueprint = describe_community(Role::Member);
+    // The member lacks more than its neighbors serve a flooding invite in that time.
+    for (number, (_, body)) in blueprint.catalog[2000..].iter_mut().enumerate() {
+        let hash_index = |index| blake3::hash(format!("{number} {index}").as_bytes()).to_string();
+        body.synopsis = (0..200).map(hash_index).collect();
+    }
+    let mut simulation = start_blueprint(blueprint);
     let (member, ring) = (INVITED.start, INVITED.start + 1..INVITED.end);
-    simulation.stop(member);
+    simulation.wipe(member);
     simulation.configure(member, |config, _| config.broadcast.throttle_floods = true);
     run_edits(&mut simulation, ring.clone(), 32, Duration::from_secs(10));
     // The ring serves the member nothing.
