@@ -1,5 +1,8 @@
 # Which flow formula, and which thresholds
 
+The verdict, the score and the poll below were those of release 0.3.0, and [verdicts.md](verdicts.md) explains why they were
+replaced. Their `poll` and `calibration` commands are at commit 4cf826f.
+
 ## Problem
 
 Credit must rank uploaders, and a ring of fake identities must not gain more than honest neighbors received

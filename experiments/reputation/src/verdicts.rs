@@ -13,8 +13,10 @@ use rand_chacha::ChaCha8Rng;
 use crate::accuracy::{classify_ratio, compute_upload_ratios};
 use crate::graph::{Edges, Graph, Model, PEER_COUNT, make_peer_id, sum_bytes};
 
-const VIEWER_COUNT: usize = 300;
-const STRANGER_COUNT: usize = 100;
+const VIEWER_COUNT: usize = 4000;
+/// Neighbors are drawn from this many views.
+const NEIGHBOR_POOL_SIZE: usize = 500;
+const STRANGER_COUNT: usize = 20;
 const NEIGHBOR_COUNT: usize = 9;
 const MAX_WITNESS_COUNT: usize = 16;
 
@@ -103,7 +105,7 @@ impl Community {
     fn judge_subject(
         &self,
         view: &Reputation,
-        neighbors: &[Reputation],
+        neighbors: &[&Reputation],
         subject: usize,
     ) -> Outcomes {
         let subject_id = make_peer_id(subject);
@@ -143,10 +145,14 @@ pub fn print_accuracy(model: Model, attributed_share: f64, seed: u64) {
     // By column and group: the weight of the subjects that count, and of all in the class.
     let mut weights = [[(0.0, 0.0); 3]; COLUMNS.len()];
     let mut draw_peer = || rng.random_range(0..PEER_COUNT);
+    let neighbor_pool: Vec<_> = (0..NEIGHBOR_POOL_SIZE)
+        .map(|_| community.build_view(draw_peer()))
+        .collect();
     for _ in 0..VIEWER_COUNT {
         let viewer = draw_peer();
         let view = community.build_view(viewer);
-        let neighbors = [(); NEIGHBOR_COUNT].map(|()| community.build_view(draw_peer()));
+        let neighbors =
+            [(); NEIGHBOR_COUNT].map(|()| &neighbor_pool[draw_peer() % NEIGHBOR_POOL_SIZE]);
         let list_partners = |edges: &Edges| edges.iter().map(|&(partner, _)| partner).collect();
         let is_stranger = |&peer: &usize| {
             peer != viewer
