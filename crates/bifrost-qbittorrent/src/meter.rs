@@ -307,7 +307,10 @@ mod tests {
             meter.update_connections(HASH, BTreeMap::new(), start);
             meter.update_torrents(TorrentChanges::default(), start + Duration::from_secs(1));
             let fields = json!({ "downloaded_session": 6_000_000, "completed": completed_bytes });
-            meter.update_torrents(parse_changes(fields), start + Duration::from_secs(2));
+            meter.update_torrents(
+                parse_changes(fields),
+                start + DEFAULT_REFRESH_INTERVAL + REFRESH_MARGIN,
+            );
             let counted_bytes = meter
                 .take_increments()
                 .into_iter()

@@ -140,9 +140,9 @@ impl Peer {
         let entries = self
             .reader
             .list_metadata(Table::Transfers, &[], usize::MAX)?;
-        let is_unpublished =
-            entries.is_empty() || entries.iter().any(|(key, _)| key == UNPUBLISHED_KEY);
-        self.transfers.recovery.is_log_unpublished = is_unpublished;
+        let is_unpublished = entries.iter().any(|(key, _)| key == UNPUBLISHED_KEY);
+        self.transfers.recovery.may_have_lost_log = is_unpublished;
+        self.transfers.recovery.is_log_unpublished = is_unpublished || entries.is_empty();
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {

@@ -285,7 +285,7 @@ impl Peer {
             self.subscribe_at_reporter(link);
         }
         let (purpose, target_count) = match is_own {
-            true if self.may_have_lost_log() => (
+            true if self.transfers.recovery.may_have_lost_log => (
                 WalkPurpose::Recovery,
                 self.scale_target_count(RECOVERY_TARGET_COUNT..=*LOOKUP_TARGET_COUNTS.end()),
             ),

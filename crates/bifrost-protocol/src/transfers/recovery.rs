@@ -35,8 +35,8 @@ pub(super) struct RecoveryState {
     started_at: Option<Instant>,
     /// Whether the log began empty, and has been neither signed nor merged with a report since.
     pub is_log_unpublished: bool,
-    /// Whether the store was a copy, or was empty although the key has run, at the first link.
-    was_disk_replaced: bool,
+    /// Whether this run began with a replaced disk, or with a log that the last run never published.
+    pub may_have_lost_log: bool,
     displaced_reports: VecDeque<Signed<TransferReport>>,
 }
 
@@ -53,7 +53,7 @@ impl RecoveryState {
 impl Peer {
     /// The first link has opened.
     pub(super) fn start_recovery(&mut self) {
-        self.transfers.recovery.was_disk_replaced =
+        self.transfers.recovery.may_have_lost_log |=
             self.get_sync_progress().disk == DiskState::Replaced;
         self.schedule_first_renewal();
         self.resume_transfers();
@@ -66,16 +66,11 @@ impl Peer {
             return;
         }
         self.transfers.recovery.started_at = Some(self.now);
-        let may_have_lost_log = self.may_have_lost_log();
+        let may_have_lost_log = self.transfers.recovery.may_have_lost_log;
         if may_have_lost_log {
             self.restart_own_lookup();
         }
         self.allow_publication(RECOVERY_LEADS[usize::from(may_have_lost_log)]);
-    }
-
-    pub(super) fn may_have_lost_log(&self) -> bool {
-        let state = &self.transfers.recovery;
-        state.was_disk_replaced || state.is_log_unpublished && !self.config.sync.is_new_identity
     }
 
     /// Sends the displaced report of `key`, if any, on `route`, which leads to its reporter.
