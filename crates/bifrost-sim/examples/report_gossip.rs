@@ -254,6 +254,24 @@ impl Run {
         }
     }
 
+    /// Returns the part of the overlay with the best-linked peer. A peer whose known addresses are
+    /// all offline is outside it.
+    fn find_connected_peers(&self) -> BTreeSet<usize> {
+        let count_neighbors = |&peer: &usize| self.simulation.list_neighbors(peer).len();
+        let mut stack = Vec::from_iter(
+            self.simulation
+                .list_active_peers()
+                .max_by_key(count_neighbors),
+        );
+        let mut connected_peers = BTreeSet::new();
+        while let Some(peer) = stack.pop() {
+            if self.simulation.is_running(peer) && connected_peers.insert(peer) {
+                stack.extend(self.simulation.list_neighbors(peer));
+            }
+        }
+        connected_peers
+    }
+
     fn log_history(&mut self, options: Options) -> BTreeSet<Pair> {
         let peers = 0..self.simulation.count_peers();
         let has_history = |simulation: &Simulation, peer| {
@@ -311,12 +329,7 @@ impl Run {
     /// Connects the torrent clients of up to 500 pairs of online peers, and prints how many of their
     /// peers identify each other.
     fn measure_attribution(&mut self) {
-        let peers: Vec<_> = self
-            .simulation
-            .list_active_peers()
-            .skip(1)
-            .take(1000)
-            .collect();
+        let peers: Vec<_> = self.find_connected_peers().into_iter().take(1000).collect();
         let ends: Vec<_> = (peers.chunks_exact(2))
             .flat_map(|pair| [(pair[0], pair[1]), (pair[1], pair[0])])
             .collect();
@@ -379,6 +392,9 @@ fn measure_run(options: Options) -> Option<Totals> {
     for (label, seconds) in [("5 s", 5), ("30 s", 25)] {
         run.advance_time(seconds);
         run.print_coverage(&format!("offline reporters, after {label}"), &late_pairs);
+        let (connected_peers, mut pairs) = (run.find_connected_peers(), late_pairs.clone());
+        pairs.retain(|(_, downloader)| connected_peers.contains(downloader));
+        run.print_coverage("  at viewers that have reached the overlay", &pairs);
     }
     run.print_miss_causes(&late_pairs);
     run.print_coverage("history, after phase 3", &history);
