@@ -133,13 +133,14 @@ impl UnresolvedArguments {
         id_type: &IdType,
         text: &str,
     ) -> anyhow::Result<Option<String>> {
+        let is_file = id_type.kinds == "video" && bifrost_api::parse_video_id(text).is_err();
+        if is_file && (id_type.is_full_id)(text) {
+            return identify_torrent_file(&self.context, text).map(Some);
+        }
         if text.parse::<IdPrefix>().is_err() {
             return Ok(None);
         }
         let (kinds, is_full_id) = (id_type.kinds, (id_type.is_full_id)(text));
-        if kinds == "video" && is_full_id && bifrost_api::parse_video_id(text).is_err() {
-            return identify_torrent_file(&self.context, text).map(Some);
-        }
         // The command itself fetches an unknown edit or creates an unknown video, or else fails.
         let is_exempt = self.context.is_forced || matches!(kinds, "edit" | "video");
         if is_full_id && is_exempt {
