@@ -5,6 +5,7 @@ info:
   description: >-
     The local API of one peer. Its URL and token are in api.json in the data directory.
     Every error is an RFC 9457 problem document. Ids are lower-case hex.
+    Reads of roles, the policy, transfers and reputation take ?local=true as reads of descriptions do.
   license: { name: MIT, identifier: MIT }
 security:
   - bearer: []
@@ -716,7 +717,7 @@ components:
         is_disconnected: { type: boolean, description: No neighbor responds although the community has other members }
         warnings:
           type: array
-          items: { type: object, properties: { code: { enum: [clock_skew, duplicate_identity] }, detail: *string } }
+          items: { type: object, properties: { code: { enum: [clock_skew, duplicate_identity, upgrade_needed] }, detail: *string } }
         neighbor_count: *count
         video_count: *count
         catalog_digest: { type: string, description: Equal on two peers exactly when all their winners are }
