@@ -132,7 +132,7 @@ fn describe_change(
 ) -> ApiResult<Option<Value>> {
     let is_superseded = !query.is_indexed()
         && (reader.get_winner(&stored.edit.video())?)
-            .is_none_or(|winner| winner.edit.id() != stored.edit.id());
+            .is_none_or(|winner| winner.edit.version_id() != stored.edit.version_id());
     if is_superseded && !query.include_superseded {
         return Ok(None);
     }

@@ -52,7 +52,7 @@ async fn list_entries(State(state): State<ApiState>, _: Readable) -> ApiResult<J
                 documents.push(json!({
                     "video_id": video.to_string(),
                     "seen_edit_id": seen_edit_id,
-                    "changed": winner.as_ref().map(|winner| winner.id()) != seen_edit_id,
+                    "changed": winner.as_ref().map(|winner| winner.version_id()) != seen_edit_id,
                     "winner": winner.as_ref().map(VersionDocument::from),
                 }));
             }
@@ -77,7 +77,10 @@ async fn put_entry(
     VideoPath(video): VideoPath,
     JsonBody(body): JsonBody<WatchBody>,
 ) -> ApiResult<Json<Value>> {
-    let winner_id = state.get_winner(video).await?.map(|winner| winner.id());
+    let winner_id = state
+        .get_winner(video)
+        .await?
+        .map(|winner| winner.version_id());
     let value = (body.seen_edit_id.or(winner_id)).map_or(Vec::new(), |id| id.0.to_vec());
     write_entry(state, video, Some(value)).await
 }

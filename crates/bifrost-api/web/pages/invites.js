@@ -2,6 +2,7 @@
 
 import { fetchJson, sendJson } from "../api.js";
 import {
+  openDialog,
   openReasonDialog,
   renderButton,
   renderField,
@@ -50,8 +51,20 @@ function renderTicket(ticket) {
   );
 }
 
+/** @param {string} inviteId */
+function closeInvite(inviteId) {
+  return sendJson("POST", `/v1/invites/${inviteId}/close`);
+}
+
+/** @param {string} inviteId */
+function openCloseDialog(inviteId) {
+  document.querySelector("dialog")?.close();
+  const text = h("p", {}, "Nobody else can join through ", renderTarget(inviteId), ". Its members stay.");
+  openDialog("Close invite", text, () => closeInvite(inviteId));
+}
+
 /** @param {Invite} invite */
-function openBlockDialog({ invite_id, use_count }) {
+function openBlockDialog({ invite_id, use_count, closed }) {
   const warning = renderNotice(
     "danger",
     h(
@@ -61,6 +74,7 @@ function openBlockDialog({ invite_id, use_count }) {
       renderTarget(invite_id),
       ". Peers will refuse their new edits.",
     ),
+    !closed && renderActions(renderButton("Only close the invite", () => openCloseDialog(invite_id), "small")),
   );
   openReasonDialog(`Block ${formatCount(use_count, "member")}`, warning, (reason) =>
     sendJson("PUT", `/v1/blocks/${invite_id}`, { reason }),
@@ -69,9 +83,12 @@ function openBlockDialog({ invite_id, use_count }) {
 
 /** @param {Invite} invite */
 function renderInviteRow(invite) {
-  const { invite_id, issuer, timestamp_ms, use_count, max_uses, blocked } = invite;
+  const { invite_id, issuer, timestamp_ms, use_count, max_uses, blocked, closed } = invite;
   const actions = renderActions(
     renderLabelButton(invite_id, "small"),
+    !closed && !blocked && renderButton("Close", () => openCloseDialog(invite_id), "small"),
+    closed &&
+      renderButton("Reopen", () => sendJson("POST", `/v1/invites/${invite_id}/reopen`).then(requestResync), "small"),
     blocked || !use_count
       ? renderBlockButton(invite_id, blocked)
       : renderButton("Block", () => openBlockDialog(invite), "small"),
@@ -79,7 +96,7 @@ function renderInviteRow(invite) {
   );
   actions.dataset.key = invite_id;
   return [
-    [renderName(invite_id), " ", blocked && renderBadge("blocked", "danger")],
+    [renderName(invite_id), " ", blocked ? renderBadge("blocked", "danger") : closed && renderBadge("closed")],
     renderPeer(issuer),
     renderTime(timestamp_ms),
     max_uses === null ? use_count : `${use_count} of ${max_uses}`,

@@ -111,11 +111,15 @@ fn check_invite_block(scenario: &Scenario) -> Result<()> {
     let browser = scenario.show_route(MODERATOR, "/invites")?;
     browser.press_control("Block")?;
     scenario.check_layout("invite-block", "This blocks the 3 members")?;
-    browser.press_control("Cancel")?;
+    browser.press_control("Only close the invite")?;
+    browser.press_control("Close invite")?;
+    scenario.check_layout("invite-closed", "closed")?;
     let path = format!("/v1/roles/{}", scenario.cluster.get_peer_id(AUTHOR));
     assert_eq!(
         scenario.call_api(MODERATOR, "GET", &path, None)?["role"],
         "member"
     );
+    browser.press_control("Reopen")?;
+    browser.wait_for_page(|text| !text.contains("closed"))?;
     Ok(())
 }
