@@ -80,6 +80,8 @@ pub enum Table {
     Authoring = 12,
     /// Role changes that are not yet applied to the catalog.
     Revalidation = 16,
+    /// What the store held when a release with record format 2 first opened it.
+    Upgrade = 17,
 }
 
 /// A read failed. No state has changed.

@@ -10,14 +10,14 @@ use super::RoleCommand;
 use crate::Peer;
 use crate::store::Table;
 
-/// The key in [`Table::Authority`] of the targets that the store held at its first start.
+/// The key in [`Table::Upgrade`] of the targets that the store held at its first start.
 const TARGETS_KEY: &[u8] = b"format 1 targets";
 
 impl Peer {
     pub(super) fn load_upgrade_targets(&mut self) {
         if let Some(value) = self
             .reader
-            .get_metadata(Table::Authority, TARGETS_KEY)
+            .get_metadata(Table::Upgrade, TARGETS_KEY)
             .transpose()
         {
             // With a corrupt value, another moderator's peer signs the lists.
@@ -32,7 +32,7 @@ impl Peer {
         let targets = self.roles.list_targets_to_upgrade().into_iter();
         self.authority.upgrade_targets = targets.filter(has_withheld_edits).collect();
         let value = encode(&self.authority.upgrade_targets);
-        self.write_metadata(Table::Authority, TARGETS_KEY, Some(value));
+        self.write_metadata(Table::Upgrade, TARGETS_KEY, Some(value));
     }
 
     /// Signs the missing kept lists, one target at a time, if this peer is a ready moderator.

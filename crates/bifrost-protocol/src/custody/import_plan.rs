@@ -115,7 +115,9 @@ pub(super) fn plan_row(
             // The second case is a file that is corrected and imported once more.
             let is_own_update =
                 winner.author() == importer && winner.body.summary == UPDATED_SUMMARY;
-            let is_seen = row.base == Some(winner.id())
+            let is_seen = row
+                .base
+                .is_some_and(|id| [winner.id(), winner.version_id()].contains(&id))
                 || is_own_update && row.base.is_some() && row.base == winner.parent();
             if !is_seen && !options.should_overwrite {
                 return Err(ImportOutcome::Skipped);

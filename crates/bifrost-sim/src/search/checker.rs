@@ -331,8 +331,11 @@ impl Checker {
             let is_disputed = (0..self.peers.len())
                 .filter_map(|other| simulation.get_store(other).get_durable_winner(edit.key()))
                 .any(|winner| self.has_reassigned_signer(&winner));
+            // The generation of a video without a valid edit is local, and was lost with the disk.
+            let is_removed =
+                store.get_durable_winner(edit.key()).is_none() && self.was_revoked(&edit);
             require!(
-                is_disputed || !is_regression(&edit),
+                is_disputed || is_removed || !is_regression(&edit),
                 NoRegressionAfterDiskLoss,
                 "peer {index} is ready without {}",
                 format_edit(simulation, &edit)
@@ -449,9 +452,12 @@ impl Checker {
     /// The version never falls. The rank falls only if `previous` was revoked.
     fn may_follow(&self, previous: &VerifiedEdit, version: WinnerVersion) -> bool {
         let previous_version = WinnerVersion::from_edit(previous);
-        let is_revoked = |roles: &Arc<RoleTable>| roles.check_edit(previous) == Validity::Revoked;
         previous_version <= version
-            && (previous_version.rank <= version.rank || self.role_tables.values().any(is_revoked))
+            && (previous_version.rank <= version.rank || self.was_revoked(previous))
+    }
+
+    fn was_revoked(&self, edit: &VerifiedEdit) -> bool {
+        (self.role_tables.values()).any(|roles| roles.check_edit(edit) == Validity::Revoked)
     }
 
     fn is_disk_intact(&self, index: usize, submission: &Submission) -> bool {
