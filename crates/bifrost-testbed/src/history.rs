@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread::JoinHandle;
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::client::{EditStatus, VideoVersion};
-use crate::clock_offsets::estimate_clock_offsets_us;
+use crate::clock_offsets::{CLOCK_WINDOW_MS, estimate_clock_offsets_us, interpolate_offset_us};
 use crate::cluster::ProcessUsage;
 use crate::emulator::{EmulatorStatistics, assign_shards};
 
@@ -373,7 +374,7 @@ pub struct History {
     pub entries: Vec<Entry>,
     /// Number of times that a shard was interrupted and restarted.
     pub restart_count: usize,
-    /// How far each shard's clock was ahead of shard 0's.
+    /// How far each shard's clock was ahead of shard 0's at the start.
     pub clock_offsets_us: Vec<i64>,
 }
 
@@ -423,10 +424,26 @@ impl History {
             "the histories are of different runs"
         );
 
-        let min_transit_us: Vec<_> = (runs.iter())
-            .map(|(_, entries)| list_min_transit_us(entries, run.shard_count))
+        let scale_time = |t_ms: u64| (t_ms as f64 * 1000.0 * run.time_scale) as i64;
+        let mut offset_samples = vec![Vec::new(); run.shard_count];
+        for start_ms in (0..run.header.duration_ms).step_by(CLOCK_WINDOW_MS as usize) {
+            let end_ms = run.header.duration_ms.min(start_ms + CLOCK_WINDOW_MS);
+            let middle_us = scale_time(start_ms.midpoint(end_ms));
+            // Each shard records its minima at about the end of the window.
+            let record_times_us = middle_us..scale_time(end_ms + CLOCK_WINDOW_MS / 2);
+            let min_transit_us: Vec<_> = (runs.iter())
+                .map(|(_, entries)| list_min_transit_us(entries, &record_times_us, run.shard_count))
+                .collect();
+            for (samples, offset_us) in offset_samples
+                .iter_mut()
+                .zip(estimate_clock_offsets_us(&min_transit_us))
+            {
+                samples.extend(offset_us.map(|offset_us| (middle_us, offset_us)));
+            }
+        }
+        let clock_offsets_us = (offset_samples.iter())
+            .map(|samples| interpolate_offset_us(samples, 0))
             .collect();
-        let clock_offsets_us = estimate_clock_offsets_us(&min_transit_us);
         let mut history = Self {
             run,
             entries: Vec::new(),
@@ -434,7 +451,7 @@ impl History {
             clock_offsets_us,
         };
         for (shard_run, entries) in runs {
-            history.append_shard(&shard_run, entries);
+            history.append_shard(&shard_run, entries, &offset_samples[shard_run.shard_index]);
         }
         history.entries.sort_by_key(|entry| entry.t_us);
         Ok(history)
@@ -445,8 +462,7 @@ impl History {
         self.run.header.peers[peer].role.is_honest()
     }
 
-    fn append_shard(&mut self, run: &RunInfo, entries: Vec<Entry>) {
-        let offset_us = self.clock_offsets_us[run.shard_index];
+    fn append_shard(&mut self, run: &RunInfo, entries: Vec<Entry>, offset_samples: &[(i64, i64)]) {
         let shard_by_peer =
             assign_shards(&run.header.peers, run.shard_count, run.sybil_shard_count);
         let peers = (0..run.peer_ids.len()).filter(|&peer| shard_by_peer[peer] == run.shard_index);
@@ -456,9 +472,11 @@ impl History {
         }
         let mut previous_us = None;
         for mut entry in entries {
-            entry.t_us -= offset_us;
+            entry.t_us -= interpolate_offset_us(offset_samples, entry.t_us);
             match (&mut entry.record, previous_us) {
-                (Record::Read { sent_us, .. }, _) => *sent_us -= offset_us,
+                (Record::Read { sent_us, .. }, _) => {
+                    *sent_us -= interpolate_offset_us(offset_samples, *sent_us)
+                }
                 (Record::Run(_), Some(t_us)) => {
                     self.restart_count += 1;
                     self.entries.extend(peers.clone().map(|peer| Entry {
@@ -474,10 +492,17 @@ impl History {
     }
 }
 
-/// Returns the least transit time that `entries` record from each shard.
-fn list_min_transit_us(entries: &[Entry], shard_count: usize) -> Vec<Option<i64>> {
+/// Returns the least transit time that the `entries` in `times_us` record from each shard.
+fn list_min_transit_us(
+    entries: &[Entry],
+    times_us: &Range<i64>,
+    shard_count: usize,
+) -> Vec<Option<i64>> {
     let mut minima = vec![None; shard_count];
-    for entry in entries {
+    for entry in entries
+        .iter()
+        .filter(|entry| times_us.contains(&entry.t_us))
+    {
         if let Record::Emulator { min_transit_us, .. } = &entry.record {
             for (minimum, transit_us) in minima.iter_mut().zip(min_transit_us) {
                 *minimum = transit_us.iter().chain(&*minimum).min().copied();

@@ -205,6 +205,9 @@ fn list_sightings<'a>(index: &Index<'a>) -> Vec<Sighting<'a>> {
             _ => None,
         })
         .collect();
+    let submission_times_us: HashMap<_, _> = (index.submissions.values().rev())
+        .filter_map(|submission| Some((submission.edit_id?, submission.t_us)))
+        .collect();
     let mut ready_times_us = HashMap::new();
     let mut peers_with_lost_disk = HashSet::new();
     let mut sightings = Vec::new();
@@ -235,8 +238,10 @@ fn list_sightings<'a>(index: &Index<'a>) -> Vec<Sighting<'a>> {
             _ => continue,
         };
         if let Some(id) = index.get_version(key) {
+            // The meter would ignore a sighting that a clock error puts before the submission.
+            let submitted_us = submission_times_us.get(id.edit_id.as_str());
             sightings.push(Sighting {
-                t_us,
+                t_us: submitted_us.map_or(t_us, |submitted_us| t_us.max(*submitted_us)),
                 peer,
                 video: &id.video_id,
                 version: &id.version,

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Replay;
+use crate::clock_offsets::CLOCK_WINDOW_MS;
 use crate::cluster::{ProcessUsage, read_process_usage};
 use crate::history::Record;
 use crate::report::PERIOD_STEP_MS;
@@ -96,7 +97,7 @@ impl Replay {
         }
     }
 
-    /// Lets a report of whole periods count exactly their bytes.
+    /// Lets a report of whole periods count exactly their bytes, and follow the drift of clocks.
     pub(super) async fn sample_bytes_at_period_ends(self: Arc<Self>) {
         for end_ms in
             (PERIOD_STEP_MS..self.trace.header.duration_ms).step_by(PERIOD_STEP_MS as usize)
@@ -104,6 +105,9 @@ impl Replay {
             sleep_until(self.get_origin() + self.scale_time(end_ms) - TICK_INTERVAL).await;
             for peer in self.cluster.list_managed_peers() {
                 self.sample_bytes(peer);
+            }
+            if end_ms % CLOCK_WINDOW_MS == 0 {
+                self.record(self.cluster.get_emulator().take_statistics().into());
             }
         }
     }

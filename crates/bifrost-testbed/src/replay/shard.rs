@@ -184,12 +184,13 @@ pub async fn prepare_plan(
 pub async fn replay_shard(
     plan_directory: &Path,
     shard: ShardOptions,
-    options: ReplayOptions,
+    mut options: ReplayOptions,
 ) -> Result<()> {
     let plan_path = plan_directory.join(PLAN_FILE);
     let plan = fs::read(&plan_path)
         .with_context(|| format!("cannot read the plan {}", plan_path.display()))?;
     let plan: Plan = serde_json::from_slice(&plan)?;
+    options.cluster.network = plan.network;
     ensure!(
         shard.count == plan.hosts.len(),
         "the shard count is {}, but the plan has {} hosts",
@@ -224,7 +225,6 @@ pub async fn replay_shard(
     let cluster = Cluster::create(
         ClusterOptions {
             has_external_sybils: plan.has_external_sybils,
-            network: plan.network,
             network_seed: trace.header.seed,
             ..options.cluster.clone()
         },
