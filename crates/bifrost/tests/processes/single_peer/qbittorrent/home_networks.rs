@@ -156,6 +156,14 @@ fn check_attribution() {
     let sites: Vec<_> = (0..NETWORKS.len())
         .map(|index| Site::start(index, get_text(&invite["ticket"])))
         .collect();
+    // A new torrent briefly refuses connections, and libtorrent redials only after minutes.
+    for (index, _) in TRANSFERS {
+        (sites[index].home.host).enter(|| {
+            sites[index]
+                .client
+                .add_torrent(&format!("{index}.bin"), true)
+        });
+    }
     let mut expected_counters = Vec::new();
     for (seeder_index, leecher_index) in TRANSFERS {
         let (seeder, leecher, file_name) = (
@@ -163,7 +171,6 @@ fn check_attribution() {
             &sites[leecher_index],
             format!("{seeder_index}.bin"),
         );
-        (seeder.home.host).enter(|| seeder.client.add_torrent(&file_name, true));
         leecher.home.host.enter(|| {
             let infohash = leecher.client.add_torrent(&file_name, false);
             leecher

@@ -324,19 +324,20 @@ fn check_unrequested_blocks() {
     client.start_peer(&mut peer, PASSWORD, "connected");
     let infohash = client.add_torrent("video.bin", true);
     let infohash = data_encoding::HEXLOWER.decode(infohash.as_bytes()).unwrap();
-    let mut stream = TcpStream::connect(client.torrent_address).unwrap();
-    stream
-        .write_all(
-            &[
-                &b"\x13BitTorrent protocol"[..],
-                &[0; 8],
-                &infohash,
-                &[7; 20],
-            ]
-            .concat(),
-        )
-        .unwrap();
-    stream.read_exact(&mut [0; 68]).unwrap();
+    let handshake = [
+        &b"\x13BitTorrent protocol"[..],
+        &[0; 8],
+        &infohash,
+        &[7; 20],
+    ]
+    .concat();
+    let mut stream = None;
+    // qBittorrent shows a torrent as started before it accepts connections for it.
+    wait_until("an accepted handshake", || {
+        let stream = stream.insert(TcpStream::connect(client.torrent_address).unwrap());
+        stream.write_all(&handshake).is_ok() && stream.read_exact(&mut [0; 68]).is_ok()
+    });
+    let mut stream = stream.unwrap();
     let mut send_zeros = |message_id: u8, byte_count: usize| {
         let length = (1 + byte_count as u32).to_be_bytes();
         stream
