@@ -100,6 +100,7 @@ pub(crate) fn clear_reported_load(payload: Bytes) -> Bytes {
                 is_root: false,
                 inbound_count: 0,
                 trusted_inbound_count: 0,
+                relay_delay_ms: 0,
                 uptime_seconds: [0; 2],
             };
             encode(&Probe::Pong { nonce, load }).into()

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
-use crate::overlay::{LinkLoss, LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest};
+use crate::overlay::{
+    LinkLoss, LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest, TrainReceiver,
+};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
 
@@ -23,6 +25,7 @@ pub(crate) struct Link {
     pub round_trip: Duration,
     pub round_trip_test: RoundTripTest,
     pub loss: LinkLoss,
+    pub train: TrainReceiver,
     /// What the neighbor last said of itself; `None` until its first status arrives.
     pub status: Option<crate::overlay::Status>,
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.

@@ -1,39 +1,43 @@
-//! The speed of this peer's access link, and the work that a slow peer gives up.
-//!
-//! Echo requests travel with an early and a late copy of a pushed edit. The difference of their
-//! delays is the time that the copies between them took to leave. Jitter and busy neighbors add
-//! noise of either sign, so only the smallest of several samples counts.
+//! What a peer's uplink can carry, and the work that a slow peer gives up.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::round_trip::EchoPurpose;
+use super::uplink::{MAX_TRAIN_PACKET_COUNT, TRAIN_PADDING_BYTES, UplinkEstimator};
+use super::{OverlayMessage, OverlayTimer};
 use crate::link::Link;
-use crate::{Instant, LinkId, Peer};
+use crate::{Channel, Instant, LinkId, Peer};
 
-const SAMPLE_COUNT: usize = 8;
-/// The time between tests, and the same while a higher sample awaits confirmation.
-const TEST_INTERVAL: Duration = Duration::from_secs(4);
-const QUICK_TEST_INTERVAL: Duration = Duration::from_millis(200);
-/// Processing and jitter, which say nothing about the access link.
-const IGNORED_DELAY: Duration = Duration::from_millis(1);
+/// The full packets of the longest train of a peer that will hardly relay.
+const MAX_OUTBOUND_ONLY_TRAIN_PACKET_COUNT: u8 = 2;
+/// A train goes to one of this many neighbors with the fastest links.
+const TRAIN_RECEIVER_COUNT: usize = 8;
+/// The rate that is assumed for a peer that has not measured its own.
+const DEFAULT_UPLINK_KBPS: u16 = 5000;
+/// The time between echo requests that travel with the last copy of a push.
+const BURST_TEST_INTERVAL: Duration = Duration::from_secs(8);
 /// A smaller burst takes too little time to measure.
 const MIN_BURST_BYTES: usize = 600;
+/// Processing and jitter, which say nothing about the access link.
+const IGNORED_BURST_DELAY: Duration = Duration::from_millis(40);
 /// A child typically waits for five copies of 300 bytes before its own.
-const BYTES_AHEAD: u32 = 1500;
-/// Without evidence for this long, the send delay halves, so that children return and test it.
-const SEND_DELAY_LIFETIME: Duration = Duration::from_secs(90);
+const TYPICAL_BYTES_AHEAD: usize = 1500;
+/// The same for the largest tenth of the edits, which set the tail.
+const TAIL_BYTES_AHEAD: usize = 6000;
+/// Bounds the length of routes in a community of slow peers.
+const MAX_RELAY_DELAY: Duration = Duration::from_millis(50);
 /// The range of a send delay that is not zero; about 6 Mbit/s to 190 kbit/s.
-const MIN_SEND_DELAY_MS: u8 = 2;
-const MAX_SEND_DELAY_MS: u8 = 64;
+const MIN_SEND_DELAY_MS: u16 = 2;
+const MAX_SEND_DELAY_MS: u16 = 64;
 /// Above this send delay, a peer accepts proportionally fewer inbound links.
-const FULL_LINK_COUNT_SEND_DELAY_MS: u8 = 8;
+const FULL_LINK_COUNT_SEND_DELAY_MS: u16 = 8;
 /// The send delay at which it stops relaying.
-const NO_RELAY_SEND_DELAY_MS: u8 = 16;
-/// After this peer has sent or received a large frame, its queue says nothing about the cost of a push.
+const NO_RELAY_SEND_DELAY_MS: u16 = 16;
+/// After this peer has sent or received a large frame, its queue says nothing about its uplink.
 const BULK_DRAIN_TIME: Duration = Duration::from_secs(5);
 const MIN_BULK_BYTES: usize = 16 * 1024;
 /// What congestion adds to the delay of a route.
@@ -43,33 +47,47 @@ const MAX_REPLY_ALLOWANCE: Duration = Duration::from_millis(500);
 /// What a peer says of its access link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Capacity {
-    /// How long a push waits behind the copies for other children: zero, or a power of two.
-    pub send_delay_ms: u8,
+    /// The measured rate in kilobits per second, or zero if it is unknown.
+    pub uplink_kbps: u16,
     /// Whether all packets are waiting in a queue at present.
     pub is_congested: bool,
 }
 
-/// The latest test: the bytes between its two copies, and the delays of their echoes so far.
 #[derive(Default)]
-struct BurstTest {
-    burst_bytes: usize,
-    delays: [Option<Duration>; 2],
-}
-
-#[derive(Default)]
-pub(super) struct SendDelayState {
-    delay_ms: u8,
-    expires_at: Instant,
-    samples: VecDeque<Duration>,
-    test: BurstTest,
-    test_allowed_at: Instant,
+pub(super) struct CapacityState {
+    uplink: UplinkEstimator,
+    burst_test_allowed_at: Instant,
     bulk_drained_at: Instant,
 }
 
 impl Capacity {
-    /// Returns the delay to assume for a route through the peer with this capacity.
+    /// Returns the time that the uplink takes to send `size_bytes`.
+    pub(crate) fn compute_send_time(&self, size_bytes: usize) -> Duration {
+        let uplink_kbps = match self.uplink_kbps {
+            0 => DEFAULT_UPLINK_KBPS,
+            uplink_kbps => uplink_kbps,
+        };
+        Duration::from_micros(size_bytes as u64 * 8000 / u64::from(uplink_kbps))
+    }
+
+    /// Returns the delay that a relay with this capacity adds to a route.
+    pub(crate) fn get_relay_delay(&self) -> Duration {
+        self.compute_send_time(TAIL_BYTES_AHEAD)
+            .min(MAX_RELAY_DELAY)
+    }
+
+    /// Returns how long a typical push waits behind the copies for other children, if that is known
+    /// and notable.
+    fn get_send_delay_ms(&self) -> u16 {
+        match self.compute_send_time(TYPICAL_BYTES_AHEAD).as_millis() as u16 {
+            delay_ms if self.uplink_kbps == 0 || delay_ms < MIN_SEND_DELAY_MS => 0,
+            delay_ms => delay_ms.min(MAX_SEND_DELAY_MS),
+        }
+    }
+
+    /// Returns the queueing to assume for any packet from the peer with this capacity.
     pub(crate) fn get_cost_ms(&self) -> u16 {
-        u16::from(self.send_delay_ms) + u16::from(self.is_congested) * CONGESTION_COST_MS
+        self.get_send_delay_ms() + u16::from(self.is_congested) * CONGESTION_COST_MS
     }
 }
 
@@ -79,20 +97,17 @@ impl Link {
             .map(|status| status.capacity)
             .unwrap_or_default()
     }
-}
 
-/// Rounds `delay` down to a value of [`Capacity::send_delay_ms`].
-fn quantize_send_delay(delay: Duration) -> u8 {
-    match delay.as_millis().min(MAX_SEND_DELAY_MS.into()) as u8 {
-        delay_ms if delay_ms < MIN_SEND_DELAY_MS => 0,
-        delay_ms => 1 << delay_ms.ilog2(),
+    /// Returns whether the neighbor belongs to the peers that carry most of the broadcast.
+    pub fn is_backbone(&self) -> bool {
+        self.is_trusted && self.accepts_inbound()
     }
 }
 
 impl Peer {
     pub(crate) fn get_capacity(&self) -> Capacity {
         Capacity {
-            send_delay_ms: self.overlay.send_delay.delay_ms,
+            uplink_kbps: self.overlay.capacity.uplink.get_rate_kbps(),
             is_congested: self.overlay.congestion.is_congested,
         }
     }
@@ -103,13 +118,26 @@ impl Peer {
         (Duration::from_millis(cost_ms.into()) * 4).min(MAX_REPLY_ALLOWANCE)
     }
 
+    /// Returns the upper quartile of the uplinks of the relays around this peer, or zero if none is
+    /// known.
+    pub(crate) fn compute_fast_uplink_kbps(&self) -> u16 {
+        let mut rates_kbps: Vec<_> = (self.links.values())
+            .filter(|link| link.is_backbone() && link.is_usable())
+            .map(|link| link.get_capacity().uplink_kbps)
+            .filter(|rate_kbps| *rate_kbps != 0)
+            .collect();
+        rates_kbps.sort_unstable();
+        rates_kbps
+            .get(rates_kbps.len() * 3 / 4)
+            .map_or(0, |rate| *rate)
+    }
+
     /// Returns whether this peer's send delay is at least `min_delay_ms`, and a third of the relays
     /// around it are much faster. Where all are slow, giving work away helps nobody.
-    pub(crate) fn is_bottleneck(&self, min_delay_ms: u8) -> bool {
-        let delay_ms = self.get_capacity().send_delay_ms;
-        let list_relays =
-            || (self.links.values()).filter(|link| link.is_trusted && link.accepts_inbound());
-        let is_faster = |link: &&Link| link.get_capacity().get_cost_ms() * 4 <= delay_ms.into();
+    fn is_bottleneck(&self, min_delay_ms: u16) -> bool {
+        let delay_ms = self.get_capacity().get_send_delay_ms();
+        let list_relays = || self.links.values().filter(|link| link.is_backbone());
+        let is_faster = |link: &&Link| link.get_capacity().get_cost_ms() * 4 <= delay_ms;
         delay_ms >= min_delay_ms
             && list_relays().filter(is_faster).count() * 3 > list_relays().count()
     }
@@ -125,100 +153,118 @@ impl Peer {
         if !self.is_bottleneck(FULL_LINK_COUNT_SEND_DELAY_MS) {
             return limit;
         }
-        limit.div_ceil((self.get_capacity().send_delay_ms / FULL_LINK_COUNT_SEND_DELAY_MS).into())
+        let delay_ms = self.get_capacity().get_send_delay_ms();
+        limit.div_ceil((delay_ms / FULL_LINK_COUNT_SEND_DELAY_MS).into())
     }
 
     pub(crate) fn record_bulk_frame(&mut self, size_bytes: usize) {
         if size_bytes >= MIN_BULK_BYTES {
-            self.overlay.send_delay.bulk_drained_at = self.now + BULK_DRAIN_TIME;
+            self.overlay.capacity.bulk_drained_at = self.now + BULK_DRAIN_TIME;
         }
     }
 
-    /// This peer is about to send a message of `size_bytes` to each of `links`, in order. Measures
-    /// how long that takes, if a test is due.
-    pub(crate) fn test_burst_delay(&mut self, links: &[LinkId], size_bytes: usize) {
-        if self.now < self.overlay.send_delay.test_allowed_at {
+    /// Sends a packet train if one is due. A peer that relays nothing needs none.
+    pub(super) fn measure_uplink(&mut self) {
+        let can_relay = self.accepts_inbound() || self.roles.is_member(&self.peer_id());
+        if self.now < self.overlay.capacity.uplink.get_due_time() || !self.is_ready() || !can_relay
+        {
             return;
         }
-        // A slow neighbor would add its own delay, and an untrusted one any that it likes.
-        let is_suitable = |index: &usize| {
-            self.links
-                .get(&links[*index])
-                .is_some_and(|state| state.is_trusted && state.get_capacity().get_cost_ms() == 0)
-        };
-        let indexes: Vec<_> = (0..links.len()).filter(is_suitable).collect();
-        let choice_count = indexes.len().div_ceil(4);
-        let early = indexes[..choice_count].choose(&mut self.rng);
-        let late = indexes[indexes.len() - choice_count..].choose(&mut self.rng);
-        let Some((&early, &late)) = early.zip(late) else {
+        // The receiver's downlink would otherwise be the narrowest link.
+        let mut links = self.list_preferred_links();
+        links.sort_by_key(|link| Reverse(self.links[link].get_capacity().uplink_kbps));
+        links.truncate(TRAIN_RECEIVER_COUNT);
+        let Some(&link) = links.choose(&mut self.rng) else {
             return;
         };
-        let burst_bytes = (late - early) * size_bytes;
-        if burst_bytes >= MIN_BURST_BYTES {
-            let state = &mut self.overlay.send_delay;
-            state.test_allowed_at = self.now + TEST_INTERVAL;
-            state.test = BurstTest {
-                burst_bytes,
-                delays: [None; 2],
+        let max_packet_count = match self.accepts_inbound() {
+            true => MAX_TRAIN_PACKET_COUNT,
+            false => MAX_OUTBOUND_ONLY_TRAIN_PACKET_COUNT,
+        };
+        let uplink = &mut self.overlay.capacity.uplink;
+        let packet_count = uplink.start_train(self.now, link, max_packet_count);
+        self.metrics
+            .add("congestion", "train_packets", packet_count.into());
+        self.send(link, Channel::Datagram, OverlayMessage::TrainStart);
+        for number in 1..=packet_count {
+            self.flush_datagram(link);
+            let message = OverlayMessage::TrainPacket {
+                is_last: number == packet_count,
+                padding: vec![0; TRAIN_PADDING_BYTES],
             };
-            self.add_echo_request(
-                links[early],
-                EchoPurpose::Burst {
-                    is_late_copy: false,
-                },
-            );
-            self.add_echo_request(links[late], EchoPurpose::Burst { is_late_copy: true });
+            self.send(link, Channel::Datagram, message);
+        }
+        self.flush_datagram(link);
+        self.schedule_train();
+    }
+
+    fn schedule_train(&mut self) {
+        let delay = self.overlay.capacity.uplink.get_due_time() - self.now;
+        self.advance_overlay_timer(OverlayTimer::Train, delay);
+    }
+
+    pub(super) fn handle_train_start(&mut self, link: LinkId) {
+        if let Some(state) = self.links.get_mut(&link) {
+            state.train.record_start(self.now);
         }
     }
 
-    /// One echo of the current burst test came `delay` later than usual.
-    pub(super) fn record_burst_delay(&mut self, delay: Duration, is_late_copy: bool) {
-        let is_valid = self.is_free_of_catch_up();
-        let state = &mut self.overlay.send_delay;
-        state.test.delays[usize::from(is_late_copy)] = Some(delay).filter(|_| is_valid);
-        let [Some(early_delay), Some(late_delay)] = state.test.delays else {
+    pub(super) fn handle_train_packet(&mut self, link: LinkId, is_last: bool) {
+        if let Some(state) = self.links.get_mut(&link)
+            && let Some((packet_count, duration)) = state.train.record_packet(self.now, is_last)
+        {
+            let message = OverlayMessage::TrainReport {
+                packet_count,
+                duration_us: duration.as_micros().try_into().unwrap_or(u32::MAX),
+            };
+            self.send(link, Channel::Datagram, message);
+        }
+    }
+
+    pub(super) fn handle_train_report(&mut self, link: LinkId, packet_count: u8, duration_us: u32) {
+        let duration = Duration::from_micros(duration_us.into());
+        (self.overlay.capacity.uplink).record_report(self.now, link, packet_count, duration);
+        self.schedule_train();
+        self.send_status_to_all();
+    }
+
+    /// This peer is about to send a message of `size_bytes` to each of `links`, in order. An echo
+    /// of the last copy shows whether the uplink has become slower than its estimate.
+    pub(crate) fn test_burst_delay(&mut self, links: &[LinkId], size_bytes: usize) {
+        if self.now < self.overlay.capacity.burst_test_allowed_at {
             return;
+        }
+        // A congested neighbor would add its own delay, and an untrusted one any that it likes.
+        let is_suitable = |link: &LinkId| {
+            (self.links.get(link))
+                .is_some_and(|state| state.is_trusted && !state.get_capacity().is_congested)
         };
-        state.test.delays = [None; 2];
-        let sample = late_delay.saturating_sub(early_delay + IGNORED_DELAY) * BYTES_AHEAD
-            / state.test.burst_bytes as u32;
-        state.samples.truncate(SAMPLE_COUNT - 1);
-        state.samples.push_front(sample);
-        let delay_ms = quantize_send_delay(*state.samples.iter().min().unwrap_or(&sample));
-        if state.samples.len() == SAMPLE_COUNT && delay_ms >= state.delay_ms {
-            self.set_send_delay(delay_ms);
-        } else if quantize_send_delay(sample) > state.delay_ms {
-            state.test_allowed_at = self.now + QUICK_TEST_INTERVAL;
+        if let Some(index) = links.iter().rposition(is_suitable)
+            && let burst_bytes @ MIN_BURST_BYTES.. = (index + 1) * size_bytes
+        {
+            self.overlay.capacity.burst_test_allowed_at = self.now + BURST_TEST_INTERVAL;
+            self.add_echo_request(links[index], EchoPurpose::Burst { burst_bytes });
         }
     }
 
-    /// Congestion continues, so the send delay is higher than the samples show.
-    pub(super) fn double_send_delay(&mut self) {
+    /// The echo after a burst of `burst_bytes` came `delay` later than usual.
+    pub(super) fn record_burst_delay(&mut self, delay: Duration, burst_bytes: usize) {
+        let expected_delay = self.get_capacity().compute_send_time(burst_bytes);
+        if delay > 2 * expected_delay + IGNORED_BURST_DELAY && self.is_free_of_catch_up() {
+            self.overlay.capacity.uplink.request_recheck();
+            self.schedule_train();
+        }
+    }
+
+    pub(super) fn record_lasting_congestion(&mut self) {
         if self.is_free_of_catch_up() {
-            let delay_ms = self.overlay.send_delay.delay_ms * 2;
-            self.set_send_delay(delay_ms.clamp(FULL_LINK_COUNT_SEND_DELAY_MS, MAX_SEND_DELAY_MS));
-        }
-    }
-
-    pub(super) fn expire_send_delay(&mut self) {
-        let state = &mut self.overlay.send_delay;
-        if state.delay_ms > 0 && self.now >= state.expires_at {
-            state.samples.clear();
-            let half = Duration::from_millis((state.delay_ms / 2).into());
-            self.set_send_delay(quantize_send_delay(half));
+            self.overlay.capacity.uplink.record_congestion();
+            self.schedule_train();
         }
     }
 
     /// A catch-up, in either direction, fills any link.
     fn is_free_of_catch_up(&self) -> bool {
-        self.is_ready() && self.now >= self.overlay.send_delay.bulk_drained_at
-    }
-
-    fn set_send_delay(&mut self, delay_ms: u8) {
-        if std::mem::replace(&mut self.overlay.send_delay.delay_ms, delay_ms) < delay_ms {
-            self.metrics.add("congestion", "send_delay_raised", 1);
-        }
-        self.overlay.send_delay.expires_at = self.now + SEND_DELAY_LIFETIME;
-        self.send_status_to_all();
+        self.is_ready() && self.now >= self.overlay.capacity.bulk_drained_at
     }
 }

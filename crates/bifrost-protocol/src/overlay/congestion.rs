@@ -97,7 +97,7 @@ impl Peer {
             state.clear_round_count = 0;
             state.remembered_until = self.now + CONGESTION_MEMORY;
             match std::mem::replace(&mut state.is_congested, true) {
-                true => self.double_send_delay(),
+                true => self.record_lasting_congestion(),
                 false => self.metrics.add("congestion", "detected", 1),
             }
         } else {

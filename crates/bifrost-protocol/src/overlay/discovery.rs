@@ -35,7 +35,7 @@ const MAX_REACHABILITY_INTERVAL: Duration = Duration::from_secs(300);
 pub enum Probe {
     Ping {
         nonce: [u8; 4],
-        community_prefix: [u8; 6],
+        community_prefix: [u8; 7],
     },
     Pong {
         nonce: [u8; 4],
@@ -68,6 +68,8 @@ pub struct PeerLoad {
     pub is_root: bool,
     pub inbound_count: u8,
     pub trusted_inbound_count: u8,
+    /// The delay that the sender's uplink adds to a route.
+    pub relay_delay_ms: u8,
     /// Seconds since the start, little-endian, saturating.
     pub uptime_seconds: [u8; 2],
 }
@@ -275,6 +277,7 @@ impl Peer {
             is_root: self.is_root(),
             inbound_count: saturate(inbound_links().count()),
             trusted_inbound_count: saturate(inbound_links().filter(|link| link.is_trusted).count()),
+            relay_delay_ms: self.get_capacity().get_relay_delay().as_millis() as u8,
             uptime_seconds: u16::try_from((self.now - self.started_at).as_secs())
                 .unwrap_or(u16::MAX)
                 .to_le_bytes(),

@@ -9,7 +9,7 @@ use super::selection::ANSWER_LIFETIME;
 use super::suspects::compute_address_digest;
 use super::{
     LinkLoss, LinkPurpose, LinkSuspicion, OverlayMessage, OverlayTimer, Pauses, RoundTripTest,
-    Status,
+    Status, TrainReceiver,
 };
 use crate::link::Link;
 use crate::message::Violation;
@@ -90,6 +90,7 @@ impl Peer {
             round_trip,
             round_trip_test: RoundTripTest::new(self.now),
             loss: LinkLoss::default(),
+            train: TrainReceiver::default(),
             status: None,
             is_responsive: true,
             ping: None,

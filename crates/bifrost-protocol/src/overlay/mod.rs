@@ -22,6 +22,7 @@ mod selection;
 mod surplus;
 mod suspect_links;
 mod suspects;
+mod uplink;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -47,6 +48,7 @@ pub(crate) use selection::LinkPurpose;
 pub use suspect_links::AddressProof;
 pub(crate) use suspects::LinkSuspicion;
 pub use suspects::SuspectReport;
+pub(crate) use uplink::TrainReceiver;
 
 /// Settings of the overlay. `journal/overlay.md` has the measurements behind the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +149,18 @@ pub enum OverlayMessage {
     PauseConfirmation(RequestKind),
     /// A datagram from the receiver did not arrive.
     Loss,
+    /// Begins a packet train, with which the sender measures its uplink.
+    TrainStart,
+    /// A full packet of a train. The last one asks for a `TrainReport`.
+    TrainPacket {
+        is_last: bool,
+        padding: Vec<u8>,
+    },
+    /// The full packets of the receiver's train that arrived, and the time since its start.
+    TrainReport {
+        packet_count: u8,
+        duration_us: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,6 +173,7 @@ pub(crate) enum OverlayTimer {
     SaveAddressBook,
     SuspectGossip,
     Puzzle,
+    Train,
 }
 
 #[derive(Default)]
@@ -173,7 +188,7 @@ pub(crate) struct OverlayState {
     suspect_links: suspect_links::SuspectLinkState,
     puzzle_solver: puzzle_solver::PuzzleSolver,
     congestion: congestion::CongestionState,
-    send_delay: capacity::SendDelayState,
+    capacity: capacity::CapacityState,
     access_link_loss: loss::AccessLinkLoss,
     /// When a random link is next replaced.
     rotation_at: Instant,
@@ -286,6 +301,12 @@ impl Peer {
                 self.mark_link_lossy(link);
                 self.suspect_congestion_after_loss();
             }
+            OverlayMessage::TrainStart => self.handle_train_start(link),
+            OverlayMessage::TrainPacket { is_last, .. } => self.handle_train_packet(link, is_last),
+            OverlayMessage::TrainReport {
+                packet_count,
+                duration_us,
+            } => self.handle_train_report(link, packet_count, duration_us),
             OverlayMessage::PunchRequest(address) => self.handle_punch_request(link, address),
             OverlayMessage::ForwardedPort(port) => self.handle_forwarded_port(link, port),
             OverlayMessage::SuspectReports(reports) => self.handle_suspect_reports(link, reports),
@@ -306,6 +327,7 @@ impl Peer {
             OverlayTimer::Reachability => self.check_reachability(),
             OverlayTimer::SaveAddressBook => self.save_address_book(),
             OverlayTimer::SuspectGossip => self.send_suspect_reports(),
+            OverlayTimer::Train => self.measure_uplink(),
             OverlayTimer::Puzzle => self.continue_puzzle(),
         }
     }

@@ -31,9 +31,9 @@ pub(super) enum EchoPurpose {
     RoundTrip,
     /// The standing queue of the access link.
     Queue,
-    /// The delay of an early or a late copy in a burst of pushes.
+    /// The delay of the last copy in a burst of pushes.
     Burst {
-        is_late_copy: bool,
+        burst_bytes: usize,
     },
 }
 
@@ -93,8 +93,8 @@ impl Peer {
                 state.round_trip = sample.min((known * 7 + sample.min(known * 2)) / 8)
             }
             EchoPurpose::Queue => self.record_queue_delay(delay),
-            EchoPurpose::Burst { is_late_copy } => {
-                self.record_burst_delay(delay, is_late_copy);
+            EchoPurpose::Burst { burst_bytes } => {
+                self.record_burst_delay(delay, burst_bytes);
                 self.record_queue_delay(delay);
             }
         }

@@ -29,6 +29,8 @@ const GUEST_SLOT_MARGIN: u8 = 4;
 pub(super) const MAX_REWARDED_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// A link is far if its round trip is at least this share of the longest one.
 pub(super) const FAR_SHARE: f64 = 0.9;
+/// Among candidates for a random link, a millisecond of relay delay weighs as much as this load.
+const INBOUND_LINKS_PER_RELAY_DELAY_MS: i32 = 4;
 /// Makes any trusted peer a better neighbor than any untrusted one.
 const UNTRUSTED_COST: Duration = Duration::from_secs(10);
 /// A new peer's role table is empty, so it does not hold a neighbor's unknown role against it yet.
@@ -74,6 +76,7 @@ pub(super) struct Dial {
 pub(super) struct Candidate {
     pub address: SocketAddr,
     pub round_trip: Duration,
+    pub relay_delay: Duration,
     pub is_trusted: bool,
     pub is_root: bool,
     pub inbound_count: u8,
@@ -85,6 +88,7 @@ impl Candidate {
         let load_cost =
             (self.round_trip + Duration::from_millis(10)) * u32::from(self.inbound_count) / 100;
         self.round_trip
+            + 2 * self.relay_delay
             + load_cost
             + if self.is_trusted {
                 Duration::ZERO
@@ -134,8 +138,7 @@ impl Peer {
         self.check_member_absence();
         self.request_suspect_lists();
         self.test_round_trips();
-
-        self.expire_send_delay();
+        self.measure_uplink();
         self.send_status_to_all();
         self.dial_near_candidates();
         self.dial_random_candidates();
@@ -256,6 +259,7 @@ impl Peer {
 
     pub(super) fn get_near_link_cost(&self, link: &Link) -> Duration {
         link.round_trip
+            + 2 * link.get_capacity().get_relay_delay()
             + if self.is_link_trusted(link) {
                 Duration::ZERO
             } else {
@@ -299,6 +303,7 @@ impl Peer {
                 is_trusted: entry
                     .peer
                     .map_or(load.is_member, |peer| self.is_trusted(&peer)),
+                relay_delay: Duration::from_millis(load.relay_delay_ms.into()),
                 is_root: load.is_root,
                 inbound_count: load.inbound_count,
             })
@@ -323,7 +328,7 @@ impl Peer {
             self.links.is_empty() && self.overlay.dials.is_empty() || !self.is_probe_round_open();
         for candidate in candidates {
             let is_useful = if candidate.is_trusted {
-                self.is_better_than_near_links(candidate.round_trip)
+                self.is_better_than_near_links(candidate.round_trip + 2 * candidate.relay_delay)
             } else {
                 accepts_untrusted && self.count_vacancies(LinkPurpose::Near).0 > 0
             };
@@ -342,8 +347,10 @@ impl Peer {
         let mut candidates = self.list_candidates();
         candidates.sort_by_cached_key(|candidate| {
             let distance_bonus = self.compute_distance_bonus(candidate.round_trip);
-            let load_rank =
-                i32::from(candidate.inbound_count) + self.rng.random_range(0..16) - distance_bonus;
+            let load_rank = i32::from(candidate.inbound_count)
+                + self.rng.random_range(0..16)
+                + INBOUND_LINKS_PER_RELAY_DELAY_MS * candidate.relay_delay.as_millis() as i32
+                - distance_bonus;
             (
                 !candidate.is_trusted,
                 candidate.round_trip < near_limit,
