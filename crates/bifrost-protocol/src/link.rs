@@ -7,7 +7,7 @@ use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
 use crate::overlay::{
-    LinkLoss, LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest, TrainReceiver,
+    LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest, TrainReceiver,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
@@ -24,7 +24,7 @@ pub(crate) struct Link {
     /// The round-trip time without queueing, as far as the samples show it.
     pub round_trip: Duration,
     pub round_trip_test: RoundTripTest,
-    pub loss: LinkLoss,
+    pub loss: LossEstimator,
     pub train: TrainReceiver,
     /// What the neighbor last said of itself; `None` until its first status arrives.
     pub status: Option<crate::overlay::Status>,

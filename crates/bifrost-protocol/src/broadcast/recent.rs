@@ -36,7 +36,10 @@ pub(super) struct RecentEdit {
     pub priority: super::queue::Priority,
     /// The stripes on which this peer has forwarded it.
     pub forwarded_stripes: u64,
+    /// The last of them.
+    pub stripe: Option<u8>,
     pub is_routed: bool,
+    pub is_gossiped: bool,
 }
 
 #[derive(Default)]
@@ -88,6 +91,12 @@ impl RecentEdits {
             .pop_back_if(|(time, ..)| now - *time > LIFETIME)
             .is_some()
         {}
+    }
+
+    /// Lists the tags of the edits of at most `max_age`, newest first.
+    pub fn list_newest_tags(&self, now: Instant, max_age: Duration) -> impl Iterator<Item = Tag> {
+        let arrivals = self.arrivals.iter().rev();
+        arrivals.map_while(move |(time, tag)| (now - *time <= max_age).then_some(*tag))
     }
 
     pub fn add_winner(&mut self, id: EditId, tag: Tag, now: Instant) {

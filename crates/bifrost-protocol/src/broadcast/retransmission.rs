@@ -1,7 +1,7 @@
 //! Acknowledged pushes: every hop towards a root, and every hop on a lossy link.
 //!
-//! One retransmission on the same link is much faster than an announcement and a pull. On a far
-//! link even that is too slow, so a second copy follows the first at once.
+//! Where a link loses over 1% of its packets, pulls would set the p99. One retransmission on the same
+//! link is faster. On a far link even that is too slow, so a second copy follows the first at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,14 +26,17 @@ const MIN_COPY_COUNT: u8 = 2;
 const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// Keeps the second copy out of the first one's packet.
 const SECOND_COPY_DELAY: Duration = Duration::from_millis(1);
-/// Allowance for processing and jitter on a lossy link.
+/// On a slower uplink, a second copy would delay the next edit too much.
+const MAX_SECOND_COPY_SEND_TIME: Duration = Duration::from_millis(4);
+/// Allowance for processing and jitter.
 const ACKNOWLEDGEMENT_GRACE: Duration = Duration::from_millis(6);
 
 /// One hop of an edit on a stripe.
 #[derive(Clone, Copy)]
-pub(super) struct Hop {
-    pub stripe: u8,
-    pub is_to_root: bool,
+pub(super) enum Hop {
+    ToRoot { stripe: u8 },
+    FromRoot { stripe: u8, lead_ms: u8 },
+    Repaired { stripe: u8 },
 }
 
 /// The pushes that await an acknowledgement, each with the number of copies sent so far.
@@ -55,16 +58,26 @@ impl Peer {
             && !self.is_too_slow_to_relay()
     }
 
+    /// Returns the time after which a packet on `link` or its answer is probably lost.
+    pub(super) fn get_retransmission_timeout(&self, link: &Link) -> Duration {
+        link.round_trip * 9 / 8 + ACKNOWLEDGEMENT_GRACE + self.get_reply_allowance(link)
+    }
+
     fn send_copies(&mut self, tag: Tag, hop: Hop, links: Vec<LinkId>, copy_number: u8) {
         let Some(recent_edit) = self.broadcast.recent.get(tag).filter(|_| !links.is_empty()) else {
             return;
         };
-        let (stripe, edit, priority) =
-            (hop.stripe, recent_edit.packed.clone(), recent_edit.priority);
-        let bytes = encode(&Message::from(match hop.is_to_root {
-            true => BroadcastMessage::PushToRoot { stripe, edit },
-            false => BroadcastMessage::Push { stripe, edit },
+        let (edit, priority) = (recent_edit.packed.clone(), recent_edit.priority);
+        let bytes = encode(&Message::from(match hop {
+            Hop::ToRoot { stripe } => BroadcastMessage::PushToRoot { stripe, edit },
+            Hop::FromRoot { stripe, lead_ms } => BroadcastMessage::Push {
+                stripe,
+                lead_ms,
+                edit,
+            },
+            Hop::Repaired { stripe } => BroadcastMessage::Repair { stripe, edit },
         }));
+        let is_to_root = matches!(hop, Hop::ToRoot { .. });
         let request = encode(&Message::from(BroadcastMessage::AcknowledgementRequest(
             tag,
         )));
@@ -80,16 +93,21 @@ impl Peer {
             let Some(state) = self.links.get(link).filter(|_| can_track) else {
                 continue;
             };
-            let is_redundant = is_datagram && self.needs_redundancy(state);
-            let is_far = state.round_trip > MAX_NEAR_ROUND_TRIP || hop.is_to_root;
-            let allowance = self.get_reply_allowance(state);
-            let timeout = match is_redundant {
-                true if is_far && copy_number == 1 && allowance.is_zero() => SECOND_COPY_DELAY,
-                true => state.round_trip * 9 / 8 + ACKNOWLEDGEMENT_GRACE + allowance,
-                false if hop.is_to_root => self.get_reply_timeout(state),
-                false => continue,
+            if !(is_to_root || is_datagram && self.needs_redundancy(state)) {
+                continue;
+            }
+            let is_far = state.round_trip > MAX_NEAR_ROUND_TRIP || is_to_root;
+            let send_time = self.get_capacity().compute_send_time(bytes.len());
+            let timeout = match copy_number {
+                1 if is_far && is_datagram && send_time < MAX_SECOND_COPY_SEND_TIME => {
+                    SECOND_COPY_DELAY
+                }
+                _ if is_to_root => {
+                    self.get_retransmission_timeout(state) + 2 * (send_time + self.get_pull_delay())
+                }
+                _ => self.get_retransmission_timeout(state),
             };
-            if !hop.is_to_root {
+            if !is_to_root {
                 self.send_deferred(*link, BroadcastMessage::AcknowledgementRequest(tag));
             }
             (self.broadcast.unacknowledged).insert((tag, *link), (hop, copy_number));
@@ -109,24 +127,22 @@ impl Peer {
         let Some((hop, copy_count)) = self.broadcast.unacknowledged.remove(&(tag, link)) else {
             return;
         };
+        let is_to_root = matches!(hop, Hop::ToRoot { .. });
         let max_copy_count = match self.links.get(&link).filter(|state| state.is_responsive) {
             Some(state) if self.needs_redundancy(state) && state.is_trusted => MAX_COPY_COUNT,
-            Some(state) if self.needs_redundancy(state) || hop.is_to_root => MIN_COPY_COUNT,
+            Some(state) if self.needs_redundancy(state) || is_to_root => MIN_COPY_COUNT,
             _ => 0,
         };
-        if copy_count >= max_copy_count || hop.is_to_root {
+        if copy_count >= max_copy_count {
             self.check_link(link);
         }
-        if copy_count < max_copy_count
-            && (self.broadcast.retransmission_credit > 0 || hop.is_to_root)
-        {
+        if copy_count < max_copy_count && (self.broadcast.retransmission_credit > 0 || is_to_root) {
             self.broadcast.retransmission_credit =
                 self.broadcast.retransmission_credit.saturating_sub(1);
             self.metrics.add("pushes", "retransmitted", 1);
             self.send_copies(tag, hop, vec![link], copy_count + 1);
-        } else if hop.is_to_root {
-            self.metrics.add("pushes", "rerouted", 1);
-            self.send_on_new_stripe(tag, Some(link));
+        } else if let Hop::ToRoot { stripe } = hop {
+            self.reroute_edit(tag, stripe.into());
         }
     }
 }

@@ -98,6 +98,11 @@ impl Link {
             .unwrap_or_default()
     }
 
+    /// Returns the round trip with the neighbor's relay delay in both directions.
+    pub fn get_relay_round_trip(&self) -> Duration {
+        self.round_trip + 2 * self.get_capacity().get_relay_delay()
+    }
+
     /// Returns whether the neighbor belongs to the peers that carry most of the broadcast.
     pub fn is_backbone(&self) -> bool {
         self.is_trusted && self.accepts_inbound()

@@ -8,7 +8,7 @@ use bifrost_record::PeerId;
 use super::selection::ANSWER_LIFETIME;
 use super::suspects::compute_address_digest;
 use super::{
-    LinkLoss, LinkPurpose, LinkSuspicion, OverlayMessage, OverlayTimer, Pauses, RoundTripTest,
+    LinkPurpose, LinkSuspicion, LossEstimator, OverlayMessage, OverlayTimer, Pauses, RoundTripTest,
     Status, TrainReceiver,
 };
 use crate::link::Link;
@@ -89,7 +89,7 @@ impl Peer {
             opened_at: self.now,
             round_trip,
             round_trip_test: RoundTripTest::new(self.now),
-            loss: LinkLoss::default(),
+            loss: LossEstimator::default(),
             train: TrainReceiver::default(),
             status: None,
             is_responsive: true,

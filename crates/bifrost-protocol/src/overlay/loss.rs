@@ -1,7 +1,7 @@
 //! The detection of links that lose packets.
 //!
-//! The transport reports gaps in the datagram counters. Both ends then treat the link as lossy,
-//! until enough datagrams have passed without another gap.
+//! The transport reports gaps in the datagram counters, and the receiver tells the sender. Rare
+//! losses are left to backup parents. Frequent ones make a link lossy, and it gets redundant copies.
 
 use std::time::Duration;
 
@@ -9,76 +9,98 @@ use super::OverlayMessage;
 use crate::link::Link;
 use crate::{Channel, LinkId, Peer};
 
-/// A link is lossy for this many datagrams after a loss: 87% of the time at a loss of 1%, and 18%
-/// at 0.1%.
-const LOSSY_DATAGRAM_COUNT: u16 = 200;
 /// The first datagrams of a link can overtake its handshake, and are then dropped.
 const MIN_LINK_AGE: Duration = Duration::from_secs(1);
-/// Above one loss in this many datagrams on links that seemed sound, the cause is this peer's own.
-const TOLERATED_DATAGRAMS_PER_LOSS: u32 = 300;
-/// The excess of such losses at which all links count as lossy, and its limit.
-const MIN_EXCESS_LOSS_COUNT: u32 = 2;
-const MAX_EXCESS_LOSS_COUNT: u32 = 8;
+/// A higher loss rate makes a link lossy.
+const TOLERATED_DATAGRAMS_PER_LOSS: u32 = 100;
+/// The excess of losses that makes one link lossy, and the same for all links of this peer.
+const LINK_EXCESS_LOSS_COUNT: u32 = 2;
+const ACCESS_LINK_EXCESS_LOSS_COUNT: u32 = 4;
+const MAX_EXCESS_LOSS_COUNT: u32 = 12;
+/// A loss is recent for this many datagrams: 86% of the time at a loss rate of 0.05%.
+const RECENT_LOSS_DATAGRAM_COUNT: u32 = 4000;
 
-/// How long a link still counts as lossy.
+/// Tells whether a loss rate is above the tolerated one, with hysteresis.
 #[derive(Default)]
-pub(crate) struct LinkLoss {
-    remaining_datagram_count: u16,
-}
-
-/// The evidence that this peer's own access link loses packets. A few bad neighbors add little,
-/// because links that are known to be lossy do not count.
-#[derive(Default)]
-pub(super) struct AccessLinkLoss {
+pub(crate) struct LossEstimator {
     /// A leaky bucket, in datagrams.
     level: u32,
     is_lossy: bool,
+    /// The datagrams until the last loss is no longer recent.
+    remaining_datagram_count: u32,
+}
+
+impl LossEstimator {
+    fn record_datagram(&mut self) {
+        self.level = self.level.saturating_sub(1);
+        self.is_lossy &= self.level > 0;
+        self.remaining_datagram_count = self.remaining_datagram_count.saturating_sub(1);
+    }
+
+    fn record_loss(&mut self, min_excess_count: u32) {
+        self.level = (self.level + TOLERATED_DATAGRAMS_PER_LOSS)
+            .min(MAX_EXCESS_LOSS_COUNT * TOLERATED_DATAGRAMS_PER_LOSS);
+        self.is_lossy |= self.level > min_excess_count * TOLERATED_DATAGRAMS_PER_LOSS;
+        self.remaining_datagram_count = RECENT_LOSS_DATAGRAM_COUNT;
+    }
 }
 
 impl Peer {
     /// Returns whether packets on `link` need redundancy.
     pub(crate) fn is_link_lossy(&self, link: &Link) -> bool {
-        link.loss.remaining_datagram_count > 0 || self.overlay.access_link_loss.is_lossy
+        link.loss.is_lossy || self.overlay.access_link_loss.is_lossy
+    }
+
+    /// Returns whether a datagram to or from a trusted neighbor was lost lately.
+    pub(crate) fn has_recent_loss(&self) -> bool {
+        self.overlay.access_link_loss.remaining_datagram_count > 0
     }
 
     /// A packet was sent or received on `link`.
     pub(crate) fn count_packet(&mut self, link: LinkId) {
-        let Some(state) = self.links.get_mut(&link) else {
-            return;
-        };
-        if state.loss.remaining_datagram_count > 0 {
-            state.loss.remaining_datagram_count -= 1;
-        } else if state.is_trusted {
-            let loss = &mut self.overlay.access_link_loss;
-            loss.level = loss.level.saturating_sub(1);
-            loss.is_lossy &= loss.level > 0;
+        if let Some(state) = self.links.get_mut(&link) {
+            if state.is_trusted && !state.loss.is_lossy {
+                self.overlay.access_link_loss.record_datagram();
+            }
+            state.loss.record_datagram();
         }
     }
 
     /// A datagram from the neighbor on `link` did not arrive.
     pub(crate) fn handle_datagram_loss(&mut self, link: LinkId) {
-        let state = self.links.get(&link);
-        let Some(state) = state.filter(|state| self.now - state.opened_at >= MIN_LINK_AGE) else {
-            return;
-        };
-        self.metrics.add("links", "datagram_lost", 1);
-        if state.loss.remaining_datagram_count < LOSSY_DATAGRAM_COUNT * 3 / 4 {
+        if (self.links.get(&link)).is_some_and(|state| self.now - state.opened_at >= MIN_LINK_AGE) {
+            self.metrics.add("links", "datagram_lost", 1);
             self.send(link, Channel::Datagram, OverlayMessage::Loss);
-            self.mark_link_lossy(link);
+            self.record_loss(link);
+        }
+    }
+
+    /// A few bad neighbors do not make all links lossy, because their own links stop counting.
+    pub(super) fn record_loss(&mut self, link: LinkId) {
+        if let Some(state) = self.links.get_mut(&link) {
+            if state.is_trusted && !state.loss.is_lossy {
+                (self.overlay.access_link_loss).record_loss(ACCESS_LINK_EXCESS_LOSS_COUNT);
+            }
+            state.loss.record_loss(LINK_EXCESS_LOSS_COUNT);
         }
         self.suspect_congestion_after_loss();
     }
+}
 
-    pub(super) fn mark_link_lossy(&mut self, link: LinkId) {
-        let Some(state) = self.links.get_mut(&link) else {
-            return;
-        };
-        let remaining_count = &mut state.loss.remaining_datagram_count;
-        if std::mem::replace(remaining_count, LOSSY_DATAGRAM_COUNT) == 0 && state.is_trusted {
-            let loss = &mut self.overlay.access_link_loss;
-            loss.level = (loss.level + TOLERATED_DATAGRAMS_PER_LOSS)
-                .min(MAX_EXCESS_LOSS_COUNT * TOLERATED_DATAGRAMS_PER_LOSS);
-            loss.is_lossy |= loss.level > MIN_EXCESS_LOSS_COUNT * TOLERATED_DATAGRAMS_PER_LOSS;
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_loss_rate_above_the_tolerated_one_makes_a_link_lossy() {
+        let results = [200, 20].map(|datagrams_per_loss| {
+            let mut estimator = LossEstimator::default();
+            for _ in 0..10 {
+                estimator.record_loss(LINK_EXCESS_LOSS_COUNT);
+                (0..datagrams_per_loss).for_each(|_| estimator.record_datagram());
+            }
+            estimator.is_lossy
+        });
+        assert_eq!(results, [false, true]);
     }
 }

@@ -39,7 +39,7 @@ pub(crate) use address_book::is_plausible_address;
 pub use capacity::Capacity;
 pub use discovery::{PeerLoad, Probe};
 pub(crate) use liveness::PendingPing;
-pub(crate) use loss::LinkLoss;
+pub(crate) use loss::LossEstimator;
 pub(crate) use pauses::Pauses;
 pub use pauses::RequestKind;
 pub use puzzle::{Puzzle, Solution};
@@ -189,7 +189,7 @@ pub(crate) struct OverlayState {
     puzzle_solver: puzzle_solver::PuzzleSolver,
     congestion: congestion::CongestionState,
     capacity: capacity::CapacityState,
-    access_link_loss: loss::AccessLinkLoss,
+    access_link_loss: LossEstimator,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,
@@ -297,10 +297,7 @@ impl Peer {
             OverlayMessage::ProbeRequest(address) => self.handle_probe_request(link, address),
             OverlayMessage::Suspicion(key_prefix) => self.handle_suspicion(link, key_prefix),
             OverlayMessage::Closing => self.mark_closing(link),
-            OverlayMessage::Loss => {
-                self.mark_link_lossy(link);
-                self.suspect_congestion_after_loss();
-            }
+            OverlayMessage::Loss => self.record_loss(link),
             OverlayMessage::TrainStart => self.handle_train_start(link),
             OverlayMessage::TrainPacket { is_last, .. } => self.handle_train_packet(link, is_last),
             OverlayMessage::TrainReport {

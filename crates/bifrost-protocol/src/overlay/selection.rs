@@ -258,8 +258,7 @@ impl Peer {
     }
 
     pub(super) fn get_near_link_cost(&self, link: &Link) -> Duration {
-        link.round_trip
-            + 2 * link.get_capacity().get_relay_delay()
+        link.get_relay_round_trip()
             + if self.is_link_trusted(link) {
                 Duration::ZERO
             } else {

@@ -1,0 +1,95 @@
+//! Backup parents, which announce each edit of a stripe at once where packets get lost.
+//!
+//! A stripe's backup parent is the neighbor from which a pull would deliver soonest. That is mostly
+//! another entry of the stripe into this peer's region, so a loss on a far hop costs one local
+//! round trip, and no second copy is sent in advance.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{BroadcastMessage, BroadcastTimer, STRIPE_COUNT, Tag};
+use crate::{Channel, LinkId, Peer};
+
+/// A backup parent is replaced only for a larger gain.
+const SWITCH_MARGIN_US: u32 = 12_000;
+/// A shorter wait is not worth a timer.
+const MIN_HOLD: Duration = Duration::from_millis(3);
+
+impl Peer {
+    pub(super) fn select_backup_parents(&mut self) {
+        let mut masks = BTreeMap::<LinkId, u64>::new();
+        if self.needs_backup_parents() {
+            let mut candidates = self.list_parent_candidates();
+            candidates.retain(|candidate| candidate.is_trusted);
+            for index in 0..STRIPE_COUNT {
+                let stripe = &self.broadcast.stripes[index];
+                let costs = candidates.iter().filter_map(|candidate| {
+                    let offer = candidate.routes.offers[index];
+                    let is_eligible = offer.generation != 0
+                        && offer.generation == stripe.route.generation
+                        && stripe.parent.is_some_and(|parent| parent != candidate.link)
+                        && candidate.routes.subscriptions >> index & 1 == 0;
+                    let is_current = candidate.routes.backed_up_stripes >> index & 1 == 1;
+                    let cost_us = 1000 * u32::from(offer.delay_ms)
+                        + 3 * candidate.delay_us
+                        + candidate.penalty_us
+                        + u32::from(!is_current) * SWITCH_MARGIN_US;
+                    is_eligible.then_some((cost_us, candidate.link))
+                });
+                if let Some((_, link)) = costs.min() {
+                    *masks.entry(link).or_default() |= 1 << index;
+                }
+            }
+        }
+        for (link, neighbor) in &mut self.broadcast.neighbors {
+            neighbor.routes.backed_up_stripes = masks.get(link).copied().unwrap_or(0);
+        }
+    }
+
+    /// One peer sees too few packets to tell a low loss rate from none, so its neighbors' losses
+    /// count too.
+    fn needs_backup_parents(&self) -> bool {
+        let lossy_neighbors = (self.list_broadcast_neighbors())
+            .filter(|(_, link, neighbor)| link.is_trusted && neighbor.routes.has_recent_loss);
+        let trusted_count = self.links.values().filter(|link| link.is_trusted).count();
+        self.config.broadcast.use_backup_parents
+            && self.is_reliable_witness()
+            && (self.has_recent_loss() || lossy_neighbors.count() * 4 > trusted_count)
+    }
+
+    /// Announces the edit with `tag` to the neighbors whose backup parent in `stripe` this peer is.
+    pub(super) fn send_notices(&mut self, tag: Tag, stripe: u8, hold: Duration) {
+        let links: Vec<_> = (self.list_broadcast_neighbors())
+            .filter(|(_, link, neighbor)| {
+                neighbor.routes.backup_subscriptions >> stripe & 1 == 1 && link.is_responsive
+            })
+            .map(|(link, ..)| link)
+            .collect();
+        // Under overload the pulls would only wait in the same queue.
+        if links.is_empty() || !self.broadcast.queue.is_empty() {
+            return;
+        }
+        if hold >= MIN_HOLD {
+            return self.advance_broadcast_timer(BroadcastTimer::Notice(tag, stripe), hold);
+        }
+        for link in links {
+            self.send(
+                link,
+                Channel::Datagram,
+                BroadcastMessage::Notice { stripe, tag },
+            );
+        }
+    }
+
+    pub(super) fn handle_notice(&mut self, link: LinkId, index: usize, tag: Tag) {
+        if let Some(neighbor) = self.broadcast.neighbors.get(&link)
+            && let Some(state) = self.links.get(&link).filter(|state| state.is_trusted)
+        {
+            let to_duration = |delay_ms: u16| Duration::from_millis(delay_ms.into());
+            let notice_delay =
+                to_duration(neighbor.routes.offers[index].delay_ms) + state.round_trip / 2;
+            let push_delay = to_duration(self.broadcast.stripes[index].route.delay_ms);
+            self.record_announced_edit(link, tag, push_delay.saturating_sub(notice_delay));
+        }
+    }
+}
