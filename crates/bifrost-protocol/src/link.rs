@@ -7,7 +7,8 @@ use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
 use crate::overlay::{
-    LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest, TrainReceiver,
+    HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest,
+    TrainReceiver,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
@@ -31,7 +32,7 @@ pub(crate) struct Link {
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.
     pub is_responsive: bool,
     pub ping: Option<PendingPing>,
-
+    pub heartbeats: HeartbeatModes,
     /// Set once either side has announced that it closes the link.
     pub closes_at: Option<Instant>,
     pub received_at: Instant,

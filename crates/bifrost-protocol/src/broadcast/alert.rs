@@ -2,7 +2,7 @@
 //!
 //! Repairs reveal such a failure long before pings time out. A peer that needs several in a row
 //! tells its neighbors, because one that has lost its parents and its announcers notices nothing.
-//! A peer in alert pings its parents, takes fast announcements from its nearest neighbors, and
+//! A peer in alert pings its relays, takes fast announcements from its nearest neighbors, and
 //! gossips its own edits.
 
 use std::collections::BTreeSet;
@@ -122,7 +122,7 @@ impl Peer {
             .filter(|(_, state, _)| state.is_trusted && state.is_usable() && state.is_ready())
             .map(|(link, state, neighbor)| {
                 let is_suspect =
-                    state.ping.is_some() || neighbor.routes.count_strikes(self.now) > 1;
+                    state.is_ping_overdue(self.now) || neighbor.routes.count_strikes(self.now) > 1;
                 (is_suspect, state.get_relay_round_trip(), link)
             })
             .collect();
@@ -135,19 +135,27 @@ impl Peer {
                 BroadcastMessage::FastAnnouncementRequest,
             );
         }
-        if self.now >= self.broadcast.alert.ping_allowed_at {
+        self.check_relay_links();
+        true
+    }
+
+    /// Pings all relays and parents, because one failure may be the first sign of many.
+    pub(crate) fn check_relay_links(&mut self) {
+        if self.now >= self.broadcast.alert.ping_allowed_at && self.is_reliable_witness() {
             self.broadcast.alert.ping_allowed_at = self.now + NOTIFICATION_INTERVAL;
             let parents = self
                 .broadcast
                 .stripes
                 .iter()
                 .filter_map(|stripe| stripe.parent);
-            let sources: BTreeSet<_> = parents
-                .chain(self.broadcast.announcers.list_links())
-                .collect();
-            sources.into_iter().for_each(|link| self.check_link(link));
+            let relays = self.links.iter().filter(|(_, state)| state.is_backbone());
+            let links: BTreeSet<_> = relays.map(|(link, _)| *link).chain(parents).collect();
+            links.into_iter().for_each(|link| self.check_link(link));
         }
-        true
+    }
+
+    pub(crate) fn is_in_alert(&self) -> bool {
+        self.broadcast.alert.is_active(self.now)
     }
 }
 

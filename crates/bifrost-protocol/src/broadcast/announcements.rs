@@ -183,6 +183,13 @@ impl Peer {
                 .is_some_and(|neighbor| neighbor.announcements.interval.is_some())
     }
 
+    /// Returns whether the neighbor on `link` takes edits or announcements from this peer.
+    pub(crate) fn is_subscriber(&self, link: LinkId) -> bool {
+        self.broadcast.neighbors.get(&link).is_some_and(|neighbor| {
+            neighbor.routes.subscriptions != 0 || neighbor.announcements.interval.is_some()
+        })
+    }
+
     /// Announces a new edit, which came from `source`, after `hold` at the earliest. Without a
     /// `hold`, no stripe carries the edit, and it is announced at once.
     pub(super) fn queue_announcements(

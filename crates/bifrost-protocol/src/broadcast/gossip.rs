@@ -8,7 +8,8 @@ use rand::seq::SliceRandom;
 use super::{BroadcastMessage, Tag};
 use crate::{LinkId, Peer};
 
-/// A relay gossips to this many of its nearest relays, and to as many others.
+/// A fast relay gossips to this many of its nearest fast relays, and to as many others. A slow one
+/// gossips to one of each.
 const RELAY_FAN_OUT: usize = 3;
 /// The same for the peer that starts the gossip.
 const FIRST_FAN_OUT: usize = 6;
@@ -31,11 +32,12 @@ impl Peer {
             _ if self.accepts_inbound() && self.get_capacity().uplink_kbps >= min_uplink_kbps => {
                 RELAY_FAN_OUT
             }
-            _ => 0,
+            _ => self.accepts_inbound().into(),
         };
         let list_neighbors = || {
-            (self.list_broadcast_neighbors())
-                .filter(|(link, state, _)| state.is_usable() && Some(*link) != source)
+            (self.list_broadcast_neighbors()).filter(|(link, state, _)| {
+                state.is_usable() && !state.is_ping_overdue(self.now) && Some(*link) != source
+            })
         };
         let mut candidates: Vec<_> = list_neighbors()
             .map(|(link, state, _)| {

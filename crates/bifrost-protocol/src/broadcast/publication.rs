@@ -58,7 +58,7 @@ impl Peer {
             return self.gossip_edit(tag, None);
         };
         let is_forming = self.broadcast.stripes[index].get_age(self.now) < STRIPE_FORMATION_TIME;
-        if is_forming || self.broadcast.alert.is_active(self.now) {
+        if is_forming || self.is_in_alert() {
             self.gossip_edit(tag, None);
         }
         self.request_receipts(tag, index);
@@ -179,8 +179,9 @@ impl Peer {
             self.handle_push_acknowledgement(link, tag);
             self.check_link(link);
         }
+        self.check_relay_links();
         match self.send_on_new_stripe(tag, failed_link) {
-            Some(index) if !has_failed_before && !self.broadcast.alert.is_active(self.now) => {
+            Some(index) if !has_failed_before && !self.is_in_alert() => {
                 self.request_receipts(tag, index)
             }
             _ => self.gossip_edit(tag, None),

@@ -8,8 +8,8 @@ use bifrost_record::PeerId;
 use super::selection::ANSWER_LIFETIME;
 use super::suspects::compute_address_digest;
 use super::{
-    LinkPurpose, LinkSuspicion, LossEstimator, OverlayMessage, OverlayTimer, Pauses, RoundTripTest,
-    Status, TrainReceiver,
+    HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, OverlayMessage, OverlayTimer,
+    Pauses, RoundTripTest, Status, TrainReceiver,
 };
 use crate::link::Link;
 use crate::message::Violation;
@@ -94,7 +94,7 @@ impl Peer {
             status: None,
             is_responsive: true,
             ping: None,
-
+            heartbeats: HeartbeatModes::default(),
             closes_at: None,
             received_at: self.now,
             sent_at: self.now,

@@ -12,6 +12,11 @@ use crate::{Channel, CloseReason, Instant, LinkId, Peer};
 
 /// A heartbeat may leave this much early, so that one wakeup serves several links.
 const HEARTBEAT_BATCH_WINDOW: Duration = Duration::from_millis(200);
+/// Keeps idle heartbeats, and a ping after a lost one, within a NAT's timeout of 30 s.
+const IDLE_INTERVAL_FACTOR: u32 = 3;
+const PING_GRACE: Duration = Duration::from_millis(5);
+/// A failure that this many neighbors have reported is not reported again.
+const SUFFICIENT_HINT_COUNT: u8 = 2;
 /// Allowance for jitter before a heartbeat counts as missing.
 const HEARTBEAT_GRACE: Duration = Duration::from_millis(150);
 /// Unanswered pings after which a neighbor is unresponsive. One could be packet loss.
@@ -29,6 +34,30 @@ const SLOW_PING_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct PendingPing {
     sent_at: Instant,
     count: u8,
+    /// The neighbors that have reported the same failure meanwhile.
+    hint_count: u8,
+}
+
+/// Whether each end of a link has said that its heartbeats are rare. They are while the other end
+/// takes neither edits nor announcements from it.
+#[derive(Default)]
+pub(crate) struct HeartbeatModes {
+    is_sending_idle: bool,
+    is_receiving_idle: bool,
+}
+
+fn scale_interval(interval: Duration, is_idle: bool) -> Duration {
+    interval * if is_idle { IDLE_INTERVAL_FACTOR } else { 1 }
+}
+
+impl Link {
+    /// Returns whether the answer to a ping is late. That is too little to move routes, but new
+    /// requests should go elsewhere.
+    pub fn is_ping_overdue(&self, now: Instant) -> bool {
+        self.ping.is_some_and(|ping| {
+            ping.count > 1 || now - ping.sent_at > self.round_trip * 9 / 8 + PING_GRACE
+        })
+    }
 }
 
 impl Peer {
@@ -41,7 +70,7 @@ impl Peer {
         match link.ping {
             None => {
                 link.received_at
-                    + heartbeat_interval
+                    + scale_interval(heartbeat_interval, link.heartbeats.is_receiving_idle)
                     + HEARTBEAT_GRACE
                     + self.get_reply_allowance(link)
             }
@@ -87,6 +116,13 @@ impl Peer {
             .find(|(_, state)| state.peer.0.starts_with(&key_prefix));
         if let Some((&suspect, _)) = suspect.filter(|_| self.links[&link].is_trusted) {
             self.check_link(suspect);
+            if let Some(ping) = self
+                .links
+                .get_mut(&suspect)
+                .and_then(|state| state.ping.as_mut())
+            {
+                ping.hint_count = ping.hint_count.saturating_add(1);
+            }
         }
     }
 
@@ -100,16 +136,14 @@ impl Peer {
                 self.close_link(link, CloseReason::Surplus);
             } else if self.get_ping_deadline(state, interval) <= self.now {
                 self.handle_silence(link);
-            } else if state.sent_at + interval <= self.now + HEARTBEAT_BATCH_WINDOW {
-                self.metrics.add("heartbeats", "sent", 1);
-                self.send(link, Channel::Datagram, OverlayMessage::Heartbeat);
-                self.flush_datagram(link);
+            } else {
+                self.send_heartbeat_if_due(link, interval);
             }
         }
         let list_deadlines = |link: &Link| {
             [
                 Some(self.get_ping_deadline(link, interval)),
-                Some(link.sent_at + interval),
+                Some(link.sent_at + scale_interval(interval, link.heartbeats.is_sending_idle)),
                 link.closes_at,
             ]
         };
@@ -119,6 +153,45 @@ impl Peer {
                 (deadline - self.now).max(Duration::from_millis(1)),
             );
         }
+    }
+
+    fn send_heartbeat_if_due(&mut self, link: LinkId, interval: Duration) {
+        let is_idle = !self.is_subscriber(link);
+        let Some(state) = self.links.get_mut(&link) else {
+            return;
+        };
+        let was_idle = state.heartbeats.is_sending_idle;
+        let is_due = state.sent_at + scale_interval(interval, was_idle && is_idle)
+            <= self.now + HEARTBEAT_BATCH_WINDOW;
+        if is_due || was_idle && !is_idle {
+            state.heartbeats.is_sending_idle = is_idle;
+            self.send_deferred(
+                link,
+                if is_idle {
+                    OverlayMessage::IdleHeartbeat
+                } else {
+                    OverlayMessage::Heartbeat
+                },
+            );
+        }
+        if is_due {
+            self.metrics.add("heartbeats", "sent", 1);
+            self.flush_datagram(link);
+        }
+    }
+
+    pub(super) fn handle_heartbeat(&mut self, link: LinkId, is_idle: bool) {
+        if let Some(state) = self.links.get_mut(&link) {
+            state.heartbeats.is_receiving_idle = is_idle;
+        }
+    }
+
+    pub(super) fn handle_ping(&mut self, link: LinkId) {
+        // The neighbor may have missed the `IdleHeartbeat`.
+        if let Some(state) = self.links.get_mut(&link) {
+            state.heartbeats.is_sending_idle = false;
+        }
+        self.send(link, Channel::Datagram, OverlayMessage::Pong);
     }
 
     fn handle_silence(&mut self, link: LinkId) {
@@ -142,11 +215,19 @@ impl Peer {
             && std::mem::replace(&mut state.is_responsive, false)
         {
             let peer = state.peer;
+            let is_news = state
+                .ping
+                .is_some_and(|ping| ping.hint_count < SUFFICIENT_HINT_COUNT);
             self.metrics.add("links", "unresponsive", 1);
             self.advance_overlay_timer(OverlayTimer::Selection, SLOW_PING_INTERVAL);
             self.on_link_changed(link);
             self.suspect_congestion();
-            if self.is_trusted(&peer) && self.is_reliable_witness() {
+            // In an alert, the neighbors are pinging already.
+            if is_news
+                && !self.is_in_alert()
+                && self.is_trusted(&peer)
+                && self.is_reliable_witness()
+            {
                 let key_prefix = std::array::from_fn(|index| peer.0[index]);
                 for neighbor in self.list_usable_link_ids() {
                     self.send(
@@ -167,6 +248,7 @@ impl Peer {
         state.ping = Some(PendingPing {
             sent_at: self.now,
             count: state.ping.map_or(1, |ping| ping.count + 1),
+            hint_count: state.ping.map_or(0, |ping| ping.hint_count),
         });
         let timeout = self.get_reply_timeout(&self.links[&link]);
         self.send(link, Channel::Datagram, OverlayMessage::Ping);

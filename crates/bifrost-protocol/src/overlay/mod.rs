@@ -19,6 +19,7 @@ mod puzzle_solver;
 mod root_links;
 mod round_trip;
 mod selection;
+mod shortcuts;
 mod surplus;
 mod suspect_links;
 mod suspects;
@@ -38,7 +39,7 @@ use address_book::AddressBook;
 pub(crate) use address_book::is_plausible_address;
 pub use capacity::Capacity;
 pub use discovery::{PeerLoad, Probe};
-pub(crate) use liveness::PendingPing;
+pub(crate) use liveness::{HeartbeatModes, PendingPing};
 pub(crate) use loss::LossEstimator;
 pub(crate) use pauses::Pauses;
 pub use pauses::RequestKind;
@@ -64,12 +65,15 @@ pub struct OverlayConfig {
     pub outbound_only_random_link_count: usize,
     /// The same, for the root of a stripe, whose links begin every path.
     pub root_random_link_count: usize,
+    /// A root's further links into regions that have a root but none of its neighbors.
+    pub shortcut_link_count: usize,
     /// How many inbound links of a candidate for a random link are outweighed by 100 ms of round
     /// trip. The farthest regions have no time for a detour, so they need the most direct links.
     pub far_preference_percent: i32,
     /// Inbound links beyond this count are closed after a few seconds.
     pub max_inbound_link_count: usize,
-    /// The longest silence towards a neighbor. All peers of a community need the same value.
+    /// The longest silence towards a neighbor that takes edits or announcements from this peer. All
+    /// peers of a community need the same value.
     pub heartbeat_interval_ms: u64,
     /// Whether neighbors are asked for addresses. A NAT test turns it off on one peer, which then
     /// probes another only when a common neighbor tells it to.
@@ -89,6 +93,7 @@ impl Default for OverlayConfig {
             random_link_count: 6,
             outbound_only_random_link_count: 3,
             root_random_link_count: 24,
+            shortcut_link_count: 24,
             far_preference_percent: 50,
             max_inbound_link_count: 112,
             heartbeat_interval_ms: 6000,
@@ -161,6 +166,17 @@ pub enum OverlayMessage {
         packet_count: u8,
         duration_us: u32,
     },
+    /// A heartbeat after which further ones are rare, until the next `Heartbeat` or `Pong`.
+    IdleHeartbeat,
+    /// Asks for `Shortcuts`.
+    ShortcutRequest {
+        stripe: u8,
+    },
+    /// Addresses of neighbors that are nearer to the root of `stripe` than the sender, nearest first.
+    Shortcuts {
+        stripe: u8,
+        addresses: Vec<SocketAddr>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -174,6 +190,7 @@ pub(crate) enum OverlayTimer {
     SuspectGossip,
     Puzzle,
     Train,
+    Shortcuts,
 }
 
 #[derive(Default)]
@@ -184,6 +201,7 @@ pub(crate) struct OverlayState {
     banned_until: BTreeMap<PeerId, Instant>,
     discovery: discovery::DiscoveryState,
     nat: nat::NatState,
+    shortcuts: shortcuts::ShortcutState,
     suspects: suspects::SuspectState,
     suspect_links: suspect_links::SuspectLinkState,
     puzzle_solver: puzzle_solver::PuzzleSolver,
@@ -283,8 +301,15 @@ impl Peer {
         message: OverlayMessage,
     ) -> Result<(), Violation> {
         match message {
-            OverlayMessage::Heartbeat | OverlayMessage::Pong => {}
-            OverlayMessage::Ping => self.send(link, Channel::Datagram, OverlayMessage::Pong),
+            OverlayMessage::Heartbeat | OverlayMessage::Pong => self.handle_heartbeat(link, false),
+            OverlayMessage::IdleHeartbeat => self.handle_heartbeat(link, true),
+            OverlayMessage::Ping => self.handle_ping(link),
+            OverlayMessage::ShortcutRequest { stripe } => {
+                self.handle_shortcut_request(link, stripe)
+            }
+            OverlayMessage::Shortcuts { stripe, addresses } => {
+                self.handle_shortcuts(link, stripe, addresses)
+            }
             OverlayMessage::EchoRequest(number) => {
                 self.send(link, Channel::Datagram, OverlayMessage::EchoReply(number))
             }
@@ -325,6 +350,7 @@ impl Peer {
             OverlayTimer::SaveAddressBook => self.save_address_book(),
             OverlayTimer::SuspectGossip => self.send_suspect_reports(),
             OverlayTimer::Train => self.measure_uplink(),
+            OverlayTimer::Shortcuts => self.seek_shortcuts(),
             OverlayTimer::Puzzle => self.continue_puzzle(),
         }
     }

@@ -43,6 +43,8 @@ pub(crate) enum LinkPurpose {
     Random,
     /// To a near root, which saves this peer's edits a hop.
     Root,
+    /// From a root into the region of another.
+    Shortcut,
     /// An inbound link, or one that another module asked for and keeps with `pin_link`.
     Other,
 }
@@ -144,6 +146,7 @@ impl Peer {
         self.dial_random_candidates();
         self.seek_root_link();
         self.seek_far_links();
+        self.seek_shortcuts();
         self.retire_surplus_outbound_links();
         self.retire_surplus_inbound_links();
         let has_probed = self.probe_for_missing_links();
@@ -214,7 +217,8 @@ impl Peer {
                 .max(config.random_link_count),
             LinkPurpose::Random if is_relay => config.random_link_count,
             LinkPurpose::Random => config.outbound_only_random_link_count,
-            LinkPurpose::Other => 0,
+            LinkPurpose::Shortcut if self.is_root() => config.shortcut_link_count,
+            LinkPurpose::Shortcut | LinkPurpose::Other => 0,
         }
     }
 

@@ -11,6 +11,7 @@ impl Peer {
             LinkPurpose::Near,
             LinkPurpose::Random,
             LinkPurpose::Root,
+            LinkPurpose::Shortcut,
             LinkPurpose::Other,
         ] {
             let mut links: Vec<_> = self.list_outbound_links(purpose).collect();

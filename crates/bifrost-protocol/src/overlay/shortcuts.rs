@@ -1,0 +1,145 @@
+//! A root's direct links into the regions of the other roots.
+//!
+//! Random links miss the small, remote regions, whose peers set the p99. The route table shows the
+//! gaps: no neighbor is close to some other root. The neighbor that is closest knows who is closer.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::address_book::is_plausible_address;
+use super::selection::{ANSWER_LIFETIME, LinkPurpose, PROBE_TIMEOUT};
+use super::{OverlayMessage, OverlayTimer};
+use crate::{Channel, Instant, LinkId, Peer};
+
+const ADDRESS_COUNT: usize = 4;
+/// Limit on the searches in progress.
+const MAX_SEARCH_COUNT: usize = 3;
+/// The time between two searches for one stripe, which doubles up to `MAX_DOUBLING_COUNT` times.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_DOUBLING_COUNT: u32 = 7;
+
+/// A search for a peer near the root of one stripe.
+struct Search {
+    link: LinkId,
+    /// Of the request, then of the probes.
+    sent_at: Instant,
+    /// The answer, nearest to the root first.
+    addresses: Option<Vec<SocketAddr>>,
+}
+
+/// Both maps are keyed by stripe.
+#[derive(Default)]
+pub(super) struct ShortcutState {
+    searches: BTreeMap<u8, Search>,
+    /// The searches since the stripe was last covered, and the earliest time of the next one.
+    attempts: BTreeMap<u8, (u32, Instant)>,
+}
+
+impl Peer {
+    pub(super) fn seek_shortcuts(&mut self) {
+        if !self.is_root() {
+            return;
+        }
+        self.dial_shortcuts();
+        let gaps = self.list_uncovered_stripes();
+        let vacancy_count = self.count_vacancies(LinkPurpose::Shortcut).0;
+        let dial_count = self.count_dials(LinkPurpose::Shortcut);
+        let state = &mut self.overlay.shortcuts;
+        state.attempts.retain(|stripe, _| gaps.contains_key(stripe));
+        let due_gaps = gaps.into_iter().filter(|(stripe, _)| {
+            (state.attempts.get(stripe)).is_none_or(|(_, allowed_at)| *allowed_at <= self.now)
+        });
+        let search_count = MAX_SEARCH_COUNT.saturating_sub(state.searches.len() + dial_count);
+        let mut gaps = due_gaps.sample(&mut self.rng, search_count.min(vacancy_count));
+        // Stripes that share their closest neighbor are mostly rooted in one region.
+        gaps.retain(|&(stripe, link)| {
+            let is_new = state.searches.values().all(|search| search.link != link);
+            if is_new {
+                let (count, allowed_at) = state.attempts.entry(stripe).or_default();
+                *count = (*count + 1).min(MAX_DOUBLING_COUNT);
+                *allowed_at = self.now + SEARCH_INTERVAL * (1 << *count);
+                state.searches.insert(
+                    stripe,
+                    Search {
+                        link,
+                        sent_at: self.now,
+                        addresses: None,
+                    },
+                );
+            }
+            is_new
+        });
+        for (stripe, link) in gaps {
+            self.send(
+                link,
+                Channel::Datagram,
+                OverlayMessage::ShortcutRequest { stripe },
+            );
+        }
+    }
+
+    /// Ends the searches whose probes have had time to return, with a dial if one was answered.
+    fn dial_shortcuts(&mut self) {
+        let searches = self.overlay.shortcuts.searches.extract_if(.., |_, search| {
+            self.now - search.sent_at
+                >= search
+                    .addresses
+                    .as_ref()
+                    .map_or(ANSWER_LIFETIME, |_| PROBE_TIMEOUT)
+        });
+        let answers: Vec<_> = searches
+            .filter_map(|(_, search)| search.addresses)
+            .collect();
+        for addresses in answers {
+            let candidates = self.list_candidates();
+            let is_available = |address: &SocketAddr| {
+                (candidates.iter())
+                    .any(|candidate| candidate.address == *address && candidate.is_trusted)
+            };
+            if !addresses.iter().any(|address| self.is_connected(*address))
+                && let Some(address) = addresses.into_iter().find(is_available)
+            {
+                self.metrics.add("links", "shortcut", 1);
+                self.dial_for(address, LinkPurpose::Shortcut);
+            }
+        }
+    }
+
+    pub(super) fn handle_shortcut_request(&mut self, link: LinkId, stripe: u8) {
+        if self.try_take_probe_token(link) {
+            let mut addresses = self.list_addresses_near_root(stripe);
+            addresses.truncate(ADDRESS_COUNT);
+            self.send(
+                link,
+                Channel::Datagram,
+                OverlayMessage::Shortcuts { stripe, addresses },
+            );
+        }
+    }
+
+    pub(super) fn handle_shortcuts(
+        &mut self,
+        link: LinkId,
+        stripe: u8,
+        mut addresses: Vec<SocketAddr>,
+    ) {
+        let search = self.overlay.shortcuts.searches.get_mut(&stripe);
+        let search = search.filter(|search| search.link == link && search.addresses.is_none());
+        let Some((search, source)) = search.zip(self.links.get(&link)) else {
+            return;
+        };
+        addresses.truncate(ADDRESS_COUNT);
+        addresses.retain(|address| is_plausible_address(*address, source.address));
+        (search.sent_at, search.addresses) = (self.now, Some(addresses.clone()));
+        for address in addresses {
+            if !self.is_own_address(address) && !self.is_connected(address) {
+                self.overlay.book.add_hearsay(address, &mut self.rng);
+                self.send_ping_probe(address);
+            }
+        }
+        self.advance_overlay_timer(OverlayTimer::Shortcuts, PROBE_TIMEOUT * 3 / 2);
+    }
+}
