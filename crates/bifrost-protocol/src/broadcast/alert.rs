@@ -31,6 +31,8 @@ pub(super) struct AlertState {
     repair_level: u8,
     reporters: Vec<(Instant, LinkId)>,
     active_until: Instant,
+    /// The end of the first period of an alert that followed a quiet time.
+    onset_until: Instant,
     notification_allowed_at: Instant,
     ping_allowed_at: Instant,
     /// A busy processor causes repairs too, and a lasting alert would add to its work.
@@ -43,6 +45,7 @@ impl Default for AlertState {
             repair_level: 0,
             reporters: Vec::new(),
             active_until: Instant(0),
+            onset_until: Instant(0),
             notification_allowed_at: Instant(0),
             ping_allowed_at: Instant(0),
             budget: TokenBucket::new(1.0 / 30.0, 8.0),
@@ -76,6 +79,9 @@ impl AlertState {
     fn try_activate(&mut self, now: Instant) -> bool {
         let is_due = self.active_until - now < RENEWAL_MARGIN && self.budget.try_take(now, 1.0);
         if is_due {
+            if self.active_until == Instant(0) || now - self.active_until > NOTIFICATION_INTERVAL {
+                self.onset_until = now + ALERT_DURATION;
+            }
             self.active_until = now + ALERT_DURATION;
         }
         is_due
@@ -152,6 +158,16 @@ impl Peer {
             let links: BTreeSet<_> = relays.map(|(link, _)| *link).chain(parents).collect();
             links.into_iter().for_each(|link| self.check_link(link));
         }
+    }
+
+    /// Returns whether an alert has just begun and a neighbor is silent. Gossip would only add to
+    /// the other cause of alerts, which is congestion.
+    pub(super) fn is_failure_spreading(&self) -> bool {
+        self.now < self.broadcast.alert.onset_until
+            && self
+                .links
+                .values()
+                .any(|link| link.is_ping_overdue(self.now))
     }
 
     pub(crate) fn is_in_alert(&self) -> bool {

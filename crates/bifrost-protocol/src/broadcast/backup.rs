@@ -12,6 +12,8 @@ use crate::{Channel, LinkId, Peer};
 
 /// A backup parent is replaced only for a larger gain.
 const SWITCH_MARGIN_US: u32 = 12_000;
+/// The time that a parent on a lossy link gets for its retransmissions, before a pull.
+const RETRANSMISSION_ALLOWANCE: Duration = Duration::from_millis(70);
 /// A shorter wait is not worth a timer.
 const MIN_HOLD: Duration = Duration::from_millis(3);
 
@@ -88,7 +90,11 @@ impl Peer {
             let to_duration = |delay_ms: u16| Duration::from_millis(delay_ms.into());
             let notice_delay =
                 to_duration(neighbor.routes.offers[index].delay_ms) + state.round_trip / 2;
-            let push_delay = to_duration(self.broadcast.stripes[index].route.delay_ms);
+            let stripe = &self.broadcast.stripes[index];
+            let parent = stripe.parent.and_then(|parent| self.links.get(&parent));
+            let is_retransmitted = parent.is_some_and(|parent| self.needs_redundancy(parent));
+            let push_delay = to_duration(stripe.route.delay_ms)
+                + RETRANSMISSION_ALLOWANCE * is_retransmitted.into();
             self.record_announced_edit(link, tag, push_delay.saturating_sub(notice_delay));
         }
     }

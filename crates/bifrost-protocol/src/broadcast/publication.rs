@@ -58,7 +58,7 @@ impl Peer {
             return self.gossip_edit(tag, None);
         };
         let is_forming = self.broadcast.stripes[index].get_age(self.now) < STRIPE_FORMATION_TIME;
-        if is_forming || self.is_in_alert() {
+        if is_forming || self.is_failure_spreading() {
             self.gossip_edit(tag, None);
         }
         self.request_receipts(tag, index);
@@ -171,8 +171,9 @@ impl Peer {
     pub(super) fn reroute_edit(&mut self, tag: Tag, failed_index: usize) {
         self.broadcast.publications.unconfirmed.remove(&tag);
         self.metrics.add("pushes", "rerouted", 1);
+        let has_failed_before = (self.broadcast.recent.get(tag))
+            .is_some_and(|edit| edit.forwarded_stripes.count_ones() > 1);
         let stripes = &mut self.broadcast.stripes;
-        let has_failed_before = stripes.iter().any(|stripe| self.now < stripe.avoided_until);
         stripes[failed_index].avoided_until = self.now + AVOIDANCE_DURATION;
         let failed_link = stripes[failed_index].parent;
         if let Some(link) = failed_link {
@@ -181,7 +182,7 @@ impl Peer {
         }
         self.check_relay_links();
         match self.send_on_new_stripe(tag, failed_link) {
-            Some(index) if !has_failed_before && !self.is_in_alert() => {
+            Some(index) if !has_failed_before && !self.is_failure_spreading() => {
                 self.request_receipts(tag, index)
             }
             _ => self.gossip_edit(tag, None),

@@ -123,11 +123,13 @@ impl Peer {
         (Duration::from_millis(cost_ms.into()) * 4).min(MAX_REPLY_ALLOWANCE)
     }
 
-    /// Returns the upper quartile of the uplinks of the relays around this peer, or zero if none is
+    /// Returns the upper quartile of the uplinks of the reachable members around this peer, or zero if none is
     /// known.
     pub(crate) fn compute_fast_uplink_kbps(&self) -> u16 {
         let mut rates_kbps: Vec<_> = (self.links.values())
-            .filter(|link| link.is_backbone() && link.is_usable())
+            .filter(|link| {
+                link.is_backbone() && link.is_usable() && self.roles.is_member(&link.peer)
+            })
             .map(|link| link.get_capacity().uplink_kbps)
             .filter(|rate_kbps| *rate_kbps != 0)
             .collect();

@@ -9,8 +9,9 @@ use super::OverlayMessage;
 use crate::link::Link;
 use crate::{Channel, LinkId, Peer};
 
-/// The first datagrams of a link can overtake its handshake, and are then dropped.
-const MIN_LINK_AGE: Duration = Duration::from_secs(1);
+/// The first datagrams of a link can overtake its handshake, and are then dropped. The gap shows
+/// with the next heartbeat at the latest, so a younger link's first gap is ignored.
+const MIN_LINK_AGE: Duration = Duration::from_secs(7);
 /// A higher loss rate makes a link lossy.
 const TOLERATED_DATAGRAMS_PER_LOSS: u32 = 100;
 /// The excess of losses that makes one link lossy, and the same for all links of this peer.
@@ -26,6 +27,7 @@ pub(crate) struct LossEstimator {
     /// A leaky bucket, in datagrams.
     level: u32,
     is_lossy: bool,
+    has_had_gap: bool,
     /// The datagrams until the last loss is no longer recent.
     remaining_datagram_count: u32,
 }
@@ -68,7 +70,10 @@ impl Peer {
 
     /// A datagram from the neighbor on `link` did not arrive.
     pub(crate) fn handle_datagram_loss(&mut self, link: LinkId) {
-        if (self.links.get(&link)).is_some_and(|state| self.now - state.opened_at >= MIN_LINK_AGE) {
+        if let Some(state) = self.links.get_mut(&link)
+            && (std::mem::replace(&mut state.loss.has_had_gap, true)
+                || self.now - state.opened_at >= MIN_LINK_AGE)
+        {
             self.metrics.add("links", "datagram_lost", 1);
             self.send(link, Channel::Datagram, OverlayMessage::Loss);
             self.record_loss(link);

@@ -158,6 +158,7 @@ fn is_withheld(message: &Message, is_lying: bool) -> bool {
         Message::Broadcast(BroadcastMessage::Routes(_)) => is_lying,
         Message::Broadcast(
             BroadcastMessage::Acknowledgement(_)
+            | BroadcastMessage::Receipt(_)
             | BroadcastMessage::RoutesRequest
             | BroadcastMessage::Pull(_)
             | BroadcastMessage::PullWhole(_),
