@@ -35,7 +35,9 @@ const MIN_SEND_DELAY_MS: u16 = 2;
 const MAX_SEND_DELAY_MS: u16 = 64;
 /// Above this send delay, a peer accepts proportionally fewer inbound links.
 const FULL_LINK_COUNT_SEND_DELAY_MS: u16 = 8;
-/// The send delay at which it stops relaying.
+/// The links that a peer behind a NAT accepts through open mappings, if relays are at hand.
+const MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT: usize = 10;
+/// The send delay at which a peer stops relaying.
 const NO_RELAY_SEND_DELAY_MS: u16 = 16;
 /// After this peer has sent or received a large frame, its queue says nothing about its uplink.
 const BULK_DRAIN_TIME: Duration = Duration::from_secs(5);
@@ -157,6 +159,18 @@ impl Peer {
     /// Returns how many inbound links the access link can serve.
     pub(crate) fn get_inbound_link_limit(&self) -> usize {
         let limit = self.config.overlay.max_inbound_link_count;
+        let relay_count = self
+            .links
+            .values()
+            .filter(|link| {
+                link.is_backbone() && link.status.is_some_and(|status| status.accepts_inbound)
+            })
+            .count();
+        if !self.accepts_inbound()
+            && relay_count >= self.config.overlay.outbound_only_near_link_count
+        {
+            return limit.min(MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT);
+        }
         if !self.is_bottleneck(FULL_LINK_COUNT_SEND_DELAY_MS) {
             return limit;
         }
