@@ -3,9 +3,11 @@
 //! An acknowledgement shows only that the first hop is alive. So the publisher asks a few neighbors
 //! for a receipt once the root's push reaches them. Without one, it tries another stripe.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::retransmission::Hop;
 use super::{BroadcastMessage, BroadcastTimer, Tag};
 use crate::peer::Timer;
 use crate::{Channel, LinkId, Peer};
@@ -20,6 +22,11 @@ const RECEIPT_GRACE: Duration = Duration::from_millis(25);
 const ROOT_QUEUE_DELAY_PER_BYTE: Duration = Duration::from_micros(40);
 /// The time for which a publisher avoids a stripe that failed it.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
+/// A neighbor gets a direct copy only if the stripe takes this long, and the copy gains this much.
+const MIN_REMOTE_DELAY_MS: u16 = 150;
+const MIN_DIRECT_COPY_GAIN: Duration = Duration::from_millis(15);
+/// The direct copies of one edit occupy the uplink for at most this time.
+const MAX_DIRECT_SEND_TIME: Duration = Duration::from_millis(5);
 /// A younger stripe has not reached all peers.
 const STRIPE_FORMATION_TIME: Duration = Duration::from_secs(2);
 
@@ -62,6 +69,51 @@ impl Peer {
             self.gossip_edit(tag, None);
         }
         self.request_receipts(tag, index);
+        self.send_direct_copies(tag, index);
+    }
+
+    /// Spares the neighbors that would get the edit last, and their descendants, the way to the root.
+    fn send_direct_copies(&mut self, tag: Tag, index: usize) {
+        let Some(edit) = self.broadcast.recent.get(tag) else {
+            return;
+        };
+        let route = self.broadcast.stripes[index].route;
+        let mut receivers: Vec<_> = (self.list_broadcast_neighbors())
+            .filter_map(|(link, state, neighbor)| {
+                let offer = neighbor.routes.offers[index];
+                let delay_ms = route.delay_ms.saturating_add(offer.delay_ms);
+                let lead =
+                    Duration::from_millis(delay_ms.into()).saturating_sub(state.round_trip / 2);
+                let is_useful = state.is_usable()
+                    && offer.generation == route.generation
+                    && neighbor.routes.subscriptions >> index & 1 == 0
+                    && delay_ms >= MIN_REMOTE_DELAY_MS
+                    && lead >= MIN_DIRECT_COPY_GAIN;
+                is_useful.then(|| {
+                    (
+                        Reverse((state.is_trusted, delay_ms)),
+                        link,
+                        u8::try_from(lead.as_millis()).unwrap_or(u8::MAX),
+                    )
+                })
+            })
+            .collect();
+        receivers.sort_unstable();
+        let send_time = self.get_capacity().compute_send_time(edit.packed_bytes);
+        receivers.truncate(MAX_DIRECT_SEND_TIME.div_duration_f32(send_time) as usize);
+        for (_, link, lead_ms) in receivers
+            .into_iter()
+            .take(self.config.broadcast.direct_copy_count)
+        {
+            self.push_edit(
+                tag,
+                Hop::FromRoot {
+                    stripe: index as u8,
+                    lead_ms,
+                },
+                vec![link],
+            );
+        }
     }
 
     fn request_receipts(&mut self, tag: Tag, index: usize) {

@@ -36,7 +36,7 @@ const MAX_SEND_DELAY_MS: u16 = 64;
 /// Above this send delay, a peer accepts proportionally fewer inbound links.
 const FULL_LINK_COUNT_SEND_DELAY_MS: u16 = 8;
 /// The links that a peer behind a NAT accepts through open mappings, if relays are at hand.
-const MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT: usize = 10;
+const MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT: usize = 6;
 /// The send delay at which a peer stops relaying.
 const NO_RELAY_SEND_DELAY_MS: u16 = 16;
 /// After this peer has sent or received a large frame, its queue says nothing about its uplink.
@@ -156,21 +156,21 @@ impl Peer {
         self.is_bottleneck(NO_RELAY_SEND_DELAY_MS)
     }
 
+    /// Returns whether this peer is behind a NAT, has its share of inbound links, and knows of enough
+    /// relays for further dialers.
+    pub(super) fn should_defer_to_relays(&self) -> bool {
+        let is_relay = |link: &&Link| {
+            link.is_trusted && link.status.is_some_and(|status| status.accepts_inbound)
+        };
+        !self.accepts_inbound()
+            && self.links.values().filter(|link| link.is_inbound).count()
+                >= MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT
+            && self.links.values().filter(is_relay).count() >= self.config.overlay.near_link_count
+    }
+
     /// Returns how many inbound links the access link can serve.
     pub(crate) fn get_inbound_link_limit(&self) -> usize {
         let limit = self.config.overlay.max_inbound_link_count;
-        let relay_count = self
-            .links
-            .values()
-            .filter(|link| {
-                link.is_backbone() && link.status.is_some_and(|status| status.accepts_inbound)
-            })
-            .count();
-        if !self.accepts_inbound()
-            && relay_count >= self.config.overlay.outbound_only_near_link_count
-        {
-            return limit.min(MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT);
-        }
         if !self.is_bottleneck(FULL_LINK_COUNT_SEND_DELAY_MS) {
             return limit;
         }

@@ -263,6 +263,7 @@ impl Peer {
             self.config.overlay.max_inbound_link_count / self.get_inbound_link_limit().max(1);
         // Handshakes can fill a slow link, and keep its peer from ever becoming ready.
         let is_full = self.get_capacity().is_congested
+            || self.should_defer_to_relays()
             || !self.is_ready()
                 && self.now - self.started_at > USUAL_SYNCING_DURATION
                 && inbound_links().count() >= MAX_SYNCING_INBOUND_COUNT;

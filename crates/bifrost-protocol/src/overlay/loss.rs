@@ -75,6 +75,10 @@ impl Peer {
                 || self.now - state.opened_at >= MIN_LINK_AGE)
         {
             self.metrics.add("links", "datagram_lost", 1);
+            // A syncing peer has just woken, or fills its own link. Neither loss will last.
+            if !self.is_ready() {
+                return self.suspect_congestion_after_loss();
+            }
             self.send(link, Channel::Datagram, OverlayMessage::Loss);
             self.record_loss(link);
         }

@@ -7,7 +7,7 @@ use rand::seq::IteratorRandom;
 
 use super::address_book::Entry;
 use super::selection::{
-    Candidate, FAR_SHARE, LinkPurpose, MAX_REWARDED_ROUND_TRIP, PROBES_PER_MISSING_LINK,
+    Candidate, FAR_SHARE, LinkPurpose, MAX_FAR_ROUND_TRIP, PROBES_PER_MISSING_LINK,
 };
 use crate::link::Link;
 use crate::{LinkId, Peer};
@@ -56,7 +56,7 @@ impl Peer {
         let Some(longest) = round_trips.iter().max() else {
             return false;
         };
-        let far_limit = (*longest).min(MAX_REWARDED_ROUND_TRIP).mul_f64(FAR_SHARE);
+        let far_limit = (*longest).min(MAX_FAR_ROUND_TRIP).mul_f64(FAR_SHARE);
         let far_count = round_trips
             .iter()
             .filter(|time| **time >= far_limit)

@@ -26,7 +26,9 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(600);
 /// A guest leaves this many slots free, so that it is not displaced by the next member.
 const GUEST_SLOT_MARGIN: u8 = 4;
 /// A longer round trip is more likely a slow link than a distant region.
-pub(super) const MAX_REWARDED_ROUND_TRIP: Duration = Duration::from_millis(200);
+pub(super) const MAX_FAR_ROUND_TRIP: Duration = Duration::from_millis(320);
+/// Beyond this, random links prefer no candidate, or they would all end in one small region.
+const MAX_REWARDED_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// A link is far if its round trip is at least this share of the longest one.
 pub(super) const FAR_SHARE: f64 = 0.9;
 /// Among candidates for a random link, a millisecond of relay delay weighs as much as this load.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::selection::{FAR_SHARE, LinkPurpose, MAX_REWARDED_ROUND_TRIP};
+use super::selection::{FAR_SHARE, LinkPurpose, MAX_FAR_ROUND_TRIP};
 use crate::Peer;
 
 impl Peer {
@@ -25,7 +25,7 @@ impl Peer {
                         .max()
                         .unwrap_or_default();
                     let far_limit = if self.is_root() {
-                        longest.min(MAX_REWARDED_ROUND_TRIP).mul_f64(FAR_SHARE)
+                        longest.min(MAX_FAR_ROUND_TRIP).mul_f64(FAR_SHARE)
                     } else {
                         Duration::ZERO
                     };
