@@ -65,7 +65,8 @@ struct Torrent {
     has_full_history: bool,
     seed_count: i64,
     leecher_count: i64,
-    is_downloading: bool,
+    /// `None` until the client has sent a state.
+    is_downloading: Option<bool>,
     read_at: Option<Instant>,
     session_bytes: Bytes,
     completed_bytes: i64,
@@ -112,8 +113,9 @@ impl Meter {
                     .downloaded_session
                     .unwrap_or(old_bytes.downloaded_bytes),
             };
+            let was_downloading = torrent.is_downloading;
             if let Some(state) = change.state {
-                torrent.is_downloading = DOWNLOADING_STATES.contains(&state.as_str());
+                torrent.is_downloading = Some(DOWNLOADING_STATES.contains(&state.as_str()));
             }
             let old_completed_bytes = torrent.completed_bytes;
             torrent.completed_bytes = change.completed.unwrap_or(old_completed_bytes);
@@ -121,7 +123,11 @@ impl Meter {
             let is_trading = !torrent.connections.is_empty() || torrent.session_bytes != old_bytes;
             if self.has_polled && is_trading {
                 let mut growth = torrent.session_bytes.saturating_sub(old_bytes);
-                let completed_change = torrent.completed_bytes.saturating_sub(old_completed_bytes);
+                let completed_change = match [was_downloading, torrent.is_downloading] {
+                    // So does that of a torrent which is new, or downloads nothing.
+                    [None, Some(_)] | [Some(false), Some(false)] => 0,
+                    _ => torrent.completed_bytes.saturating_sub(old_completed_bytes),
+                };
                 growth.downloaded_bytes = torrent
                     .kept_bytes
                     .add_progress(growth.downloaded_bytes, completed_change);
@@ -144,7 +150,7 @@ impl Meter {
     /// that were read least recently, because the counts of connections are refreshed late.
     pub fn list_due_torrents(&self, includes_idle: bool) -> Vec<String> {
         let is_active = |torrent: &Torrent| {
-            torrent.is_downloading
+            torrent.is_downloading == Some(true)
                 || torrent.seed_count > 0
                 || torrent.leecher_count > 0
                 || !torrent.connections.is_empty()
