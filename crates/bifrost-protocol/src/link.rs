@@ -6,7 +6,10 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 use crate::message::Message;
-use crate::overlay::{LinkLoss, LinkPurpose, LinkSuspicion, Pauses, PendingPing, RoundTripTest};
+use crate::overlay::{
+    HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest,
+    TrainReceiver,
+};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
 
@@ -22,13 +25,14 @@ pub(crate) struct Link {
     /// The round-trip time without queueing, as far as the samples show it.
     pub round_trip: Duration,
     pub round_trip_test: RoundTripTest,
-    pub loss: LinkLoss,
+    pub loss: LossEstimator,
+    pub train: TrainReceiver,
     /// What the neighbor last said of itself; `None` until its first status arrives.
     pub status: Option<crate::overlay::Status>,
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.
     pub is_responsive: bool,
     pub ping: Option<PendingPing>,
-
+    pub heartbeats: HeartbeatModes,
     /// Set once either side has announced that it closes the link.
     pub closes_at: Option<Instant>,
     pub received_at: Instant,

@@ -8,8 +8,8 @@ use bifrost_record::PeerId;
 use super::selection::ANSWER_LIFETIME;
 use super::suspects::compute_address_digest;
 use super::{
-    LinkLoss, LinkPurpose, LinkSuspicion, OverlayMessage, OverlayTimer, Pauses, RoundTripTest,
-    Status,
+    HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, OverlayMessage, OverlayTimer,
+    Pauses, RoundTripTest, Status, TrainReceiver,
 };
 use crate::link::Link;
 use crate::message::Violation;
@@ -89,11 +89,12 @@ impl Peer {
             opened_at: self.now,
             round_trip,
             round_trip_test: RoundTripTest::new(self.now),
-            loss: LinkLoss::default(),
+            loss: LossEstimator::default(),
+            train: TrainReceiver::default(),
             status: None,
             is_responsive: true,
             ping: None,
-
+            heartbeats: HeartbeatModes::default(),
             closes_at: None,
             received_at: self.now,
             sent_at: self.now,

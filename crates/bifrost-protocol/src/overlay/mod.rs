@@ -19,9 +19,11 @@ mod puzzle_solver;
 mod root_links;
 mod round_trip;
 mod selection;
+mod shortcuts;
 mod surplus;
 mod suspect_links;
 mod suspects;
+mod uplink;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -37,8 +39,8 @@ use address_book::AddressBook;
 pub(crate) use address_book::is_plausible_address;
 pub use capacity::Capacity;
 pub use discovery::{PeerLoad, Probe};
-pub(crate) use liveness::PendingPing;
-pub(crate) use loss::LinkLoss;
+pub(crate) use liveness::{HeartbeatModes, PendingPing};
+pub(crate) use loss::LossEstimator;
 pub(crate) use pauses::Pauses;
 pub use pauses::RequestKind;
 pub use puzzle::{Puzzle, Solution};
@@ -47,6 +49,7 @@ pub(crate) use selection::LinkPurpose;
 pub use suspect_links::AddressProof;
 pub(crate) use suspects::LinkSuspicion;
 pub use suspects::SuspectReport;
+pub(crate) use uplink::TrainReceiver;
 
 /// Settings of the overlay. `journal/overlay.md` has the measurements behind the defaults.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,12 +65,15 @@ pub struct OverlayConfig {
     pub outbound_only_random_link_count: usize,
     /// The same, for the root of a stripe, whose links begin every path.
     pub root_random_link_count: usize,
+    /// A root's further links into regions that have a root but none of its neighbors.
+    pub shortcut_link_count: usize,
     /// How many inbound links of a candidate for a random link are outweighed by 100 ms of round
     /// trip. The farthest regions have no time for a detour, so they need the most direct links.
     pub far_preference_percent: i32,
     /// Inbound links beyond this count are closed after a few seconds.
     pub max_inbound_link_count: usize,
-    /// The longest silence towards a neighbor. All peers of a community need the same value.
+    /// The longest silence towards a neighbor that takes edits or announcements from this peer. All
+    /// peers of a community need the same value.
     pub heartbeat_interval_ms: u64,
     /// Whether neighbors are asked for addresses. A NAT test turns it off on one peer, which then
     /// probes another only when a common neighbor tells it to.
@@ -87,6 +93,7 @@ impl Default for OverlayConfig {
             random_link_count: 6,
             outbound_only_random_link_count: 3,
             root_random_link_count: 24,
+            shortcut_link_count: 24,
             far_preference_percent: 50,
             max_inbound_link_count: 112,
             heartbeat_interval_ms: 6000,
@@ -147,6 +154,29 @@ pub enum OverlayMessage {
     PauseConfirmation(RequestKind),
     /// A datagram from the receiver did not arrive.
     Loss,
+    /// Begins a packet train, with which the sender measures its uplink.
+    TrainStart,
+    /// A full packet of a train. The last one asks for a `TrainReport`.
+    TrainPacket {
+        is_last: bool,
+        padding: Vec<u8>,
+    },
+    /// The full packets of the receiver's train that arrived, and the time since its start.
+    TrainReport {
+        packet_count: u8,
+        duration_us: u32,
+    },
+    /// A heartbeat after which further ones are rare, until the next `Heartbeat` or `Pong`.
+    IdleHeartbeat,
+    /// Asks for `Shortcuts`.
+    ShortcutRequest {
+        stripe: u8,
+    },
+    /// Addresses of neighbors that are nearer to the root of `stripe` than the sender, nearest first.
+    Shortcuts {
+        stripe: u8,
+        addresses: Vec<SocketAddr>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,6 +189,8 @@ pub(crate) enum OverlayTimer {
     SaveAddressBook,
     SuspectGossip,
     Puzzle,
+    Train,
+    Shortcuts,
 }
 
 #[derive(Default)]
@@ -169,12 +201,13 @@ pub(crate) struct OverlayState {
     banned_until: BTreeMap<PeerId, Instant>,
     discovery: discovery::DiscoveryState,
     nat: nat::NatState,
+    shortcuts: shortcuts::ShortcutState,
     suspects: suspects::SuspectState,
     suspect_links: suspect_links::SuspectLinkState,
     puzzle_solver: puzzle_solver::PuzzleSolver,
     congestion: congestion::CongestionState,
-    send_delay: capacity::SendDelayState,
-    access_link_loss: loss::AccessLinkLoss,
+    capacity: capacity::CapacityState,
+    access_link_loss: LossEstimator,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,
@@ -268,8 +301,15 @@ impl Peer {
         message: OverlayMessage,
     ) -> Result<(), Violation> {
         match message {
-            OverlayMessage::Heartbeat | OverlayMessage::Pong => {}
-            OverlayMessage::Ping => self.send(link, Channel::Datagram, OverlayMessage::Pong),
+            OverlayMessage::Heartbeat | OverlayMessage::Pong => self.handle_heartbeat(link, false),
+            OverlayMessage::IdleHeartbeat => self.handle_heartbeat(link, true),
+            OverlayMessage::Ping => self.handle_ping(link),
+            OverlayMessage::ShortcutRequest { stripe } => {
+                self.handle_shortcut_request(link, stripe)
+            }
+            OverlayMessage::Shortcuts { stripe, addresses } => {
+                self.handle_shortcuts(link, stripe, addresses)
+            }
             OverlayMessage::EchoRequest(number) => {
                 self.send(link, Channel::Datagram, OverlayMessage::EchoReply(number))
             }
@@ -282,10 +322,13 @@ impl Peer {
             OverlayMessage::ProbeRequest(address) => self.handle_probe_request(link, address),
             OverlayMessage::Suspicion(key_prefix) => self.handle_suspicion(link, key_prefix),
             OverlayMessage::Closing => self.mark_closing(link),
-            OverlayMessage::Loss => {
-                self.mark_link_lossy(link);
-                self.suspect_congestion_after_loss();
-            }
+            OverlayMessage::Loss => self.record_loss(link),
+            OverlayMessage::TrainStart => self.handle_train_start(link),
+            OverlayMessage::TrainPacket { is_last, .. } => self.handle_train_packet(link, is_last),
+            OverlayMessage::TrainReport {
+                packet_count,
+                duration_us,
+            } => self.handle_train_report(link, packet_count, duration_us),
             OverlayMessage::PunchRequest(address) => self.handle_punch_request(link, address),
             OverlayMessage::ForwardedPort(port) => self.handle_forwarded_port(link, port),
             OverlayMessage::SuspectReports(reports) => self.handle_suspect_reports(link, reports),
@@ -306,6 +349,8 @@ impl Peer {
             OverlayTimer::Reachability => self.check_reachability(),
             OverlayTimer::SaveAddressBook => self.save_address_book(),
             OverlayTimer::SuspectGossip => self.send_suspect_reports(),
+            OverlayTimer::Train => self.measure_uplink(),
+            OverlayTimer::Shortcuts => self.seek_shortcuts(),
             OverlayTimer::Puzzle => self.continue_puzzle(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::selection::{FAR_SHARE, LinkPurpose, MAX_REWARDED_ROUND_TRIP};
+use super::selection::{FAR_SHARE, LinkPurpose, MAX_FAR_ROUND_TRIP};
 use crate::Peer;
 
 impl Peer {
@@ -11,6 +11,7 @@ impl Peer {
             LinkPurpose::Near,
             LinkPurpose::Random,
             LinkPurpose::Root,
+            LinkPurpose::Shortcut,
             LinkPurpose::Other,
         ] {
             let mut links: Vec<_> = self.list_outbound_links(purpose).collect();
@@ -24,7 +25,7 @@ impl Peer {
                         .max()
                         .unwrap_or_default();
                     let far_limit = if self.is_root() {
-                        longest.min(MAX_REWARDED_ROUND_TRIP).mul_f64(FAR_SHARE)
+                        longest.min(MAX_FAR_ROUND_TRIP).mul_f64(FAR_SHARE)
                     } else {
                         Duration::ZERO
                     };
