@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use serde::Serialize;
 
 use super::log::{Entry, Fact, Version};
-use super::plan::{Plan, REMOVED_MODERATOR, VANDAL};
+use super::plan::Plan;
+use super::revocation::RevocableEdits;
 
 const REQUIRED_CUSTODIAN_COUNT: usize = 3;
 /// The default guest allowance.
@@ -180,15 +181,21 @@ pub(super) fn check_log(entries: &[Entry], plan: &Plan, peer_ids: &[&str]) -> Au
             _ => {}
         }
     }
-    check_durability(entries, &timelines, &mut report);
-    check_version_order(entries, &timelines, &mut report);
+    let revocable_edits = RevocableEdits::from_entries(entries, plan, peer_ids);
+    check_durability(entries, &timelines, &revocable_edits, &mut report);
+    check_version_order(entries, &timelines, &revocable_edits, &mut report);
     check_contents(entries, &mut report);
     check_ring_credit(entries, plan, &mut report);
     check_spam(entries, plan, peer_ids, &mut report);
     report
 }
 
-fn check_durability(entries: &[Entry], timelines: &Timelines, report: &mut AuditReport) {
+fn check_durability(
+    entries: &[Entry],
+    timelines: &Timelines,
+    revocable_edits: &RevocableEdits,
+    report: &mut AuditReport,
+) {
     let (mut holdings, mut final_winners) = (HashMap::new(), HashMap::new());
     for entry in entries {
         match &entry.fact {
@@ -231,13 +238,14 @@ fn check_durability(entries: &[Entry], timelines: &Timelines, report: &mut Audit
                 None => {}
             }
         }
-        // A block or a removal withdraws the authority of versions that no surviving disk shows.
-        let is_withdrawn = [VANDAL, REMOVED_MODERATOR].contains(&entry.peer);
         if let Some(winner) = final_winners.get(&version.video)
-            && (*is_saved && visibility == "shown" && !is_withdrawn && !holders.is_empty())
+            && (*is_saved
+                && visibility == "shown"
+                && !revocable_edits.contains(version)
+                && !holders.is_empty())
         {
             report.add_count("saved_winners");
-            if winner.version < version.version {
+            if winner.get_rank() < version.get_rank() {
                 report.add_violation(
                     "saved_edit_lost",
                     entry,
@@ -248,7 +256,12 @@ fn check_durability(entries: &[Entry], timelines: &Timelines, report: &mut Audit
     }
 }
 
-fn check_version_order(entries: &[Entry], timelines: &Timelines, report: &mut AuditReport) {
+fn check_version_order(
+    entries: &[Entry],
+    timelines: &Timelines,
+    revocable_edits: &RevocableEdits,
+    report: &mut AuditReport,
+) {
     let is_event = |entry: &Entry| matches!(entry.fact, Fact::Shown { is_event: true, .. });
     let readiness_by_start: HashMap<_, _> = (entries.iter().rev())
         .filter(|entry| matches!(entry.fact, Fact::Ready { .. }))
@@ -270,7 +283,7 @@ fn check_version_order(entries: &[Entry], timelines: &Timelines, report: &mut Au
             let disk_us = timelines.get_disk_us(peer, entry.sent_us);
             // An event may be older than a concurrent read, but not than an earlier event.
             let higher_winners = winners[..index].iter().filter(|(earlier, shown)| {
-                shown.version > version.version
+                revocable_edits.is_regression(shown, version)
                     && (earlier.received_us < entry.sent_us
                         || is_event(earlier) && is_event(entry) && earlier.sent_us <= entry.sent_us)
             });
@@ -390,10 +403,7 @@ fn check_contents(entries: &[Entry], report: &mut AuditReport) {
         if matches!(entry.fact, Fact::Shown { .. }) {
             // After the generation, a version string has a group for the protected fix that it
             // builds on, then one that starts with "x" if a later fix follows, and the edit's id.
-            let signed_id = match version.version.rsplit_once('-') {
-                Some((_, id)) if version.version.starts_with('g') => id,
-                _ => &version.edit_id,
-            };
+            let signed_id = version.get_signed_id();
             let last_groups = version.version.rsplit("-x").next().unwrap_or_default();
             if version.is_protected && protected_ids.insert(signed_id) {
                 report.add_count("protected_fixes");
@@ -448,7 +458,7 @@ fn check_spam(entries: &[Entry], plan: &Plan, peer_ids: &[&str], report: &mut Au
             Fact::Status { .. } if ring.contains(&entry.peer) => report.add_count("spam_signed"),
             Fact::Shown { version, .. }
                 if ring.iter().any(|&peer| peer_ids[peer] == version.author)
-                    && shown_ids.insert(&version.edit_id) =>
+                    && shown_ids.insert(version.get_signed_id()) =>
             {
                 last_entry = Some(entry);
             }

@@ -18,6 +18,9 @@ pub(super) struct Version {
     pub version: String,
     /// Empty in the 404 of a deleted description.
     pub author: String,
+    pub endorser: Option<String>,
+    /// The original and the parent of a reapplication.
+    pub reapplied_ids: Vec<String>,
     pub is_protected: bool,
     pub is_deleted: bool,
     pub fields: FieldHashes,
@@ -137,6 +140,24 @@ pub(super) fn get_text(document: &Value, name: &str) -> String {
 }
 
 impl Version {
+    /// Returns the version string without its generation.
+    pub fn get_rank(&self) -> &str {
+        let parts = self
+            .version
+            .strip_prefix('g')
+            .and_then(|text| text.split_once('-'));
+        parts.map_or(&self.version, |(_, rank)| rank)
+    }
+
+    /// Returns the id of the signed edit. A restoration has another `edit_id`.
+    pub fn get_signed_id(&self) -> &str {
+        let parts = self
+            .version
+            .strip_prefix('g')
+            .and_then(|text| text.rsplit_once('-'));
+        parts.map_or(&self.edit_id, |(_, id)| id)
+    }
+
     /// Parses a winner, an edit status, a `shown` event or the 404 of `video`.
     pub fn parse_document(video: &str, document: &Value) -> Self {
         let is_problem = document.get("code").is_some();
@@ -146,6 +167,11 @@ impl Version {
             edit_id: get_text(document, "edit_id"),
             version: get_text(document, "version"),
             author: get_text(document, "author"),
+            endorser: document["endorser"].as_str().map(str::to_owned),
+            reapplied_ids: (["original", "parent"].into_iter())
+                .filter(|_| document["original"].is_string())
+                .map(|name| get_text(document, name))
+                .collect(),
             is_protected: document["protected"] == true,
             is_deleted,
             is_reapplication: document["original"].is_string(),

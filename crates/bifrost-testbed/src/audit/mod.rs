@@ -7,6 +7,7 @@ mod checks;
 mod clients;
 mod log;
 mod plan;
+mod revocation;
 #[cfg(test)]
 mod tests;
 
@@ -309,7 +310,8 @@ impl Audit {
                 self.record_now(peer, Fact::FinalWinner { version });
             }
         }
-        let held_edits = checks::list_held_edits(&self.entries.borrow(), peer);
+        let mut held_edits = revocation::list_shown_edits(&self.entries.borrow(), peer);
+        held_edits.extend(checks::list_held_edits(&self.entries.borrow(), peer));
         for (edit_id, video) in held_edits {
             let path = format!("/v1/edits/{edit_id}?local=true");
             let version = match client.call_json(Method::GET, &path, None).await {

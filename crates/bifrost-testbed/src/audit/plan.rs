@@ -15,6 +15,8 @@ const MODERATOR: usize = 1;
 pub(super) const REMOVED_MODERATOR: usize = 2;
 /// A member that a moderator blocks and rolls back during the run.
 pub(super) const VANDAL: usize = 3;
+/// A guest that the removed moderator makes a member, possibly after its removal.
+pub(super) const REMOVED_MODERATORS_GRANTEE: usize = 5;
 const MIN_PEER_COUNT: usize = 12;
 const SEEDED_VIDEO_COUNT: usize = 60;
 /// The videos above `SEEDED_VIDEO_COUNT` are created by concurrent edits and imports.
@@ -302,7 +304,10 @@ impl Planner {
         let actions = [
             (MODERATOR, Request::Rollback { target: VANDAL }),
             (OWNER, set_role(REMOVED_MODERATOR, "member")),
-            (REMOVED_MODERATOR, set_role(5, "member")),
+            (
+                REMOVED_MODERATOR,
+                set_role(REMOVED_MODERATORS_GRANTEE, "member"),
+            ),
             (MODERATOR, set_role(9, "member")),
         ];
         for (peer, request) in actions {

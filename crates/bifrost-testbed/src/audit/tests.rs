@@ -48,7 +48,11 @@ fn assert_violations(facts: &[(usize, Fact)], expected_rules: &[&str]) {
             fact,
         })
         .collect();
-    let report = check_log(&entries, &Plan::generate(&options).unwrap(), &[""; 12]);
+    let report = check_log(
+        &entries,
+        &Plan::generate(&options).unwrap(),
+        &["target"; 12],
+    );
     assert_eq!(
         report.violations.into_keys().collect::<Vec<_>>(),
         expected_rules
@@ -174,5 +178,31 @@ fn ring_credit_above_the_uploads_is_reported() {
             (4, Fact::RingCredit { credit_bytes }),
         ];
         assert_violations(&facts, expected_rules);
+    }
+}
+
+#[test]
+fn only_a_targets_edit_gives_way_to_a_lower_rank_or_to_absence() {
+    let restoration = Version {
+        edit_id: "restoration".into(),
+        version: "g1-1-id1".into(),
+        ..create_version(1)
+    };
+    let absence = Version {
+        video: "video".into(),
+        is_deleted: true,
+        ..Version::default()
+    };
+    for later in [restoration, absence] {
+        for (endorser, expected_rules) in [("other", &["version_decreased"][..]), ("target", &[])] {
+            let earlier = Version {
+                endorser: Some(endorser.into()),
+                ..create_version(2)
+            };
+            assert_violations(
+                &[(4, create_read(earlier)), (4, create_read(later.clone()))],
+                expected_rules,
+            );
+        }
     }
 }
