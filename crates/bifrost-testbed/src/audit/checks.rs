@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use serde::Serialize;
 
 use super::log::{Entry, Fact, Version};
-use super::plan::Plan;
+use super::plan::{Plan, VANDAL};
 use super::revocation::RevocableEdits;
 
 const REQUIRED_CUSTODIAN_COUNT: usize = 3;
