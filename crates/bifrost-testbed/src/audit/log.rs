@@ -140,13 +140,12 @@ pub(super) fn get_text(document: &Value, name: &str) -> String {
 }
 
 impl Version {
-    /// Returns the version string without its generation.
+    /// Returns the version string without its generation. It is empty for an absent video.
     pub fn get_rank(&self) -> &str {
-        let parts = self
-            .version
-            .strip_prefix('g')
-            .and_then(|text| text.split_once('-'));
-        parts.map_or(&self.version, |(_, rank)| rank)
+        match self.version.starts_with('g') {
+            true => self.version.split_once('-').map_or("", |(_, rank)| rank),
+            false => &self.version,
+        }
     }
 
     /// Returns the id of the signed edit. A restoration has another `edit_id`.

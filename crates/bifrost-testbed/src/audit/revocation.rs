@@ -39,7 +39,7 @@ impl<'a> RevocableEdits<'a> {
 
     /// Returns whether a peer that has shown `earlier` may not show `later`.
     pub fn is_regression(&self, earlier: &Version, later: &Version) -> bool {
-        match self.contains(earlier) {
+        match self.contains(earlier) || earlier.get_rank().is_empty() {
             true => !later.version.is_empty() && later.version < earlier.version,
             false => later.version < earlier.version || later.get_rank() < earlier.get_rank(),
         }

@@ -131,7 +131,10 @@ fn endorsement_of_a_members_edit_does_not_put_it_in_the_endorsers_rollback() {
                 kind,
                 context,
             );
-            push_edit(&mut simulation, endorser, &copy.unwrap());
+            let copy = copy.unwrap();
+            push_edit(&mut simulation, endorser, &copy);
+            // Neighbors do not return an edit to its sender.
+            submit_record(&mut simulation, endorser, &copy).unwrap();
             submit_record(&mut simulation, 2, &edit).unwrap();
             simulation.wait_until_shown(seconds(2), &edit);
             assert!(
