@@ -11,7 +11,7 @@ mod names;
 mod overload;
 mod repair;
 mod scenarios;
-mod search;
+mod seed_sweep;
 mod simulator;
 mod sync;
 mod transfers;

@@ -1,11 +1,15 @@
-//! Searches for seeds that break a promise.
+//! Runs random scenarios, and reports the seeds that break a promise.
 //!
 //! A seed determines a small community, a subset of the fault kinds, and a random sequence of
-//! edits and faults. A quiet phase follows, in which all peers run and must converge.
+//! edits, commands and faults. A quiet phase follows, in which all peers run and must converge on
+//! the result of an oracle.
 
 mod checker;
+mod editing;
 mod moderation;
+mod oracle;
 mod scenario;
+mod vandalism;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -21,6 +25,9 @@ pub struct Coverage {
     pub edit_count: u64,
     pub saved_edit_count: u64,
     pub shown_version_count: u64,
+    pub shown_restoration_count: u64,
+    pub reapplication_count: u64,
+    pub revocation_count: u64,
     pub packet_count: u64,
     pub simulated_seconds: u64,
     /// The longest time from the start of a quiet phase until convergence.
@@ -35,6 +42,9 @@ impl Coverage {
             edit_count: self.edit_count + other.edit_count,
             saved_edit_count: self.saved_edit_count + other.saved_edit_count,
             shown_version_count: self.shown_version_count + other.shown_version_count,
+            shown_restoration_count: self.shown_restoration_count + other.shown_restoration_count,
+            reapplication_count: self.reapplication_count + other.reapplication_count,
+            revocation_count: self.revocation_count + other.revocation_count,
             packet_count: self.packet_count + other.packet_count,
             simulated_seconds: self.simulated_seconds + other.simulated_seconds,
             max_convergence_ms: self.max_convergence_ms.max(other.max_convergence_ms),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bifrost_protocol::custody::{Change, EditRequest};
 use bifrost_record::VerifiedEdit;
-use bifrost_sim::search::{Checker, Coverage, Promise, run_seed};
+use bifrost_sim::seed_sweep::{Checker, Coverage, Promise, run_seed};
 use bifrost_sim::{Blueprint, Simulation, make_video};
 use rayon::prelude::*;
 

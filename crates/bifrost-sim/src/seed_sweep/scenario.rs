@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_protocol::custody::{Change, EditRequest};
-use bifrost_record::Role;
+use bifrost_protocol::sync::SyncingCause;
+use bifrost_record::{EditId, Invite, Role};
 use bifrost_reputation::Transfer;
 use bifrost_trace::network::SITE_COUNT;
 use clap::ValueEnum;
@@ -12,15 +12,19 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::checker::format_edit;
+use super::editing::make_unique_body;
 use super::{Checker, Coverage, Violation};
 use crate::blueprint::derive_seed;
 use crate::store::Snapshot;
-use crate::{Blueprint, Simulation, make_body, make_video};
+use crate::{Blueprint, PeerRole, Simulation, make_video};
 
 /// The promised time until convergence.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const CONVERGENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The time after which the user of a peer that cannot get its partners overrides `syncing`.
+const OVERRIDE_DELAY: Duration = Duration::from_secs(60);
+/// The partners that a peer needs after a disk loss, unless the community has fewer members.
+const REQUIRED_PARTNER_COUNT: usize = 3;
 /// The time for which the checks continue after convergence.
 const COOL_DOWN_DURATION: Duration = Duration::from_secs(20);
 /// Limits on the delay between two steps in milliseconds, with their weights. Short delays hit
@@ -51,16 +55,21 @@ pub enum FaultKind {
     Loss,
     ClockSkew,
     DiskFull,
-    /// Granting, withdrawing and blocking memberships, and closing the guest allowance
+    /// Granting and lowering roles, and blocking and unblocking targets of every kind
     Membership,
     /// Appointing and removing moderators
     Roster,
     /// Accepting and rejecting pending edits and proposals
     Review,
-    /// Rolling back a key or the guest allowance, with or without a block
+    /// Rolling back targets of every kind, with or without a block
     Rollback,
-    /// Restarting a peer with an invite for members
+    /// Restarting a peer with an invite for members, and closing the invite
     Invite,
+    /// Cancelling a revocation
+    Undo,
+    Policy,
+    /// Authentic records with any counters, dates, generations and lists
+    Vandalism,
 }
 
 pub(super) struct Scenario {
@@ -68,7 +77,10 @@ pub(super) struct Scenario {
     pub checker: Checker,
     pub rng: ChaCha8Rng,
     fault_kinds: Vec<FaultKind>,
-    video_count: u64,
+    pub video_count: u64,
+    pub word_count: u64,
+    pub last_invite: Option<Invite>,
+    pub last_rejected_id: Option<EditId>,
     snapshots: BTreeMap<usize, Snapshot>,
 }
 
@@ -85,8 +97,12 @@ impl Scenario {
             rng.random_range(1..=max_member_count),
             rng.random_range(0..=3),
         );
-        blueprint =
-            blueprint.with_catalog(*[0, 3, 300].choose(&mut rng).expect("the list is not empty"));
+        blueprint.catalog = (0..[0, 3, 3, 300][rng.random_range(0..4)])
+            .map(|number| (make_video(number), make_unique_body(&format!("v{number}"))))
+            .collect();
+        // Without a marker, a peer cannot detect the loss of its disk.
+        blueprint.config.sync.disk_marker = rng.random_bool(0.6).then_some(0);
+        blueprint.leaks_member_invite = true;
         blueprint.timing.fsync = draw_duration(&mut rng, 1..=200);
         blueprint.timing.job = draw_duration(&mut rng, 0..=50);
         let outbound_only_share = rng.random_range(0.0..0.8);
@@ -94,6 +110,9 @@ impl Scenario {
             spec.site = rng.random_range(0..SITE_COUNT);
             spec.inbound = !rng.random_bool(outbound_only_share);
             spec.online = rng.random_bool(0.85);
+            if spec.role == PeerRole::Member && rng.random_bool(0.25) {
+                spec.role = PeerRole::Sybil;
+            }
         }
         let mut fault_kinds = FaultKind::value_variants().to_vec();
         fault_kinds.retain(|kind| rng.random_bool(0.5) && !excluded_kinds.contains(kind));
@@ -106,7 +125,10 @@ impl Scenario {
         let simulation = Simulation::new(blueprint);
         Self {
             checker: Checker::new(&simulation),
-            video_count: rng.random_range(1..=12),
+            video_count: [1, 2, 3, 6, 12][rng.random_range(0..5)],
+            word_count: 0,
+            last_invite: None,
+            last_rejected_id: None,
             snapshots: BTreeMap::new(),
             simulation,
             rng,
@@ -135,42 +157,109 @@ impl Scenario {
         let index = self.rng.random_range(0..self.simulation.count_peers());
         let fault_kind = self.fault_kinds.choose(&mut self.rng).copied();
         match (self.rng.random_range(0..100), fault_kind) {
-            (..35, Some(kind)) => {
+            (..40, Some(kind)) => {
                 self.checker.coverage.fault_count += 1;
                 self.inject_fault(kind, index)?;
             }
-            (35..55, _) => {
+            (40..57, _) => {
                 let inactive_peers = (0..self.simulation.count_peers())
                     .filter(|index| !self.simulation.is_active(*index));
                 if let Some(index) = inactive_peers.choose(&mut self.rng) {
                     self.activate_peer(index);
                 }
             }
-            (55..60, _) => self.record_transfer(index),
-            _ => self.submit_edit(index),
+            (57..62, _) => self.record_transfer(index),
+            (62..65, _) => self.import_rows(index),
+            (65..71, _) => self.submit_concurrent_edits(),
+            _ => {
+                let video = self.choose_video();
+                self.submit_edit(index, video);
+            }
         }
         self.checker.check_observations(&mut self.simulation)
     }
 
     fn run_quiet_phase(&mut self) -> Result<(), Violation> {
         self.log(format_args!("the quiet phase starts"));
-        self.simulation.heal();
         for index in 0..self.simulation.count_peers() {
             self.simulation.set_loss(index, 0.0);
             self.simulation.set_bandwidth(index, 0);
             self.simulation.set_disk_full(index, false);
-            self.activate_peer(index);
         }
+        if self.rng.random_bool(0.3) {
+            self.converge_subset()?;
+        }
+        self.simulation.heal();
+        (0..self.simulation.count_peers()).for_each(|index| self.activate_peer(index));
+        let mut override_time = self.simulation.get_time() + OVERRIDE_DELAY;
+        let convergence_time = self.wait_until(|scenario| {
+            if scenario.simulation.get_time() >= override_time && scenario.override_syncing() {
+                override_time = scenario.simulation.get_time() + OVERRIDE_DELAY;
+            }
+            scenario.checker.check_final_state(&scenario.simulation)
+        })?;
+        self.checker.coverage.max_convergence_ms = convergence_time.as_millis() as u64;
+        self.advance(COOL_DOWN_DURATION)
+    }
+
+    /// Heals the network while only the guests, or a random half of the peers, run.
+    fn converge_subset(&mut self) -> Result<(), Violation> {
+        let oracle = self.checker.ledger.compute_union_oracle();
+        let has_only_guests = self.rng.random();
+        for index in 0..self.simulation.count_peers() {
+            let is_stopped = match has_only_guests {
+                true => oracle.is_member(self.simulation.get_peer_id(index)),
+                false => self.rng.random(),
+            };
+            match is_stopped {
+                true => self.simulation.stop(index),
+                false => self.activate_peer(index),
+            }
+            self.checker.check_observations(&mut self.simulation)?;
+        }
+        self.simulation.heal();
+        self.advance(COOL_DOWN_DURATION)?;
+        self.wait_until(|scenario| scenario.checker.check_neighbors(&scenario.simulation))?;
+        self.log(format_args!("the subset has converged"));
+        Ok(())
+    }
+
+    /// Ends `syncing` at one peer for which too few members have kept their disks, if there is one.
+    fn override_syncing(&mut self) -> bool {
+        let (simulation, ledger) = (&self.simulation, &self.checker.ledger);
+        let lacks_partners = |index| {
+            simulation.get_peer(index).get_syncing_cause() == Some(SyncingCause::ReplacedDisk)
+        };
+        let index = (0..simulation.count_peers()).find(|&index| {
+            let others = (0..simulation.count_peers()).filter(|other| *other != index);
+            let is_member =
+                |other: &usize| ledger.disks[index].oracle.is_member(ledger.keys[*other]);
+            let member_count = others.clone().filter(is_member).count();
+            let ready_count = (others.filter(|other| member_count == 0 || is_member(other)))
+                .filter(|other| simulation.is_ready(*other))
+                .count();
+            let required_count = match member_count {
+                ..=REQUIRED_PARTNER_COUNT => 1,
+                _ => REQUIRED_PARTNER_COUNT,
+            };
+            lacks_partners(index) && ready_count < required_count
+        });
+        index.map(|index| self.assume_current(index)).is_some()
+    }
+
+    /// Runs until `check` passes, and returns the elapsed time.
+    fn wait_until(
+        &mut self,
+        mut check: impl FnMut(&mut Self) -> Result<(), Violation>,
+    ) -> Result<Duration, Violation> {
         let start_time = self.simulation.get_time();
-        while let Err(violation) = self.checker.check_final_state(&self.simulation) {
+        while let Err(violation) = check(self) {
             if self.simulation.get_time() - start_time >= CONVERGENCE_TIMEOUT {
                 return Err(violation);
             }
             self.advance(CONVERGENCE_CHECK_INTERVAL)?;
         }
-        let convergence_time = self.simulation.get_time() - start_time;
-        self.checker.coverage.max_convergence_ms = convergence_time.as_millis() as u64;
-        self.advance(COOL_DOWN_DURATION)
+        Ok(self.simulation.get_time() - start_time)
     }
 
     fn advance(&mut self, duration: Duration) -> Result<(), Violation> {
@@ -204,44 +293,25 @@ impl Scenario {
         }
     }
 
-    fn submit_edit(&mut self, index: usize) {
-        let video = make_video(self.rng.random_range(0..self.video_count));
-        let body = make_body(&format!("Title {}", self.rng.random::<u32>()));
-        let change = match self.rng.random_range(0..20) {
-            0 => Change::Delete,
-            // Too large for a datagram, even when compressed.
-            1..=3 => Change::Replace {
-                synopsis: (0..4000)
-                    .map(|_| self.rng.random_range('a'..='z'))
-                    .collect(),
-                title: body.title,
-                tags: body.tags,
-            },
-            _ => Change::Replace {
-                title: body.title,
-                tags: body.tags,
-                synopsis: body.synopsis,
-            },
-        };
-        let protect = self.rng.random_bool(0.7).then_some(false);
-        if !self.simulation.is_active(index) {
-            return;
-        }
-        let request = EditRequest {
-            protect,
-            ..EditRequest::new(video, change)
-        };
-        if let Ok(edit) = self
-            .simulation
-            .call(index, |peer| peer.submit_edit(request))
-        {
-            self.log(format_args!(
-                "submit {}",
-                format_edit(&self.simulation, &edit)
-            ));
-            self.checker
-                .record_submission(&self.simulation, index, edit);
-        }
+    /// Returns the wall clock of peer `index`, which may be wrong.
+    pub fn read_clock_ms(&mut self, index: usize) -> u64 {
+        (self.simulation.scheduler).update_node(index, |node, _, _| node.read_clock().unix_ms)
+    }
+
+    fn assume_current(&mut self, index: usize) {
+        self.checker.record_override(index);
+        let text = format_args!("overrides syncing");
+        self.run_command(index, text, |peer| peer.assume_current());
+    }
+
+    fn replace_disk(&mut self, index: usize, snapshot: &Snapshot) {
+        self.log(format_args!("replace the disk of peer {index}"));
+        self.simulation.restore(index, snapshot);
+        let marker = self.rng.random();
+        self.simulation.configure(index, |config, _| {
+            config.sync.disk_marker = config.sync.disk_marker.and(Some(marker));
+        });
+        self.checker.record_disk_loss(&self.simulation, index);
     }
 
     fn record_transfer(&mut self, downloader: usize) {
@@ -275,7 +345,8 @@ impl Scenario {
             (FaultKind::Restart, 0) => simulation.stop(index),
             (FaultKind::Restart, 1) => simulation.kill(index),
             (FaultKind::Restart, _) => {
-                self.submit_edit(index);
+                let video = self.choose_video();
+                self.submit_edit(index, video);
                 let delay = draw_duration(&mut self.rng, 0..=300);
                 self.advance(delay)?;
                 // A neighbor may be a custodian between its write and its fsync.
@@ -288,19 +359,14 @@ impl Scenario {
                     self.simulation.kill(victim);
                 }
             }
-            (FaultKind::Wipe, _) => {
-                simulation.wipe(index);
-                self.checker.record_disk_loss(simulation, index);
-            }
+            (FaultKind::Wipe, _) => self.replace_disk(index, &Snapshot::default()),
             (FaultKind::Restore, 0 | 1) => drop(
                 self.snapshots
                     .insert(index, simulation.take_snapshot(index)),
             ),
             (FaultKind::Restore, _) => {
                 if let Some((&index, snapshot)) = self.snapshots.iter().choose(rng) {
-                    tracing::info!("restore peer {index}");
-                    simulation.restore(index, snapshot);
-                    self.checker.record_disk_loss(simulation, index);
+                    self.replace_disk(index, &snapshot.clone());
                 }
             }
             (FaultKind::Pause, _) => {
@@ -344,17 +410,17 @@ impl Scenario {
                 (0..simulation.count_peers())
                     .for_each(|index| simulation.set_disk_full(index, false));
             }
-            (FaultKind::Membership, 0) => self.toggle_guest_allowance(),
-            (FaultKind::Membership, _) => {
-                self.set_role(
-                    false,
-                    index,
-                    [Role::Blocked, Role::Guest, Role::Member][variant - 1],
-                );
+            (FaultKind::Policy, _) => self.set_policy(),
+            (FaultKind::Vandalism, _) => {
+                // The owner is trusted. Peer 1 is often a moderator.
+                let vandal = index.max(1);
+                match (variant, simulation.list_active_peers().choose(rng)) {
+                    (_, None) => {}
+                    (0, Some(receiver)) if rng.random() => self.claim_generation(vandal, receiver),
+                    (0, Some(receiver)) => self.submit_crafted_revocation(1, receiver),
+                    (_, Some(receiver)) => self.submit_crafted_edit(vandal, receiver),
+                }
             }
-            (FaultKind::Review, _) => self.decide_review(variant > 0),
-            (FaultKind::Rollback, _) => self.start_rollback(index, variant),
-            (FaultKind::Invite, _) => self.invite_peer(index),
             (FaultKind::Roster, _) => {
                 let roles = [
                     Role::Moderator,
@@ -365,10 +431,33 @@ impl Scenario {
                 // Mostly one of the first peers, which start as moderators.
                 let target = if variant >= 2 { 1 + index % 2 } else { index };
                 let target = target.min(simulation.count_peers() - 1);
-                self.set_role(true, target, roles[variant]);
+                self.set_role(0, target, roles[variant]);
             }
+            _ => self.run_moderator_command(kind, variant, index),
         }
         Ok(())
+    }
+
+    fn run_moderator_command(&mut self, kind: FaultKind, variant: usize, subject: usize) {
+        let Some(issuer) = self.choose_moderator() else {
+            return;
+        };
+        match (kind, variant) {
+            (FaultKind::Membership, 0) => self.block_target(issuer),
+            (FaultKind::Membership, 1) => self.unblock_target(issuer),
+            (FaultKind::Membership, 2) => self.set_role(issuer, subject, Role::Member),
+            (FaultKind::Membership, _) => {
+                let role = [Role::Guest, Role::Blocked][self.rng.random_range(0..2)];
+                self.set_role(issuer, subject, role);
+            }
+            (FaultKind::Review, _) => self.decide_review(issuer, variant > 0),
+            (FaultKind::Rollback, _) => self.start_rollback(issuer, variant >= 2),
+            (FaultKind::Invite, 0) => self.close_invite(issuer),
+            (FaultKind::Invite, _) => self.invite_peer(issuer, subject),
+            (FaultKind::Undo, 0) => self.unblock_target(issuer),
+            (FaultKind::Undo, _) => self.undo_revocation(issuer),
+            _ => unreachable!("{kind:?} is no moderator's command"),
+        }
     }
 }
 

@@ -1,0 +1,159 @@
+//! Follows the words that each saved edit added or removed. The scenario uses each new word once.
+
+use std::collections::BTreeSet;
+
+use bifrost_protocol::authoring::{EditFilter, Outcome};
+use bifrost_record::Body;
+
+use super::CheckResult;
+use super::custody::Submission;
+use super::ledger::Ledger;
+use crate::Simulation;
+use crate::seed_sweep::oracle::{EditCopy, Oracle};
+
+/// Longer words are compared, and logged, by a prefix of this length.
+const MAX_WORD_BYTES: usize = 16;
+/// The only word of a description that is deleted or absent.
+const ABSENCE_WORD: &str = "(absent)";
+
+/// The words in which an edit differs from its parent, each with whether the edit has it.
+pub(super) struct Difference<'a>(pub BTreeSet<(&'a str, bool)>);
+
+impl<'a> Difference<'a> {
+    pub fn compute(ledger: &'a Ledger, copy: &'a EditCopy) -> Self {
+        let [words, parent_words] = [Some(copy), ledger.get_parent(copy)].map(list_words);
+        let changed_words = words.symmetric_difference(&parent_words);
+        Self(BTreeSet::from_iter(
+            changed_words.map(|word| (*word, words.contains(word))),
+        ))
+    }
+}
+
+/// Lists the words of the title, the tags and the synopsis.
+pub(super) fn list_words(copy: Option<&EditCopy>) -> BTreeSet<&str> {
+    let Some(body) = (copy.map(|copy| &copy.edit.body)).filter(|body| !body.deleted) else {
+        return BTreeSet::from([ABSENCE_WORD]);
+    };
+    (body.tags.iter().chain([&body.title, &body.synopsis]))
+        .flat_map(|text| text.split_whitespace())
+        .map(truncate_word)
+        .collect()
+}
+
+fn truncate_word(word: &str) -> &str {
+    word.get(..MAX_WORD_BYTES).unwrap_or(word)
+}
+
+/// Checks the final state of the saved `submission`, whose author has kept its disk.
+pub(super) fn check_change(
+    simulation: &Simulation,
+    ledger: &Ledger,
+    oracle: &Oracle,
+    submission: &Submission,
+) -> CheckResult {
+    let (edit, video) = (&submission.edit, submission.edit.video());
+    let shown = simulation.get_shown(submission.author, video);
+    let winner = shown.as_ref().map(|edit| ledger.get_copy(edit));
+    let (copy, words) = (ledger.get_copy(edit), list_words(winner.as_deref()));
+    let mut missing_changes = Difference::compute(ledger, &copy).0;
+    missing_changes.retain(|(word, is_added)| words.contains(word) != *is_added);
+    missing_changes.retain(|(word, _)| !edit.body.deleted || *word == ABSENCE_WORD);
+    let is_included = missing_changes.is_empty();
+    // In the title and the synopsis, the new word stands for the whole replacement.
+    let base_tags = (ledger.get_parent(&copy)).map_or(&[][..], |parent| &parent.edit.body.tags);
+    missing_changes.retain(|(word, is_added)| *is_added || base_tags.iter().any(|tag| tag == word));
+    for successor in ledger.list_video_copies(video) {
+        if !missing_changes.is_empty() && is_successor(ledger, successor, &copy) && ledger.list_oracles().any(|oracle| oracle.is_valid(successor)) {
+            for (word, is_added) in Difference::compute(ledger, successor).0 {
+                missing_changes.remove(&(word, !is_added));
+            }
+        }
+    }
+    remove_overridden_changes(ledger, &copy, &mut missing_changes);
+
+    let reader = simulation.get_peer(submission.author).get_outcome_reader();
+    let report = (reader.get_outcome(edit, shown.as_ref()).ok().flatten())
+        .expect("an author knows the outcome of its edit");
+    let is_listed = |filter| {
+        (reader.list_edits(filter, &[], usize::MAX))
+            .is_ok_and(|page| page.edits.iter().any(|other| other.id() == edit.id()))
+    };
+    let accepted_as = (report.decision.as_ref()).and_then(|decision| decision.accepted_as);
+    let list_copies = |id: Option<_>| id.map_or(&[][..], |id| ledger.list_copies(video, id));
+    let is_revoked = [Some(edit.id()), report.reapplied_as]
+        .into_iter()
+        .any(|id| list_copies(id).iter().any(|copy| oracle.is_revoked(copy)));
+    let attempt_id = report.reapplied_as.unwrap_or(edit.id());
+    let is_true = match report.outcome {
+        Outcome::Included | Outcome::Reapplied => is_included,
+        Outcome::Changed => true,
+        // Without faults, only an endorsement or a review can be outstanding.
+        Outcome::Waiting => !(ledger.disks[submission.author].list_copies(video))
+            .any(|copy| copy.edit.id() == attempt_id && oracle.is_valid(copy)),
+        Outcome::Conflict => report.conflict.is_some(),
+        Outcome::Rejected => report.decision.is_some() && accepted_as.is_none(),
+        Outcome::Revoked => is_revoked,
+    };
+    let describe = || {
+        let winner_text = ledger.format_copy(winner.as_deref());
+        let edit_text = ledger.format_edit(edit);
+        format!("{edit_text} has {report:?} under {winner_text}")
+    };
+    require!(is_true, OutcomeIsTrue, "{}", describe());
+    let is_accounted_for = match report.outcome {
+        Outcome::Waiting => is_listed(EditFilter::Waiting),
+        Outcome::Conflict => is_listed(EditFilter::Conflict),
+        Outcome::Rejected | Outcome::Revoked => true,
+        // A moderator has read it, and the change is now that moderator's.
+        _ => accepted_as.is_some_and(|id| id != edit.id() && id != attempt_id),
+    };
+    require!(
+        missing_changes.is_empty() || is_accounted_for,
+        NoSilentLoss,
+        "the changes {missing_changes:?} are lost: {}",
+        describe()
+    );
+    Ok(())
+}
+
+/// Removes from `changes` of `copy` what its author changed again in another edit of the same
+/// parent, as a guest does while its first edit is pending.
+fn remove_overridden_changes(
+    ledger: &Ledger,
+    copy: &EditCopy,
+    changes: &mut BTreeSet<(&str, bool)>,
+) {
+    let (edit, disk) = (&copy.edit, ledger.get_disk(copy.edit.author()));
+    let stored_edits = disk.list_copies(edit.video()).map(|other| &other.edit);
+    let earlier_ids = BTreeSet::from_iter(
+        stored_edits
+            .map(|other| other.id())
+            .take_while(|id| *id != edit.id()),
+    );
+    let base =
+        (ledger.get_parent(copy)).map_or_else(Body::absent, |parent| parent.edit.body.clone());
+    for later in disk.list_copies(edit.video()).map(|other| &other.edit) {
+        if (later.author(), later.parent(), later.original())
+            != (edit.author(), edit.parent(), None)
+            || later.id() == edit.id()
+            || earlier_ids.contains(&later.id())
+        {
+            continue;
+        }
+        if later.body.deleted || edit.body.deleted || base.deleted {
+            changes.clear();
+        }
+        let [base_words, words, later_words] = [&base, &edit.body, &later.body]
+            .map(|body| [&*body.title].into_iter().chain(body.synopsis.split(' ')));
+        for ((base_word, word), later_word) in base_words.zip(words).zip(later_words) {
+            changes.retain(|change| later_word == base_word || *change != (truncate_word(word), true));
+        }
+    }
+}
+
+/// Returns whether `other` can have reversed a change of `copy`. An ancestor makes the opposite
+/// change when it adds a word that `copy` removes.
+fn is_successor(ledger: &Ledger, other: &EditCopy, copy: &EditCopy) -> bool {
+    let change_id = other.edit.get_change_id();
+    !(ledger.list_ancestors(Some(copy))).any(|ancestor| ancestor.edit.get_change_id() == change_id)
+}

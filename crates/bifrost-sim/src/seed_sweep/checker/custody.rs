@@ -1,0 +1,122 @@
+//! The copies of each edit that a user submitted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bifrost_protocol::custody::SaveState;
+use bifrost_protocol::store::StoreReader;
+use bifrost_record::{EditId, Role, VerifiedEdit};
+
+use super::{CheckResult, Checker};
+use crate::Simulation;
+
+/// The acknowledgements that make an edit saved.
+const CUSTODIAN_COUNT: usize = 3;
+
+pub(super) struct Submission {
+    pub edit: VerifiedEdit,
+    pub author: usize,
+    time: Duration,
+    /// The author and the custodians, once the edit is saved.
+    pub holders: Option<BTreeSet<usize>>,
+}
+
+impl Submission {
+    pub fn new(edit: VerifiedEdit, author: usize, time: Duration) -> Self {
+        Self {
+            edit,
+            author,
+            time,
+            holders: None,
+        }
+    }
+}
+
+impl Checker {
+    /// Checks the copies of the edit `id`, if peer `index` reports it as saved for the first time.
+    pub(super) fn check_status(
+        &mut self,
+        simulation: &Simulation,
+        index: usize,
+        id: EditId,
+    ) -> CheckResult {
+        let Some(submission) = (self.submissions.get(&id)).filter(|submission| {
+            submission.author == index
+                && submission.holders.is_none()
+                && simulation.is_running(index)
+        }) else {
+            return Ok(());
+        };
+        let status = simulation.get_peer(index).get_edit_status(&id);
+        let Some(status) =
+            (status.ok().flatten()).filter(|status| status.custody.state == SaveState::Saved)
+        else {
+            return Ok(());
+        };
+        let holders: BTreeSet<_> = (status.custody.acknowledged_by.iter())
+            .filter_map(|key| simulation.find_index(key))
+            .chain([index])
+            .collect();
+        tracing::info!("saved edit {id:?} at {holders:?}");
+        let edit_text = || self.ledger.format_edit(&submission.edit);
+        require!(
+            holders.len() > CUSTODIAN_COUNT,
+            SavedIsDurable,
+            "{} is saved at {holders:?}",
+            edit_text()
+        );
+        for &holder in &holders {
+            require!(
+                !self.is_disk_intact(holder, submission)
+                    || (simulation.get_store(holder)).has_durable_edit(&submission.edit),
+                SavedIsDurable,
+                "peer {holder} lacks the saved {}",
+                edit_text()
+            );
+        }
+        self.coverage.saved_edit_count += 1;
+        (self.submissions.entry(id)).and_modify(|own| own.holders = Some(holders));
+        Ok(())
+    }
+
+    /// Checks the final copies of `submission`.
+    pub(super) fn check_custody(
+        &self,
+        simulation: &Simulation,
+        submission: &Submission,
+    ) -> CheckResult {
+        let (edit, author) = (&submission.edit, simulation.get_peer(submission.author));
+        let Some(holders) = &submission.holders else {
+            // A crash may have lost the author's record of the edit, which ends its retries.
+            let is_queued = author.has_queued_edits()
+                && (simulation.get_store(submission.author)).has_durable_edit(edit);
+            let is_unblocked = |key| author.get_roles().get_role(key) != Role::Blocked;
+            let unblocked_keys = self.ledger.keys.iter().filter(|key| is_unblocked(key));
+            let oracle = &self.ledger.disks[submission.author].oracle;
+            let can_be_saved = unblocked_keys.count() > CUSTODIAN_COUNT
+                && is_unblocked(&self.ledger.keys[submission.author])
+                && !oracle.is_revoked(&self.ledger.get_copy(edit));
+            require!(
+                !(is_queued && can_be_saved),
+                QueuedBecomesSaved,
+                "{} is still queued",
+                self.ledger.format_edit(edit)
+            );
+            return Ok(());
+        };
+        for &holder in holders {
+            let copy = simulation.get_store(holder).get_edit(&edit.id());
+            require!(
+                matches!(copy, Ok(Some(_))) || !self.is_disk_intact(holder, submission),
+                SavedIsNeverLost,
+                "peer {holder} dropped {}",
+                self.ledger.format_edit(edit)
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_disk_intact(&self, index: usize, submission: &Submission) -> bool {
+        self.disk_loss_times[index].is_none_or(|time| time < submission.time)
+    }
+}

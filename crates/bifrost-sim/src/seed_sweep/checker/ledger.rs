@@ -1,0 +1,345 @@
+//! Every record that any disk has held, and what each disk holds now.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bifrost_protocol::store::{StoreReader, Table};
+use bifrost_record::{
+    CommunityId, EditId, PeerId, RecordId, Revocation, VerifiedEdit, VideoId, decode,
+};
+
+use crate::Simulation;
+use crate::seed_sweep::oracle::{EditCopy, Oracle, RoleRecords};
+use crate::store::{EntryKind, MemoryStore};
+
+/// The content of one disk, staged writes included.
+pub struct Disk {
+    revision: Option<u64>,
+    role_record_ids: Vec<RecordId>,
+    pub oracle: Rc<Oracle>,
+    /// The oracle before the last call of [`Ledger::read_disks`].
+    pub previous_oracle: Rc<Oracle>,
+    log_length: usize,
+    pub copies: BTreeMap<VideoId, Vec<Rc<EditCopy>>>,
+    /// The copies that are not merely retained for custody.
+    pub accepted_copies: BTreeMap<VideoId, Vec<Rc<EditCopy>>>,
+    versions: BTreeMap<VideoId, Version>,
+    /// The videos whose edits or roles changed since they were last compared with the oracle.
+    pub unchecked_videos: BTreeSet<VideoId>,
+    pub has_unchecked_roles: bool,
+    is_replaced: bool,
+}
+
+/// A generation, and the edit that is shown under it.
+#[derive(Clone, Default)]
+pub struct Version {
+    pub generation: u64,
+    pub copy: Option<Rc<EditCopy>>,
+}
+
+/// What one call of [`Ledger::read_disks`] found.
+#[derive(Default)]
+pub struct Update {
+    pub new_copies: Vec<Rc<EditCopy>>,
+    pub new_revocations: Vec<(RecordId, Revocation)>,
+    /// The peers whose role records changed.
+    pub role_changes: Vec<usize>,
+    /// Each is a peer, a video, its previous version and its new generation.
+    pub generation_changes: Vec<(usize, VideoId, Version, u64)>,
+}
+
+pub struct Ledger {
+    community: CommunityId,
+    pub keys: Vec<PeerId>,
+    pub disks: Vec<Disk>,
+    /// A copy of the disk that all peers start with.
+    initial_store: MemoryStore,
+    role_records: RoleRecords,
+    /// One for each set of role records that a disk has held.
+    oracles: BTreeMap<Vec<RecordId>, Rc<Oracle>>,
+    /// The copies of each edit.
+    pub videos: BTreeMap<VideoId, BTreeMap<EditId, Vec<Rc<EditCopy>>>>,
+}
+
+impl Disk {
+    fn new(oracle: Rc<Oracle>) -> Self {
+        Self {
+            revision: None,
+            role_record_ids: Vec::new(),
+            previous_oracle: oracle.clone(),
+            oracle,
+            log_length: 0,
+            copies: BTreeMap::new(),
+            accepted_copies: BTreeMap::new(),
+            versions: BTreeMap::new(),
+            unchecked_videos: BTreeSet::new(),
+            has_unchecked_roles: true,
+            is_replaced: true,
+        }
+    }
+
+    pub fn list_copies(&self, video: VideoId) -> impl Iterator<Item = &EditCopy> {
+        (self.copies.get(&video).into_iter().flatten()).map(|copy| &**copy)
+    }
+}
+
+/// Updates.
+impl Ledger {
+    pub fn new(simulation: &Simulation) -> Self {
+        let keys = Vec::from_iter(
+            (0..simulation.count_peers()).map(|index| simulation.get_peer_id(index)),
+        );
+        let oracle = Rc::new(Oracle::new(keys[0], &RoleRecords::new()));
+        let initial_store = MemoryStore::default();
+        initial_store.restore(&simulation.take_snapshot(0));
+        let mut ledger = Self {
+            community: simulation.get_community(),
+            disks: keys.iter().map(|_| Disk::new(oracle.clone())).collect(),
+            keys,
+            initial_store,
+            role_records: RoleRecords::new(),
+            oracles: BTreeMap::from([(Vec::new(), oracle)]),
+            videos: BTreeMap::new(),
+        };
+        ledger.read_disks(simulation);
+        ledger
+    }
+
+    pub fn reset_disk(&mut self, index: usize) {
+        self.disks[index] = Disk::new(self.oracles[&Vec::new()].clone());
+    }
+
+    /// Reads the disks that have changed since the last call.
+    pub fn read_disks(&mut self, simulation: &Simulation) -> Update {
+        let mut update = Update::default();
+        for index in 0..self.disks.len() {
+            let (store, disk) = (simulation.get_store(index), &mut self.disks[index]);
+            disk.previous_oracle = disk.oracle.clone();
+            let revision = store.get_revision();
+            if disk.revision.replace(revision) != Some(revision) {
+                self.read_role_records(store, index, &mut update);
+                self.read_edits(store, index, &mut update);
+            }
+        }
+        update
+    }
+
+    fn read_role_records(&mut self, store: &MemoryStore, index: usize, update: &mut Update) {
+        let entries = store.list_metadata(Table::Authority, &[], usize::MAX);
+        let mut ids = Vec::new();
+        for (key, value) in entries.expect("a simulated table is readable") {
+            let Ok(id) = key.try_into().map(RecordId) else {
+                continue;
+            };
+            ids.push(id);
+            self.role_records.entry(id).or_insert_with(|| {
+                let record = decode::<bifrost_record::AuthorityRecord>(&value);
+                let record = record.expect("the value is a role record");
+                tracing::info!("peer {index} first stores {id:?}: {record:?}");
+                let revocation = record.as_revocation().cloned();
+                (update.new_revocations).extend(revocation.map(|revocation| (id, revocation)));
+                record
+            });
+        }
+        if ids == self.disks[index].role_record_ids {
+            return;
+        }
+        if !self.oracles.contains_key(&ids) {
+            let oracle = self.compute_oracle(&ids);
+            self.oracles.insert(ids.clone(), Rc::new(oracle));
+        }
+        let disk = &mut self.disks[index];
+        disk.oracle = self.oracles[&ids].clone();
+        (disk.role_record_ids, disk.has_unchecked_roles) = (ids, true);
+        disk.unchecked_videos.extend(disk.copies.keys());
+        update.role_changes.push(index);
+    }
+
+    fn read_edits(&mut self, store: &MemoryStore, index: usize, update: &mut Update) {
+        let disk = &mut self.disks[index];
+        // A crash turns a suffix of the log into lost entries.
+        let last_entry = store.list_log_entries(disk.log_length.saturating_sub(1));
+        if disk.log_length > 0
+            && last_entry
+                .first()
+                .is_none_or(|entry| entry.1 == EntryKind::Lost)
+        {
+            (disk.copies, disk.accepted_copies, disk.versions) = Default::default();
+            let known_count = std::mem::take(&mut disk.log_length);
+            for (edit, kind) in store.list_log_entries(0).into_iter().take(known_count) {
+                self.add_entry(store, index, edit, kind, &mut Update::default());
+            }
+        }
+        let change_count = update.generation_changes.len();
+        for (edit, kind) in store.list_log_entries(self.disks[index].log_length) {
+            self.add_entry(store, index, edit, kind, update);
+        }
+        if std::mem::take(&mut self.disks[index].is_replaced) {
+            update.generation_changes.truncate(change_count);
+        }
+    }
+
+    fn add_entry(
+        &mut self,
+        store: &MemoryStore,
+        index: usize,
+        edit: VerifiedEdit,
+        kind: EntryKind,
+        update: &mut Update,
+    ) {
+        let (video, generation) = (edit.video(), edit.generation());
+        self.disks[index].log_length += 1;
+        if !self.disks[index].copies.contains_key(&video) {
+            let seeded_copy = (self.initial_store.get_durable_winner(edit.key()))
+                .map(|edit| self.intern_copy(edit, &mut Update::default()))
+                .filter(|copy| store.has_seeded_edit(&copy.edit.id()));
+            let disk = &mut self.disks[index];
+            (disk.copies).insert(video, Vec::from_iter(seeded_copy.clone()));
+            (disk.accepted_copies).insert(video, Vec::from_iter(seeded_copy.clone()));
+            disk.versions.entry(video).or_default().copy = seeded_copy;
+        }
+        let copy = self.intern_copy(edit, update);
+        let disk = &mut self.disks[index];
+        disk.unchecked_videos.insert(video);
+        let copies = disk.copies.entry(video).or_default();
+        if kind != EntryKind::Lost && !copies.iter().any(|other| Rc::ptr_eq(other, &copy)) {
+            copies.push(copy.clone());
+        }
+        if !matches!(kind, EntryKind::Lost | EntryKind::Retained) {
+            (disk.accepted_copies.entry(video).or_default()).push(copy.clone());
+        }
+        if let EntryKind::Winner | EntryKind::Superseded | EntryKind::Absence = kind {
+            let copy = Some(copy).filter(|_| kind != EntryKind::Absence);
+            let previous = (disk.versions).insert(video, Version { generation, copy });
+            if let Some(previous) = previous.filter(|previous| previous.generation != generation) {
+                (update.generation_changes).push((index, video, previous, generation));
+            }
+        }
+    }
+
+    fn intern_copy(&mut self, edit: VerifiedEdit, update: &mut Update) -> Rc<EditCopy> {
+        let copy = self.get_copy(&edit);
+        if Rc::strong_count(&copy) == 1 {
+            let words = super::changes::list_words(Some(&copy));
+            tracing::info!("first copy of {}: {words:?}", self.format_edit(&edit));
+            let edits = self.videos.entry(edit.video()).or_default();
+            edits.entry(edit.id()).or_default().push(copy.clone());
+            update.new_copies.push(copy.clone());
+        }
+        copy
+    }
+}
+
+/// Queries.
+impl Ledger {
+    /// Returns the oracle's view of `edit`.
+    pub fn get_copy(&self, edit: &VerifiedEdit) -> Rc<EditCopy> {
+        (self.list_copies(edit.video(), edit.id()).iter())
+            .find(|copy| copy.edit.endorsement == edit.endorsement)
+            .cloned()
+            .unwrap_or_else(|| Rc::new(EditCopy::new(&self.community, edit.clone())))
+    }
+
+    /// Lists the copies that the edit `id` has ever had.
+    pub fn list_copies(&self, video: VideoId, id: EditId) -> &[Rc<EditCopy>] {
+        let copies = self.videos.get(&video).and_then(|edits| edits.get(&id));
+        copies.map_or(&[], Vec::as_slice)
+    }
+
+    /// Lists the copies that the edits of `video` have ever had.
+    pub fn list_video_copies(&self, video: VideoId) -> impl Iterator<Item = &EditCopy> {
+        let edits = self.videos.get(&video).into_iter();
+        (edits.flat_map(BTreeMap::values).flatten()).map(|copy| &**copy)
+    }
+
+    /// Lists the copies of the edits of `video` that are on a disk now, once for each disk.
+    pub fn list_held_copies(&self, video: VideoId) -> impl Iterator<Item = &EditCopy> {
+        (self.disks.iter()).flat_map(move |disk| disk.list_copies(video))
+    }
+
+    pub fn get_parent(&self, copy: &EditCopy) -> Option<&EditCopy> {
+        let copies = self.list_copies(copy.edit.video(), copy.edit.parent()?);
+        Some(copies.first().expect("a parent was on its reader's disk"))
+    }
+
+    /// Lists `copy`, its parent, and so on.
+    pub fn list_ancestors<'a>(
+        &'a self,
+        copy: Option<&'a EditCopy>,
+    ) -> impl Iterator<Item = &'a EditCopy> {
+        std::iter::successors(copy, |copy| self.get_parent(copy))
+    }
+
+    /// Returns the disk of the peer with `key`.
+    pub fn get_disk(&self, key: PeerId) -> &Disk {
+        &self.disks[self.find_index(key)]
+    }
+
+    /// Lists one oracle for each set of role records that a disk has held.
+    pub fn list_oracles(&self) -> impl Iterator<Item = &Oracle> {
+        self.oracles.values().map(|oracle| &**oracle)
+    }
+
+    /// Returns whether the role records of any disk have ever revoked `copy`.
+    pub fn was_ever_revoked(&self, copy: &EditCopy) -> bool {
+        self.list_oracles().any(|oracle| oracle.is_revoked(copy))
+    }
+
+    /// Returns the oracle of all role records that are on a disk now.
+    pub fn compute_union_oracle(&self) -> Oracle {
+        let ids = BTreeSet::from_iter(self.disks.iter().flat_map(|disk| &disk.role_record_ids));
+        self.compute_oracle(ids)
+    }
+
+    pub fn count_reapplications(&self) -> u64 {
+        (self.videos.values().flat_map(BTreeMap::values))
+            .filter(|copies| copies[0].edit.original().is_some())
+            .count() as u64
+    }
+
+    pub fn count_revocations(&self) -> u64 {
+        let records = self.role_records.values();
+        records.filter_map(|record| record.as_revocation()).count() as u64
+    }
+
+    pub fn format_edit(&self, edit: &VerifiedEdit) -> String {
+        let header = &edit.header.payload;
+        let mut text = format!(
+            "edit {:?} (video {}, generation {:#x}, {:?}, author {} as {:?}, date {}, parent {:?}",
+            edit.id(),
+            format_video(edit.video()),
+            edit.generation(),
+            header.basis,
+            self.find_index(header.author),
+            header.authority,
+            header.timestamp_ms,
+            header.parent,
+        );
+        if let Some(original) = edit.original() {
+            text += &format!(", original {original:?}");
+        }
+        if let Some(endorsement) = edit.endorsement.as_ref().map(|signed| &signed.payload) {
+            let (endorser, kind) = (self.find_index(endorsement.endorser), endorsement.kind);
+            text += &format!(", {kind:?} by {endorser} at {}", endorsement.timestamp_ms);
+        }
+        text + ")"
+    }
+
+    pub fn format_copy(&self, copy: Option<&EditCopy>) -> String {
+        copy.map_or("no edit".to_owned(), |copy| self.format_edit(&copy.edit))
+    }
+
+    fn find_index(&self, key: PeerId) -> usize {
+        (self.keys.iter().position(|other| *other == key)).expect("every key is a peer's")
+    }
+
+    fn compute_oracle<'a>(&self, ids: impl IntoIterator<Item = &'a RecordId>) -> Oracle {
+        let records = (ids.into_iter()).map(|id| (*id, self.role_records[id].clone()));
+        Oracle::new(self.keys[0], &records.collect())
+    }
+}
+
+/// Returns the number that [`crate::make_video`] took.
+pub fn format_video(video: VideoId) -> String {
+    u16::from_be_bytes([video.as_bytes()[18], video.as_bytes()[19]]).to_string()
+}

@@ -1,0 +1,275 @@
+//! Checks the promises against what clients see, and each peer against the oracle.
+
+macro_rules! require {
+    ($condition:expr, $promise:ident, $($detail:tt)+) => {
+        if !$condition {
+            return Err($crate::seed_sweep::Violation {
+                promise: $crate::seed_sweep::Promise::$promise,
+                detail: format!($($detail)+),
+            });
+        }
+    };
+}
+
+mod changes;
+mod convergence;
+mod custody;
+mod ledger;
+mod signing;
+mod versions;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use bifrost_protocol::Event;
+use bifrost_record::{EditId, PeerId, VerifiedEdit};
+use serde::Serialize;
+
+use super::Coverage;
+use crate::{Observation, ObservationKind, Simulation};
+use custody::Submission;
+use ledger::Ledger;
+use signing::SigningChecker;
+use versions::VersionChecker;
+
+/// Limits on the packets that one peer receives in a run, which has 150 steps at most.
+const MAX_PACKET_BURST: u64 = 50_000;
+const MAX_PACKETS_PER_SECOND: u64 = 50;
+
+/// A property that must hold in every run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Promise {
+    /// A saved edit is on the disks of its author and 3 other peers.
+    SavedIsDurable,
+    /// Each of those disks keeps it.
+    SavedIsNeverLost,
+    /// With enough peers online, every edit becomes saved.
+    QueuedBecomesSaved,
+    /// A version is on disk before it is shown.
+    ShownIsDurable,
+    /// A shown version is authentic, and valid under the role records on the peer's disk.
+    ShownIsValid,
+    /// A peer shows the highest valid edit that it holds, and finally that any peer holds.
+    HighestValidEditWins,
+    /// A peer's roles, policy, epoch and verdicts on edits are those of the oracle.
+    RolesMatchOracle,
+    /// No peer shows an older version after a newer one.
+    NoRegression,
+    /// The same after a wipe or a restore, for versions that every other peer has.
+    NoRegressionAfterDiskLoss,
+    /// No peer shows a lower rank than that of an unrevoked edit that it has shown.
+    NoRankRegression,
+    /// An id means one edit and one generation, and these have one id.
+    IdIsUnique,
+    /// A generation is at most the epoch, and comes from a revocation, an edit or a member.
+    GenerationHasCause,
+    /// A protected fix yields only to a later one that a moderator ordered.
+    FixIsNotBuried,
+    /// A saved change is in the text, was changed by a reader, is revoked, or is listed.
+    NoSilentLoss,
+    /// The outcome that an author is told agrees with the records.
+    OutcomeIsTrue,
+    /// A peer signs only its user's changes, and replaces no revoked endorsement.
+    SignsOnlyOwnChanges,
+    /// A block keeps what its signer holds, and a rollback covers exactly its period, for good.
+    RevocationMatchesCommand,
+    /// Peers agree within 10 minutes of the last fault.
+    Convergence,
+    /// The credit of all keys together is at most the bytes that the viewer received.
+    CreditBound,
+    /// No honest peer treats another as a protocol violator.
+    NoFalseBan,
+    /// Traffic stays far below that of a message loop.
+    BoundedTraffic,
+    NoPanic,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+/// The history of one run. Its owner reports commands and disk losses, and calls
+/// [`Self::check_observations`] before each of them.
+pub struct Checker {
+    pub(super) ledger: Ledger,
+    versions: VersionChecker,
+    signing: SigningChecker,
+    submissions: BTreeMap<EditId, Submission>,
+    disk_loss_times: Vec<Option<Duration>>,
+    received_transfer_bytes: Vec<u64>,
+    pub coverage: Coverage,
+}
+
+type CheckResult = Result<(), Violation>;
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.promise, self.detail)
+    }
+}
+
+/// Reports of the owner.
+impl Checker {
+    /// Starts a history. No peer must have signed an edit or lost its disk.
+    pub fn new(simulation: &Simulation) -> Self {
+        let peer_count = simulation.count_peers();
+        Self {
+            ledger: Ledger::new(simulation),
+            versions: VersionChecker::new(peer_count),
+            signing: SigningChecker::default(),
+            submissions: BTreeMap::new(),
+            disk_loss_times: vec![None; peer_count],
+            received_transfer_bytes: vec![0; peer_count],
+            coverage: Coverage::default(),
+        }
+    }
+
+    /// Peer `author` signed `edit` for its user.
+    pub fn record_submission(
+        &mut self,
+        simulation: &Simulation,
+        author: usize,
+        edit: VerifiedEdit,
+    ) {
+        self.coverage.edit_count += 1;
+        self.signing.ordered_ids.insert(edit.id());
+        let submission = Submission::new(edit, author, simulation.get_time());
+        self.submissions.insert(submission.edit.id(), submission);
+    }
+
+    /// Peer `index` logged a download.
+    pub fn record_download(&mut self, index: usize, size_bytes: u64) {
+        self.received_transfer_bytes[index] += size_bytes;
+    }
+
+    /// The disk of peer `index` was wiped or restored.
+    pub fn record_disk_loss(&mut self, simulation: &Simulation, index: usize) {
+        self.ledger.reset_disk(index);
+        self.versions.record_disk_loss(index);
+        self.disk_loss_times[index] = Some(simulation.get_time());
+    }
+
+    /// Peer `index` is about to start.
+    pub fn record_start(&mut self, simulation: &Simulation, index: usize) {
+        self.versions.record_start(simulation, &self.ledger, index);
+    }
+
+    /// The user of peer `index` ended its `syncing` state.
+    pub(super) fn record_override(&mut self, index: usize) {
+        self.versions.record_override(index);
+    }
+
+    /// A user ordered the import of a row with `title`.
+    pub(super) fn record_import(&mut self, importer: PeerId, title: String) {
+        self.signing.imported_titles.insert((importer, title));
+    }
+
+    /// The scenario signed the record `id` itself, as a modified program would.
+    pub(super) fn record_crafted_record(&mut self, id: bifrost_record::RecordId) {
+        self.signing.crafted_ids.insert(id);
+    }
+}
+
+/// Checks.
+impl Checker {
+    /// Consumes the simulation's log, and checks the promises that hold at all times.
+    pub fn check_observations(&mut self, simulation: &mut Simulation) -> CheckResult {
+        let update = self.ledger.read_disks(simulation);
+        for copy in &update.new_copies {
+            if let Some(importer) = simulation.find_index(&copy.edit.author())
+                && self.signing.take_import(&copy.edit)
+            {
+                self.record_submission(simulation, importer, copy.edit.clone());
+            }
+        }
+        self.signing.check_update(&self.ledger, &update)?;
+        self.versions.check_update(&self.ledger, &update)?;
+        for Observation { peer, kind, time } in simulation.take_observations() {
+            let _span =
+                tracing::info_span!("peer", index = peer, time_ms = time.as_millis()).entered();
+            let (versions, ledger) = (&mut self.versions, &self.ledger);
+            match kind {
+                ObservationKind::Event(Event::Shown(edit)) => {
+                    self.coverage.shown_version_count += 1;
+                    self.coverage.shown_restoration_count += u64::from(edit.is_restoration());
+                    versions.check_shown(simulation, ledger, peer, &edit)?;
+                }
+                ObservationKind::Event(Event::Removed { video, generation }) => {
+                    versions.check_removal(ledger, peer, video, generation)?;
+                }
+                ObservationKind::Event(Event::EditStatusChanged(id)) => {
+                    self.check_status(simulation, peer, id)?;
+                }
+                ObservationKind::Event(event) => tracing::info!("{event:?}"),
+                ObservationKind::CaughtUp { .. } => {
+                    versions.check_catch_up(simulation, ledger, peer)?;
+                }
+            }
+        }
+        Self::check_traffic(simulation)?;
+        for index in simulation.list_active_peers() {
+            let ban_count = simulation.get_counter(index, "links", "violation");
+            require!(ban_count == 0, NoFalseBan, "peer {index} banned a neighbor");
+            convergence::check_peer(simulation, &mut self.ledger, index)?;
+        }
+        Ok(())
+    }
+
+    /// Detects a message loop, which can exhaust the memory within a simulated second.
+    pub fn check_traffic(simulation: &Simulation) -> CheckResult {
+        for index in simulation.list_active_peers() {
+            let packet_count = simulation.get_traffic(index).received_packet_count;
+            require!(
+                packet_count
+                    <= MAX_PACKET_BURST + MAX_PACKETS_PER_SECOND * simulation.get_time().as_secs(),
+                BoundedTraffic,
+                "peer {index} received {packet_count} packets; its counters are {:?}",
+                Vec::from_iter(simulation.get_peer(index).get_metrics().list_counters())
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks the state that ready neighbors must reach, whichever other peers are unreachable.
+    pub fn check_neighbors(&self, simulation: &Simulation) -> CheckResult {
+        convergence::check_neighbors(simulation, &self.ledger)
+    }
+
+    /// Checks the state that the quiet phase must reach. All peers must be running.
+    pub fn check_final_state(&mut self, simulation: &Simulation) -> CheckResult {
+        convergence::check_agreement(simulation, &self.ledger)?;
+        let own_edits = Vec::from_iter(self.submissions.iter().map(|(id, own)| (own.author, *id)));
+        for (author, id) in own_edits {
+            self.check_status(simulation, author, id)?;
+        }
+        for submission in self.submissions.values() {
+            self.check_custody(simulation, submission)?;
+        }
+        let oracle = self.ledger.compute_union_oracle();
+        convergence::check_winners(simulation, &self.ledger, &oracle)?;
+        self.signing.check_fixes(&self.ledger, &oracle)?;
+        for submission in self.submissions.values() {
+            if submission.holders.is_some() && self.is_disk_intact(submission.author, submission) {
+                changes::check_change(simulation, &self.ledger, &oracle, submission)?;
+            }
+        }
+        for (index, &received_bytes) in self.received_transfer_bytes.iter().enumerate() {
+            let reputation = simulation.get_peer(index).get_reputation();
+            let credit_bytes: u64 = (0..simulation.count_peers())
+                .map(|other| reputation.get_credit_bytes(&simulation.get_peer_id(other)))
+                .sum();
+            require!(
+                credit_bytes <= received_bytes,
+                CreditBound,
+                "peer {index} gives {credit_bytes} bytes of credit, and received {received_bytes}"
+            );
+        }
+        self.coverage.reapplication_count = self.ledger.count_reapplications();
+        self.coverage.revocation_count = self.ledger.count_revocations();
+        Ok(())
+    }
+}

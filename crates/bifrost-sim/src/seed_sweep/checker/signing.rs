@@ -1,0 +1,189 @@
+//! Compares what peers sign with what their users ordered.
+
+use std::collections::BTreeSet;
+
+use bifrost_record::{
+    Basis, EditId, EndorsementKind, PeerId, RecordId, Revocation, RevocationCommand, Target,
+    VerifiedEdit,
+};
+
+use super::CheckResult;
+use super::changes::Difference;
+use super::ledger::{Ledger, Update};
+use crate::seed_sweep::oracle::{EditCopy, Oracle, Part};
+
+#[derive(Default)]
+pub(super) struct SigningChecker {
+    /// The edits that users ordered from their peers.
+    pub ordered_ids: BTreeSet<EditId>,
+    /// The importer and the title of each ordered row that is not signed yet.
+    pub imported_titles: BTreeSet<(PeerId, String)>,
+    /// The records that no honest peer signed.
+    pub crafted_ids: BTreeSet<RecordId>,
+    /// Each is a rollback, and a part on its issuer's disk that it covered when it was signed.
+    rolled_back_parts: Vec<(RecordId, Part)>,
+}
+
+impl SigningChecker {
+    /// Returns whether `edit` is the result of an ordered import row.
+    pub fn take_import(&mut self, edit: &VerifiedEdit) -> bool {
+        (self.imported_titles).remove(&(edit.author(), edit.body.title.clone()))
+    }
+
+    pub fn check_update(&mut self, ledger: &Ledger, update: &Update) -> CheckResult {
+        for copy in &update.new_copies {
+            let (header, endorsement) = copy.headers[0];
+            let is_new_edit =
+                std::rc::Rc::ptr_eq(&ledger.list_copies(copy.edit.video(), header.id)[0], copy);
+            if is_new_edit && !self.crafted_ids.contains(&header.id) {
+                self.check_edit(ledger, copy)?;
+            }
+            if let Some(part) = endorsement.filter(|part| !self.crafted_ids.contains(&part.id)) {
+                check_endorsement(ledger, copy, &part)?;
+            }
+        }
+        for (id, revocation) in &update.new_revocations {
+            if !self.crafted_ids.contains(id) {
+                self.check_revocation(ledger, *id, revocation)?;
+            }
+        }
+        for &index in &update.role_changes {
+            for (id, part) in &self.rolled_back_parts {
+                require!(
+                    ledger.disks[index].oracle.is_covered_by(part, *id) != Some(false),
+                    RevocationMatchesCommand,
+                    "at peer {index}, an unblock reinstates {part:?} of the rollback {id:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Requires that each winner builds on the highest valid protected fix that a moderator ordered.
+    pub fn check_fixes(&self, ledger: &Ledger, oracle: &Oracle) -> CheckResult {
+        let is_decision = |copy: &&EditCopy| {
+            let id = copy.edit.id();
+            copy.is_protected && (self.ordered_ids.contains(&id) || self.crafted_ids.contains(&id))
+        };
+        for &video in ledger.videos.keys() {
+            let Some(fix) = oracle.find_winner(ledger.list_held_copies(video).filter(is_decision))
+            else {
+                continue;
+            };
+            let winner = oracle.find_winner(ledger.list_held_copies(video));
+            require!(
+                (ledger.list_ancestors(winner)).any(|ancestor| ancestor.rank == fix.rank),
+                FixIsNotBuried,
+                "{} wins, and does not build on {}",
+                ledger.format_copy(winner),
+                ledger.format_edit(&fix.edit)
+            );
+        }
+        Ok(())
+    }
+
+    fn check_edit(&self, ledger: &Ledger, copy: &EditCopy) -> CheckResult {
+        let (edit, header, parent) = (&copy.edit, &copy.headers[0].0, ledger.get_parent(copy));
+        let disk = ledger.get_disk(edit.author());
+        let oracles = [&disk.previous_oracle, &disk.oracle];
+        let problem = if Some(copy.rank) <= parent.map(|parent| parent.rank) {
+            Some("does not outrank its parent")
+        } else if oracles.iter().all(|oracle| oracle.is_part_revoked(header)) {
+            Some("has a date or an authority that its author knew to be revoked")
+        } else if let (Some(parent), Some(original_id)) = (parent, edit.original()) {
+            find_reapplication_problem(ledger, copy, parent, original_id)
+        } else {
+            (!self.ordered_ids.contains(&edit.id())).then_some("was not ordered by its author")
+        };
+        require!(
+            problem.is_none(),
+            SignsOnlyOwnChanges,
+            "{} {}",
+            ledger.format_edit(edit),
+            problem.unwrap_or_default()
+        );
+        Ok(())
+    }
+
+    fn check_revocation(
+        &mut self,
+        ledger: &Ledger,
+        id: RecordId,
+        revocation: &Revocation,
+    ) -> CheckResult {
+        let disk = ledger.get_disk(revocation.issuer);
+        let parts = (disk.copies.values().flatten())
+            .flat_map(|copy| copy.list_parts())
+            .filter(|part| disk.oracle.is_under_target(part, revocation.target));
+        for part in parts {
+            let Some(is_covered) = disk.oracle.is_covered_by(part, id) else {
+                continue;
+            };
+            let is_expected = match revocation.command {
+                RevocationCommand::Rollback { since_ms, .. } => {
+                    (self.rolled_back_parts).extend(is_covered.then_some((id, *part)));
+                    is_covered || !(since_ms..revocation.timestamp_ms).contains(&part.date_ms)
+                }
+                _ if revocation.target == Target::GuestAllowance => {
+                    !is_covered || part.date_ms >= revocation.from_ms
+                }
+                _ => !is_covered,
+            };
+            require!(
+                is_expected,
+                RevocationMatchesCommand,
+                "is_covered is {is_covered} for {part:?} on the disk of the issuer of {revocation:?}"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn find_reapplication_problem(
+    ledger: &Ledger,
+    copy: &EditCopy,
+    parent: &EditCopy,
+    original_id: EditId,
+) -> Option<&'static str> {
+    let edit = &copy.edit;
+    let original = &ledger.list_copies(edit.video(), original_id)[0];
+    let is_carried = |id| copy.headers.iter().any(|(header, _)| header.id == id);
+    // One reapplication repeats the original and the edits of its author that directly precede it.
+    let own_edits = (ledger.list_ancestors(Some(original)))
+        .take_while(|ancestor| ancestor.edit.author() == edit.author());
+    let own_changes: BTreeSet<_> = own_edits
+        .flat_map(|own| Difference::compute(ledger, own).0)
+        .collect();
+    if !is_carried(original_id) || !(parent.headers.iter()).all(|(part, _)| is_carried(part.id)) {
+        Some("lacks a header of its original or its parent")
+    } else if !Difference::compute(ledger, copy).0.is_subset(&own_changes) {
+        Some("makes a change that its author did not make")
+    } else if edit.is_fix() && !(original.edit.is_fix() && parent.is_protected)
+        || matches!(edit.header.payload.basis, Basis::ProtectedFix { .. })
+        || copy.is_protected != parent.is_protected
+    {
+        Some("is a new decision on the protection")
+    } else {
+        None
+    }
+}
+
+/// Only a review replaces a revoked endorsement.
+fn check_endorsement(ledger: &Ledger, copy: &EditCopy, part: &Part) -> CheckResult {
+    let (edit, disk) = (&copy.edit, ledger.get_disk(part.signer));
+    let is_revoked = |part: &Part| {
+        disk.previous_oracle.is_part_revoked(part) && disk.oracle.is_part_revoked(part)
+    };
+    let mut endorsements = (disk.list_copies(edit.video()))
+        .filter(|other| other.rank == copy.rank)
+        .filter_map(|other| other.headers[0].1);
+    let is_review =
+        (edit.endorsement.iter()).any(|signed| signed.payload.kind == EndorsementKind::Review);
+    require!(
+        !is_revoked(part) && (is_review || !endorsements.any(|other| is_revoked(&other))),
+        SignsOnlyOwnChanges,
+        "the endorser of {} knew this or another endorsement of it to be revoked",
+        ledger.format_edit(edit)
+    );
+    Ok(())
+}

@@ -1,0 +1,274 @@
+//! The sequence of versions that each peer stores and shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bifrost_protocol::store::StoreReader;
+use bifrost_record::{Edit, EditId, RecordId, VerifiedEdit, VideoId};
+
+use super::CheckResult;
+use super::ledger::{Ledger, Update, Version, format_video};
+use crate::Simulation;
+use crate::seed_sweep::oracle::{EditCopy, Rank};
+
+#[derive(Clone, Default)]
+struct PeerHistory {
+    /// The last version shown since the disk was replaced.
+    shown: BTreeMap<VideoId, Version>,
+    /// The edits shown since then that the peer's role records have never invalidated.
+    unrevoked_edits: BTreeMap<VideoId, Vec<Rc<EditCopy>>>,
+    /// The highest version ever shown.
+    ever_shown: BTreeMap<VideoId, Version>,
+    /// Versions that were shown before a disk loss, and that all other peers had at the start.
+    /// Each has the winners of those peers.
+    recoverable: Vec<(VideoId, Version, Vec<Rc<EditCopy>>)>,
+}
+
+pub(super) struct VersionChecker {
+    peers: Vec<PeerHistory>,
+    contents_by_id: BTreeMap<RecordId, (u64, EditId)>,
+    ids_by_content: BTreeMap<(u64, EditId), RecordId>,
+    /// The peers that have stored each generation of a video.
+    generation_holders: BTreeMap<(VideoId, u64), BTreeSet<usize>>,
+}
+
+impl Version {
+    fn read_durable(
+        simulation: &Simulation,
+        ledger: &Ledger,
+        index: usize,
+        video: VideoId,
+    ) -> Self {
+        let (store, key) = (simulation.get_store(index), video.compute_key());
+        match store.get_durable_winner(key) {
+            Some(edit) => Self::from_edit(ledger, &edit),
+            None => Self {
+                generation: (store.get_winner_version(key)).map_or(0, |version| version.generation),
+                copy: None,
+            },
+        }
+    }
+
+    fn from_edit(ledger: &Ledger, edit: &VerifiedEdit) -> Self {
+        Self {
+            generation: edit.generation(),
+            copy: Some(ledger.get_copy(edit)),
+        }
+    }
+
+    fn get_rank(&self) -> Option<Rank> {
+        self.copy.as_ref().map(|copy| copy.rank)
+    }
+
+    fn is_at_least(&self, other: &Self) -> bool {
+        (self.generation, self.get_rank()) >= (other.generation, other.get_rank())
+    }
+
+    fn format(&self, ledger: &Ledger) -> String {
+        let edit_text = ledger.format_copy(self.copy.as_deref());
+        format!("{edit_text} under generation {:#x}", self.generation)
+    }
+}
+
+impl VersionChecker {
+    pub fn new(peer_count: usize) -> Self {
+        Self {
+            peers: vec![PeerHistory::default(); peer_count],
+            contents_by_id: BTreeMap::new(),
+            ids_by_content: BTreeMap::new(),
+            generation_holders: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_disk_loss(&mut self, index: usize) {
+        (self.peers.iter_mut()).for_each(|peer| peer.recoverable.clear());
+        self.peers[index].shown.clear();
+        self.peers[index].unrevoked_edits.clear();
+    }
+
+    pub fn record_override(&mut self, index: usize) {
+        self.peers[index].recoverable.clear();
+    }
+
+    pub fn record_start(&mut self, simulation: &Simulation, ledger: &Ledger, index: usize) {
+        let peer = &mut self.peers[index];
+        peer.recoverable.clear();
+        for (&video, shown) in &peer.ever_shown {
+            let winners: Option<Vec<_>> = (0..simulation.count_peers())
+                .filter(|other| *other != index)
+                .map(|other| Version::read_durable(simulation, ledger, other, video))
+                .map(|version| version.is_at_least(shown).then_some(version.copy)?)
+                .collect();
+            (peer.recoverable).extend(winners.map(|winners| (video, shown.clone(), winners)));
+        }
+    }
+
+    /// Checks the new generations, and applies the role changes.
+    pub fn check_update(&mut self, ledger: &Ledger, update: &Update) -> CheckResult {
+        for &index in &update.role_changes {
+            for copies in self.peers[index].unrevoked_edits.values_mut() {
+                copies.retain(|copy| ledger.disks[index].oracle.is_valid(copy));
+            }
+        }
+        for (index, video, _, generation) in &update.generation_changes {
+            let holders = self.generation_holders.entry((*video, *generation));
+            holders.or_default().insert(*index);
+        }
+        for &(index, video, ref previous, generation) in &update.generation_changes {
+            let disk = &ledger.disks[index];
+            let is_derived = generation == previous.generation + 1
+                && (previous.copy.as_ref()).is_some_and(|copy| ledger.was_ever_revoked(copy));
+            let is_signed = || {
+                (disk.list_copies(video)).any(|copy| copy.edit.signed_generation() == generation)
+            };
+            // A member vouches for a generation that it has, or for its epoch.
+            let is_vouched = |&holder: &usize| {
+                ledger.list_oracles().any(|oracle| {
+                    (holder != index || oracle.epoch == generation)
+                        && oracle.is_member(ledger.keys[holder])
+                })
+            };
+            let holders = &self.generation_holders[&(video, generation)];
+            require!(
+                generation <= disk.oracle.epoch
+                    && (is_derived || is_signed() || holders.iter().any(is_vouched)),
+                GenerationHasCause,
+                "peer {index} takes generation {generation:#x} of video {} in epoch {:#x}, after {}",
+                format_video(video),
+                disk.oracle.epoch,
+                previous.format(ledger)
+            );
+        }
+        Ok(())
+    }
+
+    pub fn check_shown(
+        &mut self,
+        simulation: &Simulation,
+        ledger: &Ledger,
+        index: usize,
+        edit: &VerifiedEdit,
+    ) -> CheckResult {
+        let describe = || format!("peer {index} shows {}", ledger.format_edit(edit));
+        let (store, disk) = (simulation.get_store(index), &ledger.disks[index]);
+        require!(
+            store.has_durable_edit(edit),
+            ShownIsDurable,
+            "{}",
+            describe()
+        );
+        // The roles can have changed after the event, in the same scheduler window.
+        let copy = ledger.get_copy(edit);
+        let is_valid = (Edit::clone(edit).verify(&simulation.get_community())).is_ok()
+            && (disk.oracle.is_valid(&copy) || disk.previous_oracle.is_valid(&copy));
+        require!(is_valid, ShownIsValid, "{}", describe());
+        let (id, content) = (edit.version_id(), (edit.generation(), edit.id()));
+        require!(
+            *self.contents_by_id.entry(id).or_insert(content) == content
+                && *self.ids_by_content.entry(content).or_insert(id) == id
+                && (id == edit.id()) == (edit.generation() == edit.signed_generation()),
+            IdIsUnique,
+            "{} with the id {id:?}",
+            describe()
+        );
+        let version = Version::from_edit(ledger, edit);
+        self.check_order(ledger, index, edit.video(), version)?;
+        // Events follow the order of the writes, so a revocation and its undo can both be staged.
+        let is_replaced = (store.get_winner_version(edit.key()))
+            .is_ok_and(|staged| staged.generation > edit.generation())
+            && ledger.was_ever_revoked(&copy);
+        if disk.oracle.is_valid(&copy) && !is_replaced {
+            let copies = self.peers[index].unrevoked_edits.entry(edit.video());
+            copies.or_default().push(copy);
+        }
+        Ok(())
+    }
+
+    pub fn check_removal(
+        &mut self,
+        ledger: &Ledger,
+        index: usize,
+        video: VideoId,
+        generation: u64,
+    ) -> CheckResult {
+        let copy = None;
+        self.check_order(ledger, index, video, Version { generation, copy })
+    }
+
+    /// Reads every video at a peer that just became ready.
+    pub fn check_catch_up(
+        &mut self,
+        simulation: &Simulation,
+        ledger: &Ledger,
+        index: usize,
+    ) -> CheckResult {
+        for video in self.peers[index].shown.keys() {
+            let version = Version::read_durable(simulation, ledger, index, *video);
+            self.peers[index].check_version(ledger, index, *video, &version)?;
+        }
+        for (video, shown, winners) in std::mem::take(&mut self.peers[index].recoverable) {
+            let version = Version::read_durable(simulation, ledger, index, video);
+            let min_rank = winners.iter().map(|winner| winner.rank).min();
+            require!(
+                version.is_at_least(&shown) && version.get_rank() >= min_rank.min(shown.get_rank())
+                    || winners.iter().any(|winner| ledger.was_ever_revoked(winner)),
+                NoRegressionAfterDiskLoss,
+                "peer {index} is ready with {}, after {}",
+                version.format(ledger),
+                shown.format(ledger)
+            );
+        }
+        Ok(())
+    }
+
+    fn check_order(
+        &mut self,
+        ledger: &Ledger,
+        index: usize,
+        video: VideoId,
+        version: Version,
+    ) -> CheckResult {
+        let (id, generation) = (version.get_rank().map(|rank| rank.2.2), version.generation);
+        let number = format_video(video);
+        tracing::info!("shows {id:?} for video {number}, generation {generation:#x}");
+        let peer = &mut self.peers[index];
+        peer.check_version(ledger, index, video, &version)?;
+        let highest = peer.ever_shown.entry(video).or_default();
+        if version.copy.is_some() && version.is_at_least(highest) {
+            *highest = version.clone();
+        }
+        peer.shown.insert(video, version);
+        Ok(())
+    }
+}
+
+impl PeerHistory {
+    fn check_version(
+        &self,
+        ledger: &Ledger,
+        index: usize,
+        video: VideoId,
+        version: &Version,
+    ) -> CheckResult {
+        if let Some(previous) = self.shown.get(&video) {
+            require!(
+                version.is_at_least(previous),
+                NoRegression,
+                "peer {index} shows {} after {}",
+                version.format(ledger),
+                previous.format(ledger)
+            );
+        }
+        let unrevoked_edits = self.unrevoked_edits.get(&video);
+        if let Some(highest) = unrevoked_edits.and_then(|copies| copies.last()) {
+            require!(
+                version.get_rank() >= Some(highest.rank),
+                NoRankRegression,
+                "peer {index} shows {} after the valid {}",
+                version.format(ledger),
+                ledger.format_edit(&highest.edit)
+            );
+        }
+        Ok(())
+    }
+}

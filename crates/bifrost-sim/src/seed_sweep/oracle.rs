@@ -1,0 +1,387 @@
+//! The reference rules of validity and order, for records of format 2.
+//!
+//! It uses the record types and their ids, and none of the product's logic. It recomputes
+//! everything from the whole set of role records, so no arrival order can affect it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bifrost_record::{
+    Authority, AuthorityRecord, Basis, CommunityId, EditHeader, EditId, Endorsement,
+    EndorsementKind, IdPrefix128, InviteId, Payload, PeerId, Policy, RecordId, Revocation, Signed,
+    Target, VerifiedEdit,
+};
+
+pub type RoleRecords = BTreeMap<RecordId, AuthorityRecord>;
+
+/// The protected fix, the other fix, and the edit, compared from the left.
+pub type Rank = (
+    Option<(u64, EditId)>,
+    Option<(u64, EditId)>,
+    (u64, u64, EditId),
+);
+
+/// One signature: on a header, an endorsement or a role record.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub id: RecordId,
+    pub signer: PeerId,
+    pub authority: Authority,
+    pub date_ms: u64,
+    /// Whether it is a fix or a role record.
+    pub needs_moderator: bool,
+    uses_allowance: bool,
+}
+
+/// One stored form of an edit. The copies of an edit differ in their endorsements.
+pub struct EditCopy {
+    pub edit: VerifiedEdit,
+    pub rank: Rank,
+    pub is_protected: bool,
+    /// Its own header and then the carried ones, each with the endorsement of a guest's header.
+    pub headers: Vec<(Part, Option<Part>)>,
+    /// The edits that any of these headers reapplies.
+    original_ids: Vec<EditId>,
+}
+
+/// A revocation with all its pages, after the reinstatements.
+struct Coverage {
+    id: RecordId,
+    revocation: Revocation,
+    kept_ids: BTreeSet<IdPrefix128>,
+    revoked_ids: BTreeSet<IdPrefix128>,
+}
+
+/// The effect of one set of role records.
+pub struct Oracle {
+    owner: PeerId,
+    /// The records with an authorized signer.
+    pub authorized_records: RoleRecords,
+    appointments: BTreeMap<IdPrefix128, PeerId>,
+    grants: BTreeMap<IdPrefix128, (PeerId, Option<InviteId>)>,
+    revoked_grants: BTreeSet<IdPrefix128>,
+    /// What applies to fixes and role records.
+    owner_coverages: Vec<Coverage>,
+    /// What applies to ordinary edits and endorsements.
+    coverages: Vec<Coverage>,
+    pub has_missing_page: bool,
+    pub epoch: u64,
+    pub policy: Policy,
+}
+
+impl Part {
+    fn from_header(
+        community: &CommunityId,
+        header: &EditHeader,
+        endorsement: &Option<Signed<Endorsement>>,
+    ) -> (Self, Option<Self>) {
+        let header_part = Self {
+            id: header.compute_id(community),
+            signer: header.author,
+            authority: header.authority,
+            date_ms: header.timestamp_ms,
+            needs_moderator: !matches!(header.basis, Basis::Ordinary { .. }),
+            uses_allowance: false,
+        };
+        let endorsement_part = (endorsement.as_ref())
+            .filter(|_| header.authority == Authority::Guest)
+            .map(|Signed { payload, .. }| Self {
+                id: payload.compute_id(community),
+                signer: payload.endorser,
+                authority: payload.authority,
+                date_ms: payload.timestamp_ms,
+                needs_moderator: false,
+                uses_allowance: payload.kind == EndorsementKind::Allowance,
+            });
+        (header_part, endorsement_part)
+    }
+
+    /// Returns `None` for the records that only the owner signs, and for pages.
+    fn from_role_record(id: RecordId, record: &AuthorityRecord) -> Option<Self> {
+        let authority = match record {
+            AuthorityRecord::Grant(signed) => signed.payload.authority,
+            AuthorityRecord::Revocation(signed) => signed.payload.authority,
+            AuthorityRecord::Reinstatement(signed) => signed.payload.authority,
+            _ => return None,
+        };
+        Some(Self {
+            id,
+            signer: record.get_signer()?,
+            authority,
+            date_ms: record.get_timestamp_ms()?,
+            needs_moderator: true,
+            uses_allowance: false,
+        })
+    }
+}
+
+impl EditCopy {
+    pub fn new(community: &CommunityId, edit: VerifiedEdit) -> Self {
+        let carried = (edit.carried.iter()).map(|carried| (&carried.header, &carried.endorsement));
+        let (headers, payloads): (Vec<_>, Vec<_>) = [(&edit.header, &edit.endorsement)]
+            .into_iter()
+            .chain(carried)
+            .map(|(Signed { payload, .. }, endorsement)| {
+                (Part::from_header(community, payload, endorsement), payload)
+            })
+            .unzip();
+        let mut rank: Rank = (None, None, (0, payloads[0].timestamp_ms, headers[0].0.id));
+        let (mut cited_id, mut is_protected) = (Some(headers[0].0.id), None);
+        while let Some(index) = (headers.iter()).position(|(part, _)| Some(part.id) == cited_id) {
+            let id = headers[index].0.id;
+            cited_id = match payloads[index].basis {
+                Basis::Ordinary {
+                    anchor,
+                    edit_number,
+                } => {
+                    rank.2.0 = edit_number;
+                    anchor
+                }
+                Basis::Fix {
+                    anchor,
+                    fix_number,
+                    protected,
+                } => {
+                    (rank.1, is_protected) = (Some((fix_number, id)), Some(protected));
+                    anchor
+                }
+                Basis::ProtectedFix { fix_time } => {
+                    (rank.0, is_protected) = (Some((fix_time, id)), is_protected.or(Some(true)));
+                    None
+                }
+                Basis::LegacyFix { .. } => unreachable!("no simulated peer signs format 1"),
+            };
+        }
+        Self {
+            rank,
+            is_protected: is_protected == Some(true),
+            original_ids: (payloads.iter())
+                .filter_map(|header| Some(header.reapplication?.original))
+                .collect(),
+            headers,
+            edit,
+        }
+    }
+
+    /// Lists every header and every endorsement that counts.
+    pub fn list_parts(&self) -> impl Iterator<Item = &Part> {
+        (self.headers.iter())
+            .flat_map(|(header, endorsement)| std::iter::once(header).chain(endorsement))
+    }
+
+    /// Returns the key that answers for this copy.
+    pub fn get_principal(&self) -> PeerId {
+        let (header, endorsement) = self.headers[0];
+        endorsement.unwrap_or(header).signer
+    }
+}
+
+impl Oracle {
+    /// Evaluates the owner's records, and then those of the other moderators.
+    pub fn new(owner: PeerId, records: &RoleRecords) -> Self {
+        let mut oracle = Self {
+            owner,
+            authorized_records: records.clone(),
+            appointments: BTreeMap::new(),
+            grants: BTreeMap::new(),
+            revoked_grants: BTreeSet::new(),
+            owner_coverages: Vec::new(),
+            coverages: Vec::new(),
+            has_missing_page: false,
+            epoch: 0,
+            policy: Policy::default(),
+        };
+        (oracle.authorized_records).retain(|_, record| record.get_signer() == Some(owner));
+        oracle.owner_coverages = list_coverages(&oracle.authorized_records, records);
+        for (id, record) in &oracle.authorized_records {
+            if let AuthorityRecord::Appointment(signed) = record {
+                (oracle.appointments).insert((*id).into(), signed.payload.moderator);
+            }
+        }
+        for (id, record) in records {
+            if Part::from_role_record(*id, record).is_some_and(|part| oracle.is_authorized(&part)) {
+                oracle.authorized_records.insert(*id, record.clone());
+            } else if record.as_grant().is_some() && record.get_signer() != Some(owner) {
+                oracle.revoked_grants.insert((*id).into());
+            }
+        }
+        oracle.coverages = list_coverages(&oracle.authorized_records, records);
+        let mut dated_records = Vec::from_iter(&oracle.authorized_records);
+        dated_records.sort_by_key(|(id, record)| (record.get_timestamp_ms(), **id));
+        for (id, record) in dated_records {
+            let is_by_owner = record.get_signer() == Some(owner);
+            match record {
+                AuthorityRecord::Grant(Signed { payload, .. }) => {
+                    (oracle.grants).insert((*id).into(), (payload.member, payload.invite));
+                }
+                AuthorityRecord::PolicyChange(signed) => {
+                    oracle.policy = signed.payload.fields.apply_to(oracle.policy);
+                }
+                AuthorityRecord::Revocation(signed)
+                    if read_coverage(*id, &signed.payload, records).is_none() =>
+                {
+                    oracle.has_missing_page = true;
+                }
+                AuthorityRecord::Revocation(_) | AuthorityRecord::Reinstatement(_)
+                    if is_by_owner =>
+                {
+                    oracle.epoch += 1 << 32;
+                }
+                AuthorityRecord::Revocation(_) => oracle.epoch += 1,
+                _ => {}
+            }
+        }
+        oracle
+    }
+
+    /// Returns the highest valid edit among `copies`.
+    pub fn find_winner<'a>(
+        &self,
+        copies: impl IntoIterator<Item = &'a EditCopy>,
+    ) -> Option<&'a EditCopy> {
+        let valid_copies = copies.into_iter().filter(|copy| self.is_valid(copy));
+        valid_copies.max_by_key(|copy| copy.rank)
+    }
+
+    pub fn is_valid(&self, copy: &EditCopy) -> bool {
+        let is_proposal = copy.is_protected && !copy.headers[0].0.needs_moderator;
+        let is_header_valid = |(header, endorsement): &(Part, Option<Part>)| {
+            if header.authority != Authority::Guest || header.needs_moderator {
+                return self.is_authorized(header);
+            }
+            // The endorser of a guest's reapplication also answers for its pending original.
+            let is_original = copy.original_ids.contains(&header.id);
+            !self.is_covered(header)
+                && endorsement.map_or(is_original, |part| self.is_authorized(&part))
+        };
+        !is_proposal && copy.headers.iter().all(is_header_valid)
+    }
+
+    /// Returns whether a revocation covers a part of `copy`, or the grant of one.
+    pub fn is_revoked(&self, copy: &EditCopy) -> bool {
+        copy.list_parts().any(|part| self.is_part_revoked(part))
+    }
+
+    pub fn is_part_revoked(&self, part: &Part) -> bool {
+        self.is_covered(part)
+            || matches!(part.authority, Authority::Grant(id) if self.revoked_grants.contains(&id))
+    }
+
+    /// Returns whether the revocation `id` covers `part`, or `None` if it is cancelled, is
+    /// unauthorized or does not apply to `part`.
+    pub fn is_covered_by(&self, part: &Part, id: RecordId) -> Option<bool> {
+        let coverage = (self.get_coverages(part).iter()).find(|coverage| coverage.id == id)?;
+        (self.is_under_target(part, coverage.revocation.target))
+            .then(|| self.is_in_coverage(part, coverage))
+    }
+
+    /// Returns whether `part` is signed by or under `target`.
+    pub fn is_under_target(&self, part: &Part, target: Target) -> bool {
+        match (target, part.authority) {
+            (Target::Key(key), _) => key == part.signer,
+            (Target::GuestAllowance, _) => part.uses_allowance,
+            (Target::Grant(id), Authority::Grant(authority_id))
+            | (Target::Appointment(id), Authority::Appointment(authority_id)) => id == authority_id,
+            (Target::Invite(invite), Authority::Grant(id)) => {
+                (self.grants.get(&id)).is_some_and(|grant| grant.1 == Some(invite))
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether `key` has an authority that no revocation without an end covers.
+    pub fn is_member(&self, key: PeerId) -> bool {
+        self.has_authority(key, false) || self.is_moderator(key)
+    }
+
+    pub fn is_moderator(&self, key: PeerId) -> bool {
+        self.has_authority(key, true)
+    }
+
+    fn has_authority(&self, signer: PeerId, needs_moderator: bool) -> bool {
+        let appointments = self.appointments.keys().copied();
+        (self.grants.keys().copied().map(Authority::Grant))
+            .chain(appointments.map(Authority::Appointment))
+            .chain([Authority::Charter])
+            .any(|authority| {
+                self.is_authorized(&Part {
+                    id: RecordId::default(),
+                    signer,
+                    authority,
+                    date_ms: u64::MAX - 1,
+                    needs_moderator,
+                    uses_allowance: false,
+                })
+            })
+    }
+
+    fn is_authorized(&self, part: &Part) -> bool {
+        let holder = match part.authority {
+            Authority::Charter => Some(self.owner),
+            Authority::Appointment(id) => self.appointments.get(&id).copied(),
+            Authority::Grant(id) if !part.needs_moderator => {
+                self.grants.get(&id).map(|grant| grant.0)
+            }
+            _ => None,
+        };
+        holder == Some(part.signer) && !self.is_covered(part)
+    }
+
+    fn is_covered(&self, part: &Part) -> bool {
+        (self.get_coverages(part).iter()).any(|coverage| self.is_in_coverage(part, coverage))
+    }
+
+    fn get_coverages(&self, part: &Part) -> &[Coverage] {
+        match part.needs_moderator {
+            true => &self.owner_coverages,
+            false => &self.coverages,
+        }
+    }
+
+    fn is_in_coverage(&self, part: &Part, coverage: &Coverage) -> bool {
+        let (revocation, id) = (&coverage.revocation, part.id.into());
+        self.is_under_target(part, revocation.target)
+            && (revocation.target != Target::Key(self.owner) || revocation.issuer == self.owner)
+            && (coverage.revoked_ids.contains(&id)
+                || (revocation.from_ms..revocation.until_ms).contains(&part.date_ms)
+                    && !coverage.kept_ids.contains(&id))
+    }
+}
+
+/// Applies the reinstatements of `records` to its revocations.
+fn list_coverages(records: &RoleRecords, pages: &RoleRecords) -> Vec<Coverage> {
+    let mut coverages: Vec<_> = (records.iter())
+        .filter_map(|(id, record)| read_coverage(*id, record.as_revocation()?, pages))
+        .collect();
+    for record in records.values() {
+        if let AuthorityRecord::Reinstatement(Signed { payload, .. }) = record
+            && let Some(index) = (coverages.iter()).position(|other| other.id == payload.revocation)
+        {
+            let end_ms = &mut coverages[index].revocation.until_ms;
+            match payload.until_ms {
+                Some(until_ms) => *end_ms = until_ms.min(*end_ms),
+                None => drop(coverages.remove(index)),
+            }
+        }
+    }
+    coverages
+}
+
+/// Returns `None` if `pages` lacks a page of `revocation`.
+fn read_coverage(id: RecordId, revocation: &Revocation, pages: &RoleRecords) -> Option<Coverage> {
+    let read_list = |page_ids: &[IdPrefix128]| {
+        let mut ids = BTreeSet::new();
+        for page_id in page_ids {
+            match (pages.iter()).find(|(id, _)| IdPrefix128::from(**id) == *page_id)? {
+                (_, AuthorityRecord::IdPage(page)) => ids.extend(&page.0),
+                _ => return None,
+            }
+        }
+        Some(ids)
+    };
+    Some(Coverage {
+        id,
+        revocation: revocation.clone(),
+        kept_ids: read_list(&revocation.kept_pages)?,
+        revoked_ids: read_list(&revocation.revoked_pages)?,
+    })
+}
