@@ -102,6 +102,10 @@ impl Examiner<'_> {
             };
             let needs_write = match &own.stored_entry {
                 Some(stored_entry) => *stored_entry != entry,
+                // An undo makes a revoked import the winner again, unless a higher edit exists.
+                None if entry.state == State::Revoked => {
+                    winner.as_ref().map(VerifiedEdit::rank) > Some(&entry.rank)
+                }
                 None => matches!(entry.state, State::Waiting | State::Conflict(_)),
             };
             if needs_write {
@@ -201,12 +205,16 @@ impl Examiner<'_> {
     fn list_own_versions(&self, min_rank: Option<Rank>) -> Result<Vec<Rank>, StoreError> {
         let (mut ranks, mut visited_count) = (Vec::new(), 0);
         if self.has_imports {
+            // A restoration stores an edit again, after its revoked successors.
+            let has_restoration = self.reader.get_winner_version(self.key)?.generation > 0;
             self.reader.visit_versions(self.key, &mut |summary| {
                 if Some(summary.rank) > min_rank && summary.header.payload.author == self.author {
                     ranks.push(summary.rank);
                 }
                 visited_count += 1;
-                match Some(summary.rank) == min_rank || visited_count >= MAX_ANCESTOR_COUNT {
+                match Some(summary.rank) == min_rank && !has_restoration
+                    || visited_count >= MAX_ANCESTOR_COUNT
+                {
                     true => ControlFlow::Break(()),
                     false => ControlFlow::Continue(()),
                 }
@@ -244,10 +252,12 @@ impl Examiner<'_> {
         if witness.is_some() && witness <= transition.common_ancestor {
             return Ok(state.clone());
         }
+        let accepting_id = own.get_accepting_id();
         let descent = transition.ancestry.find_ancestor(rank, |node| {
             node.rank == *rank
                 || Some(node.rank) == witness
                 || reapplications.contains(&node.rank.id)
+                || accepting_id.is_some_and(|id| node.rank.id == id || node.original == Some(id))
         });
         if let Descent::Found(node) = descent {
             return Ok(match Some(node.rank) == witness {
@@ -256,7 +266,9 @@ impl Examiner<'_> {
             });
         }
         let attempt = own.get_last_attempt();
-        if attempt.rank() > transition.winner.rank()
+        if let (Some(id), Descent::NotFound) = (accepting_id, descent) {
+            return Ok(self.resolve_lost_acceptance(own, id, transition.winner));
+        } else if attempt.rank() > transition.winner.rank()
             && self.roles.check_edit(attempt) >= Validity::Pending
         {
             transition.rebase.postpone_plan();
@@ -279,10 +291,37 @@ impl Examiner<'_> {
         };
         if !self.fetched.is_exhausted {
             Err(error)
-        } else if was_changed() {
+        } else if previous
+            .is_some_and(|previous| own.is_remainder_included(previous, transition.winner))
+        {
             Ok(make_applied(*transition.winner.rank()))
         } else {
             Ok(State::Conflict(ConflictCause::MissingHistory))
+        }
+    }
+
+    /// Returns the state of `own` while `winner` does not descend from the edit `accepting_id`. That
+    /// edit may be in flight, may have lost, or may be gone with the moderator's disk.
+    fn resolve_lost_acceptance(
+        &self,
+        own: &OwnEdit,
+        accepting_id: EditId,
+        winner: &VerifiedEdit,
+    ) -> State {
+        let accepting_edit = self.reader.get_edit(&accepting_id).ok().flatten();
+        if winner.id() == accepting_id || own.is_included_in(winner) {
+            State::Applied {
+                witness: *winner.rank(),
+                is_concurrent: winner.id() != accepting_id,
+            }
+        } else if accepting_edit
+            .is_some_and(|edit| self.roles.check_edit(&edit) == Validity::Revoked)
+        {
+            State::Revoked
+        } else if own.get_last_attempt().parent() == Some(winner.id()) {
+            State::Waiting
+        } else {
+            State::Conflict(ConflictCause::Unauthorized)
         }
     }
 }

@@ -93,11 +93,21 @@ impl Peer {
         match result {
             _ if self.authoring.schedule.is_queued(key) => {}
             Ok(examination) => {
-                for (entry, previous) in &examination.updates {
+                // A crash loses a suffix of the writes. An entry that became settled before the
+                // record was written would not be examined again if this winner loses.
+                let (settled, others): (Vec<_>, Vec<_>) =
+                    (examination.updates.iter()).partition(|(entry, previous)| {
+                        entry.state.is_settled()
+                            && !previous.as_ref().is_some_and(State::is_settled)
+                    });
+                for (entry, previous) in others {
                     self.write_entry(entry, previous.as_ref());
                 }
                 if examination.examined_rank.is_some() {
                     self.write(make_examined_rank_write(key, examination.examined_rank));
+                }
+                for (entry, previous) in settled {
+                    self.write_entry(entry, previous.as_ref());
                 }
                 for id in examination.visibility_changes {
                     self.report_status_change(id);

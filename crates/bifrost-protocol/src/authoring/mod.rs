@@ -15,7 +15,7 @@ mod table;
 
 use std::time::Duration;
 
-use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, Rank, VerifiedEdit, VideoKey};
 
 pub use outcome::{ConflictCause, Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
 pub use table::EditFilter;
@@ -145,7 +145,7 @@ impl Peer {
                 ..checkpoint
             });
         }
-        // An import builds on the previous winner, and any other own edit is already queued.
+        // An import builds on the previous winner, so it affects only edits that have an entry.
         let is_just_signed = is_own
             && winner.endorsement.is_none()
             && winner.generation() == winner.signed_generation();
@@ -154,8 +154,9 @@ impl Peer {
                 let after_position = get_previous_position(self);
                 (self.authoring.schedule).add_scan(Scan::Changes { after_position });
             }
-        } else if !is_just_signed
-            && (checkpoint.has_imports || read_examined_rank(&*self.reader, key) != Ok(None))
+        } else if checkpoint.has_imports && !is_just_signed
+            || (!is_just_signed || winner.parent().is_some() || winner.generation() > 0)
+                && read_examined_rank(&*self.reader, key) != Ok(None)
         {
             self.examine_own_edits(key);
         }
@@ -184,6 +185,19 @@ impl Peer {
             self.write(write);
         }
         self.examine_own_edits(edit.key());
+    }
+
+    /// Returns the lowest date that ranks a new edit of `parent` above the waiting own edits of that
+    /// parent. The higher of two such edits prevails, also if the clock was set back between them.
+    pub(crate) fn get_min_edit_timestamp(&self, key: VideoKey, parent: Option<&Rank>) -> u64 {
+        let counters = parent.map_or((None, None, 0), |rank| {
+            (rank.anchor, rank.fix, rank.edit_number)
+        });
+        (Entry::list(&*self.reader, key, false).into_iter().flatten())
+            .map(|entry| entry.rank)
+            .filter(|rank| (rank.anchor, rank.fix, rank.edit_number.wrapping_sub(1)) == counters)
+            .map(|rank| rank.timestamp_ms.saturating_add(1))
+            .fold(0, u64::max)
     }
 
     /// Schedules the examination of the video `key`, and discards the result of a running one.

@@ -82,13 +82,6 @@ impl OutcomeReader {
         let original = reader.get_edit(&id)?.unwrap_or_else(|| edit.clone());
         let own = OwnEdit::load(reader, original, Entry::read(reader, key, &id)?)?;
         let reapplied_as = own.entry.reapplications.last().copied();
-        let is_acceptance_pending = || {
-            let id = own
-                .decision
-                .as_ref()
-                .and_then(|decision| decision.accepted_as);
-            id.is_some() && winner.map(VerifiedEdit::id) == own.get_last_attempt().parent()
-        };
         let state = (own.check_admission(&self.roles)).unwrap_or_else(|| own.entry.state.clone());
         let is_included = winner.is_some_and(|winner| own.is_included_in(winner));
         let mut conflict = None;
@@ -101,7 +94,6 @@ impl OutcomeReader {
                 conflict = Some(cause);
                 Outcome::Conflict
             }
-            State::Closed if is_acceptance_pending() => Outcome::Waiting,
             State::Closed => Outcome::Changed,
             State::Applied { .. } if winner.map(|winner| *winner.rank()) <= examined_rank => {
                 Outcome::Changed

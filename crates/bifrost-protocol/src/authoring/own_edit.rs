@@ -2,7 +2,9 @@
 
 use std::borrow::Cow;
 
-use bifrost_record::{Body, EditHeaders, RoleTable, Validity, VerifiedEdit, is_change_included};
+use bifrost_record::{
+    Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_change_included, merge_bodies,
+};
 
 use super::table::{Entry, State};
 use crate::moderation::{ReviewDecision, read_review_decision};
@@ -46,6 +48,12 @@ impl OwnEdit {
         self.last_reapplication.as_ref().unwrap_or(&self.edit)
     }
 
+    /// Returns the other author's edit in which a moderator has accepted the change.
+    pub fn get_accepting_id(&self) -> Option<EditId> {
+        (self.decision.as_ref()?.accepted_as)
+            .filter(|id| *id != self.edit.id() && !self.entry.reapplications.contains(id))
+    }
+
     /// Returns the text that the author changed, unless this peer lacks it.
     pub fn get_base(&self) -> Option<Cow<'_, Body>> {
         match self.edit.parent() {
@@ -69,12 +77,23 @@ impl OwnEdit {
         is_text_included && !self.is_protection_missing(version)
     }
 
+    /// Returns whether `previous` has replaced a part of the change, and `version` has the rest.
+    pub fn is_remainder_included(&self, previous: &VerifiedEdit, version: &VerifiedEdit) -> bool {
+        let Some(base) = self.get_base().filter(|_| !self.is_included_in(previous)) else {
+            return false;
+        };
+        let without_remainder = match base.deleted {
+            true => base.into_owned(),
+            false => merge_bodies(&self.edit.body, &previous.body, &base).body,
+        };
+        is_change_included(&without_remainder, &previous.body, &version.body)
+    }
+
     /// Returns the state that revocations and reviews impose, whatever the winner is.
     pub fn check_admission(&self, roles: &RoleTable) -> Option<State> {
         let attempt = self.get_last_attempt();
-        let is_own_attempt = |id| id == self.edit.id() || self.entry.reapplications.contains(&id);
         match self.decision.as_ref().map(|decision| decision.accepted_as) {
-            Some(Some(id)) if !is_own_attempt(id) => Some(State::Closed),
+            _ if self.get_accepting_id().is_some() => None,
             Some(None) => Some(State::Rejected),
             _ if self.is_revoked(roles) => Some(State::Revoked),
             _ => (roles.check_edit(attempt) == Validity::Proposal).then_some(State::Waiting),

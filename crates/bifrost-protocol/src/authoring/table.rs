@@ -64,7 +64,7 @@ pub(super) enum State {
     Conflict(ConflictCause),
     Revoked,
     Rejected,
-    /// A moderator's edit applies it, or the user resolved or dismissed its conflict.
+    /// The user resolved or dismissed its conflict.
     Closed,
 }
 

@@ -100,6 +100,9 @@ impl Peer {
     /// Lifts every block of `target` from now on. What it signed while blocked stays revoked.
     pub fn unblock_target(&mut self, target: Target, reason: &str) -> Result<(), CommandError> {
         self.check_moderator()?;
+        if matches!(target, Target::Appointment(_)) && self.peer_id() != self.roles.get_owner() {
+            return Err(CommandError::NotOwner);
+        }
         let blocks = self.roles.list_blocks_to_lift(target, &self.peer_id());
         if let Target::Key(key) = target
             && self.roles.get_authority(&key) == bifrost_record::Authority::Guest

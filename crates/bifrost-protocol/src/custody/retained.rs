@@ -146,7 +146,7 @@ impl Peer {
         let mut accepted_ids = Vec::new();
         edits.retain(|edit| {
             let winner = self.reader.get_winner(edit.key()).ok().flatten();
-            let is_outranked = winner.is_some_and(|winner| winner.version() >= edit.version());
+            let is_outranked = winner.is_some_and(|winner| winner.rank() >= edit.rank());
             let is_settled = match self.roles.check_edit(edit) {
                 Validity::Valid if is_in_catalog(&self.publish_edit(edit)) => {
                     accepted_ids.push(edit.id());

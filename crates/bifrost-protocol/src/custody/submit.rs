@@ -224,7 +224,14 @@ impl Peer {
         body: Body,
         original: Option<&VerifiedEdit>,
     ) -> Result<VerifiedEdit, RecordError> {
-        let timestamp_ms = self.take_edit_timestamp();
+        let mut timestamp_ms = self.take_edit_timestamp();
+        let must_wait = !self.roles.is_member(&self.peer_id())
+            || kind == EditKind::Ordinary && winner.is_some_and(VerifiedEdit::is_protected);
+        if must_wait && original.is_none() {
+            let parent = winner.map(VerifiedEdit::rank);
+            timestamp_ms =
+                timestamp_ms.max(self.get_min_edit_timestamp(video.compute_key(), parent));
+        }
         let context = (self.roles).get_signing_context(&self.peer_id(), timestamp_ms);
         let mut draft = EditDraft::new(video, winner, kind, body, context.timestamp_ms)?;
         // A video without a winner can have a generation too. A lower one loses nothing.

@@ -13,7 +13,7 @@ use super::message::Request;
 use super::{SyncTimer, Timer};
 use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, LinkId, Peer};
+use crate::{Acceptance, Instant, LinkId, Peer};
 
 /// Limit on the guests that relay one request.
 const MAX_RELAY_COUNT: u8 = 4;
@@ -23,6 +23,8 @@ const MAX_QUEUED_CLAIM_COUNT: usize = 1 << 16;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// The requests that one neighbor may send: its own, and as many relayed ones.
 const SERVED_REQUESTS_PER_SECOND: f64 = 10.0;
+/// Limit on the time for which guests' claims prolong the first `syncing` state of a process.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The claims that await a voucher.
 #[derive(Default)]
@@ -30,6 +32,7 @@ pub(super) struct ClaimQueue {
     /// The claims of each neighbor, in round-robin order.
     claims: VecDeque<(LinkId, Vec<GenerationClaim>)>,
     is_requesting: bool,
+    first_claim_at: Option<Instant>,
     request_budgets: BTreeMap<LinkId, TokenBucket>,
 }
 
@@ -75,10 +78,35 @@ impl Peer {
         }
         let acceptance = self.accept_edit(edit);
         if self.lacks_generation(claim) {
+            self.sync.claims.first_claim_at.get_or_insert(self.now);
             self.sync.claims.push_claim(source, claim);
             self.advance_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
         }
         acceptance
+    }
+
+    /// Returns whether a guest has claimed a generation that this peer may have shown before it lost
+    /// its disk.
+    pub(super) fn is_awaiting_voucher(&self) -> bool {
+        let queue = &self.sync.claims;
+        (queue.is_requesting || !queue.claims.is_empty()) && self.can_claims_delay_readiness()
+    }
+
+    fn can_claims_delay_readiness(&self) -> bool {
+        !self.has_been_ready()
+            && (self.sync.claims.first_claim_at)
+                .is_some_and(|time| self.now < time + READINESS_TIMEOUT)
+    }
+
+    /// Schedules the next request. It repeats `claims` if readiness depends on them.
+    fn finish_voucher_request(&mut self, source: LinkId, claims: Vec<GenerationClaim>) {
+        self.sync.claims.is_requesting = false;
+        if self.can_claims_delay_readiness() {
+            for claim in claims {
+                self.sync.claims.push_claim(source, claim);
+            }
+        }
+        self.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
     }
 
     pub(super) fn request_next_voucher(&mut self) {
@@ -90,20 +118,20 @@ impl Peer {
                 continue;
             }
             // Another member usually has the generation, so that none has to take the epoch.
-            let is_member = self.roles.is_member(&self.peer_id());
+            let can_vouch = self.roles.is_member(&self.peer_id()) && self.has_been_ready();
             match self.choose_voucher_source(None) {
-                Some(link) if !is_member || self.is_member_link(link) => {
+                Some(link) if !can_vouch || self.is_member_link(link) => {
                     self.sync.claims.is_requesting = true;
-                    self.request_voucher(link, claims, 0, |peer, _| {
-                        peer.sync.claims.is_requesting = false;
-                        peer.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+                    self.request_voucher(link, claims.clone(), 0, move |peer, _| {
+                        peer.finish_voucher_request(source, claims);
                     });
+                    return;
                 }
-                _ if is_member => {
+                _ if can_vouch => {
                     self.raise_to_epoch(source, &claims);
                     return self.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
                 }
-                _ => {}
+                _ => return self.finish_voucher_request(source, claims),
             }
         }
     }

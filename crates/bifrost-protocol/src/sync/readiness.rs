@@ -227,6 +227,11 @@ impl Peer {
             .count()
     }
 
+    fn has_ready_member_partner(&self) -> bool {
+        (self.sync.readiness.partners.values())
+            .any(|partner| partner.was_ready && self.roles.is_member(&partner.peer))
+    }
+
     /// Starts the timeouts of the neighbor that became ready or, without one, a new search.
     pub(super) fn end_distant_source_wait(&mut self, has_ready_neighbor: bool) {
         self.sync.readiness.progress_at = self.now;
@@ -250,6 +255,7 @@ impl Peer {
         } else if self.has_reconciled_enough()
             && self.has_quorum(&self.sync.readiness.list_partners())
             && !self.is_surveying_neighbors()
+            && (!self.is_awaiting_voucher() || self.has_ready_member_partner())
         {
             self.start_flushing();
         } else {

@@ -283,7 +283,8 @@ impl RoleTable {
             Authority::Charter => Role::Owner,
             Authority::Appointment(_) if !self.is_ended_by_owner(target) => Role::Moderator,
             _ if self.is_blocked(target) => Role::Blocked,
-            Authority::Grant(_) => Role::Member,
+            // Another moderator can lift the owner's block only for ordinary edits.
+            Authority::Grant(_) | Authority::Appointment(_) => Role::Member,
             _ if self.list_grants(peer).next().is_some() => Role::Blocked,
             _ => Role::Guest,
         }

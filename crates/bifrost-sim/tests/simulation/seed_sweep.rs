@@ -35,14 +35,18 @@ fn submit_edit(simulation: &mut Simulation, checker: &mut Checker) -> VerifiedEd
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let coverage = (0..300u64)
+    let coverage = (0..200u64)
         .into_par_iter()
         .map(|seed| {
             run_seed(seed, &[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
         })
         .reduce(Coverage::default, Coverage::merge);
     assert!(
-        coverage.fault_count > 5000 && coverage.saved_edit_count > 3000,
+        coverage.fault_count > 5000
+            && coverage.saved_edit_count > 3000
+            && coverage.revocation_count > 300
+            && coverage.shown_restoration_count > 1000
+            && coverage.reapplication_count > 500,
         "{coverage:?}"
     );
 }

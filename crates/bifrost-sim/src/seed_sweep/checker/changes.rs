@@ -63,7 +63,12 @@ pub(super) fn check_change(
     let base_tags = (ledger.get_parent(&copy)).map_or(&[][..], |parent| &parent.edit.body.tags);
     missing_changes.retain(|(word, is_added)| *is_added || base_tags.iter().any(|tag| tag == word));
     for successor in ledger.list_video_copies(video) {
-        if !missing_changes.is_empty() && is_successor(ledger, successor, &copy) && ledger.list_oracles().any(|oracle| oracle.is_valid(successor)) {
+        if !missing_changes.is_empty()
+            && is_successor(ledger, successor, &copy)
+            && ledger
+                .list_oracles()
+                .any(|oracle| oracle.is_valid(successor))
+        {
             for (word, is_added) in Difference::compute(ledger, successor).0 {
                 missing_changes.remove(&(word, !is_added));
             }
@@ -80,7 +85,7 @@ pub(super) fn check_change(
     };
     let accepted_as = (report.decision.as_ref()).and_then(|decision| decision.accepted_as);
     let list_copies = |id: Option<_>| id.map_or(&[][..], |id| ledger.list_copies(video, id));
-    let is_revoked = [Some(edit.id()), report.reapplied_as]
+    let is_revoked = [Some(edit.id()), report.reapplied_as, accepted_as]
         .into_iter()
         .any(|id| list_copies(id).iter().any(|copy| oracle.is_revoked(copy)));
     let attempt_id = report.reapplied_as.unwrap_or(edit.id());
@@ -88,6 +93,7 @@ pub(super) fn check_change(
         Outcome::Included | Outcome::Reapplied => is_included,
         Outcome::Changed => true,
         // Without faults, only an endorsement or a review can be outstanding.
+        Outcome::Waiting if accepted_as.is_some_and(|id| id != attempt_id) => true,
         Outcome::Waiting => !(ledger.disks[submission.author].list_copies(video))
             .any(|copy| copy.edit.id() == attempt_id && oracle.is_valid(copy)),
         Outcome::Conflict => report.conflict.is_some(),
@@ -104,8 +110,7 @@ pub(super) fn check_change(
         Outcome::Waiting => is_listed(EditFilter::Waiting),
         Outcome::Conflict => is_listed(EditFilter::Conflict),
         Outcome::Rejected | Outcome::Revoked => true,
-        // A moderator has read it, and the change is now that moderator's.
-        _ => accepted_as.is_some_and(|id| id != edit.id() && id != attempt_id),
+        Outcome::Included | Outcome::Reapplied | Outcome::Changed => false,
     };
     require!(
         missing_changes.is_empty() || is_accounted_for,
@@ -146,7 +151,8 @@ fn remove_overridden_changes(
         let [base_words, words, later_words] = [&base, &edit.body, &later.body]
             .map(|body| [&*body.title].into_iter().chain(body.synopsis.split(' ')));
         for ((base_word, word), later_word) in base_words.zip(words).zip(later_words) {
-            changes.retain(|change| later_word == base_word || *change != (truncate_word(word), true));
+            changes
+                .retain(|change| later_word == base_word || *change != (truncate_word(word), true));
         }
     }
 }

@@ -210,7 +210,8 @@ impl VersionChecker {
             let version = Version::read_durable(simulation, ledger, index, video);
             let min_rank = winners.iter().map(|winner| winner.rank).min();
             require!(
-                version.is_at_least(&shown) && version.get_rank() >= min_rank.min(shown.get_rank())
+                (version.is_at_least(&shown) || !can_reach_member(simulation, ledger, index))
+                    && version.get_rank() >= min_rank.min(shown.get_rank())
                     || winners.iter().any(|winner| ledger.was_ever_revoked(winner)),
                 NoRegressionAfterDiskLoss,
                 "peer {index} is ready with {}, after {}",
@@ -240,6 +241,20 @@ impl VersionChecker {
         peer.shown.insert(video, version);
         Ok(())
     }
+}
+
+/// Returns whether links connect peer `index` to another member. Only a member's voucher can return
+/// a generation to a peer that has lost it.
+fn can_reach_member(simulation: &Simulation, ledger: &Ledger, index: usize) -> bool {
+    let (mut visited, mut queue) = (BTreeSet::from([index]), vec![index]);
+    while let Some(peer) = queue.pop() {
+        let neighbors = simulation.list_neighbors(peer).into_iter();
+        queue.extend(
+            neighbors.filter(|other| simulation.is_ready(*other) && visited.insert(*other)),
+        );
+    }
+    let oracle = &ledger.disks[index].oracle;
+    (visited.into_iter()).any(|peer| peer != index && oracle.is_member(ledger.keys[peer]))
 }
 
 impl PeerHistory {

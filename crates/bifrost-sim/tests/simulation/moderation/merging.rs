@@ -71,7 +71,11 @@ pub(super) fn get_outcome(simulation: &Simulation, edit: &VerifiedEdit) -> Outco
     get_report(simulation, edit).outcome
 }
 
-fn list_own_ids(simulation: &Simulation, index: usize, filter: EditFilter) -> Vec<EditId> {
+pub(super) fn list_own_ids(
+    simulation: &Simulation,
+    index: usize,
+    filter: EditFilter,
+) -> Vec<EditId> {
     let reader = simulation.get_peer(index).get_outcome_reader();
     let page = reader.list_edits(filter, &[], 10_000).unwrap();
     page.edits.iter().map(VerifiedEdit::id).collect()

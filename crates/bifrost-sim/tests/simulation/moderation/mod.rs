@@ -7,6 +7,7 @@ mod fixes;
 mod history;
 mod invites;
 mod merging;
+mod outcomes;
 mod provenance;
 mod replication;
 mod restoration;

@@ -331,3 +331,22 @@ fn revoked_winner_that_is_corrupt_is_replaced_by_the_restoration_of_the_neighbor
     simulation.clear_filter();
     wait_until_restored(&mut simulation, &original, 1);
 }
+
+#[test]
+fn wiped_peer_whose_partner_is_a_guest_has_the_generation_once_it_is_ready() {
+    // Peer 2 is a member and peer 4 a guest. Each reaches only the guest 3.
+    for index in [2, 4] {
+        let mut simulation = start_community(Blueprint::with_roles(13, 1, 2, 2).with_catalog(1));
+        let original = simulation.get_shown(0, make_video(0)).unwrap();
+        store_successors(&simulation, VANDAL, 0..5, 0..1);
+        roll_back_vandal(&mut simulation);
+        wait_until_restored(&mut simulation, &original, 1);
+        simulation.wipe(index);
+        simulation.partition(&[vec![0, 1, 6 - index], vec![index]]);
+        let address = simulation.get_address(3);
+        simulation.configure(index, |_, ticket| ticket.addresses = vec![address]);
+        simulation.start(index);
+        simulation.wait_until_ready();
+        assert_eq!(get_version(&simulation, index, 0).generation, 1);
+    }
+}

@@ -399,3 +399,19 @@ fn traffic_returns_to_idle_although_a_blocked_peer_holds_refused_edits() {
         list_shown(&simulation).all(|(index, edit)| index == 3 || edit.video() == make_video(0))
     );
 }
+
+#[test]
+fn moderator_lifts_a_block_of_an_appointee_only_as_far_as_membership() {
+    let mut simulation = start_community(Blueprint::with_roles(40, 3, 1, 0));
+    let key = simulation.get_peer_id(2);
+    let roles = simulation.get_peer(0).get_roles();
+    let appointment = Target::Appointment(roles.list_appointments(&key).next().unwrap());
+    start_rollback(&mut simulation, &make_rollback(Target::Key(key), true)).unwrap();
+    wait_until_role(&mut simulation, seconds(5), 2, Role::Blocked);
+    (simulation.call(1, |peer| peer.unblock_target(Target::Key(key), ""))).unwrap();
+    wait_until_role(&mut simulation, seconds(5), 2, Role::Member);
+    (simulation.call(0, |peer| peer.block_target(appointment, ""))).unwrap();
+    wait_until_role(&mut simulation, seconds(5), 2, Role::Guest);
+    let result = simulation.call(1, |peer| peer.unblock_target(appointment, ""));
+    assert_eq!(result, Err(CommandError::NotOwner));
+}

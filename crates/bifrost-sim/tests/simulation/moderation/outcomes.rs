@@ -1,0 +1,186 @@
+//! Outcomes of own edits after crashes, imports, undone rollbacks, lost disks and wrong clocks.
+
+use bifrost_protocol::authoring::{EditFilter, Outcome};
+use bifrost_protocol::custody::{ImportOptions, ImportRow};
+use bifrost_protocol::store::{Store, Write};
+use bifrost_record::{Body, EditKind, Target};
+use bifrost_sim::START_UNIX_MS;
+
+use super::merging::{add_tag, change_body, get_body, get_outcome, list_own_ids, set_title};
+use super::rollback::{make_rollback, start_rollback};
+use super::*;
+
+const AUTHOR: usize = 2;
+
+fn import_title(simulation: &mut Simulation, title: &str) {
+    let row = ImportRow {
+        video: make_video(0),
+        title: title.to_owned(),
+        tags: None,
+        synopsis: None,
+        base: None,
+    };
+    let options = ImportOptions {
+        should_push: true,
+        should_overwrite: true,
+        is_dry_run: false,
+    };
+    simulation.call(AUTHOR, |peer| {
+        peer.import_rows([row].into(), 0, options, |_, result| drop(result.unwrap()));
+    });
+    simulation.run_for(seconds(2));
+}
+
+/// Signs a chain of `length` edits of `parent` by the owner, and returns the last one.
+fn sign_chain(
+    simulation: &Simulation,
+    parent: VerifiedEdit,
+    length: usize,
+    body: &Body,
+) -> VerifiedEdit {
+    (0..length).fold(parent, |parent, _| {
+        let (community, context) = (
+            simulation.get_community(),
+            simulation.get_signing_context(0, START_UNIX_MS),
+        );
+        (simulation.get_identity(0))
+            .sign_edit(
+                &community,
+                parent.video(),
+                Some(&parent),
+                EditKind::Ordinary,
+                body.clone(),
+                context,
+            )
+            .unwrap()
+    })
+}
+
+#[test]
+fn own_import_changes_the_outcome_of_an_own_edit() {
+    let mut simulation = start_community(Blueprint::with_members(1, 4).with_catalog(1));
+    let edit = set_title(&mut simulation, AUTHOR, "Edited");
+    import_title(&mut simulation, "Imported");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
+
+#[test]
+fn undone_rollback_reapplies_an_import_that_was_outranked_meanwhile() {
+    let mut simulation = start_community(Blueprint::with_members(2, 4).with_catalog(1));
+    import_title(&mut simulation, "Imported");
+    let target = Target::Key(simulation.get_peer_id(AUTHOR));
+    let id = start_rollback(&mut simulation, &make_rollback(target, false)).unwrap();
+    simulation.run_for(seconds(5));
+    add_tag(&mut simulation, 1, "noir");
+    assert_eq!(get_title(&simulation, 3, 0), "Video 0");
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(10));
+    let body = get_body(&simulation, 3);
+    assert_eq!((&*body.title, &*body.tags[2]), ("Imported", "noir"));
+}
+
+#[test]
+fn crash_at_any_write_of_an_examination_loses_no_change() {
+    for kept_count in 0..8 {
+        let mut blueprint = Blueprint::with_members(3, 3).with_catalog(1);
+        (blueprint.timing.fsync, blueprint.timing.job) = (seconds(1), Duration::from_millis(100));
+        let mut simulation = start_community(blueprint);
+        simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
+        submit_edit(&mut simulation, AUTHOR, 0, "Corrected");
+        // The edit is durable, and the result of its examination is staged.
+        simulation.run_for(Duration::from_millis(1500));
+        simulation.kill_keeping_writes(AUTHOR, kept_count);
+        add_tag(&mut simulation, 1, "noir");
+        simulation.heal();
+        simulation.start(AUTHOR);
+        simulation.run_for(seconds(30));
+        assert_eq!(
+            get_title(&simulation, 0, 0),
+            "Corrected",
+            "kept_count is {kept_count}"
+        );
+    }
+}
+
+#[test]
+fn partly_changed_edit_is_a_conflict_if_a_winner_without_history_lacks_the_rest() {
+    for (has_tag, expected) in [(false, Outcome::Conflict), (true, Outcome::Changed)] {
+        let mut simulation = start_community(Blueprint::with_members(4, 3).with_catalog(1));
+        let first = simulation.get_shown(0, make_video(0)).unwrap();
+        let edit = change_body(&mut simulation, AUTHOR, |body| {
+            body.title = "Corrected".to_owned();
+            body.tags.push("noir".to_owned());
+        });
+        set_title(&mut simulation, 1, "Improved");
+        let mut body = make_body("Unrelated");
+        body.tags.extend(has_tag.then(|| "noir".to_owned()));
+        let winner = Edit::clone(&sign_chain(&simulation, first, 5, &body));
+        (simulation.call(1, |peer| peer.submit_foreign_edit(winner))).unwrap();
+        simulation.run_for(seconds(60));
+        assert_eq!(get_outcome(&simulation, &edit), expected);
+    }
+}
+
+#[test]
+fn accepted_proposal_stays_listed_if_the_accepting_fix_is_lost() {
+    let mut simulation = start_community(Blueprint::with_roles(5, 2, 2, 0).with_catalog(1));
+    let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
+    simulation.wait_until_shown(seconds(5), &fix);
+    let proposal = add_tag(&mut simulation, AUTHOR, "noir");
+    simulation.run_for(seconds(10));
+    simulation.set_filter(|envelope, message| {
+        use bifrost_protocol::message::Message::{Broadcast, Custody, Sync};
+        envelope.source != 1 || !matches!(message, Broadcast(_) | Custody(_) | Sync(_))
+    });
+    (simulation.call(1, |peer| peer.decide_review(&proposal.id(), true, ""))).unwrap();
+    simulation.run_for(seconds(1));
+    simulation.wipe(1);
+    simulation.run_for(seconds(10));
+    assert!(simulation.is_showing(AUTHOR, &fix));
+    let decision = simulation
+        .get_peer(AUTHOR)
+        .get_review_decision(&proposal.id());
+    assert!(decision.unwrap().is_some());
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Waiting),
+        [proposal.id()]
+    );
+    set_title(&mut simulation, 0, "Later");
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [proposal.id()]
+    );
+}
+
+#[test]
+fn later_pending_edit_prevails_although_the_clock_was_set_back() {
+    let mut simulation = start_community(Blueprint::with_roles(6, 1, 1, 1).with_catalog(1));
+    simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
+    simulation.set_clock_offset(AUTHOR, 3_600_000);
+    let first = set_title(&mut simulation, AUTHOR, "First");
+    simulation.set_clock_offset(AUTHOR, 0);
+    let second = set_title(&mut simulation, AUTHOR, "Second");
+    simulation.heal();
+    simulation.wait_until_shown(seconds(120), &second);
+    simulation.run_for(seconds(5));
+    assert_eq!(get_outcome(&simulation, &first), Outcome::Changed);
+}
+
+#[test]
+fn higher_generation_does_not_end_the_wait_of_a_pending_edit() {
+    let mut simulation = start_community(Blueprint::with_roles(7, 1, 1, 1).with_catalog(1));
+    let target = Target::Key(simulation.get_peer_id(1));
+    start_rollback(&mut simulation, &make_rollback(target, false)).unwrap();
+    simulation.run_for(seconds(2));
+    simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
+    let winner = simulation.get_shown(AUTHOR, make_video(0)).unwrap();
+    let pending = set_title(&mut simulation, AUTHOR, "Pending");
+    simulation.get_store(AUTHOR).clone().write(Write::Winner {
+        edit: winner.with_generation(1),
+        unix_ms: START_UNIX_MS,
+    });
+    simulation.stop(AUTHOR);
+    simulation.heal();
+    simulation.start(AUTHOR);
+    simulation.wait_until_shown(seconds(60), &pending);
+}
