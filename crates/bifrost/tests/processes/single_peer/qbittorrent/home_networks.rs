@@ -195,6 +195,8 @@ fn check_attribution() {
             / (expected_counters.len() * FILE_BYTES) as f64
     };
     wait_until("90% of the bytes", || compute_attributed_share() >= 0.9);
+    // The last increments, which could go to a wrong key too, are logged within this time.
+    std::thread::sleep(Duration::from_secs(8));
     let counters = read_logs(&sites);
     println!(
         "attributed: {:.3}, in {:?}",
