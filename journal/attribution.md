@@ -16,7 +16,7 @@ blocks that the client discarded, so 100 MB of unrequested zeros earned credit.
 | Probes with a keyed hash instead of the community id | no | that this program runs, and the address behind a VPN | none | Not built |
 | Signed address claims, gossiped or stored by hash | yes | nothing | a walk per session | Not built: a claim proves nothing, and 2^32 hashes list all members' addresses |
 | A member near the viewer attests the partner's address | yes, any NAT | nothing | none | Not built: that member could give any address to any key |
-| **Rendezvous on a hash of the connection, then direct challenges** | yes, unless ports are random | nothing | none | 96 to 98% of the bytes, with real clients |
+| **Rendezvous on a hash of the connection, then direct challenges** | yes, unless ports are random | nothing | none | 97 to 98% of the bytes, with real clients |
 
 The challenges are single UDP packets. A link would cost a handshake of several kilobytes, and a peer that is already a neighbor
 over IPv4 cannot open a second link to prove its IPv6 address.

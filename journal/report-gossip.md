@@ -66,10 +66,29 @@ Longer lookups cost only on a miss, and give what hints would.
 - From the random search, still valid: an offer is no proof that its sender holds the version, and adding local increments on
   top of every recovered report lets two machines with one key raise each other's logs without end.
 
-## Open
+## Offline and failed reporters
 
-At 40,000 peers 14% of the offline reporters are not found, where the model predicts 2%. The cause is not measured. They
-had published on an overlay that was at most 3 minutes old, and never again; real peers renew their replicas in every session.
+At 40,000 peers 14% of the offline reporters were not found, where the model predicts 2%. My guess was that near links cluster, so that
+two short walks overlap less than on a random graph. Replicas now grow to 16 and lookups to 56 targets with the number of
+members. Small communities pay nothing for that, and a lookup still ends 3 targets after the first holder.
+
+The original workload had not finished its first third after 17 minutes on a loaded machine, so I shortened it to one download for each
+peer that is online at the start. The old parameters were not run on that, so the two figures are no direct comparison. Seed 1 gave 97.0%, and
+lookups failed almost as often with 10 copies online as with 5. On seed 2, with 97.2%, I therefore split the viewers: 2.7% were not connected
+to the overlay, probably because all 4 addresses of their ticket were offline. The others found 99.9%.
+
+A test on real processes failed in 4% of its runs: both early lookups went to a reporter that had just been killed, and the third
+followed after 10 minutes. More retries would cost bytes for every uploader that never reports, and acknowledging each step would
+add a packet to each. Instead a peer keeps a step until its neighbor's next packet, and reroutes it if the link fails. The test then passed 48 of 48 runs.
+
+## A wiped reporter that trades before it has a link
+
+Its new report could exceed the old one's version, and replace it everywhere. Letting holders refuse a report with a lower counter
+would make viewers fetch it again and again. So the reporter signs nothing until it has searched among ready neighbors, and holders return
+a displaced report. At first every peer with an empty log waited 10 s. That raised the report messages of a simulated run of 400 peers
+from 2.2 to 4.6 bytes per edit. Now only a peer with a replaced disk or an unpublished stored log waits, and they are 2.3.
+
+## Open
 
 With 100 uploaders each, the aim of 15 bytes per edit is missed. Half of the 33 are reports sent over one link, and 32 of a
 pair's 38 bytes are its partner's id. Shorter ids need a new signed format.
