@@ -322,13 +322,10 @@ fn run_archive(
         wait_for_capacity(opened);
         opened.store.write(Write::Winner { edit, unix_ms });
         // At a real rate of edits, the cleaner is never behind.
-        if number % 100_000 == 0 || number == edit_count {
+        if number % 25_000 == 0 || number == edit_count {
             opened.handle.flush(TIMEOUT)?;
-            let mut disk_bytes = 0;
-            while std::mem::replace(&mut disk_bytes, catalog.get_metrics().disk_bytes) != disk_bytes
-            {
-                thread::sleep(Duration::from_millis(300));
-            }
+            wait_until_idle();
+            let disk_bytes = catalog.get_metrics().disk_bytes;
             let report = json!({
                 "edit_count": number,
                 "disk_bytes_per_edit": disk_bytes.saturating_sub(initial_bytes) / number,
@@ -467,6 +464,15 @@ fn run_searches(opened: &mut OpenedStore, video_count: usize) -> Result<()> {
         json!({"private_kib": read_process_value("status", "RssAnon")?})
     );
     Ok(())
+}
+
+/// Waits until the store's threads use almost no CPU.
+fn wait_until_idle() {
+    let mut cpu_time = Duration::ZERO;
+    while measure_cpu_time() - cpu_time > Duration::from_millis(2) {
+        cpu_time = measure_cpu_time();
+        thread::sleep(Duration::from_secs(1));
+    }
 }
 
 fn wait_for_capacity(opened: &OpenedStore) {
