@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -280,12 +281,6 @@ fn run_archive(
     is_uniform: bool,
 ) -> Result<()> {
     opened.store.write(Write::SetArchive(true));
-    let authors = Vec::from_iter((0..MEMBER_COUNT).map(|_| {
-        (
-            Identity::from_seed(rand::random()),
-            Authority::Grant(RecordId(rand::random()).into()),
-        )
-    }));
     let (reader, catalog) = (opened.store.get_reader(), opened.reader.clone());
     let read_winner = |index| {
         reader
@@ -308,17 +303,10 @@ fn run_archive(
             body.synopsis
                 .floor_char_boundary(bifrost_record::MAX_SYNOPSIS_BYTES),
         );
-        let ((author, authority), unix_ms) =
-            (&authors[draw_index(MEMBER_COUNT, false)], get_unix_ms());
-        let context = SigningContext::new(*authority, unix_ms);
-        let edit = author.sign_edit(
-            &COMMUNITY,
-            parent.video(),
-            Some(&parent),
-            EditKind::Ordinary,
-            body,
-            context,
-        )?;
+        let (edit, unix_ms) = (
+            sign_edit(parent.video(), Some(&parent), body),
+            get_unix_ms(),
+        );
         wait_for_capacity(opened);
         opened.store.write(Write::Winner { edit, unix_ms });
         // At a real rate of edits, the cleaner is never behind.
@@ -501,17 +489,19 @@ fn get_video(index: usize) -> VideoId {
 }
 
 fn sign_edit(video: VideoId, parent: Option<&VerifiedEdit>, body: Body) -> VerifiedEdit {
-    static AUTHOR: std::sync::LazyLock<Identity> =
-        std::sync::LazyLock::new(|| Identity::from_seed([2; 32]));
-    (AUTHOR.sign_edit(
-        &COMMUNITY,
-        video,
-        parent,
-        EditKind::Ordinary,
-        body,
-        SigningContext::new(Authority::Charter, get_unix_ms()),
-    ))
-    .expect("generated descriptions are within the limits")
+    static MEMBERS: LazyLock<Vec<(Identity, Authority)>> = LazyLock::new(|| {
+        let create_member = |_| {
+            (
+                Identity::from_seed(rand::random()),
+                Authority::Grant(RecordId(rand::random()).into()),
+            )
+        };
+        (0..MEMBER_COUNT).map(create_member).collect()
+    });
+    let (author, authority) = &MEMBERS[draw_index(MEMBER_COUNT, false)];
+    let context = SigningContext::new(*authority, get_unix_ms());
+    (author.sign_edit(&COMMUNITY, video, parent, EditKind::Ordinary, body, context))
+        .expect("generated descriptions are within the limits")
 }
 
 fn get_unix_ms() -> u64 {

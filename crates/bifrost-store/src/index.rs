@@ -29,8 +29,8 @@ use crate::log::Location;
 use crate::principals::PrincipalTag;
 
 const DIRECTORY_PREFIX: &str = "index-";
-/// The cache of data blocks. A miss usually hits the page cache, and costs about 2 µs.
-const CACHE_BYTES: u64 = 2 << 20;
+/// The cache of blocks. A miss usually hits the page cache, and costs about 2 µs.
+const CACHE_BYTES: u64 = 12 << 20;
 /// Limit on open table files. The full catalog has about 40.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 /// The size of a table file in the last level.
@@ -39,6 +39,8 @@ const TABLE_BYTES: u64 = 8 << 20;
 const LEVEL_0_RUN_COUNT: usize = 7;
 /// All levels are merged once the last one is at most this many times the size of the others.
 const LAST_LEVEL_RATIO: u64 = 2;
+/// A level `n` larger than this times 4^n moves down, so that level 0 never merges into a large one.
+const LEVEL_BASE_BYTES: u64 = 32 << 20;
 /// Reads see the newest value of each key, so compaction may drop all others.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -139,14 +141,15 @@ impl Index {
     fn open_tree(directory: &Path, generation: u64) -> Result<Self, StoreError> {
         let path = get_index_path(directory, generation);
         let sequence = SequenceNumberCounter::default();
-        // With filters and block indexes in memory, a hit reads one block and a miss reads none.
+        // Beyond level 0, filters and block indexes are read in parts through the cache, so that the
+        // memory does not grow with an archive's history.
         let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
-            .filter_block_pinning_policy(PinningPolicy::all(true))
-            .index_block_pinning_policy(PinningPolicy::all(true))
-            .filter_block_partitioning_policy(PinningPolicy::all(false))
-            .index_block_partitioning_policy(PinningPolicy::all(false))
+            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .index_block_pinning_policy(PinningPolicy::new([true, false]))
+            .filter_block_partitioning_policy(PinningPolicy::new([false, true]))
+            .index_block_partitioning_policy(PinningPolicy::new([false, true]))
             .open()
             .map_err(convert_tree_error)?;
         sequence.set(tree.get_highest_persisted_seqno().unwrap_or(0) + 1);
@@ -273,6 +276,11 @@ impl Index {
         let last_level_bytes = level_sizes.pop().unwrap_or(0);
         if level_sizes.iter().sum::<u64>() * LAST_LEVEL_RATIO >= last_level_bytes {
             self.write_tables(|| self.tree.major_compact(TABLE_BYTES, NEWEST))?;
+        } else if let Some(level) = (1..level_sizes.len() - 1)
+            .rfind(|level| level_sizes[*level] > LEVEL_BASE_BYTES << (2 * level))
+        {
+            let strategy = PullDown(level as u8, level as u8 + 1);
+            self.write_tables(|| self.tree.compact(Arc::new(strategy), NEWEST))?;
         } else {
             // Newer entries must stay above older ones.
             let empty_level_count = level_sizes[1..]
@@ -388,5 +396,35 @@ mod tests {
             assert!(values.eq(expected.values().flatten().copied()));
         }
         assert_eq!(level_counts, BTreeSet::from_iter(1..=6));
+    }
+
+    #[test]
+    #[ignore = "prints the memory of an index with $KEY_COUNT keys, of 30 bytes each on disk"]
+    fn measure_memory_of_a_large_index() {
+        let key_count: u64 = std::env::var("KEY_COUNT").unwrap().parse().unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let index = Index::create(directory.path(), 0).unwrap();
+        let make_key = |number: u64| {
+            Key::Edit(xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes())
+        };
+        for number in 1..=key_count {
+            index.apply_mutations(vec![(
+                make_key(number).encode(),
+                Some(encode(&number).into()),
+            )]);
+            if index.get_memtable_bytes() > MAX_MEMTABLE_BYTES {
+                index.seal_memtable();
+                index.flush_memtables().unwrap();
+                while index.compact_tables().unwrap() {}
+            }
+            if number % (key_count / 10) == 0 {
+                for earlier in (1..number).step_by(number as usize / 10_000 + 1) {
+                    assert_eq!(index.get_entry(make_key(earlier)), Ok(Some(earlier)));
+                }
+                let status = fs::read_to_string("/proc/self/status").unwrap();
+                let peak = status.lines().find(|line| line.starts_with("VmHWM"));
+                println!("{number} keys, {} bytes, {peak:?}", index.get_disk_bytes());
+            }
+        }
     }
 }
