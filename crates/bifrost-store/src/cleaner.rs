@@ -11,7 +11,7 @@ use crate::engine::{Batch, Engine};
 use crate::frame::{Frame, PackedEdit, ShortId, WinnerEntry, shorten_id};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
-use crate::pack::{Pack, pack_history};
+use crate::pack::{PACKS_PER_COMMIT, Pack, pack_history};
 use crate::principals::{list_copy_keys, list_pack_keys};
 use crate::staging::{Shared, list_ids};
 use crate::totals::SegmentUsage;
@@ -96,9 +96,13 @@ impl Cleaner {
     pub fn run_step(&mut self, shared: &Shared) -> Result<bool, StoreError> {
         let mut frames = Vec::new();
         let mut is_finished = false;
-        while !is_finished && frames.len() < STEP_FRAME_COUNT {
+        let mut pack_count = 0;
+        while !is_finished && frames.len() < STEP_FRAME_COUNT && pack_count < PACKS_PER_COMMIT {
             match self.scanner.read_next()? {
-                Some(Scanned::Frame(location, frame)) => frames.push((location, *frame)),
+                Some(Scanned::Frame(location, frame)) => {
+                    pack_count += usize::from(matches!(*frame, Frame::Pack { .. }));
+                    frames.push((location, *frame));
+                }
                 // Index entries that refer to these bytes keep reporting corruption.
                 Some(Scanned::Invalid(_)) => {}
                 None => is_finished = true,

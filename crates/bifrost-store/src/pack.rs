@@ -28,7 +28,7 @@ const MAX_VERSION_COUNT: usize = 64;
 /// A pack with fewer versions is merged into the next one. Each pack costs one whole body.
 const SEALED_VERSION_COUNT: usize = 32;
 /// New edits wait for at most one such commit.
-const PACKS_PER_COMMIT: usize = 16;
+pub(crate) const PACKS_PER_COMMIT: usize = 16;
 const COMPRESSION_LEVEL: i32 = 9;
 
 /// The payload of [`Frame::Pack`].

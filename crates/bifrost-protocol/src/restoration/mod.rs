@@ -129,6 +129,7 @@ impl Peer {
 
     fn begin_revalidation(&mut self) {
         self.restoration.role_change_count += 1;
+        self.restoration.limits.record_role_change(self.now);
         self.restoration.suspends_sync_until = self.now + SUSPENSION_DURATION;
         self.apply_roles_to_restoration();
         self.advance_timer(Timer::Restoration, Duration::ZERO);

@@ -3,6 +3,8 @@
 //! A generation changes no text, so the only abuse is traffic. A peer takes one from a member
 //! alone: directly, since links are authenticated, or as a voucher that guests relay.
 
+use std::time::Duration;
+
 use bifrost_record::{Payload, PeerId, RecordError, RecordKind, VideoKey};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,9 @@ const RAISES_PER_SECOND: f64 = 200.0;
 /// The generations that all members together raise at the request of guests, and in what time.
 const GUEST_BUDGET: f64 = 30_000.0;
 const GUEST_BUDGET_SECONDS: f64 = 600.0;
+/// After a role change, a generation that a guest claims is probably on its way from other members.
+/// Taking the epoch meanwhile would give every peer a second new version.
+const SETTLING_DURATION: Duration = Duration::from_secs(30);
 
 /// A video, and a generation that some peer has for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +43,8 @@ pub(crate) struct GenerationLimits {
     raises: TokenBucket,
     /// Each member charges a request once for every member, which gives it an equal share.
     guest_requests: TokenBucket,
+    /// The end of the last period in which no guest was served.
+    settles_at: Option<Instant>,
 }
 
 impl Payload for Voucher {
@@ -59,6 +66,7 @@ impl Payload for Voucher {
 impl Default for GenerationLimits {
     fn default() -> Self {
         Self {
+            settles_at: None,
             raises: TokenBucket::new(RAISES_PER_SECOND, RAISE_BURST),
             guest_requests: TokenBucket::new(GUEST_BUDGET / GUEST_BUDGET_SECONDS, GUEST_BUDGET),
         }
@@ -66,6 +74,16 @@ impl Default for GenerationLimits {
 }
 
 impl GenerationLimits {
+    /// Pauses the service for guests, for at most half of the time.
+    pub fn record_role_change(&mut self, now: Instant) {
+        if self
+            .settles_at
+            .is_none_or(|time| time + SETTLING_DURATION <= now)
+        {
+            self.settles_at = Some(now + SETTLING_DURATION);
+        }
+    }
+
     /// Returns whether a member's generation may be taken now.
     pub fn try_raise(&mut self, now: Instant) -> bool {
         self.raises.try_take(now, 1.0)
@@ -75,7 +93,8 @@ impl GenerationLimits {
     /// second half of the budget is reserved for requesters with credit.
     pub fn try_serve_guest(&mut self, now: Instant, member_count: usize, has_credit: bool) -> bool {
         let reserve = if has_credit { 0.0 } else { GUEST_BUDGET / 2.0 };
-        let is_allowed = self.guest_requests.get_tokens(now) > reserve;
+        let is_allowed =
+            self.settles_at <= Some(now) && self.guest_requests.get_tokens(now) > reserve;
         if is_allowed {
             (self.guest_requests).take_with_debt(now, member_count.max(1) as f64);
         }
@@ -85,8 +104,6 @@ impl GenerationLimits {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -103,5 +120,16 @@ mod tests {
             count_served(Instant(0) + Duration::from_secs(600), true),
             300
         );
+    }
+
+    #[test]
+    fn continuous_role_changes_pause_the_service_for_half_of_the_time() {
+        let mut limits = GenerationLimits::default();
+        let served_seconds = (0..120).filter(|second| {
+            let now = Instant(0) + Duration::from_secs(*second);
+            limits.record_role_change(now);
+            limits.try_serve_guest(now, 1, true)
+        });
+        assert!(served_seconds.eq((30..60).chain(90..120)));
     }
 }

@@ -266,6 +266,8 @@ fn claims_of_a_guest_change_a_version_once_in_an_epoch() {
     let mut simulation = start_community(Blueprint::with_roles(10, 1, 1, 1).with_catalog(2));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     roll_back_vandal(&mut simulation);
+    // A member serves no guest just after a revocation.
+    simulation.run_for(seconds(30));
     for generation in [1, 2, 3, FIRST_EPOCH, FIRST_EPOCH + 1, u64::MAX] {
         let claims = [(0, generation), (1, FIRST_EPOCH + 1)].map(|(number, generation)| {
             let key = make_video(number).compute_key();
