@@ -5,8 +5,12 @@ use axum::routing::post;
 use axum::{Json, Router};
 use bifrost_protocol::authoring::{ConflictCause, Outcome};
 use bifrost_protocol::authority::CommandError;
-use bifrost_protocol::custody::{Change, EditRequest, SubmitError};
-use bifrost_record::{Body, EditId, Field, Merge, VerifiedEdit, VideoId, merge_bodies};
+use bifrost_protocol::custody::{
+    BLANK_TITLE_MESSAGE, Change, EditRequest, SubmitError, deduplicate_tags, is_blank,
+};
+use bifrost_record::{
+    Body, EditId, Field, MAX_TAG_COUNT, Merge, VerifiedEdit, VideoId, merge_bodies,
+};
 use serde::{Deserialize, Serialize};
 
 use super::edits::{fetch_edit, find_edit};
@@ -34,6 +38,7 @@ pub(super) struct EditOptions {
 
 /// Fields that replace those of a merged text.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct TextFields {
     title: Option<String>,
     tags: Option<Vec<String>>,
@@ -92,12 +97,22 @@ impl TextFields {
     /// Merges `edit` into `winner`, with the words of `edit` where they conflict, and then applies
     /// these fields.
     pub async fn resolve_edit(
-        self,
+        mut self,
         state: &ApiState,
         edit: &VerifiedEdit,
         winner: Option<&VerifiedEdit>,
         is_local: bool,
     ) -> ApiResult<Body> {
+        if self.title.as_deref().is_some_and(is_blank) {
+            return Err(Problem::bad_request(BLANK_TITLE_MESSAGE));
+        }
+        if let Some(tags) = self
+            .tags
+            .as_mut()
+            .filter(|tags| tags.len() <= MAX_TAG_COUNT)
+        {
+            deduplicate_tags(tags);
+        }
         if self.title.is_some() && self.tags.is_some() && self.synopsis.is_some() {
             return Ok(self.apply_to(edit.body.clone()));
         }

@@ -82,7 +82,8 @@ impl Examiner<'_> {
             .map(|winner| self.create_transition(winner, previous.as_ref(), examined_rank));
         let common_ancestor =
             (transition.as_ref()).and_then(|transition| transition.common_ancestor);
-        let mut edits = self.load_edits(common_ancestor, common_ancestor != examined_rank)?;
+        let is_fork = common_ancestor.is_none() || common_ancestor != examined_rank;
+        let mut edits = self.load_edits(common_ancestor, is_fork)?;
         if let Some(transition) = &mut transition {
             recover_reapplications(&mut edits, &mut transition.ancestry);
         }
@@ -177,7 +178,8 @@ impl Examiner<'_> {
                 (Entry::list(self.reader, self.key, true)?.into_iter()).filter(is_affected),
             );
         }
-        let mut entries: BTreeMap<_, _> = (entries.into_iter())
+        // Of two copies of an entry, the unsettled one counts, as in `Entry::read`.
+        let mut entries: BTreeMap<_, _> = (entries.into_iter().rev())
             .map(|entry| (entry.rank, Some(entry)))
             .collect();
         for rank in self.list_own_versions(common_ancestor)? {
@@ -235,6 +237,13 @@ impl Examiner<'_> {
             reapplications,
             ..
         } = &own.entry;
+        let is_unsignable = matches!(
+            state,
+            State::Conflict(ConflictCause::Contention | ConflictCause::Unauthorized)
+        );
+        if is_unsignable && transition.common_ancestor == Some(*transition.winner.rank()) {
+            return Ok(state.clone());
+        }
         let make_applied = |witness| State::Applied {
             witness,
             is_concurrent: false,

@@ -93,22 +93,17 @@ impl Peer {
         match result {
             _ if self.authoring.schedule.is_queued(key) => {}
             Ok(examination) => {
-                // A crash loses a suffix of the writes. An entry that became settled before the
-                // record was written would not be examined again if this winner loses.
-                let (settled, others): (Vec<_>, Vec<_>) =
-                    (examination.updates.iter()).partition(|(entry, previous)| {
-                        entry.state.is_settled()
-                            && !previous.as_ref().is_some_and(State::is_settled)
-                    });
-                for (entry, previous) in others {
+                if examination.examined_rank.is_some() && !examination.updates.is_empty() {
+                    // After a crash, the new entries must not be read against the previous winner.
+                    self.write(make_examined_rank_write(key, None));
+                }
+                for (entry, previous) in &examination.updates {
                     self.write_entry(entry, previous.as_ref());
                 }
                 if examination.examined_rank.is_some() {
                     self.write(make_examined_rank_write(key, examination.examined_rank));
                 }
-                for (entry, previous) in settled {
-                    self.write_entry(entry, previous.as_ref());
-                }
+
                 for id in examination.visibility_changes {
                     self.report_status_change(id);
                 }
@@ -197,13 +192,14 @@ impl Peer {
         if self.now < signs_at {
             return Err(signs_at - self.now);
         }
-        // During an attack, nearly all guests' edits without an endorsement are spam.
-        let is_suspended = self.roles.check_edit(&plan.original) == Validity::Pending
+        // During an attack, nearly all guests' edits without an endorsement are spam, which must not
+        // get a second chance.
+        let is_from_attack = self.roles.check_edit(&plan.original) == Validity::Pending
             && !self.roles.is_member(&self.peer_id())
             && self.is_attack_reported();
         let winner = (self.read_valid_winner(key).ok().flatten())
             .filter(|winner| winner.id() == plan.winner.id() && !self.is_edit_spreading(winner))
-            .filter(|_| self.is_ready() && !is_suspended)
+            .filter(|_| self.is_ready())
             .ok_or(RETRY_INTERVAL)?;
         let result = self.sign_own_edit(
             winner.video(),
@@ -212,13 +208,13 @@ impl Peer {
             plan.body,
             Some(&plan.original),
         );
-        let result = result
-            .map_err(|_| ConflictCause::Contention)
-            .and_then(|edit| {
-                (self.roles.check_edit(&edit) > Validity::Unauthorized)
-                    .then_some(edit)
-                    .ok_or(ConflictCause::Unauthorized)
-            });
+        let result = match result {
+            _ if is_from_attack => Err(ConflictCause::Attack),
+            Ok(edit) if self.roles.check_edit(&edit) <= Validity::Unauthorized => {
+                Err(ConflictCause::Unauthorized)
+            }
+            result => result.map_err(|_| ConflictCause::Contention),
+        };
         if result.is_ok() {
             self.take_signing_tokens(1)?;
         }
@@ -233,8 +229,9 @@ impl Peer {
         if let Ok(edit) = result {
             self.metrics.add("reapplications", "signed", 1);
             self.submit_signed_edit(&edit);
-            self.examine_own_edits(key);
         }
+        // Other edits may have waited for this one.
+        self.examine_own_edits(key);
         Ok(())
     }
 }

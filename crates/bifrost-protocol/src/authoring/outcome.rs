@@ -3,11 +3,13 @@
 use std::fmt;
 use std::sync::Arc;
 
-use bifrost_record::{EditId, Field, PeerId, RoleTable, VerifiedEdit};
+use bifrost_record::{Authority, EditId, Field, PeerId, RoleTable, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
 use super::own_edit::OwnEdit;
-use super::table::{EditFilter, Entry, State, list_index, read_examined_rank};
+use super::table::{
+    Checkpoint, EditFilter, Entry, IndexItem, State, list_index, read_examined_rank,
+};
 use crate::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader};
 
@@ -37,6 +39,7 @@ pub enum ConflictCause {
     Protection,
     Contention,
     Unauthorized,
+    Attack,
 }
 
 /// The outcome of an own edit, with its evidence.
@@ -67,8 +70,8 @@ pub struct OutcomeReader {
 }
 
 impl OutcomeReader {
-    /// Returns the outcome of `edit` while `winner` is shown, or `None` if another key wrote it. A
-    /// reapplication has the outcome of its original.
+    /// Returns the outcome of `edit` while `winner` is shown, or `None` if this peer does not
+    /// track it. A reapplication has the outcome of its original.
     pub fn get_outcome(
         &self,
         edit: &VerifiedEdit,
@@ -98,11 +101,15 @@ impl OutcomeReader {
             State::Applied { .. } if winner.map(|winner| *winner.rank()) <= examined_rank => {
                 Outcome::Changed
             }
-            // An imported edit gets an entry if it loses.
             State::Waiting
                 if own.stored_entry.is_none()
                     && self.roles.check_edit(&own.edit).is_valid_if_stored() =>
             {
+                // An imported edit gets an entry if it loses. Nothing is known of any other.
+                let has_imports = Checkpoint::read(reader)?.is_some_and(|state| state.has_imports);
+                if !has_imports || own.edit.header.payload.authority == Authority::Unnamed {
+                    return Ok(None);
+                }
                 Outcome::Changed
             }
             State::Applied { .. } | State::Waiting => Outcome::Waiting,
@@ -126,7 +133,16 @@ impl OutcomeReader {
         let mut items = list_index(&*self.reader, filter, cursor, limit.saturating_add(1))?;
         let has_more = items.len() > limit;
         items.truncate(limit);
-        let edits = (items.iter()).filter_map(|item| self.reader.get_edit(&item.id).ok()?);
+        // A crash can leave an item in the index of its previous state.
+        let is_current = |item: &&IndexItem| {
+            let entry = Entry::read(&*self.reader, item.key, &item.id)
+                .ok()
+                .flatten();
+            filter == EditFilter::All
+                || entry.is_some_and(|entry| entry.state.get_filter() == Some(filter))
+        };
+        let edits = (items.iter().filter(is_current))
+            .filter_map(|item| self.reader.get_edit(&item.id).ok()?);
         Ok(OwnEditPage {
             edits: edits.collect(),
             next_cursor: items.pop().filter(|_| has_more).map(|item| item.cursor),
@@ -143,6 +159,7 @@ impl ConflictCause {
             Self::Protection => "protection",
             Self::Contention => "contention",
             Self::Unauthorized => "unauthorized",
+            Self::Attack => "attack",
         }
     }
 }
@@ -165,6 +182,7 @@ impl fmt::Display for ConflictCause {
             Self::Protection => "a concurrent fix set another protection",
             Self::Contention => "too many concurrent edits were merged in a row",
             Self::Unauthorized => "this peer's role no longer permits the edit",
+            Self::Attack => "another edit came first while an attack delayed guests' edits",
         })
     }
 }

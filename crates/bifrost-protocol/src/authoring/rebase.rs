@@ -115,6 +115,8 @@ impl<'a> Rebase<'a> {
         } else if own.decision.is_some() && needs_review {
             // Moderators decide on each change only once.
             return State::Conflict(ConflictCause::Unauthorized);
+        } else if own.entry.state == State::Conflict(ConflictCause::Attack) {
+            return own.entry.state.clone();
         } else if attempt_count >= MAX_REAPPLICATION_COUNT {
             return State::Conflict(ConflictCause::Contention);
         }

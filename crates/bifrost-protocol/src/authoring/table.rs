@@ -95,7 +95,7 @@ impl State {
         }
     }
 
-    fn get_filter(&self) -> Option<EditFilter> {
+    pub fn get_filter(&self) -> Option<EditFilter> {
         match self {
             Self::Waiting => Some(EditFilter::Waiting),
             Self::Conflict(_) => Some(EditFilter::Conflict),
@@ -122,8 +122,8 @@ impl Entry {
         id: &EditId,
     ) -> Result<Option<Self>, StoreError> {
         let read_entry = |is_settled| read_value(reader, &make_entry_key(key, is_settled, &id.0));
-        // A concurrent write may move the entry between two reads.
-        let entries = [true, false, true].into_iter().map(read_entry);
+        // A crash can leave both copies, and a concurrent write can move the entry between reads.
+        let entries = [false, true, false].into_iter().map(read_entry);
         entries.filter_map(Result::transpose).next().transpose()
     }
 

@@ -3,6 +3,7 @@
 //! In each function, the *change* is the difference between `base` and `own`. A video without a
 //! description is passed as [`Body::absent`].
 
+mod diff;
 #[cfg(test)]
 mod tests;
 mod text;

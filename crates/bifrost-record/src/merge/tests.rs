@@ -137,6 +137,19 @@ fn only_undone_changes_are_removed() {
     );
 }
 
+#[test]
+fn scattered_changes_of_a_long_text_merge() {
+    let render = |remainders: &[usize]| -> String {
+        let render_word = |index: usize| match remainders.contains(&(index % 50)) {
+            true => "new ".to_owned(),
+            false => format!("{index} "),
+        };
+        (0..3000).map(render_word).collect()
+    };
+    let [base, own, other, expected] = [&[][..], &[1], &[2], &[1, 2]].map(render);
+    assert_eq!(merge_synopses(&base, &own, &other), Some(expected));
+}
+
 /// Texts of the largest size with two different tokens are the slowest input of a diff.
 #[test]
 fn largest_repetitive_texts_give_a_valid_result() {

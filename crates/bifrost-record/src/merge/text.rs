@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use imara_diff::{Algorithm, Diff, InternedInput};
 use unicode_segmentation::UnicodeSegmentation;
+
+use super::diff::list_replacements;
 
 /// The result of [`merge_text`].
 pub(super) struct TextMerge {
@@ -113,17 +114,7 @@ impl<'a> TextDiff<'a> {
     fn new(before: &'a str, after: &'a str) -> Self {
         let before: Vec<_> = before.split_word_bounds().collect();
         let after: Vec<_> = after.split_word_bounds().collect();
-        let mut input = InternedInput::default();
-        input.update_before(before.iter().copied());
-        input.update_after(after.iter().copied());
-        // This variant gives up a minimal result beyond a fixed cost, which bounds its time
-        // without a clock.
-        let mut diff = Diff::compute(Algorithm::Myers, &input);
-        diff.postprocess_no_heuristic(&input);
-        let convert_range = |range: Range<u32>| range.start as usize..range.end as usize;
-        let mut ranges = (diff.hunks())
-            .map(|hunk| (convert_range(hunk.before), convert_range(hunk.after)))
-            .peekable();
+        let mut ranges = list_replacements(&before, &after).into_iter().peekable();
         let mut hunks = Vec::<Hunk>::new();
         while let Some((removed, added)) = ranges.next() {
             let sliding_tokens = match (removed.is_empty(), added.is_empty()) {

@@ -60,7 +60,7 @@ pub(super) fn get_body(simulation: &Simulation, index: usize) -> Body {
     winner.unwrap().body.clone()
 }
 
-fn get_report(simulation: &Simulation, edit: &VerifiedEdit) -> OutcomeReport {
+pub(super) fn get_report(simulation: &Simulation, edit: &VerifiedEdit) -> OutcomeReport {
     let index = simulation.find_index(&edit.author()).unwrap();
     let winner = simulation.get_shown(index, edit.video());
     let reader = simulation.get_peer(index).get_outcome_reader();

@@ -7,6 +7,7 @@ mod fixes;
 mod history;
 mod invites;
 mod merging;
+mod merging_faults;
 mod outcomes;
 mod provenance;
 mod replication;
