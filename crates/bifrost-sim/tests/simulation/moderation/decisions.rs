@@ -122,6 +122,8 @@ fn accepting_without_the_base_version_is_refused() {
         simulation.run_for(seconds(30));
     }
     simulation.stop(0);
+    // An archive would download the skipped version.
+    simulation.configure(1, |config, _| config.archive = Some(false));
     simulation.start(1);
     simulation.run_for(seconds(300));
     let expected_error = CommandError::Merge(ConflictCause::MissingHistory);

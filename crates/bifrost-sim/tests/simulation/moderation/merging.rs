@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bifrost_protocol::authoring::{ConflictCause, EditFilter, Outcome, OutcomeReport};
 use bifrost_protocol::custody::ImportRow;
+use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Body, EditId, Field, Target};
 
 use super::rollback::{make_rollback, start_rollback};
@@ -410,7 +411,11 @@ fn busy_video_keeps_every_separate_change() {
     });
     for number in 0..EDIT_COUNT {
         let index = 1 + number * 7 % 23;
-        let mut body = get_body(&simulation, index);
+        // The edit builds on the staged winner, so an older text would undo that one's change.
+        let winner = simulation
+            .get_store(index)
+            .get_winner(make_video(0).compute_key());
+        let mut body = winner.unwrap().unwrap().body.clone();
         body.synopsis =
             (body.synopsis).replace(&format!(" {number} old"), &format!(" {number} new"));
         let request = EditRequest::new(make_video(0), body.into());
