@@ -16,6 +16,7 @@ use bifrost_trace::{Description, Header};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
+use crate::check::Finding;
 use crate::client::{EditStatus, VideoVersion};
 use crate::clock_offsets::{CLOCK_WINDOW_MS, estimate_clock_offsets_us, interpolate_offset_us};
 use crate::cluster::ProcessUsage;
@@ -194,6 +195,11 @@ pub enum Record {
         version: String,
         author: Option<usize>,
         is_fix: bool,
+    },
+    /// What became of an edit, according to the final history of its video.
+    Finding {
+        edit_id: String,
+        finding: Finding,
     },
     /// Whether the peer stores the edit at the end.
     Holding {

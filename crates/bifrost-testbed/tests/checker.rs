@@ -15,11 +15,18 @@ fn build_entry(t_ms: i64, op: &str, mut fields: Value) -> Value {
     fields
 }
 
-/// Version `key` has the edit id `e{key}` and the version string `v{key}`.
+/// Version `key` has the edit id `e{key}` and the version string `0-{key}`.
 fn define_version(t_ms: i64, key: u64) -> Value {
     let id =
-        json!({"video_id": "video", "edit_id": format!("e{key}"), "version": format!("v{key}")});
+        json!({"video_id": "video", "edit_id": format!("e{key}"), "version": format!("0-{key}")});
     build_entry(t_ms, "version", json!({"key": key, "id": id}))
+}
+
+/// Version `key` shows the edit of version `restored_key` under generation 1.
+fn define_restoration(t_ms: i64, key: u64, restored_key: u64) -> Value {
+    let mut entry = define_version(t_ms, key);
+    entry["id"]["version"] = format!("g01-0-{restored_key}").into();
+    entry
 }
 
 /// Key 1 is the seed, by peer 0; any other key has the text of peer 1's edit.
@@ -40,7 +47,7 @@ fn build_read(t_ms: i64, peer: usize, key: u64, purpose: &str) -> Value {
 
 fn build_reply(t_ms: i64, request: usize, key: u64) -> Value {
     let status = json!({
-        "edit_id": format!("e{key}"), "version": format!("v{key}"), "state": "saved",
+        "edit_id": format!("e{key}"), "version": format!("0-{key}"), "state": "saved",
         "acknowledged_by": ["p2", "p3", "p4"], "visibility": "shown",
     });
     build_entry(t_ms, "reply", json!({"request": request, "status": status}))
@@ -355,8 +362,8 @@ fn unfinished_history_is_an_error() {
     assert!(error.to_string().contains("incomplete"), "{error}");
 }
 
-/// The ring's version 3 wins at 2 s. Peer 0 starts the rollback at 71.5 s, and its version 4 has
-/// the text of peer 1's edit. The digests agree at 71.7 s, and again after a late revert.
+/// The ring's version 3 wins at 2 s. Peer 0 starts the rollback at 71.5 s, and version 4 is the
+/// restoration of peer 1's edit. The digests agree at 71.7 s, and again after a late restoration.
 fn add_rollback(entries: &mut Vec<Value>) {
     entries.retain(|entry| entry["purpose"] != "audit");
     let build_authored_read = |t_ms, peer, key, purpose, author: usize| {
@@ -371,14 +378,14 @@ fn add_rollback(entries: &mut Vec<Value>) {
         define_version(2000, 3),
         build_authored_read(71_400, 0, 3, "before_rollback", SYBIL),
         build_entry(71_500, "rollback_start", json!({})),
-        define_version(71_550, 4),
+        define_restoration(71_550, 4, 2),
         build_entry(71_600, "rollback", json!({"error": null})),
     ]);
     for (t_ms, digest) in [(71_700, "bb"), (71_900, "cc")] {
         let fields = json!({"phase": "rolled_back", "round": t_ms, "peers_by_digest": {digest: [0, 1, 2, 3, 4]}});
         entries.push(build_entry(t_ms, "digests", fields));
     }
-    entries.extend([0, 3].map(|peer| build_authored_read(72_000, peer, 4, "audit", 0)));
+    entries.extend([0, 3].map(|peer| build_authored_read(72_000, peer, 4, "audit", 1)));
 }
 
 #[test]
@@ -397,11 +404,12 @@ fn rollback_is_timed_until_the_final_digest() {
     assert_eq!(verdict.rollback, Some(expected));
 }
 
-/// Peer 1's saved edit creates the video, and the ring endorses it. Peer 0 rolls the ring back, and
-/// the audit finds its deleting fix at peers 0 and 3.
-fn add_deletion_by_rollback(entries: &mut Vec<Value>) {
+/// The saved edit of peer 1, a guest, creates the video, and the ring endorses it. Peer 0 rolls the
+/// ring back, and the audit finds no description at peers 0 and 3.
+fn add_removal_by_rollback(entries: &mut Vec<Value>) {
     add_rollback(entries);
     entries.retain(|entry| entry["op"] != "seed" && entry["purpose"] != "sample");
+    find_entry(entries, "run")["header"]["peers"][1]["role"] = "guest".into();
     find_entry(entries, "reply")["status"]["endorser"] = "p5".into();
     for entry in entries
         .iter_mut()
@@ -409,36 +417,174 @@ fn add_deletion_by_rollback(entries: &mut Vec<Value>) {
     {
         entry["result"] = Value::Null;
     }
-    entries.extend([0, 3].map(|peer| {
+}
+
+/// The violations if both audited peers end below the saved edit that they have shown.
+const LOSS_VIOLATIONS: [(Promise, &str); 3] = [
+    (Promise::Durability, "saved_edit_lost"),
+    (Promise::Convergence, "rank_decreased"),
+    (Promise::Convergence, "rank_decreased"),
+];
+
+#[test]
+fn saved_edit_may_be_removed_only_by_the_rollback_of_its_endorser() {
+    assert_violations(&[], add_removal_by_rollback);
+    assert_violations(&LOSS_VIOLATIONS, |entries| {
+        add_removal_by_rollback(entries);
+        find_entry(entries, "reply")["status"]["endorser"] = "p2".into();
+    });
+    assert_violations(&LOSS_VIOLATIONS[..1], |entries| {
+        add_removal_by_rollback(entries);
+        find_entry(entries, "reply")["status"]["endorser"] = Value::Null;
+    });
+    // A rollback signs no deletion.
+    assert_violations(&LOSS_VIOLATIONS[..1], |entries| {
+        add_removal_by_rollback(entries);
         let fields =
-            json!({"peer": peer, "video": "video", "version": "v4", "author": 0, "is_fix": true});
-        build_entry(71_999, "deletion", fields)
-    }));
+            json!({"peer": 3, "video": "video", "version": "0-4", "author": 0, "is_fix": true});
+        entries.push(build_entry(71_999, "deletion", fields));
+    });
+    let regression = (Promise::Convergence, "version_decreased");
+    assert_violations(&[LOSS_VIOLATIONS[0], regression, regression], |entries| {
+        add_removal_by_rollback(entries);
+        entries.retain(|entry| entry["op"] != "rollback_start");
+    });
 }
 
 #[test]
-fn saved_edit_may_be_deleted_only_by_the_rollback_of_its_endorser() {
-    assert_violations(&[], add_deletion_by_rollback);
-    let expected = [(Promise::Durability, "saved_edit_lost")];
-    for (field, value) in [
-        ("peer", json!(2)),
-        ("video", json!("other")),
-        ("version", json!("v1")),
-        ("author", json!(2)),
-        ("is_fix", json!(false)),
-        ("t_us", json!(71_000_000)),
+fn member_edit_survives_the_rollback_of_its_endorser() {
+    assert_violations(&LOSS_VIOLATIONS, |entries| {
+        add_removal_by_rollback(entries);
+        find_entry(entries, "run")["header"]["peers"][1]["role"] = "member".into();
+    });
+}
+
+#[test]
+fn unknown_endorser_belongs_to_the_ring_only_with_external_sybils() {
+    let add_unknown_endorser = |entries: &mut Vec<Value>| {
+        add_removal_by_rollback(entries);
+        find_entry(entries, "reply")["status"]["endorser"] = "".into();
+    };
+    assert_violations(&LOSS_VIOLATIONS, add_unknown_endorser);
+    assert_violations(&[], |entries| {
+        add_unknown_endorser(entries);
+        entries.push(build_entry(
+            2001,
+            "spam_sent",
+            json!({"request": 1, "edit_id": "e3"}),
+        ));
+    });
+}
+
+#[test]
+fn seeded_video_that_a_rollback_removes_is_reported() {
+    assert_violations(
+        &[(Promise::Integrity, "description_missing"); 2],
+        |entries| {
+            add_removal_by_rollback(entries);
+            let fields = json!({"video": "video", "fingerprint": SEED_FINGERPRINT});
+            entries.push(build_entry(-10, "seed", fields));
+        },
+    );
+}
+
+#[test]
+fn generation_does_not_hide_the_loss_of_a_saved_edit() {
+    for has_rollback in [false, true] {
+        assert_violations(&LOSS_VIOLATIONS, |entries| {
+            if has_rollback {
+                add_rollback(entries);
+            }
+            entries.push(define_restoration(71_950, 5, 1));
+            for entry in entries
+                .iter_mut()
+                .filter(|entry| entry["purpose"] == "audit")
+            {
+                entry["result"] = json!({"key": 5, "fingerprint": SEED_FINGERPRINT, "author": 0});
+            }
+        });
+    }
+}
+
+#[test]
+fn event_below_an_honest_edit_is_reported_although_the_last_winner_is_revoked() {
+    assert_violations(&[(Promise::Convergence, "rank_decreased")], |entries| {
+        add_rollback(entries);
+        entries.push(define_restoration(71_550, 5, 1));
+        for (t_ms, key) in [(2050, 3), (71_560, 5), (71_570, 4)] {
+            entries.push(build_entry(t_ms, "shown", json!({"peer": 2, "key": key})));
+        }
+    });
+}
+
+#[test]
+fn saved_change_that_vanished_silently_is_reported() {
+    let build_finding = |outcome: &str, relation: &str| {
+        let finding = json!({"change": {"outcome": outcome, "relation": relation}});
+        build_entry(
+            74_000,
+            "finding",
+            json!({"edit_id": "e2", "finding": finding}),
+        )
+    };
+    for (outcome, relation) in [
+        ("conflict", "lost"),
+        ("waiting", "lost"),
+        ("changed", "ancestor"),
+        ("changed", "succeeded"),
+        ("included", "in_text"),
     ] {
-        assert_violations(&expected, |entries| {
-            add_deletion_by_rollback(entries);
-            find_entry(entries, "deletion")[field] = value;
+        assert_violations(&[], |entries| {
+            entries.push(build_finding(outcome, relation))
         });
     }
-    for endorser in [json!("p2"), Value::Null] {
-        assert_violations(&expected, |entries| {
-            add_deletion_by_rollback(entries);
-            find_entry(entries, "reply")["status"]["endorser"] = endorser;
-        });
+    for (outcome, relation) in [
+        ("changed", "lost"),
+        ("included", "lost"),
+        ("reapplied", "succeeded"),
+        ("revoked", "lost"),
+    ] {
+        assert_violations(
+            &[(Promise::Durability, "saved_change_vanished")],
+            |entries| {
+                entries.push(build_finding(outcome, relation));
+            },
+        );
     }
+    assert_violations(&[], |entries| {
+        entries.push(build_finding("changed", "lost"));
+        entries.push(build_entry(5000, "disk_loss", json!({"peer": 1})));
+    });
+}
+
+#[test]
+fn reapplication_needs_an_own_original_and_no_foreign_word() {
+    let add_reapplication = |entries: &mut Vec<Value>, author: usize, original: &str| {
+        let mut read = build_read(3000, 2, 3, "sample");
+        read["result"] =
+            json!({"key": 3, "fingerprint": 30, "author": author, "original": original});
+        entries.extend([define_version(2999, 3), read]);
+    };
+    assert_violations(&[], |entries| add_reapplication(entries, 1, "e2"));
+    for (author, original) in [(2, "e2"), (1, "e9")] {
+        assert_violations(
+            &[(Promise::Authenticity, "unsubmitted_edit_shown")],
+            |entries| {
+                add_reapplication(entries, author, original);
+            },
+        );
+    }
+    assert_violations(
+        &[(Promise::Authenticity, "reapplication_invents_text")],
+        |entries| {
+            let finding = json!({"reapplication": {"foreign_word": "spam"}});
+            entries.push(build_entry(
+                74_000,
+                "finding",
+                json!({"edit_id": "e3", "finding": finding}),
+            ));
+        },
+    );
 }
 
 #[test]
@@ -455,20 +601,32 @@ fn edit_of_the_ring_after_a_rollback_is_reported() {
 }
 
 #[test]
-fn revert_to_text_that_no_honest_peer_wrote_is_reported() {
-    assert_violations(
-        &[(Promise::Authenticity, "unsubmitted_edit_shown")],
-        |entries| {
-            add_rollback(entries);
-            find_entry(entries, "submit")["fingerprint"] = 30.into();
-            for entry in entries
-                .iter_mut()
-                .filter(|entry| entry["result"]["key"].as_u64() >= Some(3))
-            {
-                entry["result"]["fingerprint"] = 30.into();
-            }
-        },
-    );
+fn rollback_that_changes_the_text_or_the_author_is_reported() {
+    for (field, value) in [("fingerprint", 30), ("author", 0)] {
+        assert_violations(
+            &[(Promise::Authenticity, "unsubmitted_edit_shown")],
+            |entries| {
+                add_rollback(entries);
+                for entry in entries
+                    .iter_mut()
+                    .filter(|entry| entry["purpose"] == "audit")
+                {
+                    entry["result"][field] = value.into();
+                }
+            },
+        );
+    }
+}
+
+#[test]
+fn crash_is_reported() {
+    assert_violations(&[(Promise::Integrity, "crash")], |entries| {
+        entries.push(build_entry(
+            80_000,
+            "crash",
+            json!({"peer": 2, "reason": "signal 6"}),
+        ));
+    });
 }
 
 #[test]

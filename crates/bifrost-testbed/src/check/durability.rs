@@ -1,36 +1,28 @@
 //! A saved edit has 3 other peers' acknowledgements, and is never lost while a holder returns.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
+use super::index::AuditRead;
+use super::rank::get_rank;
 use super::{Index, Promise, Verdict};
 use crate::history::Record;
 
 const REQUIRED_ACKNOWLEDGEMENT_COUNT: usize = 3;
-/// The moderator that rolls back a leaked invite.
-const ROLLBACK_PEER: usize = 0;
 
 pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
     let history = index.history;
-    let mut last_disk_loss_us = HashMap::new();
     let mut holdings = HashMap::new();
-    let mut rollback_deletions = HashMap::new();
+    let mut deletions = HashSet::new();
     for entry in &history.entries {
         match entry.record {
-            Record::DiskLoss { peer } => drop(last_disk_loss_us.insert(peer, entry.t_us)),
             Record::Holding {
                 peer,
                 ref edit_id,
                 is_stored,
             } => drop(holdings.insert((peer, edit_id.as_str()), is_stored)),
             Record::Deletion {
-                peer,
-                ref video,
-                ref version,
-                author: Some(ROLLBACK_PEER),
-                is_fix: true,
-            } if index.is_after_rollback_start(entry.t_us) => {
-                rollback_deletions.insert((peer, video.as_str()), version);
-            }
+                peer, ref video, ..
+            } => drop(deletions.insert((peer, video.as_str()))),
             _ => {}
         }
     }
@@ -70,11 +62,7 @@ pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
             .filter_map(|id| index.peers_by_id.get(id.as_str()).copied());
         let intact_holders: Vec<_> = (custodians.chain([author]))
             .filter(|&peer| history.is_honest(peer))
-            .filter(|peer| {
-                last_disk_loss_us
-                    .get(peer)
-                    .is_none_or(|&lost_us| lost_us < submission.t_us)
-            })
+            .filter(|&peer| index.has_kept_disk(peer, submission.t_us))
             .collect();
         for &holder in &intact_holders {
             let Some(is_stored) = holdings.get(&(holder, edit_id)) else {
@@ -91,19 +79,17 @@ pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
 
         // A proposal or a pending edit is not a version, so no peer has to show it.
         let is_version = matches!(status.visibility.as_str(), "shown" | "superseded");
-        // A rollback reverts what the ring endorsed, which deletes a description that it created.
-        // The id of an external sybil is unknown outside its shard.
-        let is_endorsed_by_ring = (submission.statuses.iter())
-            .filter_map(|(_, status)| status.endorser.as_deref())
-            .any(|id| {
-                index
-                    .peers_by_id
-                    .get(id)
-                    .is_none_or(|&peer| !history.is_honest(peer))
-            });
-        let is_rolled_back = |peer| {
-            let deletion = rollback_deletions.get(&(peer, submission.video));
-            is_endorsed_by_ring && deletion.is_some_and(|&version| *version > status.version)
+        // A rollback revokes what the ring endorsed. It restores an earlier edit, or leaves none.
+        let is_lost = |read: &&AuditRead| {
+            let is_revoked =
+                index.is_after_rollback_start(read.t_us) && index.is_endorsed_by_ring(submission);
+            match read.winner {
+                Some(winner) => {
+                    winner.version < status.version
+                        || get_rank(&winner.version) < get_rank(&status.version) && !is_revoked
+                }
+                None => !is_revoked || deletions.contains(&(read.peer, submission.video)),
+            }
         };
         let mut reads = index
             .audit_reads
@@ -112,10 +98,7 @@ pub(super) fn check_saved_edits(index: &Index, verdict: &mut Verdict) {
             .flatten();
         if is_version
             && !intact_holders.is_empty()
-            && let Some(read) = reads.find(|read| match read.winner {
-                Some(winner) => winner.version < status.version,
-                None => !is_rolled_back(read.peer),
-            })
+            && let Some(read) = reads.find(is_lost)
         {
             let detail = format!(
                 "edit {edit_id} with version {} is saved and its holders {intact_holders:?} returned, but peer {} shows {:?}",

@@ -1,7 +1,10 @@
 //! Lookups into a history that several checks and the report share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use bifrost_trace::Role;
+
+use super::rank::get_rank;
 use crate::client::{EditStatus, VideoVersion};
 use crate::history::{History, ReadPurpose, Record, VersionKey};
 
@@ -37,6 +40,9 @@ pub(crate) struct Index<'a> {
     pub audit_reads: BTreeMap<&'a str, Vec<AuditRead<'a>>>,
     /// When peer 0 began to roll back a leaked invite.
     pub rollback_start_us: Option<i64>,
+    last_disk_loss_us: HashMap<usize, i64>,
+    /// Whether an external process ran the ring. It can use keys that the history does not list.
+    has_external_sybils: bool,
 }
 
 impl<'a> Index<'a> {
@@ -55,6 +61,8 @@ impl<'a> Index<'a> {
             seed_fingerprints: HashMap::new(),
             audit_reads: BTreeMap::new(),
             rollback_start_us: None,
+            last_disk_loss_us: HashMap::new(),
+            has_external_sybils: false,
         };
         for entry in &history.entries {
             match entry.record {
@@ -101,6 +109,7 @@ impl<'a> Index<'a> {
                     request,
                     ref edit_id,
                 } => {
+                    index.has_external_sybils = true;
                     if let Some(submission) = index.submissions.get_mut(&request) {
                         submission.edit_id = Some(edit_id);
                     }
@@ -121,6 +130,7 @@ impl<'a> Index<'a> {
                         winner,
                     });
                 }
+                Record::DiskLoss { peer } => drop(index.last_disk_loss_us.insert(peer, entry.t_us)),
                 Record::RollbackStart => index.rollback_start_us = Some(entry.t_us),
                 _ => {}
             }
@@ -131,6 +141,55 @@ impl<'a> Index<'a> {
     pub fn is_after_rollback_start(&self, t_us: i64) -> bool {
         self.rollback_start_us
             .is_some_and(|start_us| start_us <= t_us)
+    }
+
+    pub fn has_kept_disk(&self, peer: usize, since_us: i64) -> bool {
+        (self.last_disk_loss_us.get(&peer)).is_none_or(|&lost_us| lost_us < since_us)
+    }
+
+    pub fn is_guest(&self, peer: usize) -> bool {
+        self.history.run.header.peers[peer].role == Role::Guest
+    }
+
+    /// Returns whether the ring answers for the honest `submission`. Only a guest's edit depends on
+    /// its endorser.
+    pub fn is_endorsed_by_ring(&self, submission: &Submission) -> bool {
+        let is_ring_key = |id: &str| match self.peers_by_id.get(id) {
+            Some(&peer) => !self.history.is_honest(peer),
+            None => self.has_external_sybils,
+        };
+        let mut statuses = submission.statuses.iter();
+        self.is_guest(submission.author)
+            && statuses.any(|(_, status)| status.endorser.as_deref().is_some_and(is_ring_key))
+    }
+
+    /// Lists the video and the rank of each edit that is known to survive the rollback of the ring.
+    pub fn list_honest_ranks(&self) -> HashSet<(&'a str, &'a str)> {
+        let mut ranks = HashSet::new();
+        for submission in self.submissions.values() {
+            let is_honest =
+                self.history.is_honest(submission.author) && !self.is_endorsed_by_ring(submission);
+            for (_, status) in submission.statuses.iter().filter(|_| is_honest) {
+                if !self.is_guest(submission.author) || status.endorser.is_some() {
+                    ranks.insert((submission.video, get_rank(&status.version)));
+                }
+            }
+        }
+        for entry in &self.history.entries {
+            // A reapplication is revoked with its parent.
+            if let Record::Read {
+                result: Some(result),
+                ..
+            } = &entry.record
+                && let (Some(author), None) = (result.author, &result.original)
+                && self.history.is_honest(author)
+                && !self.is_guest(author)
+                && let Some(id) = self.get_version(result.key)
+            {
+                ranks.insert((&id.video_id, get_rank(&id.version)));
+            }
+        }
+        ranks
     }
 
     pub fn get_version(&self, key: VersionKey) -> Option<&'a VideoVersion> {

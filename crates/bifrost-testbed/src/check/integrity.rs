@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use bifrost_trace::Role;
 
+use super::rank::get_rank;
 use super::{Index, Promise, Verdict};
 use crate::history::Record;
 
@@ -18,10 +19,6 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
         .values()
         .map(|submission| (submission.video, submission.fingerprint, submission.author));
     let submitted_texts: HashSet<_> = seeds.chain(submissions).collect();
-    let honest_texts: HashSet<_> = (submitted_texts.iter())
-        .filter(|(_, _, author)| index.history.is_honest(*author))
-        .map(|&(video, fingerprint, _)| (video, fingerprint))
-        .collect();
     let mut contents_by_edit_id: HashMap<_, _> = (index.submissions.values())
         .filter_map(|submission| {
             Some((
@@ -104,17 +101,14 @@ pub(super) fn check_observations(index: &Index, verdict: &mut Verdict) {
                         .author
                         .is_none_or(|author| index.history.is_honest(author));
                 let was_submitted = result.author.is_some_and(|author| {
-                    // A revert repeats the text of another honest author.
                     submitted_texts.contains(&(video, result.fingerprint, author))
-                        || (author == 0
-                            && index.is_after_rollback_start(entry.t_us)
-                            && honest_texts.contains(&(video, result.fingerprint)))
                 });
                 // The original of a reapplication may be a submission whose reply was lost.
                 let reapplies_submission = || {
                     result.original.as_deref().is_some_and(|original| {
                         index.submissions.values().any(|submission| {
                             (submission.video, Some(submission.author)) == (video, result.author)
+                                && submission.t_us <= entry.t_us
                                 && submission.edit_id.is_none_or(|id| id == original)
                         })
                     })
@@ -157,10 +151,9 @@ pub(super) fn check_fixes(index: &Index, verdict: &mut Verdict) {
             .protect
             .unwrap_or(index.seed_fingerprints.contains_key(submission.video));
         if let Some((_, status)) = submission.statuses.first().filter(|_| is_protected) {
-            let lowest_fix = lowest_fixes
-                .entry(submission.video)
-                .or_insert(&status.version);
-            *lowest_fix = status.version.as_str().min(lowest_fix);
+            let rank = get_rank(&status.version);
+            let lowest_fix = lowest_fixes.entry(submission.video).or_insert(rank);
+            *lowest_fix = rank.min(lowest_fix);
             verdict.count_check("protected_fixes");
         }
     }
@@ -171,28 +164,29 @@ pub(super) fn check_fixes(index: &Index, verdict: &mut Verdict) {
     {
         lowest_fixes.remove(submission.video);
     }
-    let shown_versions: HashMap<_, _> = index
-        .versions
-        .values()
-        .map(|id| (id.edit_id.as_str(), id))
+    // The author of a reapplication or a restoration is known only from a read.
+    let mut authors: HashMap<_, _> = (index.submissions.values())
+        .filter_map(|own| Some((own.edit_id?, (own.author, own.t_us))))
         .collect();
-    for submission in index
-        .submissions
-        .values()
-        .filter(|submission| !is_moderator(submission.author))
-    {
-        if let Some(id) = submission
-            .edit_id
-            .and_then(|edit_id| shown_versions.get(edit_id))
-            && let Some(fix_version) = lowest_fixes
-                .get(submission.video)
-                .filter(|&&fix| fix < id.version.as_str())
+    for entry in &index.history.entries {
+        if let Record::Read {
+            result: Some(result),
+            ..
+        } = &entry.record
+            && let (Some(author), Some(id)) = (result.author, index.get_version(result.key))
         {
-            let detail = format!(
-                "{id:?} by peer {} was shown above the protected fix {fix_version}",
-                submission.author
-            );
-            verdict.add_violation(Promise::Integrity, "fix_displaced", submission.t_us, detail);
+            authors.entry(&id.edit_id).or_insert((author, entry.t_us));
+        }
+    }
+    for id in index.versions.values() {
+        if let Some(&(author, t_us)) = authors.get(id.edit_id.as_str())
+            && let Some(&fix_rank) = lowest_fixes.get(id.video_id.as_str())
+            && !is_moderator(author)
+            && fix_rank < get_rank(&id.version)
+        {
+            let detail =
+                format!("{id:?} by peer {author} was shown above the protected fix {fix_rank}");
+            verdict.add_violation(Promise::Integrity, "fix_displaced", t_us, detail);
         }
     }
 }

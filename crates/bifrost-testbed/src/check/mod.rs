@@ -1,11 +1,13 @@
-//! Tests a history against the five promises. The only ordering rule used is the API's: a
-//! `version` string sorts bytewise in version order.
+//! Tests a history against the five promises. The only ordering rules used are the API's: a
+//! `version` string sorts bytewise in version order, and without its generation in rank order.
 
+mod changes;
 mod convergence;
 mod durability;
 mod index;
 mod integrity;
 mod monotonicity;
+mod rank;
 mod ring_credit;
 mod rollback;
 
@@ -14,7 +16,10 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::history::History;
+pub(crate) use changes::audit_changes;
+pub use changes::{Finding, Relation};
 pub(crate) use index::Index;
+pub(crate) use rank::get_rank;
 pub use rollback::RollbackSummary;
 
 /// Violations listed per rule; the rest are only counted.
@@ -66,6 +71,7 @@ pub fn check_history(history: &History) -> Verdict {
     let index = Index::build(history);
     let mut verdict = Verdict::default();
     durability::check_saved_edits(&index, &mut verdict);
+    changes::check_changes(&index, &mut verdict);
     let rollback_convergence_us = convergence::check_convergence(&index, &mut verdict);
     rollback::check_rollback(&index, rollback_convergence_us, &mut verdict);
     monotonicity::check_monotonicity(&index, &mut verdict);

@@ -1,12 +1,14 @@
-//! No peer shows an older version after showing a newer one.
+//! No peer shows an older version after showing a newer one, nor a lower rank after that of an edit
+//! which is not revoked.
 //!
 //! An event proves that its version was shown by the time that it arrived; it may lag behind
 //! reads. A read proves that its version was shown at some time between request and reply. So an
 //! event is compared with earlier events and earlier processes, and a read with all that was
 //! complete before its request.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
+use super::rank::get_rank;
 use super::{Index, Promise, Verdict};
 use crate::history::Record;
 
@@ -22,7 +24,7 @@ const SYNC_PARTNER_COUNT: usize = 3;
 struct Timeline<'a> {
     /// Each time that the highest version rose, and that version.
     rises: Vec<(i64, &'a str)>,
-    last_event_version: &'a str,
+    event_versions: Vec<&'a str>,
 }
 
 impl<'a> Timeline<'a> {
@@ -41,7 +43,17 @@ struct PeerState<'a> {
     partners: &'a [usize],
 }
 
+/// What one pass over the history compares.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Order {
+    Version,
+    Rank,
+}
+
 struct Checker<'a> {
+    order: Order,
+    /// The only ranks that must not be undercut, once a rollback has started.
+    honest_ranks: Option<HashSet<(&'a str, &'a str)>>,
     peers: Vec<PeerState<'a>>,
     timelines: HashMap<(usize, &'a str), Timeline<'a>>,
     /// `i64::MAX` during a partition.
@@ -49,6 +61,11 @@ struct Checker<'a> {
 }
 
 pub(super) fn check_monotonicity(index: &Index, verdict: &mut Verdict) {
+    check_order(index, Order::Version, verdict);
+    check_order(index, Order::Rank, verdict);
+}
+
+fn check_order(index: &Index, order: Order, verdict: &mut Verdict) {
     let peers = (index.history.run.header.peers.iter())
         .map(|spec| PeerState {
             started_us: i64::MIN,
@@ -58,6 +75,8 @@ pub(super) fn check_monotonicity(index: &Index, verdict: &mut Verdict) {
         })
         .collect();
     let mut checker = Checker {
+        order,
+        honest_ranks: None,
         peers,
         timelines: HashMap::new(),
         healed_us: i64::MIN,
@@ -84,9 +103,16 @@ pub(super) fn check_monotonicity(index: &Index, verdict: &mut Verdict) {
                     checker.check_observation(t_us, peer, &id.video_id, &id.version, None, verdict);
                 }
             }
-            // A rollback deletes a description that has no honest version. For a seed, 404
-            // violates `description_missing`.
-            Record::Read { result: None, .. } if index.is_after_rollback_start(t_us) => {}
+            Record::RollbackStart if order == Order::Rank => {
+                let honest_ranks = checker.honest_ranks.insert(index.list_honest_ranks());
+                for (&(_, video), timeline) in &mut checker.timelines {
+                    (timeline.rises).retain(|&(_, rank)| honest_ranks.contains(&(video, rank)));
+                    (timeline.event_versions).retain(|&rank| honest_ranks.contains(&(video, rank)));
+                }
+            }
+            // The 404 of a description without a valid edit has a rank, but names no generation.
+            Record::Read { result: None, .. }
+                if order == Order::Version && index.is_after_rollback_start(t_us) => {}
             Record::Read {
                 peer,
                 ref video,
@@ -122,12 +148,21 @@ impl<'a> Checker<'a> {
         sent_us: Option<i64>,
         verdict: &mut Verdict,
     ) {
-        verdict.count_check("version_observations");
+        // Without a generation or a rollback, the pass over versions reports the same.
+        let is_reported = self.order == Order::Version
+            || get_rank(version) != version
+            || version.is_empty() && self.honest_ranks.is_some();
+        let (version, count_name) = match self.order {
+            Order::Version => (version, "version_observations"),
+            Order::Rank => (get_rank(version), "rank_observations"),
+        };
+        verdict.count_check(count_name);
         let mut timeline = self.timelines.remove(&(peer, video)).unwrap_or_default();
         let (mut seen_us, mut highest) =
             timeline.get_highest_before(sent_us.unwrap_or(self.peers[peer].started_us));
-        if sent_us.is_none() && timeline.last_event_version > highest {
-            highest = timeline.last_event_version;
+        let last_event_version = timeline.event_versions.last().copied().unwrap_or_default();
+        if sent_us.is_none() && last_event_version > highest {
+            highest = last_event_version;
             seen_us = timeline
                 .rises
                 .iter()
@@ -136,10 +171,12 @@ impl<'a> Checker<'a> {
         }
         if version < highest {
             if let Some(excuse) = self.find_excuse(peer, video, highest, seen_us) {
-                verdict.count_check("regressions_excused_by_disk_loss");
-                verdict.count_check(excuse);
+                if is_reported {
+                    verdict.count_check("regressions_excused_by_disk_loss");
+                    verdict.count_check(excuse);
+                }
                 timeline = Timeline::default();
-            } else {
+            } else if is_reported {
                 let source = if sent_us.is_some() {
                     "a read"
                 } else {
@@ -148,7 +185,9 @@ impl<'a> Checker<'a> {
                 let has_lost_disk = self.peers[peer]
                     .disk_lost_us
                     .is_some_and(|lost_us| lost_us >= seen_us);
-                let rule = if has_lost_disk {
+                let rule = if self.order == Order::Rank {
+                    "rank_decreased"
+                } else if has_lost_disk {
                     "version_decreased_after_disk_loss"
                 } else {
                     "version_decreased"
@@ -160,10 +199,12 @@ impl<'a> Checker<'a> {
                 verdict.add_violation(Promise::Convergence, rule, t_us, detail);
             }
         }
-        if sent_us.is_none() {
-            timeline.last_event_version = version;
+        let is_kept =
+            (self.honest_ranks.as_ref()).is_none_or(|ranks| ranks.contains(&(video, version)));
+        if is_kept && sent_us.is_none() {
+            timeline.event_versions.push(version);
         }
-        if version > timeline.get_highest_before(i64::MAX).1 {
+        if is_kept && version > timeline.get_highest_before(i64::MAX).1 {
             timeline.rises.push((t_us, version));
         }
         self.timelines.insert((peer, video), timeline);

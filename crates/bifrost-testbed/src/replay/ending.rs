@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Replay;
 use super::probes::PROBE_KIND_COUNT;
+use crate::check::audit_changes;
 use crate::cluster::setup::SETUP_CONCURRENCY;
 use crate::history::{Phase, ReadPurpose, Record};
 
@@ -43,6 +44,7 @@ impl Replay {
         self.audit_catalogs().await;
         self.refresh_unsaved_edits().await;
         self.audit_holdings(is_restart).await;
+        self.audit_saved_changes().await;
         self.run_final_probes().await;
         self.cluster
             .list_managed_peers()
@@ -207,6 +209,30 @@ impl Replay {
         };
         stream::iter(queries)
             .for_each_concurrent(SETUP_CONCURRENCY, query_holding)
+            .await;
+    }
+
+    async fn audit_saved_changes(&self) {
+        let mut edits_by_video = BTreeMap::<_, Vec<_>>::new();
+        for submission in self.submissions.lock().iter() {
+            if let Action::Edit { video, .. } = &self.trace.events[submission.request].action
+                && submission.status.is_saved()
+                && self.trace.header.peers[submission.author].role.is_honest()
+                && let Ok(client) = self.cluster.get_client(submission.author)
+            {
+                let edit = (submission.status.edit_id.clone(), client);
+                edits_by_video.entry(video).or_default().push(edit);
+            }
+        }
+        let audit_video =
+            async |(video, edits): (&String, Vec<_>)| match audit_changes(video, &edits).await {
+                Ok(findings) => (findings.into_iter()).for_each(|(edit_id, finding)| {
+                    self.record(Record::Finding { edit_id, finding })
+                }),
+                Err(error) => self.record_failure(0, "history", &error),
+            };
+        stream::iter(edits_by_video)
+            .for_each_concurrent(SETUP_CONCURRENCY, audit_video)
             .await;
     }
 

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use serde::Serialize;
 
 use super::history::{Entry, Fact, Version};
-use super::rollback_checks::check_rollback;
+use super::rollback_checks::{RollbackScope, check_rollback};
+use crate::check::get_rank;
 
 const REQUIRED_CUSTODIAN_COUNT: usize = 3;
 const MAX_DETAILS_PER_RULE: usize = 5;
@@ -107,13 +108,17 @@ pub(super) fn list_kept_edits(entries: &[Entry]) -> impl Iterator<Item = (&Entry
 /// Checks `entries`, which are in the order of `received_us`.
 pub fn check_history(entries: &[Entry]) -> StressReport {
     let mut report = StressReport::default();
-    check_version_order(entries, &mut report);
+    let scope = RollbackScope::collect_from(entries);
+    check_version_order(entries, &scope, &mut report);
     check_text(entries, &mut report);
     check_copies(entries, &mut report);
-    check_final_catalogs(entries, &mut report);
+    check_final_catalogs(entries, &scope, &mut report);
     check_rollback(entries, &mut report);
     for entry in entries {
-        if let Fact::Comparison {
+        if let Fact::Finding { finding, .. } = &entry.fact {
+            let (rule, is_satisfied) = finding.check_rule(scope.can_affect_author(entry.peer));
+            report.apply_rule(rule, is_satisfied, || format!("{entry:?}"));
+        } else if let Fact::Comparison {
             rule,
             subject,
             expected,
@@ -144,7 +149,7 @@ pub(super) fn list_shown_versions(entry: &Entry) -> &[Version] {
     }
 }
 
-fn check_version_order(entries: &[Entry], report: &mut StressReport) {
+fn check_version_order(entries: &[Entry], scope: &RollbackScope, report: &mut StressReport) {
     let losses = DiskLosses::collect_from(entries);
     // By peer and video: the disk's generation, `received_us` and the version.
     let mut observations = HashMap::<(usize, &str), Vec<(usize, u64, &str)>>::new();
@@ -157,17 +162,28 @@ fn check_version_order(entries: &[Entry], report: &mut StressReport) {
         let generation = losses.get_generation(peer, entry.sent_us);
         for shown in list_shown_versions(entry) {
             let (video, version) = (shown.video.as_str(), shown.version.as_str());
+            // The 404 of a description without a valid edit names no generation.
+            let has_generation = !version.is_empty() || !scope.has_started(entry.received_us);
+            let is_higher_version = |other: &str| has_generation && other > version;
+            let is_higher_rank = |other: &str| {
+                get_rank(other) > get_rank(version)
+                    && scope.is_revoked(video, other, entry.received_us) == Some(false)
+            };
             let find_higher = |peer, generation: Option<usize>, before_us| {
                 let mut earlier = observations.get(&(peer, video)).into_iter().flatten();
                 earlier.find(|(other_generation, received_us, other_version)| {
                     generation.is_none_or(|generation| generation == *other_generation)
                         && *received_us < before_us
-                        && *other_version > version
+                        && (is_higher_version(other_version) || is_higher_rank(other_version))
                 })
             };
             let higher = find_higher(peer, Some(generation), entry.sent_us);
             let describe = || format!("peer {peer} shows {shown:?} at {} us", entry.received_us);
-            report.apply_rule("version_decreased", higher.is_none(), || {
+            let rule = match higher {
+                Some((_, _, other)) if !is_higher_version(other) => "rank_decreased",
+                _ => "version_decreased",
+            };
+            report.apply_rule(rule, higher.is_none(), || {
                 format!("{} after {higher:?}", describe())
             });
             if higher.is_none() && find_higher(peer, None, entry.sent_us).is_some() {
@@ -281,7 +297,7 @@ fn check_copies(entries: &[Entry], report: &mut StressReport) {
     }
 }
 
-fn check_final_catalogs(entries: &[Entry], report: &mut StressReport) {
+fn check_final_catalogs(entries: &[Entry], scope: &RollbackScope, report: &mut StressReport) {
     let mut catalogs = entries.iter().filter_map(|entry| match &entry.fact {
         Fact::FinalCatalog(versions) => {
             let winners = versions.iter().map(|winner| (&winner.video, winner));
@@ -305,7 +321,11 @@ fn check_final_catalogs(entries: &[Entry], report: &mut StressReport) {
     }
     for (_, version) in list_kept_edits(entries) {
         let winner = winners.get(&version.video);
-        let is_kept = winner.is_some_and(|winner| winner.version >= version.version);
+        let is_revoked = scope.is_revoked(&version.video, &version.version, u64::MAX) == Some(true);
+        let is_kept = winner.map_or(is_revoked, |winner| {
+            winner.version >= version.version
+                && (is_revoked || get_rank(&winner.version) >= get_rank(&version.version))
+        });
         report.apply_rule("saved_edit_lost", is_kept, || {
             format!("the winner {winner:?} is lower than {version:?}")
         });

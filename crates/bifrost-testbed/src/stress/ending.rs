@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bifrost_trace::Description;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 
 use super::checks::{DiskLosses, list_required_copies};
 use super::history::{Fact, Version, get_string, hash_description};
-use super::{OWNER, Stress};
+use super::{OWNER, Stress, UNKNOWN_PEER};
+use crate::check::audit_changes;
 use crate::client::{Method, StatusCode};
+use crate::cluster::setup::SETUP_CONCURRENCY;
 
 impl Stress {
     pub(super) async fn require_convergence(&self) {
@@ -101,6 +104,37 @@ impl Stress {
         Ok(())
     }
 
+    /// Records what became of each saved edit whose author has kept its disk.
+    async fn record_findings(&self) -> Result<()> {
+        let mut edits_by_video = BTreeMap::<_, BTreeMap<_, _>>::new();
+        let losses = DiskLosses::collect_from(&self.entries.borrow());
+        for entry in self.entries.borrow().iter() {
+            if let Fact::Status {
+                version,
+                is_saved: true,
+                ..
+            } = &entry.fact
+                && losses.has_kept_disk(entry.peer, entry.sent_us)
+            {
+                let edits = edits_by_video.entry(version.video.clone()).or_default();
+                edits.insert(version.edit_id.clone(), entry.peer);
+            }
+        }
+        let audit_video = async |(video, authors): (String, BTreeMap<String, usize>)| {
+            let edits = (authors.iter())
+                .map(|(edit_id, &peer)| Ok((edit_id.clone(), self.cluster.get_client(peer)?)));
+            let edits: Vec<_> = edits.collect::<Result<_>>()?;
+            for (edit_id, finding) in audit_changes(&video, &edits).await? {
+                let peer = authors.get(&edit_id).copied().unwrap_or(OWNER);
+                self.record_fact(peer, self.get_time_us(), Fact::Finding { edit_id, finding });
+            }
+            Ok(())
+        };
+        (stream::iter(edits_by_video).map(Ok))
+            .try_for_each_concurrent(SETUP_CONCURRENCY, audit_video)
+            .await
+    }
+
     /// Waits for convergence, and records each peer's winners and the copies that it must store.
     pub(super) async fn record_final_state(&self) -> Result<()> {
         self.require_saved_edits().await;
@@ -128,8 +162,14 @@ impl Stress {
             let (status, document) = self.send_request(peer, Method::GET, &path, None).await?;
             let version =
                 (status == StatusCode::OK).then(|| Version::parse_document(&video, &document));
+            if let Some(id) = document["endorser"].as_str() {
+                let endorser = self.cluster.find_peer(id).unwrap_or(UNKNOWN_PEER);
+                let edit_id = edit_id.clone();
+                self.record_fact(peer, sent_us, Fact::Endorsement { edit_id, endorser });
+            }
             self.record_fact(peer, sent_us, Fact::Copy { edit_id, version });
         }
+        self.record_findings().await?;
         self.list_peers().for_each(|peer| self.check_process(peer));
         Ok(())
     }

@@ -4,6 +4,8 @@ use bifrost_trace::Description;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::check::Finding;
+
 /// One version of a description. All fields but `video` are empty if the video is absent.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Version {
@@ -47,8 +49,8 @@ pub enum Fact {
     },
     /// A winner. For an event, `sent_us` is the time of the subscription.
     Shown(Version),
-    /// The peer is about to roll back a leaked invite, which admitted every peer that is in neither
-    /// list. It shows `spared_winners`, which no key of the invite wrote or endorsed.
+    /// The peer is about to roll back every key that is in neither list. It shows
+    /// `spared_winners`, which no such key wrote or endorsed.
     Rollback {
         members: Vec<usize>,
         guests: Vec<usize>,
@@ -61,6 +63,10 @@ pub enum Fact {
         edit_id: String,
         version: Option<Version>,
     },
+    /// The endorser of a final copy of a guest's edit.
+    Endorsement { edit_id: String, endorser: usize },
+    /// What became of an edit, according to the final history of its video.
+    Finding { edit_id: String, finding: Finding },
     /// An answer whose correct value the scenario knows.
     Comparison {
         rule: String,

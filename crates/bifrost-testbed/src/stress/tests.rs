@@ -2,6 +2,7 @@
 
 use super::history::{Entry, Fact, Version};
 use super::{UNKNOWN_PEER, check_history};
+use crate::check::{Finding, Relation};
 
 const AUTHOR: usize = 0;
 const CUSTODIANS: [usize; 3] = [1, 2, 3];
@@ -191,4 +192,119 @@ fn rollback_must_restore_the_highest_honest_text() {
         check_restoration(None, None),
         ["description_deleted", "older_text_restored"]
     );
+}
+
+/// A member creates a video after the rollback began. The ring never edits it, and it ends deleted.
+#[test]
+fn deletion_of_an_unrelated_video_is_reported() {
+    let mut facts = vec![
+        (AUTHOR, build_rollback()),
+        (
+            AUTHOR,
+            Fact::Submit {
+                video: "video".into(),
+                text_hash: 2,
+            },
+        ),
+        (AUTHOR, Fact::Shown(build_version(2))),
+        (AUTHOR, build_status(2, &CUSTODIANS)),
+    ];
+    for peer in 0..4 {
+        let deletion = Version {
+            text_hash: None,
+            ..build_version(4)
+        };
+        let version = build_version(2);
+        facts.push((peer, Fact::FinalCatalog(vec![deletion])));
+        facts.push((
+            peer,
+            Fact::Copy {
+                edit_id: version.edit_id.clone(),
+                version: Some(version),
+            },
+        ));
+    }
+    assert_eq!(check_facts(facts.into_iter()), ["description_deleted"]);
+}
+
+fn build_rollback() -> Fact {
+    Fact::Rollback {
+        members: vec![AUTHOR],
+        guests: CUSTODIANS.to_vec(),
+        spared_winners: Vec::new(),
+    }
+}
+
+/// Returns the rules that fail if the saved version 2 of `author` yields to a restoration of version 1.
+fn check_lower_rank(author: usize, endorser: Option<usize>, has_rollback: bool) -> Vec<String> {
+    let submit = |text_hash| Fact::Submit {
+        video: "video".into(),
+        text_hash,
+    };
+    let custodians = Vec::from_iter((0..4).filter(|peer| *peer != author));
+    let (version, edit_id) = (build_version(2), build_version(2).edit_id);
+    let mut facts = vec![
+        (AUTHOR, submit(1)),
+        (author, submit(2)),
+        (author, build_status(2, &custodians)),
+        (AUTHOR, Fact::Shown(version.clone())),
+    ];
+    facts.extend(has_rollback.then(|| (AUTHOR, build_rollback())));
+    let restoration = Version {
+        edit_id: "restoration".into(),
+        version: "g01-0001".into(),
+        ..build_version(1)
+    };
+    for peer in 0..4 {
+        facts.push((peer, Fact::FinalCatalog(vec![restoration.clone()])));
+        facts.push((
+            peer,
+            Fact::Copy {
+                edit_id: edit_id.clone(),
+                version: Some(version.clone()),
+            },
+        ));
+    }
+    facts.extend(endorser.map(|endorser| (author, Fact::Endorsement { edit_id, endorser })));
+    check_facts(facts.into_iter())
+}
+
+#[test]
+fn generation_may_lower_the_rank_only_below_a_revoked_edit() {
+    let guest = CUSTODIANS[0];
+    assert!(check_lower_rank(guest, Some(UNKNOWN_PEER), true).is_empty());
+    for (author, endorser, has_rollback) in [
+        (guest, Some(UNKNOWN_PEER), false),
+        (guest, Some(AUTHOR), true),
+        (AUTHOR, Some(UNKNOWN_PEER), true),
+        (AUTHOR, None, false),
+    ] {
+        let mut rules = check_lower_rank(author, endorser, has_rollback);
+        rules.retain(|rule| rule != "older_text_restored");
+        assert_eq!(rules, ["rank_decreased", "saved_edit_lost"]);
+    }
+}
+
+#[test]
+fn vanished_change_and_invented_text_are_reported() {
+    let (outcome, foreign_word) = (Some("changed".into()), Some("spam".into()));
+    for (rule, finding) in [
+        (
+            "saved_change_vanished",
+            Finding::Change {
+                outcome,
+                relation: Relation::Lost,
+            },
+        ),
+        (
+            "reapplication_invents_text",
+            Finding::Reapplication { foreign_word },
+        ),
+    ] {
+        let edit_id = "edit 2".into();
+        assert_eq!(
+            list_violated_rules(vec![(AUTHOR, Fact::Finding { edit_id, finding })]),
+            [rule]
+        );
+    }
 }

@@ -201,7 +201,7 @@ impl Stress {
 
     /// The command waits for the rollback's end, so it is killed after the first reverts.
     async fn start_rollback_command(&self, invite: &MemberInvite) -> Result<()> {
-        let arguments = [invite.invite_id.as_str(), "--block"];
+        let arguments = [invite.invite_id.as_str(), "--block", "--yes"];
         let wait_for_revert = poll_until(READY_TIMEOUT, Duration::from_millis(20), || async {
             let reply = self.get_document(MODERATOR, "/v1/rollbacks").await?;
             ensure!(

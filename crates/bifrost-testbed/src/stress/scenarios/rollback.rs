@@ -1,11 +1,12 @@
 //! The moderator is killed repeatedly while it rolls back a member's vandalism.
 
 use anyhow::{Result, ensure};
-use bifrost_trace::StopMode;
+use bifrost_trace::{Role, StopMode};
 use futures_util::future::join;
 use serde_json::json;
 
 use crate::client::Method;
+use crate::stress::history::Fact;
 use crate::stress::{OWNER, Stress};
 
 const VANDAL: usize = 4;
@@ -36,24 +37,24 @@ impl Stress {
         self.cluster.start_peer(OWNER).await?;
         self.require_convergence().await;
 
+        let (guests, members) = (self.list_peers().filter(|peer| *peer != VANDAL))
+            .partition(|&peer| self.cluster.get_specs()[peer].role == Role::Guest);
+        let fact = Fact::Rollback {
+            members,
+            guests,
+            spared_winners: Vec::new(),
+        };
+        self.record_fact(OWNER, self.get_time_us(), fact);
         let vandal_id = self.cluster.get_peer_id(VANDAL);
         self.call_api(
             OWNER,
             Method::POST,
             "/v1/rollbacks",
-            json!({"targets": [vandal_id], "block": true}),
+            json!({"targets": [vandal_id], "block": true, "confirm": true}),
         )
         .await?;
         let interrupt = async {
             for _ in 0..KILL_COUNT {
-                let progress = self.get_document(OWNER, "/v1/rollbacks").await?;
-                self.record_marker(
-                    OWNER,
-                    format!(
-                        "reverted_count {}",
-                        progress["rollbacks"][0]["reverted_count"]
-                    ),
-                );
                 self.kill_and_start_peer(OWNER).await?;
                 self.cluster.wait_for_status(OWNER, |_| true).await?;
                 self.sleep_randomly(0..self.scale_count(3000)).await;
