@@ -282,6 +282,7 @@ impl Peer {
             && self.is_ready()
             && self.store.is_accepting_writes()
             && self.roles.is_member(&self.peer_id())
+            && !self.is_own_key_blocked()
     }
 
     /// `refusal` is the answer if the author cannot pay; with `None` the allowance does.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bifrost_record::{
-    Body, Edit, EditDraft, EditId, EditKind, Rate, RecordError, Role, Validity, VerifiedEdit,
-    VideoId,
+    Body, Edit, EditDraft, EditId, EditKind, Rate, RecordError, Role, Target, Validity,
+    VerifiedEdit, VideoId,
 };
 
 use crate::store::StoreError;
@@ -185,6 +185,9 @@ impl Peer {
                 protected: protect.unwrap_or(true),
             },
         };
+        if kind == EditKind::Ordinary && self.is_own_key_blocked() {
+            return Err(SubmitError::Blocked);
+        }
         let body = request
             .change
             .apply(winner.as_ref().map(|edit| &edit.body), request.summary)
@@ -213,6 +216,12 @@ impl Peer {
             Acceptance::StoreBusy => Err(SubmitError::StoreBusy),
             Acceptance::StoreFailed(error) => Err(error.into()),
         }
+    }
+
+    /// Returns whether a block revokes this peer's new ordinary edits and endorsements. That also
+    /// holds for a moderator whom another one blocked concurrently with the appointment.
+    pub(crate) fn is_own_key_blocked(&self) -> bool {
+        self.roles.is_blocked(Target::Key(self.peer_id()))
     }
 
     /// Signs `body` as the successor of `winner`. A reapplication has an `original`.

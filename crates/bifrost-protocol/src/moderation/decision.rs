@@ -237,6 +237,7 @@ impl Peer {
             self.roles.check_edit(edit),
             Validity::Pending | Validity::Valid
         ) && input.resolution.is_none()
+            && !self.is_own_key_blocked()
             && edit.parent() == winner.map(VerifiedEdit::id)
             && is_plausible_successor(edit.rank(), winner.map(VerifiedEdit::rank));
         if is_endorsable {

@@ -103,6 +103,7 @@ impl Scenario {
             trusts_timestamps: self.rng.random_bool(0.8),
             is_confirmed: true,
         };
+        (self.checker).record_rollback(self.simulation.get_peer_id(issuer), request.since_ms);
         let text = format_args!("starts {request:?}");
         self.run_command(issuer, text, |peer| {
             peer.start_rollback(request.clone(), |result| {
@@ -178,6 +179,7 @@ impl Scenario {
     ) -> Option<T> {
         let result =
             (self.simulation.is_active(issuer)).then(|| self.simulation.call(issuer, command))?;
+        (self.checker).record_command(self.simulation.get_peer_id(issuer));
         self.log(format_args!("peer {issuer} {text}: {result:?}"));
         Some(result)
     }

@@ -145,6 +145,9 @@ fn remove_overridden_changes(
         {
             continue;
         }
+        // The later edit answers for a tag that both remove.
+        changes
+            .retain(|(word, is_added)| *is_added || later.body.tags.iter().any(|tag| tag == word));
         if later.body.deleted || edit.body.deleted || base.deleted {
             changes.clear();
         }

@@ -72,7 +72,7 @@ pub enum Promise {
     OutcomeIsTrue,
     /// A peer signs only its user's changes, and replaces no revoked endorsement.
     SignsOnlyOwnChanges,
-    /// A block keeps what its signer holds, and a rollback covers exactly its period, for good.
+    /// A user ordered it. A block keeps what its signer holds, and a rollback covers its period.
     RevocationMatchesCommand,
     /// Peers agree within 10 minutes of the last fault.
     Convergence,
@@ -166,6 +166,16 @@ impl Checker {
     /// A user ordered the import of a row with `title`.
     pub(super) fn record_import(&mut self, importer: PeerId, title: String) {
         self.signing.imported_titles.insert((importer, title));
+    }
+
+    /// The user of `issuer` ordered a command.
+    pub(super) fn record_command(&mut self, issuer: PeerId) {
+        self.signing.commanding_key = Some(issuer);
+    }
+
+    /// The user of `issuer` ordered a rollback of the period from `since_ms`.
+    pub(super) fn record_rollback(&mut self, issuer: PeerId, since_ms: u64) {
+        self.signing.ordered_rollbacks.insert((issuer, since_ms));
     }
 
     /// The scenario signed the record `id` itself, as a modified program would.

@@ -18,6 +18,10 @@ pub(super) struct SigningChecker {
     pub ordered_ids: BTreeSet<EditId>,
     /// The importer and the title of each ordered row that is not signed yet.
     pub imported_titles: BTreeSet<(PeerId, String)>,
+    /// The peer whose user has ordered a command since the last update.
+    pub commanding_key: Option<PeerId>,
+    /// The issuer and `since_ms` of each ordered rollback, which is signed later.
+    pub ordered_rollbacks: BTreeSet<(PeerId, u64)>,
     /// The records that no honest peer signed.
     pub crafted_ids: BTreeSet<RecordId>,
     /// Each is a rollback, and a part on its issuer's disk that it covered when it was signed.
@@ -47,6 +51,7 @@ impl SigningChecker {
                 self.check_revocation(ledger, *id, revocation)?;
             }
         }
+        self.commanding_key = None;
         for &index in &update.role_changes {
             for (id, part) in &self.rolled_back_parts {
                 require!(
@@ -86,8 +91,14 @@ impl SigningChecker {
         let (edit, header, parent) = (&copy.edit, &copy.headers[0].0, ledger.get_parent(copy));
         let disk = ledger.get_disk(edit.author());
         let oracles = [&disk.previous_oracle, &disk.oracle];
+        let parent_fix = parent.and_then(|parent| parent.rank.0);
+        let expected_fix_time = (parent_fix.map_or(0, |(time, _)| time + 1)).max(header.date_ms);
         let problem = if Some(copy.rank) <= parent.map(|parent| parent.rank) {
             Some("does not outrank its parent")
+        } else if (copy.rank.0)
+            .is_some_and(|(time, id)| id == header.id && time != expected_fix_time)
+        {
+            Some("has a fix_time that follows from neither its date nor its parent")
         } else if oracles.iter().all(|oracle| oracle.is_part_revoked(header)) {
             Some("has a date or an authority that its author knew to be revoked")
         } else if let (Some(parent), Some(original_id)) = (parent, edit.original()) {
@@ -111,6 +122,17 @@ impl SigningChecker {
         id: RecordId,
         revocation: &Revocation,
     ) -> CheckResult {
+        let is_ordered = match revocation.command {
+            RevocationCommand::Rollback { since_ms, .. } => {
+                (self.ordered_rollbacks).contains(&(revocation.issuer, since_ms))
+            }
+            _ => self.commanding_key == Some(revocation.issuer),
+        };
+        require!(
+            is_ordered,
+            RevocationMatchesCommand,
+            "no user ordered {revocation:?}"
+        );
         let disk = ledger.get_disk(revocation.issuer);
         let parts = (disk.copies.values().flatten())
             .flat_map(|copy| copy.list_parts())

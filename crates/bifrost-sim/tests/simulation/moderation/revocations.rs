@@ -415,3 +415,22 @@ fn moderator_lifts_a_block_of_an_appointee_only_as_far_as_membership() {
     let result = simulation.call(1, |peer| peer.unblock_target(appointment, ""));
     assert_eq!(result, Err(CommandError::NotOwner));
 }
+
+#[test]
+fn moderator_under_a_concurrent_block_signs_nothing_that_is_revoked() {
+    let mut simulation = start_community(Blueprint::with_roles(41, 2, 1, 1));
+    let key = simulation.get_peer_id(2);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Moderator))).unwrap();
+    (simulation.call(1, |peer| peer.set_role(key, Role::Blocked))).unwrap();
+    wait_until_converged(&mut simulation);
+    let result = simulation.call(2, |peer| peer.submit_edit(make_request(0, "New")));
+    assert_eq!(result, Err(bifrost_protocol::custody::SubmitError::Blocked));
+    simulation.stop(0);
+    simulation.stop(1);
+    let edit = submit_edit(&mut simulation, 3, 0, "By a guest");
+    simulation.run_for(seconds(10));
+    assert_eq!(sum_counter(&simulation, "endorsements", "allowance"), 0);
+    simulation.start(0);
+    simulation.wait_until_shown(seconds(120), &edit);
+    assert_eq!(sum_counter(&simulation, "endorsements", "allowance"), 1);
+}
