@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::store::{Store, Write};
 use bifrost_record::VerifiedEdit;
 use bifrost_sim::seed_sweep::{Checker, Coverage, Promise, run_seed};
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
 use rayon::prelude::*;
 
 const SETTLING_TIME: Duration = Duration::from_secs(20);
@@ -107,4 +108,59 @@ fn checker_reports_disks_that_silently_lose_a_saved_and_shown_edit() {
     assert_eq!(violation.promise, Promise::NoRegression);
     let violation = checker.check_final_state(&simulation).unwrap_err();
     assert_eq!(violation.promise, Promise::SavedIsNeverLost);
+}
+
+/// Returns the check that fails once `plant` has acted on two saved edits, of which it gets the first.
+fn find_violation(plant: impl FnOnce(&mut Simulation, VerifiedEdit)) -> Promise {
+    let (mut simulation, mut checker) = start_community();
+    let first_edit = submit_edit(&mut simulation, &mut checker);
+    submit_edit(&mut simulation, &mut checker);
+    checker.check_observations(&mut simulation).unwrap();
+    checker.check_final_state(&simulation).unwrap();
+    plant(&mut simulation, first_edit);
+    simulation.run_for(SETTLING_TIME);
+    checker
+        .check_observations(&mut simulation)
+        .unwrap_err()
+        .promise
+}
+
+#[test]
+fn checker_reports_a_generation_without_a_revocation() {
+    let promise = find_violation(|simulation, edit| {
+        let edit = edit.with_generation(1);
+        (simulation.get_store(2).clone()).write(Write::Winner { edit, unix_ms: 0 });
+    });
+    assert_eq!(promise, Promise::GenerationHasCause);
+}
+
+#[test]
+fn checker_reports_an_edit_that_no_user_ordered() {
+    let promise = find_violation(|simulation, edit| {
+        let request = EditRequest::new(edit.video(), Change::Delete);
+        simulation
+            .call(2, |peer| peer.submit_edit(request))
+            .unwrap();
+    });
+    assert_eq!(promise, Promise::SignsOnlyOwnChanges);
+}
+
+#[test]
+fn checker_reports_a_lost_change_that_its_author_does_not_list() {
+    let (mut simulation, mut checker) = start_community();
+    let [loser, _] = [1, 2].map(|index| {
+        let request = EditRequest::new(make_video(0), make_body(&format!("Title{index}")).into());
+        let edit = simulation
+            .call(index, |peer| peer.submit_edit(request))
+            .unwrap();
+        checker.record_submission(&simulation, index, edit.clone());
+        simulation.run_for(Duration::from_millis(1));
+        edit
+    });
+    simulation.run_for(SETTLING_TIME);
+    checker.check_observations(&mut simulation).unwrap();
+    checker.check_final_state(&simulation).unwrap();
+    (simulation.call(1, |peer| peer.dismiss_conflict(&loser.id()))).unwrap();
+    let violation = checker.check_final_state(&simulation).unwrap_err();
+    assert_eq!(violation.promise, Promise::NoSilentLoss);
 }

@@ -103,13 +103,15 @@ async fn promises_hold_under_every_kind_of_fault() {
         "control_records_accepted",
         "ring_views_with_credit",
         "audited_videos",
+        "rank_observations",
+        "saved_change_vanished",
     ] {
         assert!(
             report.verdict.check_counts.contains_key(check),
             "{check} is missing from {report:#?}"
         );
     }
-    for operation in ["holding", "reputation"] {
+    for operation in ["holding", "history", "reputation"] {
         assert!(
             !report.failures.contains_key(operation),
             "{:#?}",
