@@ -425,7 +425,7 @@ async fn time_live_edits(
     peer_count: usize,
     delays_ms: &mut Vec<u64>,
 ) -> Result<()> {
-    for number in 0usize.. {
+    for number in (0usize..).filter(|number| number % peer_count != SECOND_MODERATOR) {
         let author = cluster.get_client(number % peer_count)?;
         let reader = cluster.get_client((number + peer_count / 2) % peer_count)?;
         let video = format!("{number:040x}");

@@ -1,6 +1,7 @@
 //! Asks neighbors for the best valid edits of videos whose winners are revoked, or are about to be.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bifrost_record::{
@@ -25,6 +26,8 @@ use crate::{LinkId, Peer};
 
 /// Limit on the lookups of a revalidation that are in progress.
 pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;
+/// A long list of videos is fetched in this many parts at once, each with one request in flight.
+const MAX_PARALLEL_PART_COUNT: usize = 4;
 /// Limit on the principals in one request. With more, neighbors answer without excluding the rest.
 const MAX_EXCLUDED_COUNT: usize = 4096;
 /// Limit on the versions of one video that are read for a neighbor, and for a moderator.
@@ -56,7 +59,7 @@ struct Answer {
     is_certain: bool,
 }
 
-/// One call of [`Peer::fetch_remaining_edits`].
+/// One part of a call of [`Peer::fetch_remaining_edits`].
 pub(super) struct RemainingLookup {
     /// The videos for which the first source is yet to be asked.
     unasked_keys: VecDeque<VideoKey>,
@@ -146,14 +149,30 @@ impl Peer {
             exclusion.principals.truncate(MAX_EXCLUDED_COUNT);
             exclusion.principals.sort_unstable();
         }
-        self.advance_remaining_lookup(RemainingLookup {
-            unasked_keys: keys.into(),
-            uncertain_keys: Vec::new(),
-            sources: None,
-            exclusion,
-            retry_count: 0,
-            finish: Box::new(finish),
-        });
+        if keys.is_empty() {
+            return finish(self);
+        }
+        let part_length = keys
+            .len()
+            .div_ceil(MAX_PARALLEL_PART_COUNT)
+            .max(MAX_EDITS_PER_REQUEST);
+        let parts = keys.chunks(part_length);
+        // The part that ends last holds the only reference.
+        let references = vec![Arc::new(Mutex::new(finish)); parts.len()];
+        for (part, reference) in parts.zip(references) {
+            self.advance_remaining_lookup(RemainingLookup {
+                unasked_keys: part.iter().copied().collect(),
+                uncertain_keys: Vec::new(),
+                sources: None,
+                exclusion: exclusion.clone(),
+                retry_count: 0,
+                finish: Box::new(move |peer| {
+                    if let Some(Ok(finish)) = Arc::into_inner(reference).map(Mutex::into_inner) {
+                        finish(peer);
+                    }
+                }),
+            });
+        }
     }
 
     pub(super) fn resume_remaining_lookups(&mut self) {
