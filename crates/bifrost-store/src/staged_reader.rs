@@ -19,7 +19,7 @@ use crate::staging::{Shared, StagedWinner};
 
 /// The reads, about 1 ms, that repay starting a thread.
 const MIN_READS_PER_THREAD: usize = 64;
-const MAX_READ_THREAD_COUNT: usize = 8;
+const MAX_READ_THREAD_COUNT: usize = 16;
 
 impl Shared {
     pub fn get_winner_short_id(&self, key: VideoKey) -> Result<Option<u128>, StoreError> {

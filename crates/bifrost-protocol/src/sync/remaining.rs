@@ -158,7 +158,7 @@ impl Peer {
             .max(MAX_EDITS_PER_REQUEST);
         let parts = keys.chunks(part_length);
         // The part that ends last holds the only reference.
-        let references = vec![Arc::new(Mutex::new(finish)); parts.len()];
+        let references = std::iter::repeat_n(Arc::new(Mutex::new(finish)), parts.len());
         for (part, reference) in parts.zip(references) {
             self.advance_remaining_lookup(RemainingLookup {
                 unasked_keys: part.iter().copied().collect(),

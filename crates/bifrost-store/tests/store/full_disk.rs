@@ -1,4 +1,4 @@
-//! A full disk, simulated with `RLIMIT_FSIZE` in a child process.
+//! A full disk, simulated with `RLIMIT_FSIZE`, and a lack of file descriptors, each in a child process.
 
 use std::path::Path;
 use std::time::Duration;
@@ -102,6 +102,35 @@ fn store_restarts_and_reads_on_a_full_disk() {
             }
             model.commit_writes(&mut opened, 100);
             model.assert_durable_reads(&opened);
+        },
+    );
+}
+
+#[test]
+fn writes_resume_without_an_index_rebuild_once_file_descriptors_are_available() {
+    run_in_child(
+        "full_disk::writes_resume_without_an_index_rebuild_once_file_descriptors_are_available",
+        |directory| {
+            let mut opened = open_store(directory, SMALL_BUDGET_BYTES);
+            let mut model = Model::new(3, 50);
+            model.commit_writes(&mut opened, 1000);
+            let limit = getrlimit(Resource::Nofile);
+            setrlimit(
+                Resource::Nofile,
+                Rlimit {
+                    current: Some(0),
+                    ..limit
+                },
+            )
+            .unwrap();
+            model.stage_writes(&mut opened, 200);
+            wait_until("a retry has failed", || {
+                opened.reader.get_metrics().write_error_count > 1
+            });
+            setrlimit(Resource::Nofile, limit).unwrap();
+            model.commit_writes(&mut opened, 200);
+            model.assert_durable_reads(&opened);
+            assert_eq!(opened.reader.get_metrics().index_rebuild_count, 0);
         },
     );
 }
