@@ -57,6 +57,15 @@ impl Schedule {
                 false => peer.online.then_some(permanent).into_iter().collect(),
             })
             .collect();
+        for peer in options.peer_count..peers.len() {
+            let lifetime = options.get_sybil_lifetime_ms(peer - options.peer_count);
+            peers[peer].online = lifetime.start == 0;
+            periods_by_peer[peer] = vec![OnlinePeriod {
+                start_ms: lifetime.start,
+                end_ms: lifetime.end,
+                departure: Departure::Stop(StopMode::Term),
+            }];
+        }
         if let Some(freeze_ms) = options.freeze_at_s.map(|time_s| time_s * 1000) {
             let frozen_count = (options.peer_count as f64 * options.freeze_share).round() as usize;
             for peer in (1..options.peer_count).sample(&mut rng, frozen_count) {

@@ -103,11 +103,14 @@ pub(super) fn generate_edits(
 /// The ring overwrites videos of the same popularity as honest authors edit.
 fn generate_spam(options: &WorkloadOptions, catalog: &Catalog) -> Vec<Event> {
     let mut rng = create_rng(options.seed, Stream::Spam);
-    let rate = options.spam_per_sybil_per_minute * options.sybil_count as f64;
-    draw_arrival_times(rate, 0, options.get_duration_ms(), &mut rng)
+    let rate = options.spam_per_sybil_per_minute * options.count_active_sybils() as f64;
+    let period = options.get_spam_period_ms();
+    draw_arrival_times(rate, period.start, period.end, &mut rng)
         .into_iter()
         .map(|t_ms| {
-            let peer = options.peer_count + rng.random_range(0..options.sybil_count);
+            let peer = options.peer_count
+                + options.count_replaced_sybils(t_ms)
+                + rng.random_range(0..options.count_active_sybils());
             let video = catalog
                 .generate_seed(draw_popular_index(catalog, &mut rng))
                 .video;

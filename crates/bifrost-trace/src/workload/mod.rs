@@ -11,6 +11,7 @@ mod churn;
 mod edits;
 mod faults;
 mod options;
+mod ring;
 mod text;
 mod transfers;
 

@@ -68,6 +68,16 @@ pub struct WorkloadOptions {
     /// Rate of spam edits of each fake identity
     #[arg(long, default_value_t = 10.0)]
     pub spam_per_sybil_per_minute: f64,
+    /// The second at which the spam starts
+    #[arg(long, default_value_t = 0)]
+    pub spam_from_s: u64,
+    /// The second at which the spam ends [default: the end of the trace]
+    #[arg(long)]
+    pub spam_until_s: Option<u64>,
+    /// Number of fake identities that are active at once. The others replace them one by one, each
+    /// with its own key and address [default: all]
+    #[arg(long = "active-sybils")]
+    pub active_sybil_count: Option<usize>,
     /// Total bytes that the ring really uploaded to honest peers
     #[arg(long, default_value_t = 0)]
     pub ring_upload_bytes: u64,
@@ -138,6 +148,24 @@ impl WorkloadOptions {
                 self.freeze_at_s.unwrap_or(1) as f64,
                 1.0,
                 self.duration_s as f64,
+            ),
+            (
+                "--spam-until-s",
+                self.spam_until_s.unwrap_or(0) as f64,
+                0.0,
+                self.duration_s as f64,
+            ),
+            (
+                "--spam-from-s",
+                self.spam_from_s as f64,
+                0.0,
+                self.spam_until_s.unwrap_or(self.duration_s) as f64,
+            ),
+            (
+                "--active-sybils",
+                self.count_active_sybils() as f64,
+                self.sybil_count.min(1) as f64,
+                self.sybil_count as f64,
             ),
             ("--freeze-share", self.freeze_share, 0.0, 1.0),
             ("--churn-multiplier", self.churn_multiplier, 0.0, 1e4),
