@@ -89,11 +89,15 @@ fn count_admitted(rule: Rule, load: Load, member_count: usize, seed: u64) -> usi
                 time_us + LOTTERY_INTERVAL_US,
             );
         }
+        let applicant = Applicant {
+            is_from_attack: meter.is_under_attack(),
+            ..Applicant::default()
+        };
         let has_token = match rule {
             Rule::LocalBuckets => true,
             Rule::SharedBucket => meter.get_available_tokens() >= 1.0,
             _ => meter
-                .compute_wait(Applicant::default(), lotteries[member].0)
+                .compute_wait(applicant, lotteries[member].0)
                 .is_zero(),
         };
         if has_token && next_endorsement_us[member] <= time_us {

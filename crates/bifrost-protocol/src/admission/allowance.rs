@@ -23,8 +23,20 @@ use crate::Instant;
 const ATTACK_DEMAND_FACTOR: f64 = 10.0;
 /// The demand, in requests per second, that is never an attack.
 const MIN_ATTACK_DEMAND: f64 = 20.0;
-/// The share of the allowance that remains during an attack.
+/// The share of the allowance for heavy requesters during an attack, and for its backlog.
 const ATTACK_SHARE: f64 = 0.1;
+/// The share for all authors without a quota during an attack, which includes `ATTACK_SHARE`. By
+/// default it is 0.72% of 5,000 edits a minute, whatever keys and addresses a ring uses.
+const NEWCOMER_SHARE: f64 = 0.3;
+const NEWCOMER_BURST_SHARE: f64 = 0.05;
+/// Outside an attack, the refill rate is this multiple of the mean demand, from 1 to
+/// `MAX_REFILL_FACTOR` times the policy's rate.
+const DEMAND_HEADROOM_FACTOR: f64 = 1.25;
+const MAX_REFILL_FACTOR: f64 = 2.0;
+/// Demand above this multiple of the policy's rate is not taken for honest, and raises nothing.
+const MAX_HONEST_DEMAND_FACTOR: f64 = 3.0;
+/// The time constants of the mean demand. The short one notices a ring before the long one has risen.
+const DEMAND_WINDOW_SECONDS: [f64; 2] = [10.0, 60.0];
 /// The next three values are amounts of excess demand, in seconds at the attack threshold.
 /// Endorsements above this amount pause the allowance.
 const PAUSE_EXCESS_SECONDS: f64 = 1.0;
@@ -58,6 +70,8 @@ pub struct AllowanceUsage {
     pub spent_tokens: f64,
     /// The tokens missing from the smaller bucket that also applies during an attack.
     pub spent_attack_tokens: f64,
+    /// The same for the bucket of all authors without a quota.
+    pub spent_newcomer_tokens: f64,
     /// The demand above the attack threshold, in seconds at that threshold.
     pub excess_demand_seconds: f64,
 }
@@ -69,8 +83,10 @@ pub(super) struct Applicant {
     pub has_credit: bool,
     /// From 0 to 1: how much the author or its source address has recently received.
     pub usage_share: f64,
-    /// Whether the edit was first refused during an attack.
+    /// Whether the edit was first refused during an attack, or comes from a heavy requester in one.
     pub is_from_attack: bool,
+    /// Whether the author has earned endorsements for the time of an attack.
+    pub has_quota: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -80,6 +96,8 @@ pub(super) struct AllowanceMeter {
     is_attack_latched: bool,
     /// Like `excess_demand_seconds`, for endorsements alone.
     excess_endorsement_seconds: f64,
+    /// Requests per second, for each of `DEMAND_WINDOW_SECONDS`.
+    mean_demands: [f64; 2],
     paused_until: Instant,
     excess_large_count: f64,
     /// The end of the pause for large edits, and the time to which refusals can extend it.
@@ -100,8 +118,17 @@ impl AllowanceMeter {
         let max_debt = MAX_DEBT_SECONDS * self.tokens_per_second;
         let max_spent_attack_tokens = self.get_attack_capacity() + max_debt * ATTACK_SHARE;
         let was_under_attack = self.is_under_attack();
+        for (mean, window) in self.mean_demands.iter_mut().zip(DEMAND_WINDOW_SECONDS) {
+            *mean *= (-seconds / window).exp();
+        }
+        let adapted_refill = seconds * self.compute_refill_rate();
+        let max_spent_newcomer_tokens = self.get_newcomer_capacity() + max_debt * NEWCOMER_SHARE;
         let usage = &mut self.usage;
-        usage.spent_tokens = (usage.spent_tokens.min(self.capacity + max_debt) - refill).max(0.0);
+        usage.spent_tokens =
+            (usage.spent_tokens.min(self.capacity + max_debt) - adapted_refill).max(0.0);
+        usage.spent_newcomer_tokens = (usage.spent_newcomer_tokens.min(max_spent_newcomer_tokens)
+            - refill * NEWCOMER_SHARE)
+            .max(0.0);
         usage.spent_attack_tokens = (usage.spent_attack_tokens.min(max_spent_attack_tokens)
             - refill * ATTACK_SHARE)
             .max(0.0);
@@ -135,20 +162,31 @@ impl AllowanceMeter {
         let own = &mut self.usage;
         own.spent_tokens = own.spent_tokens.max(usage.spent_tokens);
         own.spent_attack_tokens = own.spent_attack_tokens.max(usage.spent_attack_tokens);
+        own.spent_newcomer_tokens = own.spent_newcomer_tokens.max(usage.spent_newcomer_tokens);
         own.excess_demand_seconds = own.excess_demand_seconds.max(usage.excess_demand_seconds);
     }
 
-    /// Accounts for one endorsement by any member.
+    /// Accounts for an endorsement by any member that its author's quota covers.
+    pub fn record_quota_endorsement(&mut self) {
+        self.usage.spent_tokens += 1.0;
+    }
+
+    /// Accounts for any other endorsement by any member.
     pub fn record_endorsement(&mut self) {
         self.usage.spent_tokens += 1.0;
-        // Outside an attack the small bucket only empties, so an attack starts with no tokens.
-        let spent_attack_tokens = self.usage.spent_attack_tokens;
-        self.usage.spent_attack_tokens = match self.is_under_attack() {
-            true => spent_attack_tokens + 1.0,
-            false => (spent_attack_tokens + 1.0)
-                .min(self.get_attack_capacity())
-                .max(spent_attack_tokens),
+        self.record_demand(1.0);
+        // Outside an attack the small buckets only empty, so an attack starts with no tokens.
+        let is_under_attack = self.is_under_attack();
+        let spend_token = |spent: f64, capacity: f64| match is_under_attack {
+            true => spent + 1.0,
+            false => (spent + 1.0).min(capacity).max(spent),
         };
+        self.usage.spent_attack_tokens =
+            spend_token(self.usage.spent_attack_tokens, self.get_attack_capacity());
+        self.usage.spent_newcomer_tokens = spend_token(
+            self.usage.spent_newcomer_tokens,
+            self.get_newcomer_capacity(),
+        );
         let seconds = 1.0 / self.get_attack_demand();
         self.usage.excess_demand_seconds += seconds;
         self.excess_endorsement_seconds += seconds;
@@ -186,6 +224,9 @@ impl AllowanceMeter {
     /// Accounts for a sample. Returns false if the estimate is at its limit, so that passing the
     /// sample on would add nothing.
     pub fn record_sample(&mut self, was_under_attack: bool) -> bool {
+        self.record_demand(
+            SAMPLE_SECONDS[usize::from(was_under_attack)] * self.get_attack_demand(),
+        );
         let seconds =
             self.usage.excess_demand_seconds + SAMPLE_SECONDS[usize::from(was_under_attack)];
         self.usage.excess_demand_seconds = seconds.min(MAX_EXCESS_SECONDS);
@@ -218,7 +259,7 @@ impl AllowanceMeter {
             max_reserve,
             self.tokens_per_second,
         );
-        if self.is_under_attack() || applicant.is_from_attack {
+        if applicant.is_from_attack {
             let capacity = self.get_attack_capacity();
             let rate = self.tokens_per_second * ATTACK_SHARE;
             seconds = seconds.max(compute_seconds(
@@ -227,9 +268,36 @@ impl AllowanceMeter {
                 capacity,
                 rate,
             ));
+        } else if self.is_under_attack() && !applicant.has_quota {
+            seconds = seconds.max(compute_seconds(
+                self.get_newcomer_capacity(),
+                self.usage.spent_newcomer_tokens,
+                self.get_attack_capacity(),
+                self.tokens_per_second * NEWCOMER_SHARE,
+            ));
         }
         let wait = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
         wait.max(self.paused_until - self.updated_at)
+    }
+
+    fn record_demand(&mut self, request_count: f64) {
+        for (mean, window) in self.mean_demands.iter_mut().zip(DEMAND_WINDOW_SECONDS) {
+            *mean += request_count / window;
+        }
+    }
+
+    /// Returns the tokens per second that the whole allowance gains.
+    fn compute_refill_rate(&self) -> f64 {
+        let ([short_mean, long_mean], rate) = (self.mean_demands, self.tokens_per_second);
+        match self.is_under_attack() || short_mean.max(long_mean) > rate * MAX_HONEST_DEMAND_FACTOR
+        {
+            true => rate,
+            false => (long_mean * DEMAND_HEADROOM_FACTOR).clamp(rate, rate * MAX_REFILL_FACTOR),
+        }
+    }
+
+    fn get_newcomer_capacity(&self) -> f64 {
+        (self.capacity * NEWCOMER_BURST_SHARE).max(1.0)
     }
 
     /// Returns the requests per second above which demand is an attack.

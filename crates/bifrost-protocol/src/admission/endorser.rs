@@ -104,7 +104,15 @@ impl Peer {
     /// hours old, so they do not count.
     pub(crate) fn record_allowance_use(&mut self, edit: &VerifiedEdit) {
         if self.is_paid_by_allowance(edit) {
-            self.get_allowance_meter().record_endorsement();
+            let is_under_attack = self.get_allowance_meter().is_under_attack();
+            let quotas = &mut self.admission.priority.quotas;
+            if !is_under_attack {
+                quotas.earn_quota(self.now, &edit.author());
+            }
+            match is_under_attack && quotas.spend_quota(&edit.author()) {
+                true => self.get_allowance_meter().record_quota_endorsement(),
+                false => self.get_allowance_meter().record_endorsement(),
+            }
             push_bounded(
                 &mut self.admission.endorser.recent_authors,
                 edit.author(),
@@ -168,7 +176,7 @@ impl Peer {
             .map(|link| link.peer);
         let mut refusal = None;
         if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
-            refusal = self.find_allowance_refusal(route.link, edit, is_from_attack);
+            refusal = self.find_allowance_refusal(route.link, neighbor, edit, is_from_attack);
             if let Some(answer) = refusal.take_if(|_| self.get_credit(&neighbor) == 0) {
                 return Ok(answer);
             }
@@ -183,7 +191,8 @@ impl Peer {
             refusal = Some(Answer::Unpaid);
         } else if neighbor != Some(edit.author()) && self.is_member_link(route.link) {
             // A member that holds the edit of an absent guest has the same limits as a guest.
-            refusal = self.find_allowance_refusal(route.link, packed_edit, is_from_attack);
+            refusal =
+                self.find_allowance_refusal(route.link, edit.author(), packed_edit, is_from_attack);
         }
         if self.is_rejected(&edit) {
             self.answer_with_decision(route, &shorten_id(&edit.get_change_id()));
@@ -195,12 +204,14 @@ impl Peer {
     fn find_allowance_refusal(
         &mut self,
         link: LinkId,
+        author: PeerId,
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Option<Answer> {
         let is_under_attack = self.is_attack_assumed(link);
+        let has_quota = self.admission.priority.quotas.has_quota(&author);
         let large_wait = match exceeds_attack_limit(edit) {
-            true if is_under_attack || is_from_attack => Some(MIN_ATTACK_WAIT),
+            true if is_under_attack && !has_quota || is_from_attack => Some(MIN_ATTACK_WAIT),
             true => self.get_allowance_meter().extend_large_pause(),
             false => None,
         };
@@ -209,7 +220,7 @@ impl Peer {
                 wait_ms: wait.as_millis() as u32,
                 is_under_attack,
             })),
-            None => self.check_allowance(link, is_from_attack).err(),
+            None => self.check_allowance(link, author, is_from_attack).err(),
         }
     }
 
@@ -227,12 +238,13 @@ impl Peer {
         {
             return Ok(());
         }
-        match self
-            .check_allowance(link, false)
-            .map(|()| self.unpack_edit(edit))
-        {
-            Ok(Ok(edit)) => drop(self.endorse_verified_edit(link, &edit, None, hop_count)),
-            Ok(Err(UnpackError::Violation(violation))) => return Err(violation),
+        let edit = match self.unpack_edit(edit) {
+            Ok(edit) => edit,
+            Err(UnpackError::Unresolved) => return Ok(()),
+            Err(UnpackError::Violation(violation)) => return Err(violation),
+        };
+        match self.check_allowance(link, edit.author(), false) {
+            Ok(()) => drop(self.endorse_verified_edit(link, &edit, None, hop_count)),
             Err(Answer::Wait(_)) => self.record_refused_demand(link),
             _ => {}
         }
@@ -354,9 +366,14 @@ impl Peer {
         }
     }
 
-    /// Checks that the allowance has a token for the neighbor on `link`. Takes nothing.
-    fn check_allowance(&mut self, link: LinkId, is_from_attack: bool) -> Result<(), Answer> {
-        let wait = self.compute_allowance_wait(link, is_from_attack);
+    /// Checks that the allowance has a token for an edit of `author` on `link`. Takes nothing.
+    fn check_allowance(
+        &mut self,
+        link: LinkId,
+        author: PeerId,
+        is_from_attack: bool,
+    ) -> Result<(), Answer> {
+        let wait = self.compute_allowance_wait(link, author, is_from_attack);
         if wait.wait_ms > 0 {
             return Err(Answer::Wait(wait));
         }
@@ -395,7 +412,12 @@ impl Peer {
         }
     }
 
-    fn compute_allowance_wait(&mut self, link: LinkId, is_from_attack: bool) -> Wait {
+    fn compute_allowance_wait(
+        &mut self,
+        link: LinkId,
+        author: PeerId,
+        is_from_attack: bool,
+    ) -> Wait {
         let now = self.now;
         if self.admission.endorser.lottery.1 <= now {
             let range = self.get_lottery_range();
@@ -403,7 +425,7 @@ impl Peer {
                 (self.rng.random_range(range), now + LOTTERY_INTERVAL);
         }
         let is_under_attack = self.is_attack_assumed(link);
-        let applicant = self.describe_applicant(link, is_from_attack);
+        let applicant = self.describe_applicant(link, author, is_from_attack);
         let lottery_value = self.admission.endorser.lottery.0;
         let mut wait = self
             .get_allowance_meter()
@@ -429,7 +451,11 @@ impl Peer {
         }
     }
 
-    fn describe_applicant(&self, link: LinkId, is_from_attack: bool) -> Applicant {
+    fn describe_applicant(&self, link: LinkId, author: PeerId, is_from_attack: bool) -> Applicant {
+        let has_quota = self.admission.priority.quotas.has_quota(&author);
+        let is_limited = self.admission.endorser.meter.is_under_attack()
+            && !has_quota
+            && self.is_heavy_requester(link, author);
         let Some(link) = self.links.get(&link) else {
             return Applicant::default();
         };
@@ -449,7 +475,8 @@ impl Peer {
             has_credit: self.get_credit(&link.peer)
                 >= self.roles.get_policy().endorsement_price_bytes,
             usage_share: use_count / (use_count + 2.0),
-            is_from_attack,
+            is_from_attack: is_from_attack || is_limited,
+            has_quota,
         }
     }
 
@@ -458,7 +485,10 @@ impl Peer {
         if self.now < next_poll_at {
             return self.record_refused_demand(link);
         }
-        let wait = self.compute_allowance_wait(link, is_from_attack);
+        let Some(author) = self.links.get(&link).map(|link| link.peer) else {
+            return;
+        };
+        let wait = self.compute_allowance_wait(link, author, is_from_attack);
         if wait.wait_ms == 0
             && let Some(state) = self.links.get_mut(&link)
         {
@@ -470,6 +500,9 @@ impl Peer {
     /// Counts one request of the neighbor on `link` that the allowance did not serve.
     pub(super) fn record_refused_demand(&mut self, link: LinkId) {
         let now = self.now;
+        if let Some(guest) = self.links.get(&link).filter(|_| !self.is_member_link(link)) {
+            (self.admission.priority.refusals).record_refusal(now, guest.peer, guest.address.ip());
+        }
         let meter = self.get_allowance_meter();
         let (probability, is_under_attack) =
             (meter.get_sample_probability(), meter.is_under_attack());
@@ -499,6 +532,7 @@ impl Peer {
         );
         let is_informative = self.get_allowance_meter().record_sample(is_under_attack);
         self.send_attack_notices();
+        self.prepare_quotas();
         if !is_informative {
             return;
         }
@@ -567,6 +601,7 @@ impl Peer {
         let is_starting = !self.is_ready() || self.now - self.started_at < USAGE_ADOPTION_PERIOD;
         if is_starting && self.is_member_link(link) {
             self.get_allowance_meter().merge_usage(usage);
+            self.prepare_quotas();
         }
     }
 

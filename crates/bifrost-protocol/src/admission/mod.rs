@@ -1,17 +1,22 @@
 //! Endorsement of guests' edits: the guest's side (`applicant`, `payment`), the member's side (`endorser`),
-//! and the community-wide guest allowance (`allowance`, `delegation`).
+//! and the community-wide guest allowance (`allowance`, `delegation`), with its order of service during an
+//! attack (`priority`, `author_quota`, `refusals`).
 
 mod allowance;
 mod applicant;
+mod author_quota;
 mod delegation;
 mod endorser;
 mod payment;
+mod priority;
+mod refusals;
 
 use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
 pub use allowance::AllowanceUsage;
 pub(crate) use applicant::RETRY_PERIOD;
+pub use author_quota::QuotaEntry;
 pub use endorser::AllowanceStatus;
 pub(crate) use endorser::is_plausible_successor;
 
@@ -49,6 +54,9 @@ pub enum AdmissionMessage {
         edit: Box<AddressedEdit>,
         hop_count: u8,
     },
+    /// A member asks for [`Self::Quotas`]. It is answered once per link.
+    QuotaRequest,
+    Quotas(Vec<QuotaEntry>),
 }
 
 /// The messages about one edit. They also travel along routes, where only paid endorsement applies.
@@ -113,6 +121,7 @@ pub(crate) struct AdmissionState {
     applicant: applicant::ApplicantState,
     endorser: endorser::EndorserState,
     payment: payment::PaymentState,
+    priority: priority::PriorityState,
     delegation: delegation::DelegationState,
 }
 
@@ -139,6 +148,8 @@ impl Peer {
                 self.handle_demand_sample(Some(link), nonce, is_under_attack);
             }
             AdmissionMessage::Usage(usage) => self.handle_allowance_usage(link, usage),
+            AdmissionMessage::QuotaRequest => self.send_quotas(link),
+            AdmissionMessage::Quotas(entries) => self.handle_quotas(link, &entries),
             AdmissionMessage::DesignatedDistance(distance) => {
                 self.handle_designated_distance(link, distance)
             }
@@ -182,6 +193,7 @@ impl Peer {
 
     pub(crate) fn remove_admission_link(&mut self, link: LinkId) {
         self.remove_endorser_link(link);
+        self.remove_priority_link(link);
         self.remove_delegation_link(link);
         self.remove_applicant_link(link);
     }

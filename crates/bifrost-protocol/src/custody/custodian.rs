@@ -226,6 +226,18 @@ impl Peer {
         Ok(())
     }
 
+    /// Refunds the custody rate of the author of `winner`, if that is an endorsed edit of a neighbor.
+    pub(crate) fn refund_custody_rate(&mut self, winner: &VerifiedEdit) {
+        if winner.endorsement.is_some()
+            && let Some(link) = self
+                .links
+                .values()
+                .find(|link| link.peer == winner.author())
+        {
+            (self.custody.custodian.guest_limit).refund_source(self.now, link.address.ip());
+        }
+    }
+
     /// Twice the grant's rate, so that a backlog drains while its author keeps editing.
     fn get_member_custody_rate(&self, author: &PeerId) -> Rate {
         let rate = (self.roles.get_grant(author)).map_or(GUEST_RATE, |grant| grant.rate);

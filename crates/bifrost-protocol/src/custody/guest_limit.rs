@@ -29,6 +29,8 @@ const SOURCE_EDITS_PER_SECOND: f64 = 1.0 / 75.0;
 const SOURCE_BURST: f64 = 8.0;
 /// During an attack, an edit that does not arrive as a small delta counts as this many.
 pub(super) const LARGE_EDIT_COST: f64 = 4.0;
+/// What an endorsement returns: more than the mean cost of an honest edit.
+const ENDORSEMENT_REFUND: f64 = 2.0;
 /// Limit on the sources that have used their rate, and so on the sum of the rates.
 const MAX_SOURCE_COUNT: usize = 256;
 /// One IPv6 subscriber has at least the addresses of a /64.
@@ -47,6 +49,13 @@ impl GuestLimit {
         get_rate_bucket(&mut self.shared, GUEST_RATE)
     }
 
+    /// Returns tokens to `source`, whose edit has been endorsed. A guest asks for custody and for
+    /// the endorsement at once, so edits that are shown would otherwise use up its rate.
+    pub fn refund_source(&mut self, now: Instant, source: IpAddr) {
+        (self.sources.entry(get_subscriber_address(source)))
+            .and_modify(|bucket| bucket.take_with_debt(now, -ENDORSEMENT_REFUND));
+    }
+
     /// Returns the limit of `source` if that has room for `edit_count` edits, or else the shared
     /// limit of an attack. A suspect has no `source`.
     pub fn get_attack_bucket(
@@ -58,7 +67,7 @@ impl GuestLimit {
         if self.sources.len() >= MAX_SOURCE_COUNT {
             (self.sources).retain(|_, bucket| bucket.get_tokens(now) < SOURCE_BURST);
         }
-        let source = source.map(|ip| truncate_ipv6(ip, IPV6_PREFIX_BITS));
+        let source = source.map(get_subscriber_address);
         let source = source.filter(|source| {
             self.sources.len() < MAX_SOURCE_COUNT || self.sources.contains_key(source)
         });
@@ -70,6 +79,11 @@ impl GuestLimit {
             .filter(|bucket| bucket.get_tokens(now) >= edit_count as f64)
             .unwrap_or_else(|| get_rate_bucket(&mut self.attack_shared, ATTACK_GUEST_RATE))
     }
+}
+
+/// Returns the part of `ip` that identifies one subscriber.
+pub(crate) fn get_subscriber_address(ip: IpAddr) -> IpAddr {
+    truncate_ipv6(ip, IPV6_PREFIX_BITS)
 }
 
 /// Returns the first `prefix_bits` of an IPv6 address, and an IPv4 address unchanged.

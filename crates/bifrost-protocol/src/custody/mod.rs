@@ -25,6 +25,7 @@ use std::collections::BTreeMap;
 use bifrost_record::{Edit, EditId, Payload, PeerId, RecordKind, Signature, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use guest_limit::get_subscriber_address;
 pub use import_plan::{ImportOptions, ImportOutcome, ImportRow};
 pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
 pub use submit::{Change, EditRequest, SubmitError};

@@ -311,7 +311,11 @@ impl Peer {
             && self.roles.is_member(&request.peer)
             && !self.roles.is_member(&self.peer_id())
         {
-            self.custody.outbox.throttle.record_refusal(self.now);
+            if self.is_repeatedly_refused() {
+                self.custody.outbox.throttle.record_refusal(self.now);
+            } else if let Some(state) = self.get_custody_link(link) {
+                state.outbound.unendorsed_refused_until = refused_until;
+            }
         } else if let Some(state) = self.get_custody_link(link) {
             state.outbound.refused_until = refused_until;
         }

@@ -1,7 +1,8 @@
 //! How a guest saves unendorsed edits during an attack on the guest allowance.
 //!
 //! A refused request has already cost its bytes. So once a member refuses because of an attack,
-//! the guest asks no neighbor for a while, and then offers one edit at a time, by id.
+//! a guest that endorsers keep refusing asks no neighbor for a while, and then offers one edit at a
+//! time, by id. Any other guest asks its next neighbor.
 
 use std::time::Duration;
 

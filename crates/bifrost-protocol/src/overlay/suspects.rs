@@ -185,7 +185,7 @@ impl Peer {
     }
 
     /// The members of an invite that floods are not trusted, so their reports do not count.
-    fn is_trusted_member_link(&self, link: LinkId) -> bool {
+    pub(crate) fn is_trusted_member_link(&self, link: LinkId) -> bool {
         self.is_member_link(link) && self.links[&link].is_trusted
     }
 
