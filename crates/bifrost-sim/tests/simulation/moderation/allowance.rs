@@ -330,7 +330,7 @@ fn uploader_gets_through_an_attack_and_second_hand_claims_buy_nothing() {
 }
 
 /// Submits an edit whose synopsis does not compress below 512 bytes.
-fn submit_large_edit(simulation: &mut Simulation, index: usize, title: &str) -> VerifiedEdit {
+pub fn submit_large_edit(simulation: &mut Simulation, index: usize, title: &str) -> VerifiedEdit {
     let synopsis = (0..40u8).map(|number| blake3::hash(&[number]).to_string());
     let change = Change::Replace {
         title: title.into(),

@@ -4,6 +4,7 @@ mod allowance;
 mod blocks;
 mod decisions;
 mod fixes;
+mod guest_priority;
 mod history;
 mod invites;
 mod merging;
