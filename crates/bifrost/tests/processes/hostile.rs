@@ -117,6 +117,19 @@ async fn wait_for_count(ring: &Ring, name: &str, min_count: u64) -> Result<()> {
     .await
 }
 
+async fn wait_for_attack(cluster: &Cluster, member: usize) -> Result<()> {
+    let client = cluster.get_client(member)?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        let policy = client.call_json(Method::GET, "/v1/policy", None).await?;
+        ensure!(
+            policy["allowance_status"]["under_attack"] == true,
+            "no attack in {policy}"
+        );
+        Ok(())
+    })
+    .await
+}
+
 async fn put_title(
     cluster: &Cluster,
     peer: usize,
@@ -321,15 +334,7 @@ async fn guest_is_shown_without_an_attack_and_with_uploads_during_one() -> Resul
     ];
     let ring = start_guest_ring(&cluster, &behaviors).await?;
     let spam = start_spam(ring.clone());
-    poll_until(TIMEOUT, POLL_INTERVAL, || async {
-        let policy = member.call_json(Method::GET, "/v1/policy", None).await?;
-        ensure!(
-            policy["allowance_status"]["under_attack"] == true,
-            "no attack in {policy}"
-        );
-        Ok(())
-    })
-    .await?;
+    wait_for_attack(&cluster, 2).await?;
     for video in 1..=5 {
         assert!(put_title(&cluster, GUEST, video, "Paid").await?.is_saved());
         wait_for_title(&cluster, video, "Paid").await?;
@@ -342,6 +347,37 @@ async fn guest_is_shown_without_an_attack_and_with_uploads_during_one() -> Resul
     for id in ring.get_first_ids() {
         assert_eq!(member.get_credit_bytes(&id.to_string()).await?, 0);
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guest_with_a_quota_is_shown_during_an_attack_without_uploads() -> Result<()> {
+    let cluster = launch_cluster(30).await?;
+    put_title(&cluster, GUEST, 0, "Before the attack").await?;
+    wait_for_title(&cluster, 0, "Before the attack").await?;
+    let ring = start_guest_ring(&cluster, &[]).await?;
+    // An endorsement earns a quota once 15 s have passed without an attack.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    let spam = start_spam(ring);
+    for member in 0..GUEST {
+        wait_for_attack(&cluster, member).await?;
+    }
+    // Without a quota, an edit of this size stays pending.
+    let description = Description {
+        synopsis: (1..100u64)
+            .map(|number| format!("{:x}", (2 * number + 1).wrapping_pow(41)))
+            .collect(),
+        ..make_description("During the attack")
+    };
+    // The allowance pauses for all guests at the start of an attack.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let guest = cluster.get_client(GUEST)?;
+    let status = guest
+        .put_video(&make_video(1), &description, None, TIMEOUT)
+        .await?;
+    assert!(status.is_saved(), "{status:?}");
+    wait_for_title(&cluster, 1, "During the attack").await?;
+    spam.abort();
     Ok(())
 }
 
