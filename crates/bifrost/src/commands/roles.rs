@@ -309,7 +309,7 @@ impl Policy {
             let status = &document["allowance_status"];
             let state = match (status["closed"] == true, status["under_attack"] == true) {
                 (true, _) => "closed".to_owned(),
-                (_, true) => "under attack, cut to a tenth".to_owned(),
+                (_, true) => "under attack, reduced for new guests".to_owned(),
                 _ => format!("{} available", status["available_count"]),
             };
             format!(
