@@ -323,13 +323,13 @@ paths:
     parameters: [{ name: target, in: path, required: true, schema: *target }]
     put:
       summary: Block a key or an invite, or close the guest allowance
-      requestBody: &reason_body { content: { application/json: { schema: { type: object, properties: { reason: *string } } } } }
+      requestBody: { content: { application/json: { schema: { type: object, properties: { reason: *string, confirm: { type: boolean, description: "Without it, a block of more than 100 members fails with 409 and the code confirmation_required" } } } } } }
       responses: &block_responses
-        "200": { description: The new state, content: { application/json: { schema: { type: object, properties: { target: *target, blocked: *boolean } } } } }
+        "200": { description: The new state, content: { application/json: { schema: { type: object, properties: { target: *target, blocked: *boolean, member_count: *count } } } } }
         default: *problem
     delete:
       summary: Lift every block of the target from now on
-      requestBody: *reason_body
+      requestBody: &reason_body { content: { application/json: { schema: { type: object, properties: { reason: *string } } } } }
       responses: *block_responses
   /v1/invites/{invite_id}/close:
     parameters: &invite_parameters [{ name: invite_id, in: path, required: true, schema: *string }]

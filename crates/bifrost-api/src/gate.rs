@@ -30,7 +30,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 fn get_backing_tables(resource: &str) -> Option<&'static [Table]> {
     match resource {
         "roles" | "blocks" | "policy" => Some(&[Table::Authority]),
-        "review" | "rollbacks" | "moderation-log" => Some(&[Table::Authority, Table::Review]),
+        "rollbacks" => Some(&[Table::Authority, Table::Revalidation]),
+        "review" | "moderation-log" => Some(&[Table::Authority, Table::Review]),
         "transfers" | "reputation" | "guests" => {
             Some(&[Table::Authority, Table::Transfers, Table::TransferReports])
         }

@@ -19,6 +19,8 @@ use serde::Deserialize;
 use crate::Behavior;
 use crate::host::Host;
 
+/// How long a rotation retries to bind the address of the previous key.
+const REBIND_TIMEOUT: Duration = Duration::from_secs(5);
 const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
 /// The time between the first steps of two identities, so that their handshakes do not time out.
 const START_INTERVAL: Duration = Duration::from_millis(20);
@@ -295,13 +297,22 @@ impl Worker {
         let (host, _) = self.hosts.remove(&index).context("no such identity")?;
         let (shared, store) = (host.shared.clone(), host.store.clone());
         drop(host);
-        let host = Host::start(
-            shared.clone(),
-            &shared.options.identities[index],
-            Identity::from_seed(rand::random()),
-            store,
-            (self.poll.registry(), mio::Token(index)),
-        )?;
+        let start_host = || {
+            Host::start(
+                shared.clone(),
+                &shared.options.identities[index],
+                Identity::from_seed(rand::random()),
+                store.clone(),
+                (self.poll.registry(), mio::Token(index)),
+            )
+        };
+        // A child that this process is spawning holds a copy of the closed socket until its exec.
+        let (mut result, deadline) = (start_host(), Instant::now() + REBIND_TIMEOUT);
+        while result.is_err() && Instant::now() < deadline {
+            std::thread::sleep(REBIND_TIMEOUT / 1000);
+            result = start_host();
+        }
+        let host = result?;
         shared.add_count("rotations");
         self.hosts
             .insert(index, (host, shared.draw_rotation_time()));

@@ -158,12 +158,14 @@ async fn start_rollback(
         peer.start_rollback(body.into_request(peer), |id| reply.send(id));
     });
     let id = id.await??;
-    state.wait_until_durable().await?;
+
     let document = state.call(move |peer| {
         let revocations = peer.get_roles().list_command_revocations(&id);
         describe_progress(&revocations, peer.is_revalidating())
     });
-    Ok((StatusCode::CREATED, Json(document.await?)))
+    let document = document.await?;
+    state.wait_until_durable().await?;
+    Ok((StatusCode::CREATED, Json(document)))
 }
 
 async fn list_rollbacks(State(state): State<ApiState>) -> ApiResult<Json<Value>> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bifrost_protocol::Peer;
@@ -20,6 +21,8 @@ use crate::state::ApiState;
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
 const MAX_PAGE_LENGTH: usize = 1000;
+/// A block of more members than this needs a confirmation.
+const MAX_UNCONFIRMED_MEMBER_COUNT: usize = 100;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -64,6 +67,15 @@ struct RoleBody {
 pub(super) struct ReasonBody {
     #[serde(default)]
     pub reason: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BlockBody {
+    #[serde(default)]
+    reason: String,
+    #[serde(default)]
+    confirm: bool,
 }
 
 #[derive(Deserialize)]
@@ -333,13 +345,43 @@ async fn list_blocks(
     .await
 }
 
+/// Counts the members that a block of `target` turns into blocked keys.
+fn count_affected_members(roles: &RoleTable, target: Target) -> usize {
+    let is_affected = |key: &PeerId| match target {
+        Target::Invite(invite) => {
+            (roles.list_grants(key)).all(|(_, grant)| grant.invite == Some(invite))
+        }
+        _ => true,
+    };
+    let keys = roles.list_target_keys(target).into_iter();
+    keys.filter(|key| roles.get_role(key) == Role::Member && is_affected(key))
+        .count()
+}
+
 async fn add_block(
     State(state): State<ApiState>,
     Path(target): Path<TargetText>,
-    JsonBody(body): JsonBody<ReasonBody>,
+    JsonBody(body): JsonBody<BlockBody>,
 ) -> ApiResult<Json<Value>> {
+    let member_count = state.call(move |peer| {
+        peer.check_moderator()
+            .map(|()| count_affected_members(peer.get_roles(), target.0))
+    });
+    let member_count = member_count.await??;
+    if member_count > MAX_UNCONFIRMED_MEMBER_COUNT && !body.confirm {
+        let detail = format!(
+            "this blocks {member_count} members; repeat it with --yes (API: confirm) to proceed, or only close the invite with `bifrost invites --close`"
+        );
+        return Err(Problem::new(
+            StatusCode::CONFLICT,
+            "confirmation_required",
+            detail,
+        ));
+    }
     run_role_command(&state, RoleCommand::Block(target.0), body.reason).await?;
-    Ok(Json(json!({ "target": target, "blocked": true })))
+    Ok(Json(
+        json!({ "target": target, "blocked": true, "member_count": member_count }),
+    ))
 }
 
 async fn remove_block(

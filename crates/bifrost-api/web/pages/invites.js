@@ -77,7 +77,7 @@ function openBlockDialog({ invite_id, use_count, closed }) {
     !closed && renderActions(renderButton("Only close the invite", () => openCloseDialog(invite_id), "small")),
   );
   openReasonDialog(`Block ${formatCount(use_count, "member")}`, warning, (reason) =>
-    sendJson("PUT", `/v1/blocks/${invite_id}`, { reason }),
+    sendJson("PUT", `/v1/blocks/${invite_id}`, { reason, confirm: true }),
   );
 }
 

@@ -75,7 +75,10 @@ export function renderBlockButton(target, isBlocked) {
       )
     : renderButton(
         "Block",
-        () => openReasonDialog("Block", renderEffect("refuse"), (reason) => sendJson("PUT", path, { reason })),
+        () =>
+          openReasonDialog("Block", renderEffect("refuse"), (reason) =>
+            sendJson("PUT", path, { reason, confirm: true }),
+          ),
         "small",
       );
 }

@@ -35,7 +35,10 @@ fn is_quorum(
 ) -> bool {
     match disk {
         DiskState::Intact => true,
-        DiskState::New => partners.iter().any(|partner| partner.was_ready),
+        // The guests of a new founder wait for it, so it cannot wait for them.
+        DiskState::New => {
+            other_members.is_empty() || partners.iter().any(|partner| partner.was_ready)
+        }
         DiskState::Replaced => {
             // The only member has nobody to ask but guests.
             let current_count = (partners.iter())

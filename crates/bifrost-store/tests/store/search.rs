@@ -257,6 +257,9 @@ fn index_resumes_after_a_restart_and_is_rebuilt_if_corrupt() {
     let directory = tempfile::tempdir().unwrap();
     let mut opened = create_large_store(directory.path());
     assert_eq!(search_titles(&opened, "4321"), ["Film 4321"]);
+    wait_until("the first build has ended", || {
+        !directory.path().join("search/titles").exists()
+    });
     write_bodies(&mut opened, [(4321, make_body("Renamed", "", ""))]);
     opened.handle.close(TIMEOUT).unwrap();
     // The updater holds a file lock until it has finished.

@@ -60,6 +60,9 @@ pub struct Invites {
 pub struct Block {
     /// A peer id, an invite id, or "allowance"
     target: Option<Target>,
+    /// Proceed although this blocks more than 100 members
+    #[arg(long = "yes", short = 'y', requires = "target")]
+    is_confirmed: bool,
     #[command(flatten)]
     reason: Reason,
     #[command(flatten)]
@@ -268,9 +271,9 @@ impl Block {
         let document = context.connect()?.with_reply_timeout(None).send_json(
             "PUT",
             &format!("/v1/blocks/{target}"),
-            &json!({ "reason": self.reason.text }),
+            &json!({ "reason": self.reason.text, "confirm": self.is_confirmed }),
         )?;
-        context.print(&document, |_| format!("Blocked {target}. Its earlier edits stay; `bifrost rollback {target}` reverts them."))
+        context.print(&document, |_| format!("Blocked {target} (members affected: {}). Its earlier edits stay; `bifrost rollback {target}` reverts them.", document["member_count"]))
     }
 }
 

@@ -9,6 +9,7 @@ mod formats;
 #[cfg(target_os = "linux")]
 mod full_disk;
 mod import;
+mod invite_block;
 mod limits;
 mod names;
 mod openapi;
