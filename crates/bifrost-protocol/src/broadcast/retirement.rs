@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::{BroadcastMessage, BroadcastTimer, Route, STRIPE_COUNT};
+use super::{BroadcastMessage, BroadcastTimer, Neighbor, Route, STRIPE_COUNT};
 use crate::peer::Timer;
 use crate::{Channel, Instant, LinkId, Peer};
 
 /// How long a root may stay unresponsive before a complaint.
 const ROOT_TIMEOUT: Duration = Duration::from_millis(500);
 const COMPLAINT_LIFETIME: Duration = Duration::from_secs(60);
+/// The last part of a retirement, by which every withdrawal should have arrived.
+const VERIFICATION_PERIOD: Duration = Duration::from_secs(8);
 /// A complaint goes to this many of the nearest relays, which other witnesses also know.
 const COMPLAINT_RECIPIENT_COUNT: usize = 12;
 /// With fewer trusted neighbors than this there may be no second witness, so one is enough.
@@ -112,6 +114,21 @@ impl Peer {
         }) {
             tracing::debug!(stripe = index, "retiring a stripe after two complaints");
             self.retire_stripe(index);
+        }
+    }
+
+    /// Asks for the whole table of each neighbor whose withdrawal of a retired route may have been
+    /// lost. That offer would otherwise start a tree without a root, which loops for minutes.
+    pub(super) fn verify_retired_offers(&mut self) {
+        let has_retired_offer = |neighbor: &Neighbor| {
+            (self.broadcast.stripes.iter().zip(neighbor.routes.offers))
+                .any(|(stripe, offer)| stripe.would_revive(offer, self.now, VERIFICATION_PERIOD))
+        };
+        let links: Vec<_> = (self.list_broadcast_neighbors())
+            .filter_map(|(link, _, neighbor)| has_retired_offer(neighbor).then_some(link))
+            .collect();
+        for link in links {
+            self.send(link, Channel::Datagram, BroadcastMessage::RoutesRequest);
         }
     }
 

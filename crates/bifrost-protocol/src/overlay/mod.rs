@@ -208,6 +208,7 @@ pub(crate) struct OverlayState {
     congestion: congestion::CongestionState,
     capacity: capacity::CapacityState,
     access_link_loss: LossEstimator,
+    gaps_ignored_until: Instant,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,
