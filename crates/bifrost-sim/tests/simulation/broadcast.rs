@@ -26,7 +26,11 @@ fn start_community(seed: u64) -> Simulation {
     simulation
 }
 
-fn edit_title(simulation: &mut Simulation, author: usize, number: usize) -> VerifiedEdit {
+pub(crate) fn edit_title(
+    simulation: &mut Simulation,
+    author: usize,
+    number: usize,
+) -> VerifiedEdit {
     let change = Change::Patch {
         title: Some(format!("Title {number}")),
         tags: None,
@@ -51,7 +55,7 @@ fn spread_edits(
     }
 }
 
-fn sum_counter(simulation: &Simulation, name: &str, kind: &str) -> u64 {
+pub(crate) fn sum_counter(simulation: &Simulation, name: &str, kind: &str) -> u64 {
     simulation
         .list_active_peers()
         .map(|index| simulation.get_counter(index, name, kind))

@@ -2,6 +2,7 @@
 
 mod attribution;
 mod broadcast;
+mod broadcast_repair;
 mod custody;
 mod flood;
 mod hole_punching;
