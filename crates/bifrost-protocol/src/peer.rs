@@ -173,7 +173,7 @@ impl Peer {
         self.unix_ms = clock.unix_ms;
         if let Some(deadline) = self.get_next_deadline() {
             self.check_timer_delay(self.now - deadline);
-            self.ignore_gaps_after_pause(self.now - deadline);
+            self.record_scheduling_delay(self.now - deadline);
         }
     }
 

@@ -194,7 +194,7 @@ impl Peer {
         // The receiver's downlink would otherwise be the narrowest link.
         let mut links = self.list_preferred_links();
         links.sort_by_key(|link| Reverse(self.links[link].get_capacity().uplink_kbps));
-        links.truncate(TRAIN_RECEIVER_COUNT);
+        links.truncate(TRAIN_RECEIVER_COUNT.min(links.len() / 4 + 3));
         let Some(&link) = links.choose(&mut self.rng) else {
             return;
         };

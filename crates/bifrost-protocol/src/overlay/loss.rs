@@ -12,9 +12,6 @@ use crate::{Channel, LinkId, Peer};
 /// The first datagrams of a link can overtake its handshake, and are then dropped. The gap shows
 /// with the next heartbeat at the latest, so a younger link's first gap is ignored.
 const MIN_LINK_AGE: Duration = Duration::from_secs(7);
-const MIN_PAUSE_DURATION: Duration = Duration::from_secs(1);
-/// Longer than the interval of idle heartbeats.
-const MAX_GAP_DETECTION_TIME: Duration = Duration::from_secs(20);
 /// A higher loss rate makes a link lossy.
 const TOLERATED_DATAGRAMS_PER_LOSS: u32 = 100;
 /// The excess of losses that makes one link lossy, and the same for all links of this peer.
@@ -71,17 +68,10 @@ impl Peer {
         }
     }
 
-    /// A timer is late by `delay`. What a paused process missed says nothing about the network.
-    pub(crate) fn ignore_gaps_after_pause(&mut self, delay: Duration) {
-        if delay >= MIN_PAUSE_DURATION {
-            self.overlay.gaps_ignored_until = self.now + MAX_GAP_DETECTION_TIME;
-        }
-    }
-
     /// A datagram from the neighbor on `link` did not arrive.
     pub(crate) fn handle_datagram_loss(&mut self, link: LinkId) {
         if let Some(state) = self.links.get_mut(&link)
-            && self.now >= self.overlay.gaps_ignored_until
+            && !self.overlay.scheduling.was_recently_paused(self.now)
             && (std::mem::replace(&mut state.loss.has_had_gap, true)
                 || self.now - state.opened_at >= MIN_LINK_AGE)
         {

@@ -18,6 +18,7 @@ mod puzzle;
 mod puzzle_solver;
 mod root_links;
 mod round_trip;
+mod scheduling;
 mod selection;
 mod shortcuts;
 mod surplus;
@@ -208,7 +209,7 @@ pub(crate) struct OverlayState {
     congestion: congestion::CongestionState,
     capacity: capacity::CapacityState,
     access_link_loss: LossEstimator,
-    gaps_ignored_until: Instant,
+    scheduling: scheduling::SchedulingDelay,
     /// When a random link is next replaced.
     rotation_at: Instant,
     old_address_probe_at: Instant,

@@ -31,7 +31,9 @@ const SERIES_INTERVAL: Duration = Duration::from_millis(200);
 const TRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time until the estimate is checked, for each packet of the train that checks it.
 const REFRESH_INTERVAL_PER_PACKET: Duration = Duration::from_secs(150);
-/// The same when there is evidence that the estimate is too high.
+/// The first series may have gone to slow receivers, because no neighbor knew its own rate yet.
+const FIRST_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval per packet when there is evidence that the estimate is too high.
 const RECHECK_INTERVAL_PER_PACKET: Duration = Duration::from_secs(5);
 
 /// The sender's side.
@@ -102,7 +104,11 @@ impl UplinkEstimator {
             .clamp(MIN_UPLINK_KBPS.into(), MAX_UPLINK_KBPS.into()) as u16;
         (self.last_sample_kbps, self.unanswered_count) = (sample_kbps, 0);
         let is_accurate = is_longest || duration >= TARGET_TRAIN_DURATION / 2;
+        let is_first_series = self.rate_kbps == 0;
         self.due_at = match is_accurate && self.add_sample(sample_kbps) {
+            true if is_first_series && self.rate_kbps < MAX_UPLINK_KBPS / CHANGE_FACTOR => {
+                now + FIRST_REFRESH_INTERVAL
+            }
             true => {
                 now + REFRESH_INTERVAL_PER_PACKET
                     * self.compute_packet_count(MAX_TRAIN_PACKET_COUNT).into()

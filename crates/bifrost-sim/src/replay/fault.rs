@@ -68,17 +68,25 @@ impl FaultInjector {
     }
 
     /// Returns the peer that submits the edits of `author`: the next active, correct peer of the
-    /// same role if `author` is faulty. Thus a fault does not lower the edit rate.
+    /// same role, or else a member, if `author` is faulty. Thus a fault does not lower the edit rate.
     pub fn select_author(&self, simulation: &Simulation, header: &Header, author: usize) -> usize {
         let is_faulty = |index| self.faulty_peers.iter().any(|set| set.contains(&index));
-        let is_substitute = |&index: &usize| {
-            !is_faulty(index)
-                && simulation.is_ready(index)
-                && header.peers[index].role == header.peers[author].role
+        if !is_faulty(author) {
+            return author;
+        }
+        let find_substitute = |role| {
+            (author..header.peers.len())
+                .chain(0..author)
+                .find(|&index| {
+                    !is_faulty(index)
+                        && simulation.is_ready(index)
+                        && header.peers[index].role == role
+                })
         };
-        let mut candidates = (author..header.peers.len()).chain(0..author);
-        let substitute = is_faulty(author).then(|| candidates.find(is_substitute));
-        substitute.flatten().unwrap_or(author)
+        let substitute = find_substitute(header.peers[author].role);
+        substitute
+            .or_else(|| find_substitute(Role::Member))
+            .unwrap_or(author)
     }
 
     /// Advances the fault to `now_us`. When it begins, returns it with the peers that it affects,

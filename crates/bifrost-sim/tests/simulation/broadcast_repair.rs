@@ -114,8 +114,15 @@ fn edit_takes_another_stripe_or_endorser_if_the_nearest_root_withholds_it() {
             _ => true,
         });
         let edit = edit_title(&mut simulation, author, 0);
-        // Batched announcements would take 600 ms for each hop.
-        simulation.wait_until_shown(Duration::from_millis(400), &edit);
+        // Batched announcements would take 600 ms for each hop. Only the withholder's children need them.
+        simulation.run_for(Duration::from_millis(300));
+        assert!(
+            (0..25)
+                .filter(|index| simulation.is_showing(*index, &edit))
+                .count()
+                >= 20
+        );
+        simulation.wait_until_shown(Duration::from_secs(3), &edit);
         let expected_counter = [("pushes", "unconfirmed"), ("routes", "strike")][author / 24];
         assert_eq!(
             simulation.get_counter(author, expected_counter.0, expected_counter.1),
