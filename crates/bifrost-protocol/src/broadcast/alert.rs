@@ -111,7 +111,7 @@ impl Peer {
     }
 
     pub(super) fn handle_fast_announcement_request(&mut self, link: LinkId) {
-        if self.try_charge_waste(link, 20.0) && self.is_reliable_witness() {
+        if self.try_charge_unproductive_work(link, 20.0) && self.is_reliable_reporter() {
             self.start_fast_announcements(link, BACKLOG_AGE, ALERT_DURATION);
         }
     }
@@ -119,7 +119,7 @@ impl Peer {
     /// Returns whether this peer is in alert.
     fn start_alert(&mut self) -> bool {
         let is_allowed =
-            self.config.broadcast.use_alerts && self.is_ready() && self.is_reliable_witness();
+            self.config.broadcast.use_alerts && self.is_ready() && self.is_reliable_reporter();
         if !is_allowed || !self.broadcast.alert.try_activate(self.now) {
             return self.broadcast.alert.is_active(self.now);
         }
@@ -127,8 +127,8 @@ impl Peer {
         let mut announcers: Vec<_> = (self.list_broadcast_neighbors())
             .filter(|(_, state, _)| state.is_trusted && state.is_usable() && state.is_ready())
             .map(|(link, state, neighbor)| {
-                let is_suspect =
-                    state.is_ping_overdue(self.now) || neighbor.routes.count_strikes(self.now) > 1;
+                let is_suspect = state.is_ping_overdue(self.now)
+                    || neighbor.routes.count_missed_deliveries(self.now) > 1;
                 (is_suspect, state.get_relay_round_trip(), link)
             })
             .collect();
@@ -147,7 +147,7 @@ impl Peer {
 
     /// Pings all relays and parents, because one failure may be the first sign of many.
     pub(crate) fn check_relay_links(&mut self) {
-        if self.now >= self.broadcast.alert.ping_allowed_at && self.is_reliable_witness() {
+        if self.now >= self.broadcast.alert.ping_allowed_at && self.is_reliable_reporter() {
             self.broadcast.alert.ping_allowed_at = self.now + NOTIFICATION_INTERVAL;
             let parents = self
                 .broadcast

@@ -159,7 +159,7 @@ impl Peer {
         let candidates = (self.list_broadcast_neighbors())
             .filter(|(link, state, _)| state.is_usable() && first != Some(*link));
         let best = candidates.min_by_key(|(link, state, neighbor)| {
-            let is_suspect = neighbor.routes.count_strikes(self.now) > 1
+            let is_suspect = neighbor.routes.count_missed_deliveries(self.now) > 1
                 || self.now < neighbor.announcer_record.avoided_until
                 || state.get_capacity().get_cost_ms() > MAX_ANNOUNCER_COST_MS;
             let distance_class = (state.round_trip.as_millis() + 10).ilog2();

@@ -55,7 +55,7 @@ impl Peer {
             .filter(|(_, link, neighbor)| link.is_trusted && neighbor.routes.has_recent_loss);
         let trusted_count = self.links.values().filter(|link| link.is_trusted).count();
         self.config.broadcast.use_backup_parents
-            && self.is_reliable_witness()
+            && self.is_reliable_reporter()
             && (self.has_recent_loss() || lossy_neighbors.count() * 4 > trusted_count)
     }
 
@@ -86,6 +86,8 @@ impl Peer {
     pub(super) fn handle_notice(&mut self, link: LinkId, index: usize, tag: Tag) {
         if let Some(neighbor) = self.broadcast.neighbors.get(&link)
             && let Some(state) = self.links.get(&link).filter(|state| state.is_trusted)
+// Made-up tags end in failed pulls, which count as missed deliveries.
+&& neighbor.routes.count_missed_deliveries(self.now) <= 2
         {
             let to_duration = |delay_ms: u16| Duration::from_millis(delay_ms.into());
             let notice_delay =

@@ -2,7 +2,7 @@
 //!
 //! Without a retirement, routes to a dead root would circulate with growing delays. But a new root
 //! costs every peer several packets, and a peer with a bad access link takes healthy neighbors for
-//! dead. So a neighbor only complains, and whoever knows of two complaints retires the stripe.
+//! dead. So a neighbor only reports the failure, and whoever knows of two failure reports retires the stripe.
 
 use std::time::Duration;
 
@@ -12,20 +12,20 @@ use super::{BroadcastMessage, BroadcastTimer, Neighbor, Route, STRIPE_COUNT};
 use crate::peer::Timer;
 use crate::{Channel, Instant, LinkId, Peer};
 
-/// How long a root may stay unresponsive before a complaint.
+/// How long a root may stay unresponsive before a failure report.
 const ROOT_TIMEOUT: Duration = Duration::from_millis(500);
-const COMPLAINT_LIFETIME: Duration = Duration::from_secs(60);
+const FAILURE_REPORT_LIFETIME: Duration = Duration::from_secs(60);
 /// The last part of a retirement, by which every withdrawal should have arrived.
 const VERIFICATION_PERIOD: Duration = Duration::from_secs(8);
-/// A complaint goes to this many of the nearest relays, which other witnesses also know.
-const COMPLAINT_RECIPIENT_COUNT: usize = 12;
-/// With fewer trusted neighbors than this there may be no second witness, so one is enough.
+/// A failure report goes to this many of the nearest relays, which other reporters also know.
+const FAILURE_REPORT_RECIPIENT_COUNT: usize = 12;
+/// With fewer trusted neighbors than this there may be no second reporter, so one is enough.
 const MIN_TRUSTED_LINK_COUNT: usize = 3;
 
-/// The unconfirmed complaint about one stripe's root.
+/// The unconfirmed failure report about one stripe's root.
 #[derive(Clone, Copy)]
-pub(super) struct Complaint {
-    witness: PeerId,
+pub(super) struct FailureReport {
+    reporter: PeerId,
     generation: u32,
     expires_at: Instant,
 }
@@ -54,9 +54,9 @@ impl Peer {
         }
     }
 
-    /// The neighbor on `link` is gone, silent or no longer trusted, or withholds edits. Complains if
+    /// The neighbor on `link` is gone, silent or no longer trusted, or withholds edits. Reports that if
     /// it is a root.
-    pub(crate) fn complain_of_root(&mut self, link: LinkId) {
+    pub(crate) fn report_root_failure(&mut self, link: LinkId) {
         let Some(neighbor) = self.broadcast.neighbors.get(&link) else {
             return;
         };
@@ -68,7 +68,7 @@ impl Peer {
                 && !stripe.is_untrusted
         };
         let index = (0..STRIPE_COUNT).find(is_rooted_there);
-        let Some(index) = index.filter(|_| self.is_reliable_witness()) else {
+        let Some(index) = index.filter(|_| self.is_reliable_reporter()) else {
             return;
         };
         let mut recipients: Vec<_> = (self.links.iter())
@@ -80,39 +80,42 @@ impl Peer {
         }
         let (stripe, generation) = (index as u8, self.broadcast.stripes[index].route.generation);
         recipients.sort();
-        for (.., recipient) in recipients.into_iter().take(COMPLAINT_RECIPIENT_COUNT) {
+        for (.., recipient) in recipients.into_iter().take(FAILURE_REPORT_RECIPIENT_COUNT) {
             self.send(
                 recipient,
                 Channel::Datagram,
-                BroadcastMessage::Complaint { stripe, generation },
+                BroadcastMessage::FailureReport { stripe, generation },
             );
         }
-        self.add_complaint(self.peer_id(), index, generation);
+        self.add_failure_report(self.peer_id(), index, generation);
     }
 
-    pub(super) fn handle_complaint(&mut self, link: LinkId, index: usize, generation: u32) {
+    pub(super) fn handle_failure_report(&mut self, link: LinkId, index: usize, generation: u32) {
         if let Some(state) = self.links.get(&link).filter(|state| state.is_trusted) {
-            self.add_complaint(state.peer, index, generation);
+            self.add_failure_report(state.peer, index, generation);
         }
     }
 
-    fn add_complaint(&mut self, witness: PeerId, index: usize, generation: u32) {
+    fn add_failure_report(&mut self, reporter: PeerId, index: usize, generation: u32) {
         let stripe = &mut self.broadcast.stripes[index];
         if generation == 0 || generation != stripe.route.generation {
             return;
         }
-        let expires_at = self.now + COMPLAINT_LIFETIME;
-        let earlier = stripe.complaint.replace(Complaint {
-            witness,
+        let expires_at = self.now + FAILURE_REPORT_LIFETIME;
+        let earlier = stripe.failure_report.replace(FailureReport {
+            reporter,
             generation,
             expires_at,
         });
         if earlier.is_some_and(|earlier| {
-            earlier.witness != witness
+            earlier.reporter != reporter
                 && earlier.generation == generation
                 && earlier.expires_at > self.now
         }) {
-            tracing::debug!(stripe = index, "retiring a stripe after two complaints");
+            tracing::debug!(
+                stripe = index,
+                "retiring a stripe after two failure reports"
+            );
             self.retire_stripe(index);
         }
     }

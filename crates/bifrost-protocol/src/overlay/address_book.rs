@@ -14,19 +14,19 @@ use super::discovery::PeerLoad;
 use crate::store::Table;
 use crate::{Instant, Peer};
 
-/// Addresses at which this peer has had a neighbor. Hearsay cannot displace them.
-const MAX_PROVEN_COUNT: usize = 128;
+/// Addresses at which this peer has had a neighbor. Unverified cannot displace them.
+const MAX_VERIFIED_COUNT: usize = 128;
 /// Addresses that are known only from samples.
-const MAX_HEARSAY_COUNT: usize = 96;
-/// Below this many proven addresses, an untrusted neighbor's address is also worth keeping.
-const MIN_PROVEN_COUNT: usize = 16;
+const MAX_UNVERIFIED_COUNT: usize = 96;
+/// Below this many verified addresses, an untrusted neighbor's address is also worth keeping.
+const MIN_VERIFIED_COUNT: usize = 16;
 /// The book changes with every link, and is saved at most this often.
 const SAVE_DELAY: Duration = Duration::from_secs(300);
 const STORE_KEY: &[u8] = b"address_book";
 
 #[derive(Clone, Default)]
 pub(super) struct Entry {
-    pub is_proven: bool,
+    pub is_verified: bool,
     /// The key last seen at this address.
     pub peer: Option<PeerId>,
     pub round_trip: Option<Duration>,
@@ -54,7 +54,7 @@ pub(super) struct AddressBook {
 struct StoredBook {
     has_had_neighbor: bool,
     accepts_inbound: bool,
-    /// Address, whether it is proven, and round-trip time in milliseconds.
+    /// Address, whether it is verified, and round-trip time in milliseconds.
     addresses: Vec<(SocketAddr, bool, Option<u16>)>,
 }
 
@@ -63,21 +63,21 @@ impl AddressBook {
         self.entries.is_empty()
     }
 
-    pub fn count_proven(&self) -> usize {
+    pub fn count_verified(&self) -> usize {
         self.entries
             .values()
-            .filter(|entry| entry.is_proven)
+            .filter(|entry| entry.is_verified)
             .count()
     }
 
-    /// Adds `address` if it is new. A full book loses the hearsay address that failed most.
-    pub fn add_hearsay(&mut self, address: SocketAddr, rng: &mut impl Rng) {
+    /// Adds `address` if it is new. A full book loses the unverified address that failed most.
+    pub fn add_unverified(&mut self, address: SocketAddr, rng: &mut impl Rng) {
         if self.entries.contains_key(&address) {
             return;
         }
-        if self.entries.len() - self.count_proven() >= MAX_HEARSAY_COUNT {
-            let hearsay = self.entries.iter().filter(|(_, entry)| !entry.is_proven);
-            let victim = hearsay.max_by_key(|(_, entry)| (entry.failure_count, rng.next_u32()));
+        if self.entries.len() - self.count_verified() >= MAX_UNVERIFIED_COUNT {
+            let unverified = self.entries.iter().filter(|(_, entry)| !entry.is_verified);
+            let victim = unverified.max_by_key(|(_, entry)| (entry.failure_count, rng.next_u32()));
             if let Some((&victim, _)) = victim {
                 self.entries.remove(&victim);
             }
@@ -85,20 +85,20 @@ impl AddressBook {
         self.entries.insert(address, Entry::default());
     }
 
-    /// Marks `address` as proven. A full book loses a random proven address: evicting those that
+    /// Marks `address` as verified. A full book loses a random verified address: evicting those that
     /// fail would forget the other side of a long partition.
-    pub fn add_proven(&mut self, address: SocketAddr, rng: &mut impl Rng) {
+    pub fn add_verified(&mut self, address: SocketAddr, rng: &mut impl Rng) {
         let is_new = self
             .entries
             .get(&address)
-            .is_none_or(|entry| !entry.is_proven);
-        if is_new && self.count_proven() >= MAX_PROVEN_COUNT {
-            let proven = self.entries.iter().filter(|(_, entry)| entry.is_proven);
-            if let Some((&victim, _)) = proven.choose(rng) {
+            .is_none_or(|entry| !entry.is_verified);
+        if is_new && self.count_verified() >= MAX_VERIFIED_COUNT {
+            let verified = self.entries.iter().filter(|(_, entry)| entry.is_verified);
+            if let Some((&victim, _)) = verified.choose(rng) {
                 self.entries.remove(&victim);
             }
         }
-        self.entries.entry(address).or_default().is_proven = true;
+        self.entries.entry(address).or_default().is_verified = true;
     }
 }
 
@@ -134,16 +134,16 @@ impl Peer {
         // A key proves one address, so a neighbor that names many displaces only its own.
         (self.overlay.book.entries)
             .retain(|other, entry| *other == address || entry.peer != Some(peer));
-        let is_book_small = self.overlay.book.count_proven() < MIN_PROVEN_COUNT;
-        let was_proven = self
+        let is_book_small = self.overlay.book.count_verified() < MIN_VERIFIED_COUNT;
+        let was_verified = self
             .overlay
             .book
             .entries
             .get(&address)
-            .is_some_and(|entry| entry.is_proven);
+            .is_some_and(|entry| entry.is_verified);
         if is_book_small || self.is_trusted(&peer) {
-            self.overlay.book.add_proven(address, &mut self.rng);
-            if !was_proven {
+            self.overlay.book.add_verified(address, &mut self.rng);
+            if !was_verified {
                 let delay = if is_book_small {
                     Duration::from_secs(1)
                 } else {
@@ -177,13 +177,13 @@ impl Peer {
             }
         };
         self.overlay.has_had_neighbor = stored.has_had_neighbor;
-        for (address, is_proven, round_trip_ms) in stored.addresses {
+        for (address, is_verified, round_trip_ms) in stored.addresses {
             let round_trip =
                 round_trip_ms.map(|milliseconds| Duration::from_millis(milliseconds.into()));
             self.overlay.book.entries.insert(
                 address,
                 Entry {
-                    is_proven,
+                    is_verified,
                     round_trip,
                     ..Entry::default()
                 },
@@ -191,7 +191,7 @@ impl Peer {
         }
         for address in self.ticket.addresses.clone() {
             if !self.is_own_address(address) {
-                self.overlay.book.add_proven(address, &mut self.rng);
+                self.overlay.book.add_verified(address, &mut self.rng);
             }
         }
         self.overlay.discovery.reached_at = stored.accepts_inbound.then_some(self.now);
@@ -202,7 +202,7 @@ impl Peer {
             let round_trip_ms = entry
                 .round_trip
                 .and_then(|time| u16::try_from(time.as_millis()).ok());
-            (*address, entry.is_proven, round_trip_ms)
+            (*address, entry.is_verified, round_trip_ms)
         };
         let book = StoredBook {
             has_had_neighbor: self.overlay.has_had_neighbor,
@@ -228,16 +228,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hearsay_is_bounded_and_displaces_no_proven_address() {
+    fn unverified_is_bounded_and_displaces_no_verified_address() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let mut book = AddressBook::default();
-        let proven_address = SocketAddr::from(([127, 0, 0, 1], 1));
-        book.add_proven(proven_address, &mut rng);
+        let verified_address = SocketAddr::from(([127, 0, 0, 1], 1));
+        book.add_verified(verified_address, &mut rng);
         for port in 2..2000 {
-            book.add_hearsay(SocketAddr::from(([127, 0, 0, 1], port)), &mut rng);
+            book.add_unverified(SocketAddr::from(([127, 0, 0, 1], port)), &mut rng);
         }
-        assert_eq!(book.entries.len(), MAX_HEARSAY_COUNT + 1);
-        assert!(book.entries[&proven_address].is_proven);
+        assert_eq!(book.entries.len(), MAX_UNVERIFIED_COUNT + 1);
+        assert!(book.entries[&verified_address].is_verified);
     }
 
     #[test]

@@ -437,7 +437,7 @@ impl Peer {
         let source = self.links[&link].address;
         for address in addresses {
             if is_plausible_address(address, source) && !self.is_own_address(address) {
-                self.overlay.book.add_hearsay(address, &mut self.rng);
+                self.overlay.book.add_unverified(address, &mut self.rng);
                 self.consider_hole_punch(link, address);
                 self.consider_sampled_address(address);
             }

@@ -62,7 +62,7 @@ impl Peer {
             self.resume_discovery();
         }
         if !std::mem::replace(&mut self.overlay.has_had_neighbor, true) {
-            self.overlay.book.add_hearsay(address, &mut self.rng);
+            self.overlay.book.add_unverified(address, &mut self.rng);
             self.save_address_book();
         }
         if self.ticket.addresses.is_empty() {

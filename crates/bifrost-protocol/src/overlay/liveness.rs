@@ -105,11 +105,11 @@ impl Peer {
     }
 
     /// Returns whether a neighbor's silence is more likely its own fault than this peer's.
-    pub(crate) fn is_reliable_witness(&self) -> bool {
+    pub(crate) fn is_reliable_reporter(&self) -> bool {
         !self.get_capacity().is_congested && !self.is_too_slow_to_relay()
     }
 
-    pub(super) fn handle_suspicion(&mut self, link: LinkId, key_prefix: [u8; 4]) {
+    pub(super) fn handle_failure_hint(&mut self, link: LinkId, key_prefix: [u8; 4]) {
         let suspect = self
             .links
             .iter()
@@ -226,14 +226,14 @@ impl Peer {
             if is_news
                 && !self.is_in_alert()
                 && self.is_trusted(&peer)
-                && self.is_reliable_witness()
+                && self.is_reliable_reporter()
             {
                 let key_prefix = std::array::from_fn(|index| peer.0[index]);
                 for neighbor in self.list_usable_link_ids() {
                     self.send(
                         neighbor,
                         Channel::Datagram,
-                        OverlayMessage::Suspicion(key_prefix),
+                        OverlayMessage::FailureHint(key_prefix),
                     );
                 }
             }

@@ -135,7 +135,7 @@ pub enum OverlayMessage {
     /// Asks the receiver to probe a neighbor of the sender.
     ProbeRequest(SocketAddr),
     /// The neighbor with this key prefix stopped answering the sender.
-    Suspicion([u8; 4]),
+    FailureHint([u8; 4]),
     /// The sender closes this link soon; routes should move off it.
     Closing,
     /// Asks the receiver to have its neighbor at this address probe the sender.
@@ -254,7 +254,7 @@ impl Peer {
             }
         }
         for link in distrusted_links {
-            self.complain_of_root(link);
+            self.report_root_failure(link);
         }
     }
 
@@ -322,7 +322,7 @@ impl Peer {
             OverlayMessage::Sample(addresses) => return self.handle_sample(link, addresses),
             OverlayMessage::ReachabilityRequest => self.handle_reachability_request(link),
             OverlayMessage::ProbeRequest(address) => self.handle_probe_request(link, address),
-            OverlayMessage::Suspicion(key_prefix) => self.handle_suspicion(link, key_prefix),
+            OverlayMessage::FailureHint(key_prefix) => self.handle_failure_hint(link, key_prefix),
             OverlayMessage::Closing => self.mark_closing(link),
             OverlayMessage::Loss => self.record_loss(link),
             OverlayMessage::TrainStart => self.handle_train_start(link),

@@ -1,4 +1,4 @@
-//! The pauses that a peer demands of an untrusted neighbor, and the offense of ignoring them.
+//! The pauses that a peer demands of an untrusted neighbor, and the violation of ignoring them.
 //!
 //! Neither loss nor delay may incriminate an honest guest. So a demand travels reliably, and counts
 //! only once the neighbor has confirmed it.
@@ -81,11 +81,11 @@ impl Peer {
         let is_ignored =
             demand.unconfirmed_since.replace(now).is_some() || demand.enforced.contains(&now);
         demand.enforced = now + CONFIRMATION_TIMEOUT..now + pause;
-        let is_offense = is_ignored
+        let is_violation = is_ignored
             && (is_suspect
                 || (state.pauses.tolerated_at.replace(now))
                     .is_some_and(|time| now - time < IGNORED_PAUSE_INTERVAL));
-        if is_offense {
+        if is_violation {
             let label = match kind {
                 RequestKind::Custody | RequestKind::UnendorsedCustody => "ignored_custody_pause",
                 RequestKind::Endorsement => "ignored_endorsement_pause",

@@ -136,7 +136,7 @@ impl Peer {
     /// Keeps trying former neighbors, so that the two sides of a partition find each other again.
     pub(super) fn probe_old_address(&mut self) {
         let old_addresses: Vec<_> = (self.overlay.book.entries.iter())
-            .filter(|(address, entry)| entry.is_proven && !self.is_connected(**address))
+            .filter(|(address, entry)| entry.is_verified && !self.is_connected(**address))
             .map(|(address, entry)| (*address, entry.failure_count > 0))
             .collect();
         // Two of three probes go to an address that has been failing, if there is one.

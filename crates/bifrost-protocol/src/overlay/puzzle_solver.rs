@@ -193,7 +193,7 @@ impl Peer {
 
     fn send_solution(&mut self, address: SocketAddr, solution: Solution) {
         // The pong is accepted only for an address in the book, which may have evicted this one.
-        self.overlay.book.add_hearsay(address, &mut self.rng);
+        self.overlay.book.add_unverified(address, &mut self.rng);
         let nonce = self.record_probe(address);
         self.send_probe(address, &Probe::Solution { nonce, solution });
     }

@@ -136,7 +136,7 @@ impl Peer {
         (search.sent_at, search.addresses) = (self.now, Some(addresses.clone()));
         for address in addresses {
             if !self.is_own_address(address) && !self.is_connected(address) {
-                self.overlay.book.add_hearsay(address, &mut self.rng);
+                self.overlay.book.add_unverified(address, &mut self.rng);
                 self.send_ping_probe(address);
             }
         }

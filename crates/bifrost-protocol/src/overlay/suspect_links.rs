@@ -29,7 +29,7 @@ const SUSPECT_LINKS_PER_SECOND: f64 = 1.0 / 60.0;
 const SUSPECT_LINK_BURST: usize = 2;
 /// The time for which the transport drops the handshakes of an address.
 const HANDSHAKE_FILTER_DURATION: Duration = Duration::from_secs(600);
-/// An untrusted neighbor whose link lasted this long without an offense may return once.
+/// An untrusted neighbor whose link lasted this long without a violation may return once.
 const MIN_CLEAN_LINK_AGE: Duration = Duration::from_secs(120);
 const MAX_FORMER_NEIGHBOR_COUNT: usize = 256;
 /// The upload recipients among which a guest looks for the sender of a challenge.

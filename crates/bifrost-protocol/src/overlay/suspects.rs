@@ -100,7 +100,7 @@ impl Peer {
 
     /// Checks `edit`, which the neighbor on `link` pushed and the roles refuse. No guest pushes its
     /// own unendorsed edit. A new member can, ahead of its grant, so only an attack makes that an
-    /// offense; the grant then voids the suspicion.
+    /// violation; the grant then voids the suspicion.
     pub(crate) fn check_refused_push(&mut self, link: LinkId, edit: &VerifiedEdit) {
         let is_author = (self.links.get(&link))
             .is_some_and(|link| !link.is_trusted && link.peer == edit.author());

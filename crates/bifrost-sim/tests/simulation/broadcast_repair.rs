@@ -127,7 +127,8 @@ fn edit_takes_another_stripe_or_endorser_if_the_nearest_root_withholds_it() {
                 >= 20
         );
         simulation.wait_until_shown(Duration::from_secs(3), &edit);
-        let expected_counter = [("pushes", "unconfirmed"), ("routes", "strike")][author / 24];
+        let expected_counter =
+            [("pushes", "unconfirmed"), ("routes", "missed_delivery")][author / 24];
         assert_eq!(
             simulation.get_counter(author, expected_counter.0, expected_counter.1),
             1

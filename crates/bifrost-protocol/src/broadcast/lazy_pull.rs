@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_record::encode;
 
 use super::forwarding::Path;
-use super::routes::ROOT_STRIKE_LIMIT;
+use super::routes::MAX_ROOT_MISS_COUNT;
 use super::{BroadcastMessage, BroadcastTimer, NO_STRIPE, Tag, check_stripe};
 use crate::message::{Message, Violation};
 use crate::packing::AddressedEdit;
@@ -105,8 +105,8 @@ impl Peer {
         edit.holders.sort_by_key(|(link, pull_count)| {
             let state = self.links.get(link).filter(|state| state.is_responsive);
             let neighbor = self.broadcast.neighbors.get(link);
-            let is_suspect =
-                neighbor.is_none_or(|neighbor| neighbor.routes.count_strikes(self.now) > 1);
+            let is_suspect = neighbor
+                .is_none_or(|neighbor| neighbor.routes.count_missed_deliveries(self.now) > 1);
             (
                 state.is_none(),
                 *pull_count,
@@ -120,7 +120,7 @@ impl Peer {
         if edit.attempt_count > MAX_PULL_ATTEMPTS {
             self.broadcast.repair.missing.remove(&tag);
             self.metrics.add("pulls", "failed", 1);
-            self.add_strike(link);
+            self.add_missed_delivery(link);
             self.request_pull(link);
             return;
         }
@@ -152,7 +152,7 @@ impl Peer {
     }
 
     pub(super) fn handle_pull(&mut self, link: LinkId, tag: Tag, is_whole: bool) {
-        if !self.try_charge_waste(link, if is_whole { 1.0 } else { 0.2 }) {
+        if !self.try_charge_unproductive_work(link, if is_whole { 1.0 } else { 0.2 }) {
             return;
         }
         // A parent that gets an edit from this peer does not send it back.
@@ -271,13 +271,13 @@ impl Peer {
             && (self.broadcast.recent.get(tag))
                 .is_some_and(|edit| !edit.is_gossiped && edit.forwarded_stripes.count_ones() == 1)
         {
-            self.add_strike(parent);
+            self.add_missed_delivery(parent);
         }
     }
 
     /// The neighbor on `link` failed to deliver or to publish an edit.
-    pub(crate) fn add_strike(&mut self, link: LinkId) {
-        if !self.is_reliable_witness() {
+    pub(crate) fn add_missed_delivery(&mut self, link: LinkId) {
+        if !self.is_reliable_reporter() {
             return;
         }
         let is_lossy = self
@@ -285,13 +285,13 @@ impl Peer {
             .get(&link)
             .is_some_and(|state| self.is_link_lossy(state));
         if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
-            neighbor.routes.add_strike(self.now);
-            // Children leave after two strikes, so few witnesses ever reach the limit.
-            let is_withholding =
-                neighbor.routes.count_strikes(self.now) >= ROOT_STRIKE_LIMIT - u32::from(!is_lossy);
-            self.metrics.add("routes", "strike", 1);
+            neighbor.routes.add_missed_delivery(self.now);
+            // Children leave after two missed deliveries, so few reporters ever reach the limit.
+            let is_withholding = neighbor.routes.count_missed_deliveries(self.now)
+                >= MAX_ROOT_MISS_COUNT - u32::from(!is_lossy);
+            self.metrics.add("routes", "missed_delivery", 1);
             if is_withholding {
-                self.complain_of_root(link);
+                self.report_root_failure(link);
             }
             self.refresh_broadcast();
         }
