@@ -258,7 +258,7 @@ async fn prepare_stores(cluster: &Cluster, arguments: &Arguments) -> Result<Vec<
     let flood = sign_flood(&membership.identity, &community, arguments)?;
     let open_stores = |peers: &[usize]| {
         let directories = peers.iter().map(|peer| cluster.get_data_directory(*peer));
-        Stores::open(directories.collect(), community)
+        Stores::open(directories.collect(), community, &Default::default())
     };
     let mut stores = open_stores(&peers)?;
     write_other_videos(cluster, &community, arguments, &mut stores)?;

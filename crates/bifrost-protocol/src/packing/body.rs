@@ -7,6 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::{CCtx, DCtx, MAGICNUMBER, compress_bound};
 
+use super::script::measure_common_ends;
+
 /// Ends each field of a flattened body. UTF-8 never contains it.
 const SEPARATOR: u8 = 0xff;
 /// The highest level that stays near 100 µs on a 2 KB body.
@@ -19,8 +21,9 @@ thread_local! {
     static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
 
+/// The body of an edit that is sent alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct PackedBody {
+pub struct PackedBody {
     text: PackedText,
     /// Kept apart, because it has nothing in common with the base's.
     summary: String,
@@ -41,15 +44,7 @@ enum PackedText {
 impl PackedBody {
     pub fn pack(body: &Body, base: Option<&Body>) -> Self {
         let (text, base) = (flatten(body), base.map(flatten).unwrap_or_default());
-        let offset = text
-            .iter()
-            .zip(&base)
-            .take_while(|(left, right)| left == right)
-            .count();
-        let suffix_pairs = text[offset..].iter().rev().zip(base[offset..].iter().rev());
-        let suffix_bytes = suffix_pairs
-            .take_while(|(left, right)| left == right)
-            .count();
+        let (offset, suffix_bytes) = measure_common_ends(&text, &base);
         let inserted = &text[offset..text.len() - suffix_bytes];
         let frame = (inserted.len() > MIN_COMPRESSIBLE_BYTES)
             .then(|| compress(&text, &base))
@@ -82,28 +77,33 @@ impl PackedBody {
             }
             PackedText::Compressed(frame) => decompress(frame, &base)?,
         };
-        if text.len() > MAX_ENCODED_BODY_BYTES {
-            return None;
-        }
-        let mut fields = text
-            .split(|byte| *byte == SEPARATOR)
-            .map(|field| String::from_utf8(field.to_vec()).ok());
-        let deleted = !fields.next_back()??.is_empty();
-        let (title, synopsis) = (fields.next()??, fields.next_back()??);
-        Some(Body {
-            title,
-            tags: fields.collect::<Option<_>>()?,
-            synopsis,
-            summary: self.summary.clone(),
-            deleted,
-        })
+        unflatten(&text, self.summary.clone())
     }
+}
+
+/// Undoes [`flatten`].
+pub(super) fn unflatten(text: &[u8], summary: String) -> Option<Body> {
+    if text.len() > MAX_ENCODED_BODY_BYTES {
+        return None;
+    }
+    let mut fields = text
+        .split(|byte| *byte == SEPARATOR)
+        .map(|field| String::from_utf8(field.to_vec()).ok());
+    let deleted = !fields.next_back()??.is_empty();
+    let (title, synopsis) = (fields.next()??, fields.next_back()??);
+    Some(Body {
+        title,
+        tags: fields.collect::<Option<_>>()?,
+        synopsis,
+        summary,
+        deleted,
+    })
 }
 
 const _: () = assert!(MAX_ENCODED_BODY_BYTES <= u16::MAX as usize);
 
 /// Joins the fields without length prefixes, so that one change of text is one change of bytes.
-fn flatten(body: &Body) -> Vec<u8> {
+pub(super) fn flatten(body: &Body) -> Vec<u8> {
     let fields = [&body.title]
         .into_iter()
         .chain(&body.tags)

@@ -32,6 +32,15 @@ pub(super) enum Lineage {
     Explicit(Box<ExplicitLineage>),
 }
 
+/// How an edit relates to a base of which the sender knows only the rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ancestry {
+    Parent,
+    /// The base is an earlier version that cites the same fixes.
+    SameFixes,
+    Unknown,
+}
+
 /// How an edit follows from the base.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Step {
@@ -120,15 +129,34 @@ impl Lineage {
         let find_short_form = |base: &VerifiedEdit| {
             let generation =
                 (header.generation != base.header.payload.generation).then_some(header.generation);
-            let make_form = |step| match (step, generation) {
-                (Step::Ordinary, None) => Self::Successor,
-                (step, _) => Self::Relative(step, generation),
-            };
+            let make_form = |step| Self::from_step(step, generation);
             (list_candidate_steps(edit).into_iter().map(make_form)).find(|form| {
                 form.resolve(Some(base), header.timestamp_ms).as_ref() == Some(&explicit)
             })
         };
         (base.and_then(find_short_form)).unwrap_or_else(|| Self::Explicit(Box::new(explicit)))
+    }
+
+    /// Returns the form that resolves to the lineage of `edit` if that was signed by the usual rules.
+    pub fn infer(edit: &Edit, ancestry: Ancestry) -> Self {
+        let header = &edit.header.payload;
+        let step = match (header.reapplication, ancestry, header.basis) {
+            (None, Ancestry::Parent, Basis::Ordinary { .. }) => Step::Ordinary,
+            (None, Ancestry::Parent, Basis::ProtectedFix { .. }) => Step::ProtectedFix,
+            (None, Ancestry::SameFixes, Basis::Ordinary { edit_number, .. }) => Step::Descendant {
+                parent: header.parent,
+                edit_number,
+            },
+            _ => return Self::pack(edit, None),
+        };
+        Self::from_step(step, (header.generation > 0).then_some(header.generation))
+    }
+
+    fn from_step(step: Step, generation: Option<u64>) -> Self {
+        match (step, generation) {
+            (Step::Ordinary, None) => Self::Successor,
+            (step, _) => Self::Relative(step, generation),
+        }
     }
 
     /// `timestamp_ms` is that of the packed edit.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bifrost_record::{decode, encode};
 
+use super::fetch::BaseMode;
 use super::message::{ChangePage, ChangeStart, MAX_CHANGES_PER_PAGE, Request};
 use super::prefix::Prefix;
 use super::pull::{PullId, Scope, check_response};
@@ -167,7 +168,11 @@ impl Peer {
                 stream.listed_count += page.references.len();
                 stream.ended_at =
                     (page.references.len() < MAX_CHANGES_PER_PAGE).then_some(peer.now);
-                pull.references.extend(page.references);
+                pull.references.extend(
+                    page.references
+                        .into_iter()
+                        .map(|reference| (reference, BaseMode::Named)),
+                );
                 if matches!(pull.scope, Scope::SinceCursor(_)) {
                     pull.cursor = Some(page.position);
                 }

@@ -7,6 +7,7 @@
 
 use bifrost_record::decode;
 
+use super::fetch::BaseMode;
 use super::message::{
     FingerprintPage, MAX_PREFIXES_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, ReferenceLists, Request,
 };
@@ -240,7 +241,11 @@ impl Peer {
             },
             move |peer, unknown| {
                 if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.references.extend(unknown?);
+                    pull.references.extend(
+                        unknown?
+                            .into_iter()
+                            .map(|reference| (reference, BaseMode::Named)),
+                    );
                 }
                 Ok(())
             },

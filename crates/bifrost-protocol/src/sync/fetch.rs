@@ -2,11 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey, decode};
+use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey};
 
 use super::message::{
-    EditPage, FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RangePage, Request, Served,
-    find_generation,
+    EditPage, FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, MAX_PAGE_BYTES, RangePage, Request,
+    Served, find_generation,
 };
 use super::prefix::{Reference, Salt};
 use super::pull::{PullId, check_response};
@@ -15,6 +15,7 @@ use super::sources::Work;
 use super::verification::{Delivery, UnpackedResponse};
 use crate::Peer;
 use crate::message::Violation;
+use crate::packing::{BatchReader, BlockHashes, compute_check_byte};
 use crate::store::{StoreError, StoreReader, WinnerSummary};
 
 /// The expected number of winners in one range request. They usually fit one response.
@@ -26,9 +27,22 @@ const EDITS_PER_REQUEST: usize = 192;
 /// A request for at least this many edits is worth a further round with the partner.
 const MIN_BULK_COUNT: usize = 64;
 
+/// What a request says about the local winner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum BaseMode {
+    Named,
+    /// Named, and with the hashes of its blocks.
+    Described,
+    Omitted,
+}
+
+/// A version to be fetched unless it is the local winner. Each repetition has a later mode.
+pub(super) type QueuedVersion = (Reference, BaseMode);
+
 /// A version to be fetched, and the local winner that it would replace.
 struct MissingVersion {
     reference: Reference,
+    mode: BaseMode,
     base: Option<VerifiedEdit>,
 }
 
@@ -69,32 +83,37 @@ impl Peer {
             .references
             .len()
             .min(pull.sources.scale_request(EDITS_PER_REQUEST));
-        let references: Vec<_> = pull.references.drain(..count).collect();
+        let min_mode = pull.get_min_base_mode();
+        let versions = pull.references.drain(..count);
+        let versions =
+            Vec::from_iter(versions.map(|(reference, mode)| (reference, mode.max(min_mode))));
         self.run_pull_job(
             id,
-            move |reader| list_missing_versions(reader, salt, &references),
-            move |peer, missing| {
-                peer.request_edits(id, salt, missing?);
+            move |reader| list_missing_versions(reader, salt, &versions),
+            move |peer, result| {
+                let (missing, items) = result?;
+                peer.request_edits(id, missing, items);
                 Ok(())
             },
         );
     }
 
-    fn request_edits(&mut self, id: PullId, salt: Salt, mut missing: Vec<MissingVersion>) {
-        let Some(pull) = self.sync.pulls.get_mut(&id).filter(|_| !missing.is_empty()) else {
+    fn request_edits(&mut self, id: PullId, missing: Vec<MissingVersion>, items: Vec<FetchItem>) {
+        let Some(pull) = self.sync.pulls.get(&id).filter(|_| !missing.is_empty()) else {
             return;
         };
-        for version in &mut missing {
-            (version.base).take_if(|_| pull.whole_keys.remove(&version.reference.key));
-        }
-        let references: Vec<_> = missing.iter().map(|version| version.reference).collect();
-        let source = self.choose_source(id, missing.len() >= MIN_BULK_COUNT);
-        let describe = |version: &MissingVersion| FetchItem {
-            key: version.reference.key,
-            held: (version.base.as_ref()).map(|base| HeldVersion::from_edit(salt, base)),
+        let request = Request::Edits {
+            salt: pull.salt,
+            items,
+            has_backlog: pull.has_backlog(),
         };
-        let items = missing.iter().map(describe).collect();
-        let (request, work) = (Request::Edits { salt, items }, Work::References(references));
+        let work = Work::References(
+            missing
+                .iter()
+                .map(|version| (version.reference, version.mode))
+                .collect(),
+        );
+        let source = self.choose_source(id, missing.len() >= MIN_BULK_COUNT);
         let (community, reader) = (self.community, self.reader.clone());
         self.send_transfer_request(id, source, request, work, move |peer, payload| {
             if let Some(pull) = peer.sync.pulls.get_mut(&id) {
@@ -110,23 +129,38 @@ impl Peer {
 fn list_missing_versions(
     reader: &dyn StoreReader,
     salt: Salt,
-    references: &[Reference],
-) -> Result<Vec<MissingVersion>, StoreError> {
+    versions: &[QueuedVersion],
+) -> Result<(Vec<MissingVersion>, Vec<FetchItem>), StoreError> {
     let mut missing = Vec::new();
-    for reference in references {
+    for &(reference, mode) in versions {
         let winners = reader.list_winners(reference.key.get_keys(), MAX_COMPARED_WINNERS)?;
         let is_different = |own: &WinnerSummary| salt.hash_id(own.short_id) != reference.hash;
         if winners.iter().all(is_different) {
-            let sole_winner = winners.first().filter(|_| winners.len() == 1);
-            missing.push((*reference, sole_winner.map(|winner| winner.key)));
+            let sole_winner = winners
+                .first()
+                .filter(|_| winners.len() == 1 && mode != BaseMode::Omitted);
+            missing.push((reference, mode, sole_winner.map(|winner| winner.key)));
         }
     }
-    let keys: Vec<_> = missing.iter().filter_map(|(_, key)| *key).collect();
+    let keys: Vec<_> = missing.iter().filter_map(|(.., key)| *key).collect();
     reader.prefetch_winners(&keys);
-    let read_base = |(reference, key): (Reference, Option<VideoKey>)| MissingVersion {
-        reference,
+    let read_base = |(reference, mode, key): (Reference, BaseMode, Option<VideoKey>)| {
         // Without a readable base, the whole edit is fetched.
-        base: key.and_then(|key| reader.get_winner(key).ok()?),
+        let base = key.and_then(|key| reader.get_winner(key).ok()?);
+        let item = FetchItem {
+            key: reference.key,
+            held: base.as_ref().map(|base| HeldVersion::from_edit(salt, base)),
+            blocks: (base.as_ref().filter(|_| mode == BaseMode::Described))
+                .map(|base| BlockHashes::from_body(&base.body, salt.0)),
+        };
+        (
+            MissingVersion {
+                reference,
+                mode,
+                base,
+            },
+            item,
+        )
     };
     Ok(missing.into_iter().map(read_base).collect())
 }
@@ -139,24 +173,28 @@ fn unpack_answers(
     payload: &[u8],
     missing: &[MissingVersion],
 ) -> Result<UnpackedResponse, Violation> {
+    let (mut batch, page) = BatchReader::from_frame(payload, MAX_PAGE_BYTES)?;
     let EditPage {
         answers,
         generations: served_generations,
-    } = decode(payload)?;
+    } = page;
     check_response((1..=missing.len()).contains(&answers.len()), "edits")?;
     let unanswered = missing[answers.len()..].iter();
     let mut delivery = Delivery {
         expected_count: answers.len(),
-        references: unanswered.map(|version| version.reference).collect(),
+        references: unanswered
+            .map(|version| (version.reference, version.mode))
+            .collect(),
         ..Delivery::default()
     };
     let (mut edits, mut short_keys) = (Vec::new(), Vec::new());
     let mut generations = Vec::new();
     for (index, (version, answer)) in missing.iter().zip(answers).enumerate() {
         let generation = find_generation(&served_generations, index);
+        let base = version.base.as_ref();
         let edit = match answer {
             Served::NotNewer => {
-                if let (Some(base), Some(generation)) = (&version.base, generation)
+                if let (Some(base), Some(generation)) = (base, generation)
                     && generation > base.generation()
                 {
                     delivery.edits.push(base.with_generation(generation));
@@ -164,22 +202,38 @@ fn unpack_answers(
                 continue;
             }
             Served::Ambiguous => None,
-            Served::Whole(packed) => packed.unpack(community, None, roles),
+            Served::UnknownBase => {
+                check_response(base.is_some() && version.mode == BaseMode::Named, "edits")?;
+                delivery.unknown_base_count += 1;
+                delivery.repeat_request(version.reference, BaseMode::Described);
+                continue;
+            }
+            Served::Whole(edit) => batch.unpack_edit(*edit, community, None, roles),
             Served::Revert { edit, is_delta } => {
-                check_response(version.base.is_some(), "edits")?;
-                let edit =
-                    edit.unpack(community, version.base.as_ref().filter(|_| is_delta), roles);
+                check_response(base.is_some(), "edits")?;
+                let edit = batch.unpack_edit(*edit, community, base.filter(|_| is_delta), roles);
                 let Some(edit) = edit.and_then(|edit| restore_text(reader, edit)) else {
-                    delivery.expected_count -= 1;
-                    delivery.whole_references.push(version.reference);
+                    delivery.repeat_request(version.reference, BaseMode::Omitted);
                     continue;
                 };
                 delivery.delta_count += 1;
                 Some(edit)
             }
-            Served::Delta(packed) => {
+            Served::Delta(edit) => {
                 delivery.delta_count += 1;
-                packed.unpack(community, version.base.as_ref(), roles)
+                batch.unpack_edit(*edit, community, base, roles)
+            }
+            Served::BlockDelta { edit, check_byte } => {
+                check_response(version.mode == BaseMode::Described, "edits")?;
+                let edit = batch.unpack_edit(*edit, community, base, roles);
+                let edit = edit.filter(|edit| compute_check_byte(edit, community) == check_byte);
+                if edit.is_none() {
+                    delivery.false_match_count += 1;
+                    delivery.repeat_request(version.reference, BaseMode::Omitted);
+                    continue;
+                }
+                delivery.block_delta_count += 1;
+                edit
             }
         };
         match edit {

@@ -2,18 +2,18 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{
-    AnchorRank, Edit, EditId, Rank, RecordError, VerifiedEdit, VideoKey, decode, encode,
-};
+use bifrost_record::{AnchorRank, Edit, EditId, Rank, RecordError, VerifiedEdit, VideoKey};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::greeting::Greeting;
 use super::load::Load;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
 use super::remaining::RemainingRequest;
-use crate::packing::PackedEdit;
+pub(crate) use crate::packing::page::{
+    MAX_PAGE_BYTES, RESPONSE_TARGET_BYTES, compress_page, decompress_page,
+};
+use crate::packing::{BatchedEdit, BlockHashes};
 use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT};
 
 /// Limit on the prefixes in one request.
@@ -24,12 +24,6 @@ pub(super) const MAX_REFERENCES_PER_PREFIX: usize = 256;
 pub(super) const MAX_EDITS_PER_REQUEST: usize = 256;
 /// Limit on the references in one [`ChangePage`].
 pub(super) const MAX_CHANGES_PER_PAGE: usize = 4096;
-/// A response takes no further edit once it has this size before compression.
-pub(crate) const RESPONSE_TARGET_BYTES: usize = 320 * 1024;
-/// Limit on a [`RangePage`] before compression.
-const MAX_RANGE_PAGE_BYTES: usize = RESPONSE_TARGET_BYTES + 2 * bifrost_record::MAX_RECORD_BYTES;
-/// Higher levels save 6% more at a third of the speed, which would limit a fast first download.
-const RANGE_COMPRESSION_LEVEL: i32 = 3;
 
 /// A message of the sync module.
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,8 +65,13 @@ pub enum Request {
     Fingerprints { salt: Salt, parents: Vec<Prefix> },
     /// Answered by [`ReferenceLists`].
     References { salt: Salt, prefixes: Vec<Prefix> },
-    /// Answered by [`EditPage`].
-    Edits { salt: Salt, items: Vec<FetchItem> },
+    /// Answered by the frame of a [`crate::packing::BatchWriter`] with an [`EditPage`].
+    Edits {
+        salt: Salt,
+        items: Vec<FetchItem>,
+        /// Whether further requests follow, so that repeating an item costs no time.
+        has_backlog: bool,
+    },
     /// Answered by [`RangePage`].
     Range(RangeInclusive<VideoKey>),
     /// Answered by `Option<Edit>`.
@@ -134,6 +133,8 @@ pub type ReferenceLists = Vec<Option<Vec<Reference>>>;
 pub struct FetchItem {
     pub key: ShortKey,
     pub held: Option<HeldVersion>,
+    /// The text of the held version, for a server that lacks it.
+    pub blocks: Option<BlockHashes>,
 }
 
 /// The requester's own winner, in enough detail to skip nearly all versions that do not beat it.
@@ -167,9 +168,16 @@ pub struct EditPage {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Served {
     /// Packed against the held version.
-    Delta(Box<PackedEdit>),
-    /// Packed without a base, because the server does not have the held version.
-    Whole(Box<PackedEdit>),
+    Delta(Box<BatchedEdit>),
+    /// Packed against the item's `blocks`. If `check_byte` differs, the requester asks without `held`.
+    BlockDelta {
+        edit: Box<BatchedEdit>,
+        check_byte: u8,
+    },
+    /// Packed without a base.
+    Whole(Box<BatchedEdit>),
+    /// The server lacks the held version. The requester asks again with `blocks`.
+    UnknownBase,
     /// The server has no winner that beats the held version.
     NotNewer,
     /// Several videos share the short key.
@@ -177,7 +185,7 @@ pub enum Served {
     /// A revert without its text, which is that of the version that its summary names. It is packed
     /// against the held version if `is_delta`. A requester that lacks the text asks without `held`.
     Revert {
-        edit: Box<PackedEdit>,
+        edit: Box<BatchedEdit>,
         is_delta: bool,
     },
 }
@@ -204,7 +212,11 @@ impl Request {
                     && parents.iter().all(|parent| parent.has_child_fingerprints())
             }
             Self::References { prefixes, .. } => are_well_formed(prefixes),
-            Self::Edits { items, .. } => items.len() <= MAX_EDITS_PER_REQUEST,
+            Self::Edits { items, .. } => {
+                let mut descriptions = items.iter().flat_map(|item| &item.blocks);
+                items.len() <= MAX_EDITS_PER_REQUEST
+                    && descriptions.all(BlockHashes::is_well_formed)
+            }
             Self::Remaining(request) => request.is_well_formed(),
             Self::Voucher { claims, .. } => claims.len() <= MAX_CLAIM_COUNT,
             Self::Versions(request) => request.is_well_formed(),
@@ -258,29 +270,16 @@ pub(super) fn find_generation(generations: &Generations, index: usize) -> Option
     Some(generations[found.ok()?].1)
 }
 
-/// Encodes a response with whole edits as one zstd frame.
-pub(crate) fn compress_page<T: Serialize>(page: &T) -> Vec<u8> {
-    zstd::bulk::compress(&encode(page), RANGE_COMPRESSION_LEVEL)
-        .expect("compression into a buffer of the bound's size cannot fail")
-}
-
-/// Parses the output of [`compress_page`].
-pub(crate) fn decompress_page<T: Serialize + DeserializeOwned>(
-    bytes: &[u8],
-) -> Result<T, RecordError> {
-    let encoded = zstd::bulk::decompress(bytes, MAX_RANGE_PAGE_BYTES)
-        .map_err(|error| RecordError::Malformed(error.to_string()))?;
-    decode(&encoded)
+fn hash_edit_id(salt: Salt, id: EditId) -> ShortHash {
+    salt.hash_id(u128::from_be_bytes(std::array::from_fn(|index| {
+        id.0[index]
+    })))
 }
 
 impl HeldVersion {
     /// Describes the edit with `rank`.
     pub fn from_rank(salt: Salt, rank: &Rank) -> Self {
-        let hash_id = |id: EditId| {
-            salt.hash_id(u128::from_be_bytes(std::array::from_fn(|index| {
-                id.0[index]
-            })))
-        };
+        let hash_id = |id| hash_edit_id(salt, id);
         let fixes = HeldFixes {
             anchor: rank.anchor.map(|anchor| match anchor {
                 AnchorRank::Legacy { id, .. } => (0, hash_id(id)),
@@ -298,6 +297,11 @@ impl HeldVersion {
     /// Describes `edit`.
     pub fn from_edit(salt: Salt, edit: &VerifiedEdit) -> Self {
         Self::from_rank(salt, edit.rank())
+    }
+
+    /// Returns whether this describes the edit `id`.
+    pub fn has_id(&self, salt: Salt, id: EditId) -> bool {
+        self.hash == hash_edit_id(salt, id)
     }
 
     /// Returns how many versions lie between `self` and `later`, if they cite the same fixes.

@@ -10,6 +10,7 @@ mod backfill;
 mod changes;
 mod descent;
 mod disk_marker;
+mod edit_page;
 mod fetch;
 mod flood;
 mod generations;

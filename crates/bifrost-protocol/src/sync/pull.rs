@@ -3,7 +3,7 @@
 //! The change stream and the descent find what is missing, and the fetch transfers it. This file
 //! holds their shared state, and decides which of them acts next.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -14,8 +14,9 @@ use rand::RngExt;
 
 use super::changes::ChangeStream;
 use super::descent::Descent;
+use super::fetch::{BaseMode, QueuedVersion};
 use super::message::{ChangeStart, MAX_EDITS_PER_REQUEST, Request};
-use super::prefix::{Reference, Salt, ShortKey};
+use super::prefix::Salt;
 use super::requests::RequestError;
 use super::sources::Sources;
 use super::verification::VerificationQueue;
@@ -79,9 +80,10 @@ pub(super) struct Pull {
     pub descent: Descent,
     pub sources: Sources,
     /// Versions to be fetched unless they are the local winners.
-    pub references: VecDeque<Reference>,
-    /// The keys in `references` that are to be requested without a base.
-    pub whole_keys: BTreeSet<ShortKey>,
+    pub references: VecDeque<QueuedVersion>,
+    /// Answers for which the source had, and did not have, the local winner.
+    pub known_base_count: usize,
+    pub unknown_base_count: usize,
     /// Keys to be downloaded.
     pub ranges: VecDeque<RangeInclusive<VideoKey>>,
     pub verification: VerificationQueue,
@@ -116,6 +118,14 @@ impl Pull {
     /// Returns how many versions are listed and not yet requested.
     pub fn get_queued_count(&self) -> usize {
         self.references.len()
+    }
+
+    /// Bases are described in the first request once the sources have lacked most of them.
+    pub fn get_min_base_mode(&self) -> BaseMode {
+        match self.unknown_base_count > 4 * self.known_base_count {
+            true => BaseMode::Described,
+            false => BaseMode::Named,
+        }
     }
 
     /// Returns whether the queued work fills at least one request.
@@ -172,7 +182,8 @@ impl Peer {
             stream,
             sources: Sources::default(),
             references: VecDeque::new(),
-            whole_keys: BTreeSet::new(),
+            known_base_count: 0,
+            unknown_base_count: 0,
             ranges: VecDeque::new(),
             verification: VerificationQueue::default(),
             fetched: VecDeque::new(),

@@ -75,6 +75,7 @@ pub(super) struct RemainingLookup {
 impl RemainingRequest {
     pub(super) fn is_well_formed(&self) -> bool {
         self.items.len() <= MAX_EDITS_PER_REQUEST
+            && self.items.iter().all(|item| item.blocks.is_none())
             && self.excluded.len() <= MAX_EXCLUDED_COUNT
             && self.excluded.is_sorted()
     }
@@ -344,6 +345,7 @@ fn take_items(
         let item = FetchItem {
             key: ShortKey::from_key(key),
             held: (remaining.best).map(|best| HeldVersion::from_rank(salt, &best.rank)),
+            blocks: None,
         };
         Some((key, item))
     };

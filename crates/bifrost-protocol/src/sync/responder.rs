@@ -6,21 +6,15 @@ use std::sync::Arc;
 use bifrost_record::{Edit, RoleTable, VerifiedEdit, VideoKey, encode};
 use postcard::experimental::serialized_size;
 
+use super::edit_page::EditPageWriter;
 use super::message::{
-    ChangePage, ChangeStart, EditPage, FetchItem, FingerprintPage, HeldVersion,
-    MAX_CHANGES_PER_PAGE, MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES,
-    RangePage, ReferenceLists, Request, Served,
+    ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_CHANGES_PER_PAGE,
+    MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
+    ReferenceLists, Request, Served,
 };
 use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
-use super::revert_text::remove_text;
-use crate::packing::PackedEdit;
 use crate::restoration::is_revoked;
 use crate::store::{StoreError, StoreReader};
-
-/// Limit on the versions that are read to find a base. An older one has little text in common.
-const MAX_BASE_DEPTH: u64 = 32;
-/// Versions read beyond the difference of the edit numbers, for concurrent edits that lost.
-const BASE_DEPTH_MARGIN: u64 = 4;
 
 /// What a job needs in order to answer one request.
 pub(super) struct Responder {
@@ -44,7 +38,11 @@ impl Responder {
             Request::References { salt, prefixes } => {
                 encode(&self.list_references(*salt, prefixes)?)
             }
-            Request::Edits { salt, items } => encode(&self.list_edits(*salt, items)?),
+            Request::Edits {
+                salt,
+                items,
+                has_backlog,
+            } => self.pack_edits(*salt, items, *has_backlog)?,
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
             Request::Versions(request) => {
                 request.compute_response(&*self.reader, &self.roles, RESPONSE_TARGET_BYTES)?
@@ -116,79 +114,34 @@ impl Responder {
         })
     }
 
-    fn list_edits(&mut self, salt: Salt, items: &[FetchItem]) -> Result<EditPage, StoreError> {
+    fn pack_edits(
+        &mut self,
+        salt: Salt,
+        items: &[FetchItem],
+        has_backlog: bool,
+    ) -> Result<Vec<u8>, StoreError> {
         let list_matches = |item: &FetchItem| self.reader.list_winners(item.key.get_keys(), 2);
         let matches = items.iter().map(list_matches);
         let matches = matches.collect::<Result<Vec<_>, _>>()?;
         let keys: Vec<_> = matches.iter().flatten().map(|winner| winner.key).collect();
         self.reader.prefetch_winners(&keys);
 
-        let mut page = EditPage::default();
-        let mut byte_count = 0;
+        let (reader, roles) = (self.reader.clone(), self.roles.clone());
+        let mut writer = EditPageWriter::new(&*reader, &roles, salt, self.use_deltas, has_backlog);
         for (item, winners) in items.iter().zip(matches) {
-            let answer = match winners[..] {
-                [] => Served::NotNewer,
+            match winners[..] {
+                [] => writer.add_answer(Served::NotNewer),
                 [winner] => match self.read_served_winner(winner.key)? {
-                    Some(winner) => {
-                        if winner.generation() > 0 {
-                            (page.generations)
-                                .push((page.answers.len() as u16, winner.generation()));
-                        }
-                        self.pack_winner(salt, &winner, item.held)
-                    }
-                    None => Served::NotNewer,
+                    Some(winner) => writer.add_winner(item, &winner),
+                    None => writer.add_answer(Served::NotNewer),
                 },
-                _ => Served::Ambiguous,
-            };
-            byte_count += serialized_size(&answer).unwrap_or(0);
-            page.answers.push(answer);
-            if byte_count >= RESPONSE_TARGET_BYTES {
+                _ => writer.add_answer(Served::Ambiguous),
+            }
+            if writer.is_full() {
                 break;
             }
         }
-        Ok(page)
-    }
-
-    fn pack_winner(&self, salt: Salt, winner: &VerifiedEdit, held: Option<HeldVersion>) -> Served {
-        if held.is_some_and(|held| held.is_at_least(&HeldVersion::from_edit(salt, winner))) {
-            return Served::NotNewer;
-        }
-        let held = held.filter(|_| self.use_deltas);
-        let base = held.and_then(|held| self.find_base(salt, winner, held));
-        if let Some(edit) = held.and_then(|_| remove_text(&*self.reader, winner)) {
-            return Served::Revert {
-                edit: Box::new(PackedEdit::pack(&edit, base.as_ref(), Some(&self.roles))),
-                is_delta: base.is_some(),
-            };
-        }
-        let packed = Box::new(PackedEdit::pack(winner, base.as_ref(), Some(&self.roles)));
-        match base {
-            Some(_) => Served::Delta(packed),
-            None => Served::Whole(packed),
-        }
-    }
-
-    /// Finds the version `held` in the history of `winner`'s video. A read error only costs bytes.
-    fn find_base(
-        &self,
-        salt: Salt,
-        winner: &VerifiedEdit,
-        held: HeldVersion,
-    ) -> Option<VerifiedEdit> {
-        let is_held = |version: &VerifiedEdit| {
-            version.key() == winner.key() && HeldVersion::from_edit(salt, version) == held
-        };
-        let distance = held.get_distance(&HeldVersion::from_edit(salt, winner));
-        let parent = winner
-            .parent()
-            .filter(|_| distance.is_none_or(|distance| distance == 1));
-        let parent = parent.and_then(|id| self.reader.get_edit(&id).ok()?);
-        parent.filter(is_held).or_else(|| {
-            let depth =
-                distance.unwrap_or(BASE_DEPTH_MARGIN).min(MAX_BASE_DEPTH) + BASE_DEPTH_MARGIN;
-            let versions = self.reader.list_versions(winner.key(), depth as usize);
-            versions.ok()?.into_iter().find(is_held)
-        })
+        Ok(writer.into_frame())
     }
 
     fn list_range(&mut self, keys: RangeInclusive<VideoKey>) -> Result<RangePage, StoreError> {

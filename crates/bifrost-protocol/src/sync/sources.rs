@@ -11,8 +11,8 @@ use std::time::Duration;
 use bifrost_record::VideoKey;
 use bytes::Bytes;
 
+use super::fetch::QueuedVersion;
 use super::message::Request;
-use super::prefix::Reference;
 use super::pull::{PullId, Scope};
 use super::{SyncTimer, Timer};
 use crate::{Instant, LinkId, Peer};
@@ -45,7 +45,7 @@ const MIN_TAIL_TIMEOUT: Duration = Duration::from_millis(500);
 /// What one request transfers.
 #[derive(Clone)]
 pub(super) enum Work {
-    References(Vec<Reference>),
+    References(Vec<QueuedVersion>),
     Range(RangeInclusive<VideoKey>),
 }
 

@@ -11,6 +11,7 @@ use bifrost_record::{
     verify_edits_with_cache,
 };
 
+use super::fetch::{BaseMode, QueuedVersion};
 use super::message::{Generations, apply_generation};
 use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
@@ -53,13 +54,22 @@ pub(super) struct Delivery {
     pub edits: Vec<VerifiedEdit>,
     /// About how many edits the response should have had.
     pub expected_count: usize,
-    /// Versions that did not fit the response.
-    pub references: Vec<Reference>,
-    /// Reverts whose text this peer does not hold.
-    pub whole_references: Vec<Reference>,
+    /// Versions that did not fit the response, or must be requested in another mode.
+    pub references: Vec<QueuedVersion>,
     /// Keys that did not fit the response, or must be sent in a form that needs no reference.
     pub ranges: Vec<RangeInclusive<VideoKey>>,
     pub delta_count: usize,
+    pub block_delta_count: usize,
+    pub unknown_base_count: usize,
+    pub false_match_count: usize,
+}
+
+impl Delivery {
+    /// Queues `reference` again, without counting that against the source.
+    pub fn repeat_request(&mut self, reference: Reference, mode: BaseMode) {
+        self.expected_count -= 1;
+        self.references.push((reference, mode));
+    }
 }
 
 impl VerificationQueue {
@@ -135,20 +145,22 @@ impl Peer {
                 Delivery::default()
             }
         };
-        self.metrics
-            .add("pulled_deltas", "verified", delivery.delta_count);
+        for (kind, count) in [
+            ("verified", delivery.delta_count),
+            ("blocks", delivery.block_delta_count),
+            ("unknown_base", delivery.unknown_base_count),
+            ("false_match", delivery.false_match_count),
+        ] {
+            self.metrics.add("pulled_deltas", kind, count);
+        }
         if let Some(pull) = self.sync.pulls.get_mut(&id) {
             if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
                 pull.sources.exclude_source(source);
             }
             (pull.fetched).extend(delivery.edits.into_iter().map(|edit| (source, edit)));
             pull.references.extend(delivery.references);
-            let whole_keys = delivery
-                .whole_references
-                .iter()
-                .map(|reference| reference.key);
-            pull.whole_keys.extend(whole_keys);
-            pull.references.extend(delivery.whole_references);
+            pull.known_base_count += delivery.delta_count;
+            pull.unknown_base_count += delivery.unknown_base_count + delivery.block_delta_count;
             for keys in delivery.ranges {
                 pull.ranges.push_front(keys);
             }

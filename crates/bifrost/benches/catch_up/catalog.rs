@@ -110,6 +110,8 @@ impl Authors {
     pub fn write_edits(&self, events: &[Event], stores: &mut Stores) -> Result<Vec<VerifiedEdit>> {
         let reader = stores.get_reader();
         let mut last_edits = Vec::new();
+        // Dates are packed as differences, so they must be as far apart as in a real absence.
+        let origin_ms = read_unix_ms() - events.last().map_or(0, |event| event.t_ms);
         for batch in events.chunks(BATCH_SIZE) {
             let mut groups = vec![Vec::new(); GROUP_COUNT];
             for event in batch {
@@ -122,7 +124,7 @@ impl Authors {
                 {
                     let video: VideoId = video.parse()?;
                     let group = usize::from(video.as_bytes()[0]) % GROUP_COUNT;
-                    groups[group].push((*peer, video, description));
+                    groups[group].push((*peer, video, description, origin_ms + event.t_ms));
                 }
             }
             let groups = groups
@@ -142,10 +144,10 @@ impl Authors {
     fn sign_group(
         &self,
         reader: &dyn StoreReader,
-        group: Vec<(usize, VideoId, &Description)>,
+        group: Vec<(usize, VideoId, &Description, u64)>,
     ) -> Result<Vec<VerifiedEdit>> {
         let (mut edits, mut winners) = (Vec::new(), HashMap::new());
-        for (peer, video, description) in group {
+        for (peer, video, description, unix_ms) in group {
             let parent = match winners.get(&video) {
                 Some(winner) => Some(VerifiedEdit::clone(winner)),
                 None => reader.get_winner(video.compute_key())?,
@@ -157,7 +159,7 @@ impl Authors {
                 (_, Some(parent)) if parent.is_protected() => continue,
                 ((identity, _), _) => (identity, EditKind::Ordinary),
             };
-            let (body, unix_ms) = (make_body(description), read_unix_ms());
+            let body = make_body(description);
             let context = self.roles.get_signing_context(&author.peer_id(), unix_ms);
             let mut edit =
                 author.sign_edit(&self.community, video, parent.as_ref(), kind, body, context)?;
@@ -184,10 +186,14 @@ impl Stores {
         self.0[0].store.get_reader()
     }
 
-    pub fn open(data_directories: Vec<PathBuf>, community: CommunityId) -> Result<Self> {
+    pub fn open(
+        data_directories: Vec<PathBuf>,
+        community: CommunityId,
+        options: &StoreOptions,
+    ) -> Result<Self> {
         let open_store = |directory: PathBuf| {
             let directory = directory.join(bifrost_node::STORE_DIRECTORY_NAME);
-            bifrost_store::open(&directory, community, StoreOptions::default(), |_| {})
+            bifrost_store::open(&directory, community, options.clone(), |_| {})
         };
         let stores = data_directories.into_iter().map(open_store);
         Ok(Self(stores.collect::<Result<_, _>>()?))

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bifrost_record::VerifiedEdit;
+use bifrost_store::StoreOptions;
 use bifrost_testbed::client::ApiClient;
 use bifrost_testbed::cluster::{Cluster, ClusterOptions, describe_peers, read_process_usage};
 use bifrost_trace::workload::{Workload, WorkloadOptions};
@@ -63,6 +64,9 @@ struct Arguments {
     /// The same for the sources
     #[arg(long)]
     cold_sources: bool,
+    /// The history budget of the sources during the absence, in MiB
+    #[arg(long, default_value_t = StoreOptions::default().history_budget_bytes >> 20)]
+    history_mib: u64,
     /// JSON Lines file of {"title", "tags", "synopsis"} that replaces the synthetic text
     #[arg(long)]
     corpus: Option<PathBuf>,
@@ -154,8 +158,12 @@ impl Benchmark {
         self.cluster.stop_peers(&all_peers, StopMode::Term).await?;
         let membership = bifrost_node::load(&self.cluster.get_data_directory(0))?;
         let community = membership.ticket.charter.community_id();
+        let options = StoreOptions {
+            history_budget_bytes: self.arguments.history_mib << 20,
+            ..StoreOptions::default()
+        };
         let authors = Authors::new(membership.identity, community, workload);
-        let mut stores = Stores::open(self.list_directories(&all_peers), community)?;
+        let mut stores = Stores::open(self.list_directories(&all_peers), community, &options)?;
         authors.write_seeds(workload, self.arguments.videos, &mut stores)?;
         stores.close()?;
 
@@ -166,7 +174,7 @@ impl Benchmark {
             let missed_events;
             (missed_events, events) =
                 events.split_at(events.partition_point(|event| event.t_ms < end_ms));
-            let mut stores = Stores::open(self.list_directories(sources), community)?;
+            let mut stores = Stores::open(self.list_directories(sources), community, &options)?;
             let last_edits = authors.write_edits(missed_events, &mut stores)?;
             stores.close()?;
             if hours > 0.0 {

@@ -3,6 +3,7 @@
 mod anti_entropy;
 mod catch_up;
 mod collision;
+mod deltas;
 mod readiness;
 mod recovery;
 

@@ -1,0 +1,197 @@
+//! Many edits in one frame, in three columns: signatures, the other header fields with the edit
+//! scripts, and all new text. Text compresses far better together than edit by edit.
+
+use bifrost_record::{
+    CommunityId, Edit, EndorsementKind, Payload, RecordError, RoleTable, Signature, VerifiedEdit,
+    decode,
+};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::blocks::BlockHashes;
+use super::body::{flatten, unflatten};
+use super::header::{Ancestry, Lineage, SignerReference};
+use super::page::{compress_page, decompress_page};
+use super::script::{EditScript, find_exact_matches};
+use super::{PackedEdit, PackedEndorsement, get_base_timestamp};
+
+const TEXT_COMPRESSION_LEVEL: i32 = 9;
+
+/// What the sender knows of the version that the receiver holds.
+#[derive(Clone, Copy)]
+pub enum DeltaBase<'a> {
+    Absent,
+    Known(&'a VerifiedEdit),
+    Described {
+        blocks: &'a BlockHashes,
+        salt: [u8; 4],
+        ancestry: Ancestry,
+    },
+}
+
+/// An edit without its signatures and its new text, which are in the other columns of its batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchedEdit {
+    lineage: Lineage,
+    author: SignerReference,
+    /// Relative to the preceding edit of the batch.
+    timestamp_ms: i64,
+    endorsement: Option<(SignerReference, EndorsementKind, i64)>,
+    script: EditScript,
+    summary_bytes: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Columns {
+    signatures: Vec<Signature>,
+    page: Bytes,
+    text: Bytes,
+}
+
+/// Packs the edits of one batch.
+#[derive(Default)]
+pub struct BatchWriter {
+    signatures: Vec<Signature>,
+    text: Vec<u8>,
+    timestamp_ms: u64,
+}
+
+/// Unpacks the edits of one batch. It must be given all of them, in the order of their packing.
+pub struct BatchReader {
+    signatures: std::vec::IntoIter<Signature>,
+    text: Bytes,
+    timestamp_ms: u64,
+}
+
+impl BatchWriter {
+    pub fn pack_edit(&mut self, edit: &Edit, base: DeltaBase, roles: &RoleTable) -> BatchedEdit {
+        let text = flatten(&edit.body);
+        let pack_header = |base| PackedEdit::pack_header(edit, base, Some(roles), ());
+        let (header, base_bytes, matches) = match base {
+            DeltaBase::Absent => (pack_header(None), 0, Vec::new()),
+            DeltaBase::Known(base) => {
+                let base_text = flatten(&base.body);
+                (
+                    pack_header(Some(base)),
+                    base_text.len(),
+                    find_exact_matches(&text, &base_text),
+                )
+            }
+            DeltaBase::Described {
+                blocks,
+                salt,
+                ancestry,
+            } => {
+                let header = PackedEdit {
+                    lineage: Lineage::infer(edit, ancestry),
+                    ..pack_header(None)
+                };
+                (
+                    header,
+                    blocks.get_text_bytes(),
+                    blocks.find_matches(&text, salt),
+                )
+            }
+        };
+        let script = EditScript::from_matches(&text, base_bytes, &matches, &mut self.text);
+        self.text.extend(edit.body.summary.as_bytes());
+        self.signatures.push(header.signature);
+        self.signatures
+            .extend(header.endorsement.as_ref().map(|packed| packed.signature));
+        let timestamp_ms = edit.header.payload.timestamp_ms;
+        let previous_ms = std::mem::replace(&mut self.timestamp_ms, timestamp_ms);
+        BatchedEdit {
+            lineage: header.lineage,
+            author: header.author,
+            timestamp_ms: timestamp_ms.wrapping_sub(previous_ms).cast_signed(),
+            endorsement: (header.endorsement)
+                .map(|packed| (packed.endorser, packed.kind, packed.timestamp_ms)),
+            script,
+            summary_bytes: edit.body.summary.len() as u16,
+        }
+    }
+
+    /// Returns the size of the signatures and the text so far, before compression.
+    pub fn count_bytes(&self) -> usize {
+        size_of_val(&self.signatures[..]) + self.text.len()
+    }
+
+    /// Returns the frame. `page` contains the results of [`Self::pack_edit`].
+    pub fn into_frame(self, page: &impl Serialize) -> Vec<u8> {
+        bifrost_record::encode(&Columns {
+            signatures: self.signatures,
+            page: compress_page(page).into(),
+            text: compress_text(&self.text).into(),
+        })
+    }
+}
+
+impl BatchReader {
+    /// Parses the output of [`BatchWriter::into_frame`], whose text has at most `max_text_bytes`.
+    pub fn from_frame<T: Serialize + DeserializeOwned>(
+        frame: &[u8],
+        max_text_bytes: usize,
+    ) -> Result<(Self, T), RecordError> {
+        let columns: Columns = decode(frame)?;
+        let reader = Self {
+            signatures: columns.signatures.into_iter(),
+            text: decompress_text(&columns.text, max_text_bytes)?.into(),
+            timestamp_ms: 0,
+        };
+        Ok((reader, decompress_page(&columns.page)?))
+    }
+
+    /// Rebuilds the next edit, which the caller must verify. A failure does not affect later ones.
+    pub fn unpack_edit(
+        &mut self,
+        edit: BatchedEdit,
+        community: &CommunityId,
+        base: Option<&VerifiedEdit>,
+        roles: &RoleTable,
+    ) -> Option<Edit> {
+        self.timestamp_ms = self.timestamp_ms.wrapping_add_signed(edit.timestamp_ms);
+        let insertions = self.take_text(edit.script.count_inserted_bytes())?;
+        let summary = self.take_text(edit.summary_bytes.into())?;
+        let header = PackedEdit {
+            signature: self.signatures.next()?,
+            lineage: edit.lineage,
+            author: edit.author,
+            timestamp_ms: (self.timestamp_ms.wrapping_sub(get_base_timestamp(base))).cast_signed(),
+            endorsement: match edit.endorsement {
+                Some((endorser, kind, timestamp_ms)) => Some(Box::new(PackedEndorsement {
+                    endorser,
+                    kind,
+                    timestamp_ms,
+                    signature: self.signatures.next()?,
+                })),
+                None => None,
+            },
+            body: (),
+        };
+        let base_text = base.map(|base| flatten(&base.body)).unwrap_or_default();
+        let text = edit.script.apply(&base_text, &insertions)?;
+        let body = unflatten(&text, String::from_utf8(summary.to_vec()).ok()?)?;
+        header.unpack_header(community, base, roles, body)
+    }
+
+    fn take_text(&mut self, byte_count: usize) -> Option<Bytes> {
+        (byte_count <= self.text.len()).then(|| self.text.split_to(byte_count))
+    }
+}
+
+/// Returns one byte of the id of `edit`. It reveals a wrong guess about a described base before the
+/// signature does, whose failure would make a whole batch be verified one by one.
+pub fn compute_check_byte(edit: &Edit, community: &CommunityId) -> u8 {
+    edit.header.payload.compute_id(community).0[0]
+}
+
+fn compress_text(text: &[u8]) -> Vec<u8> {
+    zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
+        .expect("compression into a buffer of the bound's size cannot fail")
+}
+
+fn decompress_text(frame: &[u8], max_bytes: usize) -> Result<Vec<u8>, RecordError> {
+    zstd::bulk::decompress(frame, max_bytes)
+        .map_err(|error| RecordError::Malformed(error.to_string()))
+}

@@ -1,0 +1,231 @@
+//! A text as copies from its base and insertions. The inserted bytes are kept apart, so that those
+//! of many edits can be compressed together.
+
+use bifrost_record::MAX_ENCODED_BODY_BYTES;
+use serde::{Deserialize, Serialize};
+
+use super::blocks::{BlockLayout, Match};
+
+/// The block size with which a known base is searched.
+const SEARCH_BLOCK_BYTES: usize = 12;
+/// A shorter copy costs more than its compressed text.
+const MIN_MATCH_BYTES: usize = 20;
+
+/// Steps through the base from its start. After the last step, the rest of the base is copied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct EditScript(Vec<Splice>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Splice {
+    copied_bytes: u16,
+    inserted_bytes: u16,
+    /// Negative where text has moved.
+    skipped_bytes: i32,
+}
+
+impl EditScript {
+    /// Returns the script that copies `matches`, and appends the rest of `text` to `insertions`.
+    pub fn from_matches(
+        text: &[u8],
+        base_bytes: usize,
+        matches: &[Match],
+        insertions: &mut Vec<u8>,
+    ) -> Self {
+        let end = Match {
+            text_offset: text.len(),
+            base_offset: base_bytes,
+            length: 0,
+        };
+        let (mut splices, mut text_offset, mut base_offset, mut copied_bytes) =
+            (Vec::new(), 0, 0, 0);
+        for next in matches.iter().chain([&end]) {
+            if (next.text_offset, next.base_offset) != (text_offset, base_offset) {
+                insertions.extend(&text[text_offset..next.text_offset]);
+                splices.push(Splice {
+                    copied_bytes: std::mem::take(&mut copied_bytes) as u16,
+                    inserted_bytes: (next.text_offset - text_offset) as u16,
+                    skipped_bytes: next.base_offset as i32 - base_offset as i32,
+                });
+            }
+            copied_bytes += next.length;
+            (text_offset, base_offset) = (
+                next.text_offset + next.length,
+                next.base_offset + next.length,
+            );
+        }
+        Self(splices)
+    }
+
+    pub fn count_inserted_bytes(&self) -> usize {
+        self.0
+            .iter()
+            .map(|splice| usize::from(splice.inserted_bytes))
+            .sum()
+    }
+
+    /// Returns the text, or `None` if the script does not fit its arguments or exceeds a body's size.
+    pub fn apply(&self, base: &[u8], mut insertions: &[u8]) -> Option<Vec<u8>> {
+        let (mut text, mut offset) = (Vec::with_capacity(base.len() + insertions.len()), 0);
+        for splice in &self.0 {
+            let end = offset + usize::from(splice.copied_bytes);
+            text.extend(base.get(offset..end)?);
+            text.extend(insertions.split_off(..usize::from(splice.inserted_bytes))?);
+            offset = end.checked_add_signed(splice.skipped_bytes as isize)?;
+            if text.len() > MAX_ENCODED_BODY_BYTES {
+                return None;
+            }
+        }
+        text.extend(base.get(offset..)?);
+        Some(text)
+    }
+}
+
+/// Returns the lengths of the common prefix, and of the common suffix of the rest.
+pub(super) fn measure_common_ends(text: &[u8], base: &[u8]) -> (usize, usize) {
+    let prefix_bytes = count_equal(text.iter(), base.iter());
+    let [text, base] = [text, base].map(|bytes| bytes[prefix_bytes..].iter().rev());
+    (prefix_bytes, count_equal(text, base))
+}
+
+/// Lists what `text` has in common with `base`, without overlaps and in the order of `text`.
+pub(super) fn find_exact_matches(text: &[u8], base: &[u8]) -> Vec<Match> {
+    let (prefix_bytes, suffix_bytes) = measure_common_ends(text, base);
+    let [text, base] = [text, base].map(|bytes| &bytes[prefix_bytes..bytes.len() - suffix_bytes]);
+    let make_match = |text_offset: usize, base_offset: usize, length| Match {
+        text_offset: prefix_bytes + text_offset,
+        base_offset: prefix_bytes + base_offset,
+        length,
+    };
+    let mut matches = vec![Match {
+        text_offset: 0,
+        base_offset: 0,
+        length: prefix_bytes,
+    }];
+    if text.len().min(base.len()) >= MIN_MATCH_BYTES {
+        let layout = BlockLayout::new(base.len(), SEARCH_BLOCK_BYTES, [0; 4]);
+        let mut matched_bytes = 0;
+        for block in layout.find_matches(&layout.hash_blocks(base), text) {
+            let Match {
+                text_offset,
+                base_offset,
+                ..
+            } = block;
+            let Some(unmatched) = text.get(matched_bytes..text_offset) else {
+                continue;
+            };
+            let before = count_equal(unmatched.iter().rev(), base[..base_offset].iter().rev());
+            let after = count_equal(text[text_offset..].iter(), base[base_offset..].iter());
+            if before + after >= MIN_MATCH_BYTES {
+                matches.push(make_match(
+                    text_offset - before,
+                    base_offset - before,
+                    before + after,
+                ));
+                matched_bytes = text_offset + after;
+            }
+        }
+    }
+    matches.push(make_match(text.len(), base.len(), suffix_bytes));
+    matches
+}
+
+fn count_equal<T: PartialEq>(
+    left: impl Iterator<Item = T>,
+    right: impl Iterator<Item = T>,
+) -> usize {
+    left.zip(right)
+        .take_while(|(left, right)| left == right)
+        .count()
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_record::Body;
+    use proptest::prelude::*;
+
+    use super::super::BlockHashes;
+    use super::super::body::flatten;
+    use super::*;
+
+    /// Checks the scripts against a known and a described base, and returns their inserted bytes.
+    fn check_round_trips(base: String, text: String) -> [usize; 2] {
+        let [base, text] = [base, text].map(|synopsis| Body {
+            synopsis,
+            ..Body::default()
+        });
+        let (base_text, text) = (flatten(&base), flatten(&text));
+        let count_insertions = |matches: Vec<Match>| {
+            let mut insertions = Vec::new();
+            let script =
+                EditScript::from_matches(&text, base_text.len(), &matches, &mut insertions);
+            assert_eq!(script.count_inserted_bytes(), insertions.len());
+            (script.apply(&base_text, &insertions)? == text).then_some(insertions.len())
+        };
+        let described_counts = Vec::from_iter((0..3).filter_map(|salt| {
+            let blocks = BlockHashes::from_body(&base, [salt; 4]);
+            assert!(blocks.is_well_formed());
+            count_insertions(blocks.find_matches(&text, [salt; 4]))
+        }));
+        assert!(
+            described_counts.len() >= 2,
+            "several salts gave a false match"
+        );
+        [
+            count_insertions(find_exact_matches(&text, &base_text)).unwrap(),
+            described_counts[0],
+        ]
+    }
+
+    #[test]
+    fn distant_changes_and_moved_text_insert_little() {
+        let [first, second] = [0..150, 150..300]
+            .map(|numbers| String::from_iter(numbers.map(|number| format!("word{number} "))));
+        let base = format!("{first}{second}");
+        assert_eq!(check_round_trips(base.clone(), base.clone()), [0, 0]);
+        let changed = base.replace("word20 ", "x ").replace("word250", "y");
+        let [exact_bytes, described_bytes] = check_round_trips(base.clone(), changed);
+        assert!(
+            exact_bytes == 2 && described_bytes < 200,
+            "{exact_bytes}, {described_bytes}"
+        );
+        let [exact_bytes, described_bytes] = check_round_trips(base, format!("{second}{first}"));
+        assert!(
+            exact_bytes < 20 && described_bytes < 300,
+            "{exact_bytes}, {described_bytes}"
+        );
+    }
+
+    #[test]
+    fn script_cannot_leave_the_base_or_exceed_the_size_of_a_body() {
+        let make_script = |skipped_bytes, count| {
+            EditScript(vec![
+                Splice {
+                    copied_bytes: 1000,
+                    inserted_bytes: 0,
+                    skipped_bytes
+                };
+                count
+            ])
+        };
+        assert!(make_script(-1000, 2).apply(&[0; 1000], &[]).is_some());
+        for (skipped_bytes, count) in [(-1000, 100), (-1001, 1), (1, 1), (0, 2)] {
+            assert_eq!(
+                make_script(skipped_bytes, count).apply(&[0; 1000], &[]),
+                None
+            );
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn texts_of_shared_passages_round_trip(
+            passages in prop::array::uniform6("[aé ]{0,60}"),
+            orders in prop::array::uniform2(prop::collection::vec(0..6_usize, 0..12)),
+        ) {
+            let [base, text] = orders.map(|order| order.iter().map(|index| passages[*index].as_str()).collect());
+            check_round_trips(base, text);
+        }
+    }
+}
