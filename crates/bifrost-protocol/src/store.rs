@@ -171,6 +171,18 @@ pub trait StoreReader: Send + Sync {
     /// [`Self::get_winner`] find them cached. It can block, so call it from a job.
     fn prefetch_winners(&self, _keys: &[VideoKey]) {}
 
+    /// Announces thousands of scattered reads of winners, for which reading their whole index in
+    /// sequence is faster. It does not block.
+    fn prefetch_winner_index(&self) {}
+
+    /// Returns any one winner in `keys`, and prefetches it. It is faster than [`Self::list_winners`].
+    fn find_winner(
+        &self,
+        keys: RangeInclusive<VideoKey>,
+    ) -> Result<Option<WinnerSummary>, StoreError> {
+        Ok(self.list_winners(keys, 1)?.pop())
+    }
+
     /// Returns the version of the video with this key, even if its winner's record is corrupt.
     fn get_winner_version(&self, key: VideoKey) -> Result<WinnerVersion, StoreError>;
 

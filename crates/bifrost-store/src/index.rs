@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bifrost_protocol::store::StoreError;
 use bifrost_record::VideoKey;
@@ -15,9 +16,9 @@ use lsm_tree::compaction::PullDown;
 use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter,
-    Slice,
+    Slice, Table,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ use crate::directory::list_numbered_entries;
 use crate::engine::MAX_MEMTABLE_BYTES;
 use crate::error::{convert_decode_error, convert_io_error};
 use crate::frame::ShortId;
-use crate::log::Location;
+use crate::log::{Location, prefetch_range};
 use crate::principals::PrincipalTag;
 
 const DIRECTORY_PREFIX: &str = "index-";
@@ -41,6 +42,10 @@ const LEVEL_0_RUN_COUNT: usize = 7;
 const LAST_LEVEL_RATIO: u64 = 2;
 /// A level `n` larger than this times 4^n moves down, so that level 0 never merges into a large one.
 const LEVEL_BASE_BYTES: u64 = 32 << 20;
+/// Limits the disk reads that neighbors can cause with prefetches of the index.
+const MIN_PREFETCH_INTERVAL: Duration = Duration::from_secs(60);
+/// Linux reads at most its readahead window for one call, which has at least this size by default.
+const PREFETCH_CHUNK_BYTES: u32 = 128 << 10;
 /// Reads see the newest value of each key, so compaction may drop all others.
 const NEWEST: SeqNo = SeqNo::MAX;
 
@@ -94,6 +99,7 @@ pub(crate) struct Index {
     is_corrupt: AtomicBool,
     /// Shared while table files are written, and exclusive while incomplete ones are deleted.
     table_lock: RwLock<()>,
+    prefetched_at: Mutex<Option<Instant>>,
 }
 
 impl Key<'_> {
@@ -160,6 +166,7 @@ impl Index {
             sequence,
             is_corrupt: AtomicBool::new(false),
             table_lock: RwLock::default(),
+            prefetched_at: Mutex::default(),
         })
     }
 
@@ -190,6 +197,55 @@ impl Index {
             let (key, value) = self.check_result(guard.into_inner())?;
             Ok((key, decode_value(&value)?))
         })
+    }
+
+    /// Returns a video in `keys` that has or had a winner. Unlike a scan, which reads a block of every
+    /// run, this stops at the first table with one, and starts with the oldest.
+    pub fn find_flushed_video(
+        &self,
+        keys: &RangeInclusive<VideoKey>,
+    ) -> Result<Option<VideoKey>, StoreError> {
+        let keys = Key::Winner(*keys.start()).encode()..=Key::Winner(*keys.end()).encode();
+        for table in self.list_tables(&keys).iter().rev() {
+            if let Some(entry) = table.range(keys.clone()).next() {
+                let key = self.check_result(entry)?.key.user_key;
+                return Ok(Some(VideoKey(u128::from_be_bytes(get_key_suffix(&key)))));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the tables with winners into the page cache, in the background.
+    pub fn prefetch_winner_tables(&self) {
+        let mut prefetched_at = self.prefetched_at.lock();
+        if prefetched_at.is_some_and(|time| time.elapsed() < MIN_PREFETCH_INTERVAL) {
+            return;
+        }
+        *prefetched_at = Some(Instant::now());
+        let keys = Key::Winner(VideoKey(0)).encode()..=Key::Winner(VideoKey(u128::MAX)).encode();
+        let paths = Vec::from_iter(
+            self.list_tables(&keys)
+                .iter()
+                .rev()
+                .map(|table| table.path.clone()),
+        );
+        // After any failure, later reads are merely slower.
+        let _ = std::thread::Builder::new()
+            .spawn(move || paths.iter().for_each(|path| drop(prefetch_file(path))));
+    }
+
+    /// Lists the tables that overlap `keys`, newest first.
+    fn list_tables(&self, keys: &RangeInclusive<Slice>) -> Vec<Table> {
+        let is_overlapping = |table: &&Table| {
+            let range = &table.metadata.key_range;
+            range.min() <= keys.end() && keys.start() <= range.max()
+        };
+        self.tree
+            .current_version()
+            .iter_tables()
+            .filter(is_overlapping)
+            .cloned()
+            .collect()
     }
 
     /// Iterates over the `History` and `Pack` keys of `video`, newest first, and then over the
@@ -322,6 +378,14 @@ impl Index {
 
 pub(crate) fn decode_value<T: DeserializeOwned>(value: &[u8]) -> Result<T, StoreError> {
     postcard::from_bytes(value).map_err(convert_decode_error)
+}
+
+fn prefetch_file(path: &Path) -> std::io::Result<()> {
+    let file = fs::File::open(path)?;
+    for offset in (0..file.metadata()?.len()).step_by(PREFETCH_CHUNK_BYTES as usize) {
+        prefetch_range(&file, offset, PREFETCH_CHUNK_BYTES.into());
+    }
+    Ok(())
 }
 
 fn get_index_path(directory: &Path, generation: u64) -> PathBuf {

@@ -130,6 +130,18 @@ impl Address {
     }
 }
 
+/// Starts to read a part of `file` into the page cache.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn prefetch_range(file: &File, offset: u64, length: u64) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(
+        file,
+        offset,
+        length.try_into().ok(),
+        rustix::fs::Advice::WillNeed,
+    );
+}
+
 impl Log {
     pub fn new(directory: &Path, checksum_seed: u32) -> Self {
         Self {
@@ -148,13 +160,9 @@ impl Log {
 
     /// Asks the kernel to read a frame into the page cache, without waiting for it.
     pub fn prefetch_frame(&self, location: Location) {
-        #[cfg(target_os = "linux")]
         if let Ok(file) = self.open_segment(location.address.segment) {
-            let (offset, length) = (location.address.offset, location.length.try_into().ok());
-            let _ = rustix::fs::fadvise(&*file, offset, length, rustix::fs::Advice::WillNeed);
+            prefetch_range(&file, location.address.offset, location.length);
         }
-        #[cfg(not(target_os = "linux"))]
-        let _ = location;
     }
 
     /// Starts a scan from `address` to the current end of its segment.

@@ -48,6 +48,25 @@ impl StoreReader for Shared {
         self.database.prefetch_winners(keys);
     }
 
+    fn prefetch_winner_index(&self) {
+        self.database.get_index().prefetch_winner_tables();
+    }
+
+    fn find_winner(
+        &self,
+        keys: RangeInclusive<VideoKey>,
+    ) -> Result<Option<WinnerSummary>, StoreError> {
+        if let Some(key) = self.database.get_index().find_flushed_video(&keys)?
+            && self.get_staged_winner(key).is_none()
+            && let Some(entry) = self.database.get_winner_entry(key)?
+            && let Some(short_id) = entry.get_short_id()
+        {
+            self.database.log.prefetch_frame(entry.location);
+            return Ok(Some(WinnerSummary { key, short_id }));
+        }
+        Ok(self.list_winners(keys, 1)?.pop())
+    }
+
     fn run_on_threads(&self, read_count: usize, work: &(dyn Fn() + Sync)) {
         let core_count = thread::available_parallelism().map_or(1, usize::from);
         let thread_count = (read_count / MIN_READS_PER_THREAD)

@@ -19,6 +19,8 @@ const CHECKPOINT_KEY: &[u8] = b"checkpoint";
 const CHECKPOINT_MARGIN: Duration = Duration::from_secs(5);
 /// A ready peer whose checkpoint is older than this has missed a periodic pull.
 const STALE_AGE: Duration = Duration::from_secs(45);
+/// An absence of this length changes about 4,000 videos.
+const MIN_PREFETCH_AGE: Duration = Duration::from_secs(900);
 /// A peer whose running pull has fetched this many winners is catching up.
 const BEHIND_WON_COUNT: usize = 32;
 /// The next page is requested while fewer references than this are queued.
@@ -89,6 +91,10 @@ impl Peer {
             measured_at: self.now,
             written_position: None,
         });
+        // The disk is idle while the first links open.
+        if self.get_checkpoint_age() > Some(MIN_PREFETCH_AGE) {
+            self.reader.prefetch_winner_index();
+        }
     }
 
     /// Records that this peer was current at `time`. An idle peer writes nothing.
@@ -158,6 +164,9 @@ impl Peer {
         self.send_pull_request(id, request, move |peer, payload| {
             let mut page: ChangePage = decode(&payload)?;
             check_response(page.references.len() <= MAX_CHANGES_PER_PAGE, "changes")?;
+            if page.references.len() == MAX_CHANGES_PER_PAGE {
+                peer.reader.prefetch_winner_index();
+            }
             // In key order, successive lookups share index blocks, here and at the source.
             page.references.sort_by_key(|reference| reference.key);
             if let Some(pull) = peer.sync.pulls.get_mut(&id)

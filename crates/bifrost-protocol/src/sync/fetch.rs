@@ -9,7 +9,7 @@ use super::message::{
     Served, find_generation,
 };
 use super::prefix::{Reference, Salt};
-use super::pull::{PullId, check_response};
+use super::pull::{PullId, Scope, check_response};
 use super::revert_text::restore_text;
 use super::sources::Work;
 use super::verification::{Delivery, UnpackedResponse};
@@ -79,6 +79,8 @@ impl Peer {
             return;
         };
         let salt = pull.salt;
+        // A comparison of the catalogs follows the stream.
+        let is_exact = pull.scope != Scope::Catalog || pull.stream.is_none();
         let count = pull
             .references
             .len()
@@ -89,7 +91,7 @@ impl Peer {
             Vec::from_iter(versions.map(|(reference, mode)| (reference, mode.max(min_mode))));
         self.run_pull_job(
             id,
-            move |reader| list_missing_versions(reader, salt, &versions),
+            move |reader| list_missing_versions(reader, salt, &versions, is_exact),
             move |peer, result| {
                 let (missing, items) = result?;
                 peer.request_edits(id, missing, items);
@@ -126,14 +128,20 @@ impl Peer {
     }
 }
 
+/// Unless `is_exact`, this can take the wrong one of several videos with one short key as the base.
 fn list_missing_versions(
     reader: &dyn StoreReader,
     salt: Salt,
     versions: &[QueuedVersion],
+    is_exact: bool,
 ) -> Result<(Vec<MissingVersion>, Vec<FetchItem>), StoreError> {
     let mut missing = Vec::new();
     for &(reference, mode) in versions {
-        let winners = reader.list_winners(reference.key.get_keys(), MAX_COMPARED_WINNERS)?;
+        let keys = reference.key.get_keys();
+        let winners = match is_exact {
+            true => reader.list_winners(keys, MAX_COMPARED_WINNERS)?,
+            false => Vec::from_iter(reader.find_winner(keys)?),
+        };
         let is_different = |own: &WinnerSummary| salt.hash_id(own.short_id) != reference.hash;
         if winners.iter().all(is_different) {
             let sole_winner = winners
@@ -142,8 +150,9 @@ fn list_missing_versions(
             missing.push((reference, mode, sole_winner.map(|winner| winner.key)));
         }
     }
-    let keys: Vec<_> = missing.iter().filter_map(|(.., key)| *key).collect();
-    reader.prefetch_winners(&keys);
+    if is_exact {
+        reader.prefetch_winners(&Vec::from_iter(missing.iter().filter_map(|(.., key)| *key)));
+    }
     let read_base = |(reference, mode, key): (Reference, BaseMode, Option<VideoKey>)| {
         // Without a readable base, the whole edit is fetched.
         let base = key.and_then(|key| reader.get_winner(key).ok()?);

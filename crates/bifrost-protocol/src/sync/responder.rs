@@ -120,6 +120,9 @@ impl Responder {
         items: &[FetchItem],
         has_backlog: bool,
     ) -> Result<Vec<u8>, StoreError> {
+        if has_backlog {
+            self.reader.prefetch_winner_index();
+        }
         let list_matches = |item: &FetchItem| self.reader.list_winners(item.key.get_keys(), 2);
         let matches = items.iter().map(list_matches);
         let matches = matches.collect::<Result<Vec<_>, _>>()?;
