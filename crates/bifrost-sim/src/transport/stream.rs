@@ -54,7 +54,9 @@ struct Stream {
 pub(super) struct Streams {
     streams: [Stream; 2],
     next_packet_number: u64,
-    in_flight: BTreeMap<u64, (Instant, Segment)>,
+    /// A packet has no segment once a probe has repeated that. It stays, because its late
+    /// acknowledgement is what corrects a round trip estimate that is too short.
+    in_flight: BTreeMap<u64, (Instant, Option<Segment>)>,
     lost_segments: VecDeque<Segment>,
     window: f64,
     slow_start_threshold: f64,
@@ -125,7 +127,7 @@ impl Streams {
             .is_some_and(|deadline| deadline <= now);
         let segment = if is_probe {
             self.timeout_count += 1;
-            self.in_flight.pop_first().map(|(_, (_, segment))| segment)
+            (self.in_flight.values_mut()).find_map(|(_, segment)| segment.take())
         } else if (self.in_flight.len() as f64) < self.window {
             self.lost_segments
                 .pop_front()
@@ -143,7 +145,7 @@ impl Streams {
         let data = segment.map(|segment| {
             self.next_packet_number += 1;
             self.last_sent_at = now;
-            (self.in_flight).insert(self.next_packet_number, (now, segment.clone()));
+            (self.in_flight).insert(self.next_packet_number, (now, Some(segment.clone())));
             (self.next_packet_number, segment)
         });
         self.acknowledgement_deadline = None;
@@ -166,7 +168,7 @@ impl Streams {
     /// Returns whether the other side has acknowledged all of the control stream.
     pub fn is_control_delivered(&self) -> bool {
         self.streams[0].send_queue.is_empty()
-            && (self.in_flight.values().map(|(_, segment)| segment))
+            && (self.in_flight.values().flat_map(|(_, segment)| segment))
                 .chain(&self.lost_segments)
                 .all(|segment| segment.stream != 0)
     }
@@ -229,12 +231,40 @@ impl Streams {
                 || now - oldest.get().0 > self.smoothed_round_trip * 9 / 8)
         {
             let (number, (_, segment)) = oldest.remove_entry();
-            self.lost_segments.push_back(segment);
+            self.lost_segments.extend(segment);
             if number > self.recovery_packet_number {
                 self.recovery_packet_number = self.next_packet_number;
                 self.window = MIN_WINDOW.max(self.window * WINDOW_REDUCTION);
                 self.slow_start_threshold = self.window;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longer_round_trip_causes_few_retransmissions() {
+        const SEGMENT_COUNT: usize = 50;
+        const DELAY: Duration = Duration::from_millis(300);
+        let [mut sender, mut receiver] = [(); 2].map(|()| Streams::new(Duration::from_millis(10)));
+        (sender.window, sender.slow_start_threshold) = (MIN_WINDOW, MIN_WINDOW);
+        sender.enqueue(true, vec![0; SEGMENT_COUNT * MAX_SEGMENT_BYTES].into());
+        let (mut queue, mut frame_count) = (VecDeque::new(), 0);
+        for now in (0..10_000).map(|time_ms| Instant(time_ms * 1000)) {
+            queue.extend(sender.poll_packet(now).map(|packet| (now + DELAY, packet)));
+            if queue.front().is_some_and(|(time, _)| *time <= now) {
+                frame_count += receiver
+                    .handle_packet(now, queue.pop_front().unwrap().1)
+                    .len();
+            }
+            if let Some(acknowledgement) = receiver.poll_packet(now) {
+                sender.handle_packet(now, acknowledgement);
+            }
+        }
+        assert_eq!(frame_count, 1);
+        assert!(sender.next_packet_number < SEGMENT_COUNT as u64 * 5 / 4);
     }
 }
