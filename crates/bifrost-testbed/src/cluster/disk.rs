@@ -7,6 +7,8 @@ use anyhow::{Context, Result};
 
 /// The one file that a peer needs, besides a ticket, to rebuild itself.
 pub(crate) const IDENTITY_FILE: &str = "identity.key";
+/// Exists beside an identity that has never run.
+pub(crate) const NEW_IDENTITY_MARKER_FILE: &str = "identity.new";
 
 /// Replaces `destination` with a copy of `source`, permissions included.
 pub(crate) fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
@@ -54,5 +56,7 @@ pub(super) fn is_wiped(directory: &Path) -> bool {
         .into_iter()
         .flatten()
         .flatten()
-        .all(|entry| entry.file_name() == IDENTITY_FILE)
+        .all(|entry| {
+            entry.file_name() == IDENTITY_FILE || entry.file_name() == NEW_IDENTITY_MARKER_FILE
+        })
 }

@@ -162,7 +162,7 @@ pub async fn prepare_plan(
         if peer != 0 && !plan.bootstrap_peers.contains(&peer) {
             disk::wipe_directory(&data_directory)?;
             // The peer has shown nothing in the replay, so one ready partner is enough.
-            fs::write(data_directory.join("identity.new"), [])?;
+            fs::write(data_directory.join(disk::NEW_IDENTITY_MARKER_FILE), [])?;
         }
         disk::copy_directory(
             &data_directory,
