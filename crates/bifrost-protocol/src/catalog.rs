@@ -7,7 +7,7 @@ use bifrost_record::{Validity, VerifiedEdit, VideoId, VideoKey};
 
 use crate::restoration::{is_revoked, read_version, search_versions};
 use crate::store::{StoreError, WinnerVersion, Write};
-use crate::{Event, Peer};
+use crate::{Context, Event};
 
 /// Limit on the versions that the event loop reads in order to replace a revoked winner.
 const MAX_INLINE_VERSION_COUNT: usize = 64;
@@ -36,7 +36,7 @@ pub(crate) enum Replacement {
     Absence(VideoId),
 }
 
-impl Peer {
+impl Context {
     /// Stages `edit` as the winner if it is valid and has the highest rank. Sends nothing.
     pub(crate) fn accept_edit(&mut self, edit: &VerifiedEdit) -> Acceptance {
         self.accept_vouched_edit(edit, 0)

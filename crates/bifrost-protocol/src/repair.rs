@@ -10,14 +10,14 @@ use bifrost_record::VerifiedEdit;
 use rand::seq::SliceRandom;
 
 use crate::catalog::Replacement;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::StoreError;
-use crate::{Acceptance, Peer};
+use crate::{Acceptance, Context};
 
 /// How often the store is asked for corruption that any reader found, a user's included.
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 
-impl Peer {
+impl Context {
     pub(crate) fn start_repair(&mut self) {
         self.set_timer(Timer::Repair, REPAIR_INTERVAL);
     }

@@ -10,8 +10,9 @@ use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
 use bifrost_record::{
-    CarriedHeader, CommunityId, EditHeader, EditHeaders, EditId, Endorsement, EndorsementKind,
-    PartKind, PeerId, Rank, RoleTable, Signed, VerifiedEdit, VideoKey,
+    AuthorityRecord, CarriedHeader, Charter, CommunityId, EditHeader, EditHeaders, EditId,
+    Endorsement, EndorsementKind, PartKind, PeerId, Rank, RoleTable, Signed, Verified,
+    VerifiedEdit, VideoKey, decode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -378,6 +379,51 @@ impl Fingerprint {
         Self {
             sum: self.sum.wrapping_add(other.sum),
             count: self.count.wrapping_add(other.count),
+        }
+    }
+}
+
+/// The entries that one read of a metadata table returns.
+pub(crate) const PAGE_ENTRY_COUNT: usize = 1024;
+
+/// Builds the role table from the stored authority records.
+pub fn load_role_table(
+    reader: &dyn StoreReader,
+    charter: &Verified<Charter>,
+) -> Result<RoleTable, StoreError> {
+    let community = charter.community_id();
+    let mut records = Vec::new();
+    visit_metadata(reader, Table::Authority, &[], |(key, value)| {
+        // Reconciliation fetches a damaged record again.
+        let record = decode::<AuthorityRecord>(&value).ok();
+        let record = record.map(|record| record.restore_from_storage(&community));
+        records.extend(record.filter(|record| record.id().0[..] == key[..]));
+    })?;
+    Ok(RoleTable::from_records(charter.owner, records))
+}
+
+/// Calls `visit` with each entry of `table` whose key starts with `prefix`, in key order.
+pub(crate) fn visit_metadata(
+    reader: &dyn StoreReader,
+    table: Table,
+    prefix: &[u8],
+    mut visit: impl FnMut(MetadataEntry),
+) -> Result<(), StoreError> {
+    let mut first_key = prefix.to_vec();
+    loop {
+        let page = reader.list_metadata(table, &first_key, PAGE_ENTRY_COUNT)?;
+        let is_last_page = page.len() < PAGE_ENTRY_COUNT;
+        if let Some((last_key, _)) = page.last() {
+            first_key = [last_key, &[0][..]].concat();
+        }
+        for entry in page {
+            if !entry.0.starts_with(prefix) {
+                return Ok(());
+            }
+            visit(entry);
+        }
+        if is_last_page {
+            return Ok(());
         }
     }
 }

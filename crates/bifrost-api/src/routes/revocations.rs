@@ -155,7 +155,8 @@ async fn start_rollback(
     JsonBody(body): JsonBody<RollbackBody>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
     let id = state.call_deferred(move |peer, reply| {
-        peer.start_rollback(body.into_request(peer), |id| reply.send(id));
+        let request = body.into_request(peer);
+        peer.start_rollback(request, |id| reply.send(id));
     });
     let id = id.await??;
 

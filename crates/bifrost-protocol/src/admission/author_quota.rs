@@ -11,7 +11,7 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 
 use crate::Instant;
-use crate::routing::push_bounded;
+use crate::collections::push_bounded;
 
 /// What one endorsement outside an attack earns.
 const QUOTA_PER_ENDORSEMENT: u16 = 10;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bifrost_record::{PeerId, VerifiedEdit};
 
 use super::AdmissionMessage;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// The members per token of the burst that are designated: 40% of them are online.
 const DESIGNATED_PER_TOKEN: f64 = 2.5;
@@ -31,7 +31,7 @@ pub(super) struct DelegationState {
     links: BTreeMap<LinkId, (Option<u8>, Option<u8>)>,
 }
 
-impl Peer {
+impl Context {
     /// Returns the neighbor on the way to the nearest designated member, unless this peer should
     /// decide by itself.
     pub(super) fn find_delegate(&self) -> Option<LinkId> {

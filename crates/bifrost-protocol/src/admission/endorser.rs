@@ -19,12 +19,13 @@ use super::{
     GUEST_REQUESTS_PER_SECOND, MAX_ATTACK_EDIT_BYTES, Wait, exceeds_attack_limit,
 };
 use crate::authority::{ShortId, shorten_id};
+use crate::collections::push_bounded;
 use crate::message::Violation;
 use crate::overlay::RequestKind;
 use crate::packing::{AddressedEdit, UnpackError};
-use crate::routing::{Route, push_bounded};
+use crate::routes::Route;
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Channel, Instant, LinkId, Peer};
+use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// How far an edit's `edit_number` may exceed the winner's. It is above 1 because the guest can
 /// have seen versions that are still on their way to the member.
@@ -82,7 +83,7 @@ struct GuestLink {
     next_poll_at: Instant,
 }
 
-impl Peer {
+impl Context {
     /// Returns this peer's estimate of the guest allowance.
     pub fn get_allowance_status(&mut self) -> AllowanceStatus {
         let is_closed = self.roles.is_blocked(Target::GuestAllowance);

@@ -14,17 +14,17 @@ mod refusals;
 use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
+use crate::authority::ShortId;
+use crate::message::Violation;
+use crate::message::routing::RoutedContent;
+use crate::packing::AddressedEdit;
+use crate::routes::Route;
+use crate::{Channel, Context, LinkId};
 pub use allowance::AllowanceUsage;
 pub(crate) use applicant::RETRY_PERIOD;
 pub use author_quota::QuotaEntry;
 pub use endorser::AllowanceStatus;
 pub(crate) use endorser::is_plausible_successor;
-
-use crate::authority::ShortId;
-use crate::message::Violation;
-use crate::packing::AddressedEdit;
-use crate::routing::{Route, RoutedContent};
-use crate::{Channel, LinkId, Peer};
 
 /// The messages between neighbors.
 #[derive(Debug, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ pub(crate) struct AdmissionState {
     delegation: delegation::DelegationState,
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn handle_admission_message(
         &mut self,
         link: LinkId,

@@ -9,10 +9,11 @@ use std::time::Duration;
 use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 
 use super::AdmissionTimer;
+use crate::message::routing::{MAX_SEARCH_KEYS, SearchTarget};
 use crate::overlay::RequestKind;
-use crate::peer::Timer;
-use crate::routing::{MAX_SEARCH_KEYS, Route, SearchTarget};
-use crate::{Instant, LinkId, Peer};
+use crate::routes::Route;
+use crate::runtime::Timer;
+use crate::{Context, Instant, LinkId};
 
 /// The time between searches doubles from the first value to the second.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(400);
@@ -45,7 +46,7 @@ pub(super) struct PaymentState {
     attack_until: Instant,
 }
 
-impl Peer {
+impl Context {
     pub(super) fn handle_attack_notice(&mut self, link: LinkId) {
         if !self.is_member_link(link) || self.roles.is_member(&self.peer_id()) {
             return;
@@ -169,7 +170,7 @@ impl Peer {
     }
 
     fn get_uploaded_bytes(&self, partner: &PeerId) -> u64 {
-        self.get_reputation()
+        self.reputation
             .get_log()
             .get_counters(partner)
             .uploaded_bytes

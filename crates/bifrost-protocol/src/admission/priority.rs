@@ -5,7 +5,7 @@ use bifrost_record::PeerId;
 use super::author_quota::AuthorQuotas;
 use super::refusals::RefusalTable;
 use super::{AdmissionMessage, QuotaEntry};
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// The members that a member asks for their quotas, in its first attack after a start.
 const QUOTA_REQUEST_COUNT: usize = 2;
@@ -20,7 +20,7 @@ pub(super) struct PriorityState {
     answered_links: Vec<LinkId>,
 }
 
-impl Peer {
+impl Context {
     /// Returns whether `author`, or the address of the guest on `link`, keeps being refused here.
     pub(super) fn is_heavy_requester(&self, link: LinkId, author: PeerId) -> bool {
         let refusals = &self.admission.priority.refusals;

@@ -11,8 +11,8 @@ use super::examination::{Examination, ExaminationError, Examiner};
 use super::rebase::Plan;
 use super::table::{State, make_examined_rank_write};
 use super::{AuthoringTimer, ConflictCause};
-use crate::Peer;
-use crate::peer::Timer;
+use crate::Context;
+use crate::runtime::Timer;
 use crate::sync::{HistoryQuery, HistoryScope};
 
 /// The greatest delay before a first reapplication. Each further one doubles it, up to the limit.
@@ -28,7 +28,7 @@ const FETCH_QUEUE_PAUSE: Duration = Duration::from_secs(10);
 /// Versions requested beyond the difference of the edit numbers, for fixes and concurrent edits.
 const FETCH_MARGIN: usize = 16;
 
-impl Peer {
+impl Context {
     pub(super) fn start_authoring_job(&mut self) {
         let is_ready = self.is_ready();
         let state = &mut self.authoring;

@@ -17,14 +17,13 @@ use std::time::Duration;
 
 use bifrost_record::{EditId, Rank, VerifiedEdit, VideoKey};
 
-pub use outcome::{ConflictCause, Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
-pub use table::EditFilter;
-
 use crate::authority::CommandError;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::StoreError;
-use crate::{Event, Peer};
+use crate::{Context, Event};
+pub use outcome::{ConflictCause, Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
 use schedule::{Scan, Schedule};
+pub use table::EditFilter;
 use table::{Checkpoint, Entry, State, make_examined_rank_write, read_examined_rank};
 
 /// The winners between two writes of the [`Checkpoint`], and so about those that a restart scans.
@@ -48,7 +47,7 @@ pub(crate) struct AuthoringState {
     is_job_running: bool,
 }
 
-impl Peer {
+impl Context {
     /// Returns a reader for the outcomes of this peer's edits, under the current roles.
     pub fn get_outcome_reader(&self) -> OutcomeReader {
         OutcomeReader {

@@ -1,7 +1,7 @@
 //! The commands that change roles, blocks and the policy.
 //!
 //! Each command stages its records and returns. The change is confirmed once a continuation given
-//! to [`Peer::run_when_durable`] runs; only then are the records pushed.
+//! to [`Context::run_when_durable`] runs; only then are the records pushed.
 
 use bifrost_record::{
     AuthorityRecord, PeerId, PolicyFields, Rate, RecordError, RecordId, Role, Target,
@@ -10,7 +10,7 @@ use bifrost_record::{
 
 use super::role_command::{check_member_rate, compute_block_scopes};
 use super::{RevocationScope, RoleCommand};
-use crate::Peer;
+use crate::Context;
 use crate::store::StoreError;
 
 /// The reason why a command changed nothing.
@@ -47,7 +47,7 @@ pub enum CommandError {
     Store(#[from] StoreError),
 }
 
-impl Peer {
+impl Context {
     /// Runs `command`, and lists the records to keep in a job. `finish` runs once the change is
     /// staged, possibly within this call.
     pub fn start_role_command(

@@ -15,10 +15,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{AuthorityMessage, AuthorityTimer, CommandError, visit_metadata};
 use crate::message::Violation;
-use crate::peer::Timer;
-use crate::routing::{Route, RoutedContent, SearchTarget};
+use crate::message::routing::{RoutedContent, SearchTarget};
+use crate::routes::Route;
+use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
-use crate::{Channel, Peer};
+use crate::{Channel, Context};
 
 /// The time between attempts is a quarter of the time since the start, within these bounds.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -93,7 +94,7 @@ impl Payload for Redemption {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns a ticket for `role`. A member ticket needs a moderator, and admits `uses` keys; it
     /// may be handed out once [`Self::run_when_durable`] confirms it. A guest ticket is the
     /// community's public ticket, and has no limit.

@@ -16,25 +16,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bifrost_record::{
-    AuthorityRecord, Charter, Insertion, RecordId, RoleTable, Verified, VerifiedAuthority, decode,
-    encode, verify_authority_records,
+    AuthorityRecord, Insertion, RecordId, VerifiedAuthority, encode, verify_authority_records,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::events::PeerEvent;
+use crate::message::Violation;
+pub use crate::store::load_role_table;
+pub(crate) use crate::store::visit_metadata;
+use crate::store::{StoreError, Table};
+use crate::{Context, LinkId};
 pub use commands::CommandError;
 pub use invite::{InviteInfo, InviteMessage, InviteProof, InviteRefusal, Redemption};
 pub use reconciliation::{IdRange, PullRequest, PullSalt, RangeDigest, Summary};
 pub use role_command::RoleCommand;
 pub(crate) use scope::{RevocationScope, list_target_principals, visit_target_parts};
 
-use crate::message::Violation;
-use crate::store::{MetadataEntry, StoreError, StoreReader, Table};
-use crate::{LinkId, Peer};
-
 /// Limit on the records or ids in one message. Verifying that many takes about 8 ms.
 const MAX_BATCH_COUNT: usize = 512;
-/// The entries that one read of a metadata table returns.
-pub(crate) const PAGE_ENTRY_COUNT: usize = 1024;
 
 /// The first 8 bytes of a record id.
 pub type ShortId = [u8; 8];
@@ -82,48 +81,6 @@ pub(crate) struct AuthorityState {
     upgrade_targets: Vec<bifrost_record::Target>,
 }
 
-/// Builds the role table from the stored authority records.
-pub fn load_role_table(
-    reader: &dyn StoreReader,
-    charter: &Verified<Charter>,
-) -> Result<RoleTable, StoreError> {
-    let community = charter.community_id();
-    let mut records = Vec::new();
-    visit_metadata(reader, Table::Authority, &[], |(key, value)| {
-        // Reconciliation fetches a damaged record again.
-        let record = decode::<AuthorityRecord>(&value).ok();
-        let record = record.map(|record| record.restore_from_storage(&community));
-        records.extend(record.filter(|record| record.id().0[..] == key[..]));
-    })?;
-    Ok(RoleTable::from_records(charter.owner, records))
-}
-
-/// Calls `visit` with each entry of `table` whose key starts with `prefix`, in key order.
-pub(crate) fn visit_metadata(
-    reader: &dyn StoreReader,
-    table: Table,
-    prefix: &[u8],
-    mut visit: impl FnMut(MetadataEntry),
-) -> Result<(), StoreError> {
-    let mut first_key = prefix.to_vec();
-    loop {
-        let page = reader.list_metadata(table, &first_key, PAGE_ENTRY_COUNT)?;
-        let is_last_page = page.len() < PAGE_ENTRY_COUNT;
-        if let Some((last_key, _)) = page.last() {
-            first_key = [last_key, &[0][..]].concat();
-        }
-        for entry in page {
-            if !entry.0.starts_with(prefix) {
-                return Ok(());
-            }
-            visit(entry);
-        }
-        if is_last_page {
-            return Ok(());
-        }
-    }
-}
-
 /// Returns the first 8 bytes of `id`.
 pub fn shorten_id(id: &RecordId) -> ShortId {
     id.get_prefix().to_be_bytes()
@@ -138,7 +95,7 @@ fn check_batch_count(count: usize) -> Result<(), Violation> {
     Ok(())
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn start_authority(&mut self) -> Result<(), StoreError> {
         self.schedule_periodic_summary();
         self.start_redemption();
@@ -195,7 +152,7 @@ impl Peer {
             .insert(link, reconciliation::LinkState::default());
         self.send_role_summary(link);
         if let Some(peer) = self.links.get(&link).map(|link| link.peer) {
-            self.notify_peer_reachable(&peer);
+            self.push_event(PeerEvent::PeerReachable(peer));
         }
     }
 

@@ -10,9 +10,9 @@ use std::time::Duration;
 use bifrost_record::{AuthorityRecord, VerifiedAuthority, encode};
 
 use super::{AuthorityMessage, AuthorityTimer, IdRange, MAX_BATCH_COUNT, ShortId, shorten_id};
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// The flooded bytes per link, for grants and for all other records each: a grant per 16 seconds.
 const FLOOD_BYTES_PER_SECOND: f64 = 10.0;
@@ -50,7 +50,7 @@ impl Default for PushState {
     }
 }
 
-impl Peer {
+impl Context {
     /// Passes on `records`, which this peer created or received on `source`.
     pub(super) fn push_authority_records(
         &mut self,

@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{AuthorityMessage, AuthorityTimer, MAX_BATCH_COUNT, ShortId, check_batch_count};
 use crate::message::Violation;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// A range splits into `2^SPLIT_BITS` parts.
 const SPLIT_BITS: u8 = 4;
@@ -189,7 +189,7 @@ impl PullSalt {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns whether this peer has fetched the authority records that the neighbor had when
     /// `link` opened. The module calls `update_sync_link` when this becomes true.
     pub(crate) fn are_roles_reconciled(&self, link: LinkId) -> bool {

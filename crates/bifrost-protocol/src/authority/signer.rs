@@ -7,7 +7,7 @@ use bifrost_record::{
 };
 
 use super::RevocationScope;
-use crate::Peer;
+use crate::Context;
 
 /// A previous command that is dated further ahead than this means that the clock was set back.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 60_000;
@@ -22,7 +22,7 @@ pub(crate) struct RecordSigner<'a> {
     pub records: Vec<VerifiedAuthority>,
 }
 
-impl Peer {
+impl Context {
     /// Returns the authority and the date for an edit that this peer signs now.
     pub fn get_signing_context(&self) -> SigningContext {
         self.roles

@@ -7,13 +7,13 @@
 use bifrost_record::{Target, decode, encode};
 
 use super::RoleCommand;
-use crate::Peer;
+use crate::Context;
 use crate::store::Table;
 
 /// The key in [`Table::Upgrade`] of the targets that the store held at its first start.
 const TARGETS_KEY: &[u8] = b"format 1 targets";
 
-impl Peer {
+impl Context {
     pub(super) fn load_upgrade_targets(&mut self) {
         if let Some(value) = self
             .reader

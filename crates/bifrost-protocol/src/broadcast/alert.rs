@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::BroadcastMessage;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 const ALERT_DURATION: Duration = Duration::from_millis(1500);
 /// New evidence renews an alert that has less than this left.
@@ -88,7 +88,7 @@ impl AlertState {
     }
 }
 
-impl Peer {
+impl Context {
     /// A pull delivered an edit that its stripe had not.
     pub(super) fn record_repair_for_alert(&mut self) {
         if self.broadcast.alert.record_repair()

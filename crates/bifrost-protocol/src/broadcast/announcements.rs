@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{BroadcastMessage, BroadcastTimer, Tag};
 use crate::message::Message;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// Fills one datagram.
 const MAX_TAGS_PER_ANNOUNCEMENT: usize = 320;
@@ -113,7 +113,7 @@ impl Announcers {
     }
 }
 
-impl Peer {
+impl Context {
     pub(super) fn select_announcers(&mut self) {
         let config = &self.config.broadcast;
         let intervals_ms = [

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{BroadcastMessage, BroadcastTimer, STRIPE_COUNT, Tag};
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// A backup parent is replaced only for a larger gain.
 const SWITCH_MARGIN_US: u32 = 12_000;
@@ -17,7 +17,7 @@ const RETRANSMISSION_ALLOWANCE: Duration = Duration::from_millis(70);
 /// A shorter wait is not worth a timer.
 const MIN_HOLD: Duration = Duration::from_millis(3);
 
-impl Peer {
+impl Context {
     pub(super) fn select_backup_parents(&mut self) {
         let mut masks = BTreeMap::<LinkId, u64>::new();
         if self.needs_backup_parents() {

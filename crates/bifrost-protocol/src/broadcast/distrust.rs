@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_record::{InviteId, PeerId, decode, encode};
 
 use crate::store::Table;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 const STORE_KEY: &[u8] = b"flooding_invites";
 /// The time for which an invite's keys stay untrusted after their flood.
@@ -18,7 +18,7 @@ const MIN_EXTENSION: Duration = Duration::from_secs(30);
 /// When the distrust of each invite ends.
 pub(super) type DistrustedInvites = BTreeMap<InviteId, Instant>;
 
-impl Peer {
+impl Context {
     /// An unreadable list counts as empty. Later edits of the flood restore it.
     pub(super) fn load_distrusted_invites(&mut self) {
         let value = self

@@ -14,7 +14,7 @@ use postcard::experimental::serialized_size;
 use super::flow_rate::{
     BUSY_EDITS_PER_SECOND, FlowLoad, FlowRate, MAX_METERED_AGE, Mean, Sample, Window,
 };
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// What a push costs beyond its packed edit.
 const PACKET_OVERHEAD_BYTES: usize = 60;
@@ -92,7 +92,7 @@ impl FlowMeter {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns the invite whose rate `signer` shares. A key with credit here has its own.
     pub(super) fn find_shared_invite(&self, signer: &PeerId) -> Option<InviteId> {
         let invite = self.roles.get_grant(signer)?.invite?;

@@ -6,7 +6,7 @@
 use rand::seq::SliceRandom;
 
 use super::{BroadcastMessage, Tag};
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 /// A fast relay gossips to this many of its nearest fast relays, and to as many others. A slow one
 /// gossips to one of each.
@@ -14,7 +14,7 @@ const RELAY_FAN_OUT: usize = 3;
 /// The same for the peer that starts the gossip.
 const FIRST_FAN_OUT: usize = 6;
 
-impl Peer {
+impl Context {
     /// Sends a recent edit, which came from `source`, to some relays, and to the neighbors whose
     /// first announcer this peer is. Beyond a budget, only announcements spread it.
     pub(super) fn gossip_edit(&mut self, tag: Tag, source: Option<LinkId>) {

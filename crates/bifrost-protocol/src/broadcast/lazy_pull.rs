@@ -10,8 +10,8 @@ use super::routes::MAX_ROOT_MISS_COUNT;
 use super::{BroadcastMessage, BroadcastTimer, NO_STRIPE, Tag, check_stripe};
 use crate::message::{Message, Violation};
 use crate::packing::AddressedEdit;
-use crate::peer::Timer;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::runtime::Timer;
+use crate::{Channel, Context, Instant, LinkId};
 
 const MAX_MISSING_COUNT: usize = 1024;
 const MAX_PULL_ATTEMPTS: u8 = 5;
@@ -49,7 +49,7 @@ pub(super) struct RepairState {
     increase_allowed_at: Instant,
 }
 
-impl Peer {
+impl Context {
     /// Returns how much later than their routes' delays pushes may arrive.
     pub(super) fn get_pull_delay(&self) -> Duration {
         MIN_PULL_DELAY + self.broadcast.repair.pull_delay + 4 * self.get_scheduling_delay()

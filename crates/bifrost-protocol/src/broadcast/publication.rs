@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use super::retransmission::Hop;
 use super::{BroadcastMessage, BroadcastTimer, Tag};
-use crate::peer::Timer;
-use crate::{Channel, LinkId, Peer};
+use crate::runtime::Timer;
+use crate::{Channel, Context, LinkId};
 
 /// Limit on the edits that await a receipt.
 const MAX_PUBLICATION_COUNT: usize = 64;
@@ -58,7 +58,7 @@ impl PublicationState {
     }
 }
 
-impl Peer {
+impl Context {
     /// Starts the broadcast of a recent edit.
     pub(super) fn start_edit_broadcast(&mut self, tag: Tag) {
         let Some(index) = self.send_on_new_stripe(tag, None) else {

@@ -10,7 +10,7 @@ use super::BroadcastTimer;
 use super::flow_rate::FlowLoad;
 use super::flows::Flow;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// The bytes that may leave at once, as seconds of the configured rate.
@@ -111,7 +111,7 @@ impl PushQueue {
     }
 }
 
-impl Peer {
+impl Context {
     /// Classifies `edit`, and counts it against its signer's rate.
     pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit, load: FlowLoad) -> Priority {
         let signer = self.roles.get_provenance(edit).signer;

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::{BroadcastMessage, BroadcastTimer, Neighbor, Route, STRIPE_COUNT};
-use crate::peer::Timer;
-use crate::{Channel, Instant, LinkId, Peer};
+use super::routes::Route;
+use super::{BroadcastMessage, BroadcastTimer, Neighbor, STRIPE_COUNT};
+use crate::runtime::Timer;
+use crate::{Channel, Context, Instant, LinkId};
 
 /// How long a root may stay unresponsive before a failure report.
 const ROOT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -30,7 +31,7 @@ pub(super) struct FailureReport {
     expires_at: Instant,
 }
 
-impl Peer {
+impl Context {
     /// Starts or stops the timeout of a neighbor that may be a root.
     pub(super) fn watch_root(&mut self, link: LinkId) {
         let Some(state) = self.links.get(&link) else {

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bifrost_record::encode;
 
 use super::{BroadcastMessage, BroadcastTimer, Tag};
-use crate::link::Link;
+use crate::links::Link;
 use crate::message::Message;
-use crate::peer::Timer;
-use crate::{LinkId, MAX_DATAGRAM_BYTES, Peer};
+use crate::runtime::Timer;
+use crate::{Context, LinkId, MAX_DATAGRAM_BYTES};
 
 const MAX_UNACKNOWLEDGED_COUNT: usize = 1024;
 /// Each first copy pays for one more, so that undetected congestion at most doubles the traffic.
@@ -42,7 +42,7 @@ pub(super) enum Hop {
 /// The pushes that await an acknowledgement, each with the number of copies sent so far.
 pub(super) type UnacknowledgedPushes = BTreeMap<(Tag, LinkId), (Hop, u8)>;
 
-impl Peer {
+impl Context {
     /// Pushes a recent edit to each of `links`, in order.
     pub(super) fn push_edit(&mut self, tag: Tag, hop: Hop, links: Vec<LinkId>) {
         let credit = &mut self.broadcast.retransmission_credit;

@@ -11,9 +11,9 @@ use bifrost_record::{Edit, EditId, Validity, decode, encode, verify_edits};
 use super::retained::UNARCHIVED_PREFIX;
 use super::{CustodyMessage, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
 use crate::message::Violation;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::Table;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// The time for which retained edits are collected into one offer. The broadcast delivers most.
 const OFFER_DELAY: Duration = Duration::from_secs(15);
@@ -32,7 +32,7 @@ pub(super) struct ArchiveState {
     expects_deposit: bool,
 }
 
-impl Peer {
+impl Context {
     /// Offers the unconfirmed edits again, on each link whose previous offer was answered.
     pub(super) fn repeat_archive_offers(&mut self) {
         for link in self.list_link_ids() {

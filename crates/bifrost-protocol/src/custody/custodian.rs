@@ -18,10 +18,10 @@ use crate::admission::exceeds_attack_limit;
 use crate::message::Violation;
 use crate::overlay::RequestKind;
 use crate::packing::UnpackError;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Channel, Instant, LinkId, Peer};
+use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// The wait for the push of an edit that came with a custody request. It is below the second that
 /// an advertisement reaches back.
@@ -67,7 +67,7 @@ pub(super) fn read_edits(reader: &dyn StoreReader, ids: &[EditId]) -> Option<Vec
     ids.iter().map(|id| reader.get_edit(id).ok()?).collect()
 }
 
-impl Peer {
+impl Context {
     /// Offers `edit` to the catalog, and returns whether it is in it.
     fn accept_custody_edit(&mut self, edit: &VerifiedEdit) -> bool {
         let acceptance = self.accept_edit(edit);

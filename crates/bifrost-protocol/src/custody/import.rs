@@ -6,10 +6,10 @@ use bifrost_record::{CommunityId, EditDraft, EditKind, Identity, Validity, Verif
 
 use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
 use super::{MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
-use crate::Peer;
+use crate::Context;
 use crate::store::StoreReader;
 
-/// The result of [`Peer::import_rows`]: the outcomes of the first rows, at least one.
+/// The result of [`Context::import_rows`]: the outcomes of the first rows, at least one.
 type ImportResult = Result<Vec<ImportOutcome>, SubmitError>;
 
 /// A signed edit, or the final outcome of a row that needs none.
@@ -68,7 +68,7 @@ impl RowSigner {
     }
 }
 
-impl Peer {
+impl Context {
     /// Imports a prefix of `rows[first_index..]` as ordinary edits, signed in a job, and passes
     /// the outcomes to `finish` once the edits are staged. The caller repeats the call for the
     /// remaining rows.

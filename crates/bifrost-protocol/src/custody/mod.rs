@@ -25,16 +25,16 @@ use std::collections::BTreeMap;
 use bifrost_record::{Edit, EditId, Payload, PeerId, RecordKind, Signature, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use guest_limit::get_subscriber_address;
-pub use import_plan::{ImportOptions, ImportOutcome, ImportRow};
-pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
-pub use submit::{Change, EditRequest, SubmitError};
-pub use text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
-
+pub use crate::errors::SubmitError;
 use crate::message::Violation;
 use crate::packing::AddressedEdit;
 use crate::store::StoreError;
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
+pub(crate) use guest_limit::get_subscriber_address;
+pub use import_plan::{ImportOptions, ImportOutcome, ImportRow};
+pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
+pub use submit::{Change, EditRequest};
+pub use text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
 
 /// The number of other peers that must hold an edit before it is saved.
 pub const REQUIRED_ACKNOWLEDGEMENTS: usize = 3;
@@ -175,7 +175,7 @@ fn check_batch_length(edit_count: usize) -> Result<(), Violation> {
     Ok(())
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn start_custody(&mut self) -> Result<(), StoreError> {
         self.load_signing_debt();
         self.start_outbox()

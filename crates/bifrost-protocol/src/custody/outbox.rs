@@ -23,9 +23,9 @@ use super::{
 };
 use crate::message::Violation;
 use crate::packing::AddressedEdit;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
-use crate::{Channel, Event, Instant, LinkId, Peer};
+use crate::{Channel, Context, Event, Instant, LinkId};
 
 const NEXT_NUMBER_KEY: &[u8] = b"next";
 /// Limit on the batches in memory. Others wait on disk.
@@ -128,7 +128,7 @@ impl Batch {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns the acknowledgements of an own edit. Any other edit is `queued`, with none.
     pub fn get_custody_status(&self, id: &EditId) -> Result<CustodyStatus, StoreError> {
         let Some(number) = self.read_own_value::<BatchNumber>(&id.0)? else {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::guest_limit::truncate_ipv6;
 use crate::store::Table;
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 const ACCOUNT_PREFIX: u8 = 2;
 /// The disk space of an edit's index entries and list entries.
@@ -107,7 +107,7 @@ pub(super) fn compute_charged_bytes(edit: &VerifiedEdit) -> u64 {
     encode::<bifrost_record::Edit>(edit).len() as u64 + OVERHEAD_BYTES
 }
 
-impl Peer {
+impl Context {
     /// Returns the accounts for an edit of `author` that arrived on `link`, which must be open.
     pub(super) fn find_payer(&self, link: LinkId, author: PeerId, is_valid: bool) -> Payer {
         let sender = &self.links[&link];

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::quota::Payer;
 use super::{CustodyTimer, compute_batch_digest};
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::{StoreError, StoreReader, Table, Write};
-use crate::{Acceptance, Peer};
+use crate::{Acceptance, Context};
 
 const UNACCEPTED_PREFIX: u8 = 0;
 pub(super) const UNARCHIVED_PREFIX: u8 = 1;
@@ -90,7 +90,7 @@ fn read_unaccepted_page(
         .collect())
 }
 
-impl Peer {
+impl Context {
     /// Stages own `edits` as retained. `are_in_catalog` has one value for each.
     pub(super) fn retain_edits(&mut self, edits: &[VerifiedEdit], are_in_catalog: &[bool]) {
         self.hold_edits(edits, are_in_catalog, Holding::new(None, self.unix_ms));

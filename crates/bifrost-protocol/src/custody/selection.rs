@@ -9,7 +9,7 @@ use bifrost_record::{InviteId, PeerId, Role};
 
 use super::REQUIRED_ACKNOWLEDGEMENTS;
 use crate::overlay::RequestKind;
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 /// After a start, a wake or an outage, a ring can link before any member does. Members count as
 /// unreachable only once the search for neighbors has found none for this long.
@@ -80,7 +80,7 @@ pub(super) struct MemberAbsence {
     checked_at: Instant,
 }
 
-impl Peer {
+impl Context {
     /// Returns whether a custodian from `group` may join `used_groups`. While a member may be
     /// reachable, guests alone never make an edit saved: their keys are free, so one ring could
     /// hold them all.
@@ -151,12 +151,6 @@ impl Peer {
                 }
             })
             .collect()
-    }
-
-    /// Returns whether the credit of `peer` is worth at least one endorsement. A lower threshold
-    /// would let one small upload qualify a whole ring.
-    pub(crate) fn has_custody_credit(&self, peer: &PeerId) -> bool {
-        self.get_credit(peer) >= self.roles.get_policy().endorsement_price_bytes.max(2) / 2
     }
 
     pub(super) fn get_trust_group(&self, peer: &PeerId) -> TrustGroup {

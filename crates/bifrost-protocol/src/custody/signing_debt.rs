@@ -2,14 +2,14 @@
 
 use bifrost_record::{decode, encode};
 
-use crate::Peer;
+use crate::Context;
 use crate::store::Table;
 
 const DEBT_KEY: &[u8] = b"signing_debt";
 /// A smaller part of the burst is not stored, which saves a write for nearly every edit.
 const MIN_STORED_BURST_RATIO: f64 = 1.0 / 64.0;
 
-impl Peer {
+impl Context {
     pub(super) fn save_signing_debt(&mut self) {
         let now = self.now;
         if let Some(rate) = self.get_own_rate()

@@ -3,7 +3,7 @@
 use bifrost_record::{EditId, PeerId, RoleTable, Validity, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
-use crate::Peer;
+use crate::Context;
 use crate::store::StoreError;
 
 /// Whether an edit survives the loss of its author.
@@ -58,7 +58,7 @@ impl Visibility {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns the status of a stored edit. The visibility includes staged winners, so a caller
     /// that shows it to a user computes it from durable state, with [`Visibility::compute`].
     pub fn get_edit_status(&self, id: &EditId) -> Result<Option<EditStatus>, StoreError> {

@@ -7,9 +7,9 @@ use bifrost_record::{
     VerifiedEdit, VideoId,
 };
 
-use crate::store::StoreError;
+use crate::errors::SubmitError;
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Peer};
+use crate::{Acceptance, Context};
 
 /// Timestamps of own edits increase strictly, unless the clock steps back by more than this.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
@@ -47,53 +47,10 @@ pub enum Change {
     Delete,
 }
 
-/// Why an edit or a record was not taken. No state has changed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SubmitError {
-    #[error("the peer is syncing, and cannot yet tell which version is current")]
-    Syncing,
-    #[error("this peer's key is blocked in the community")]
-    Blocked,
-    #[error("only a moderator can protect a description")]
-    NotModerator,
-    #[error("only a member or a moderator can import descriptions")]
-    NotMember,
-    #[error("video {0} has no description")]
-    NotFound(VideoId),
-    #[error("parent {parent} is no longer the winning version; reapply the change to the winner")]
-    ParentConflict {
-        parent: EditId,
-        winner: Option<EditId>,
-    },
-    #[error("the rate of this member's grant is used up; retry in {} ms", .0.as_millis())]
-    RateLimited(Duration),
-    #[error("the store has too many unwritten changes; the disk is slow or full")]
-    StoreBusy,
-    #[error("the record is authentic but not valid: {}", describe_validity(*.0))]
-    Invalid(Validity),
-    #[error(transparent)]
-    Record(#[from] RecordError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-}
-
 #[derive(Default)]
 pub(super) struct AuthorState {
     signing_limit: Option<(Rate, TokenBucket)>,
     last_timestamp_ms: u64,
-}
-
-fn describe_validity(validity: Validity) -> &'static str {
-    match validity {
-        Validity::Valid => "no rule refuses it",
-        Validity::Pending => "no current member has signed or endorsed it",
-        Validity::Proposal => "it is an ordinary edit of a protected description",
-        Validity::Unauthorized => {
-            "it, or a header that it carries, lacks the authority that it names"
-        }
-        Validity::Revoked => "a moderator has revoked it, or a record that it depends on",
-        Validity::Withheld => "its signer is blocked, or has lost its role",
-    }
 }
 
 impl EditRequest {
@@ -158,7 +115,7 @@ impl Change {
     }
 }
 
-impl Peer {
+impl Context {
     /// Signs an edit on top of the current winner, pushes it or seeks its endorsement, and asks
     /// custodians to keep it. None of that waits for the disk. [`Event::EditStatusChanged`]
     /// follows once the edit is on this peer's disk, and for each later change.

@@ -16,8 +16,8 @@ use super::retained::Holding;
 use super::{CustodyMessage, CustodyTimer};
 use crate::admission::RETRY_PERIOD;
 use crate::message::Violation;
-use crate::peer::Timer;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::runtime::Timer;
+use crate::{Channel, Context, Instant, LinkId};
 
 const DAY_MS: u64 = 86_400_000;
 /// The ages of an edit at which each holder adds a copy, so 4 copies become at most 32.
@@ -94,7 +94,7 @@ fn count_due_renewals(age_ms: u64) -> u8 {
     RENEWAL_AGES_MS.partition_point(|due_ms| *due_ms <= age_ms) as u8
 }
 
-impl Peer {
+impl Context {
     /// Starts the checks of `edit`, which is retained and not valid.
     pub(super) fn schedule_waiting_edit(&mut self, edit: &VerifiedEdit) {
         // The first holder to ask spares the others their requests.

@@ -6,7 +6,7 @@
 use bifrost_record::{decode, encode};
 
 use super::{ABSENCE_PREFIX, make_key};
-use crate::Peer;
+use crate::Context;
 use crate::store::{StoreError, Table};
 
 /// A period in Unix milliseconds. What arrived by its end can be as old as its start.
@@ -16,7 +16,7 @@ pub(super) struct Absence {
     pub end_ms: u64,
 }
 
-impl Peer {
+impl Context {
     /// Ends the open absence, if there is one. Call it before the sync checkpoint advances.
     pub(crate) fn end_absence(&mut self) {
         if let Ok(Some(start_ms)) = self.find_open_absence() {

@@ -15,10 +15,12 @@ use super::{
 use crate::admission::is_plausible_successor;
 use crate::authoring::ConflictCause;
 use crate::authority::{CommandError, ShortId, shorten_id};
+use crate::collections::push_bounded;
 use crate::message::Violation;
-use crate::routing::{Route, SearchTarget, push_bounded};
+use crate::message::routing::SearchTarget;
+use crate::routes::Route;
 use crate::store::{StoreError, StoreReader, Table, Write};
-use crate::{Event, Instant, Peer};
+use crate::{Context, Event, Instant};
 
 /// A decision is pushed to the peers that a search finds within this time. Others learn of it when
 /// they next offer the edit.
@@ -113,7 +115,7 @@ impl ReviewDecision {
     }
 }
 
-impl Peer {
+impl Context {
     /// Accepts or rejects the edit `id`, as [`Self::accept_reviewed_edit`] describes.
     pub fn decide_review(
         &mut self,

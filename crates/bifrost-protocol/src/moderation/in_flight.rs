@@ -3,12 +3,12 @@
 
 use bifrost_record::{AuthorityRecord, RevocationCommand, VideoKey};
 
-use crate::Peer;
+use crate::Context;
 
 /// Limit on the winners that this peer offers after one block or demotion.
 const MAX_OFFERED_COUNT: usize = 200;
 
-impl Peer {
+impl Context {
     /// Renews the limit if the new `record` is a block or a demotion.
     pub(crate) fn expect_in_flight_edits(&mut self, record: &AuthorityRecord) {
         if let Some(RevocationCommand::Block | RevocationCommand::Demotion) =

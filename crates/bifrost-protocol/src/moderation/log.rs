@@ -5,7 +5,7 @@ use bifrost_record::{PeerId, Target, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::{DECISION_PREFIX, LOG_PREFIX, ReviewDecision, make_key};
-use crate::Peer;
+use crate::Context;
 use crate::store::{StoreError, Table};
 
 /// Limit on the entries. A decision is forgotten together with its entry.
@@ -40,7 +40,7 @@ fn make_log_key(sequence: u64) -> Vec<u8> {
     make_key(LOG_PREFIX, &sequence.to_be_bytes())
 }
 
-impl Peer {
+impl Context {
     /// Lists the newest `limit` entries, newest first.
     pub fn list_moderation_log(&self, limit: usize) -> Result<Vec<LogEntry>, StoreError> {
         let entries = self

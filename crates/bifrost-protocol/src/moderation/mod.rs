@@ -28,6 +28,12 @@ mod submission;
 use bifrost_record::{Edit, Signed, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
+use crate::Context;
+use crate::authority::ShortId;
+use crate::message::Violation;
+use crate::message::routing::RoutedContent;
+use crate::routes::Route;
+use crate::store::StoreError;
 pub(crate) use decision::read_review_decision;
 pub use decision::{MergeInput, ReviewDecision};
 pub use log::{LogAction, LogEntry};
@@ -35,12 +41,6 @@ pub use rejections::RejectionMessage;
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
 pub use rollback::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
 pub use rollback_preview::{InheritedText, PlannedRevert, RollbackPreview};
-
-use crate::Peer;
-use crate::authority::ShortId;
-use crate::message::Violation;
-use crate::routing::{Route, RoutedContent};
-use crate::store::StoreError;
 
 const QUEUE_PREFIX: u8 = 0;
 const DECISION_PREFIX: u8 = 1;
@@ -85,7 +85,7 @@ fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
     [&[prefix], suffix].concat()
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn start_moderation(&mut self) -> Result<(), StoreError> {
         self.load_rejections()?;
         self.load_review_queue()?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Rate, Target, VerifiedEdit};
 
 use crate::authority::RoleCommand;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// A moderator's peer blocks a signer whose backlog exceeds this multiple of its burst. An honest
 /// peer's restart resets its own count, and delays in the network compress its traffic.
@@ -28,7 +28,7 @@ fn compute_cost(rate: Rate, count: u32) -> Duration {
     Duration::from_secs(60 * u64::from(count)) / rate.per_minute.max(1)
 }
 
-impl Peer {
+impl Context {
     /// Counts `edit`, a new winner that a neighbor pushed, against the guest allowance and the rate
     /// of the key that answers for it. Returns false if that key is over its rate.
     pub(crate) fn charge_grant_rate(&mut self, edit: &VerifiedEdit) -> bool {

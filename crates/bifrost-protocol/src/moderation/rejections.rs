@@ -16,9 +16,9 @@ use super::{
 };
 use crate::authority::visit_metadata;
 use crate::message::Violation;
-use crate::routing::{RoutedContent, RoutingMessage};
+use crate::message::routing::{RoutedContent, RoutingMessage};
 use crate::store::{StoreError, Table};
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// Limit on the replicated decisions; the oldest ones go first. About 2 MB on disk.
 const MAX_REJECTION_COUNT: usize = 8192;
@@ -80,7 +80,7 @@ impl RejectionSet {
     }
 }
 
-impl Peer {
+impl Context {
     pub(super) fn load_rejections(&mut self) -> Result<(), StoreError> {
         let entries = &mut self.moderation.rejections.entries;
         visit_metadata(

@@ -8,10 +8,10 @@ use bifrost_record::{Edit, EditId, PeerId, Role, VerifiedEdit, VideoId, decode, 
 use serde::{Deserialize, Serialize};
 
 use super::{ModerationMessage, QUEUE_PREFIX, make_key, read_review_decision};
-use crate::Peer;
+use crate::Context;
 use crate::authority::{CommandError, ShortId, shorten_id, visit_metadata};
 use crate::message::Violation;
-use crate::routing::Route;
+use crate::routes::Route;
 use crate::store::{StoreError, Table};
 use crate::token_bucket::TokenBucket;
 
@@ -127,7 +127,7 @@ impl ReviewQueue {
     }
 }
 
-impl Peer {
+impl Context {
     /// Iterates over the id, the author and the video of each edit in the queue.
     pub fn iter_review_ids(&self) -> impl Iterator<Item = (EditId, PeerId, VideoId)> {
         (self.moderation.queue.entries.values()).map(|entry| (entry.id, entry.author, entry.video))

@@ -10,7 +10,7 @@ use bifrost_record::{RecordId, RevocationCommand, RoleTable, Target, VerifiedAut
 use super::absence::Absence;
 use super::rollback_period::{Period, PeriodRecords};
 use super::rollback_preview::{RollbackEffect, RollbackPreview};
-use crate::Peer;
+use crate::Context;
 use crate::authority::{CommandError, list_target_principals};
 use crate::restoration::{Exclusion, is_revoked};
 use crate::store::StoreError;
@@ -37,7 +37,7 @@ pub struct RollbackRequest {
 
 type CommandResult<T> = Result<T, CommandError>;
 
-impl Peer {
+impl Context {
     /// Gives `finish` what [`Self::start_rollback`] would change now, with details of the newest
     /// `limit` descriptions. It fails if that depends on timestamps which `request` does not trust.
     /// `finish` may run within this call.

@@ -18,11 +18,12 @@ use super::{
     read_review_decision,
 };
 use crate::authority::{ShortId, shorten_id, visit_metadata};
-use crate::peer::Timer;
-use crate::routing::{Route, push_bounded};
+use crate::collections::push_bounded;
+use crate::routes::Route;
+use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// Limit on the offered edits. Older ones stay saved, and are offered again after a restart.
 const MAX_SUBMISSION_COUNT: usize = 256;
@@ -76,7 +77,7 @@ impl Default for SubmissionState {
     }
 }
 
-impl Peer {
+impl Context {
     /// Offers `edit`, which this peer retains, for review until it is decided or outranked.
     pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
         let validity = self.roles.check_edit(edit);

@@ -3,20 +3,9 @@
 use std::collections::BTreeMap;
 
 use bifrost_record::{PeerId, Verified};
-use serde::{Deserialize, Serialize};
 
 use super::Nickname;
-
-/// The number of children of a [`KeyRange`]: one per hex digit.
-pub(super) const FANOUT: usize = 16;
-const MAX_DIGIT_COUNT: u8 = 15;
-
-/// The keys whose first `digit_count` hex digits equal `prefix`. The default covers all keys.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeyRange {
-    pub digit_count: u8,
-    pub prefix: u64,
-}
+use crate::message::names::KeyRange;
 
 /// The derived order is the order of one member's nicknames.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,31 +19,6 @@ pub(super) struct NicknameIndex {
     versions: BTreeMap<PeerId, NicknameVersion>,
     /// The XOR of all id prefixes.
     digest: u64,
-}
-
-impl KeyRange {
-    pub(super) fn is_valid(self) -> bool {
-        self.digit_count <= MAX_DIGIT_COUNT && self.prefix >> (4 * self.digit_count) == 0
-    }
-
-    /// Returns `None` for a range of the greatest depth.
-    pub(super) fn split(self) -> Option<[Self; FANOUT]> {
-        (self.digit_count < MAX_DIGIT_COUNT).then(|| {
-            std::array::from_fn(|digit| Self {
-                digit_count: self.digit_count + 1,
-                prefix: self.prefix << 4 | digit as u64,
-            })
-        })
-    }
-
-    /// Returns the lowest key of the range for `fill_byte` 0, and the highest for 0xff.
-    fn get_bound(self, fill_byte: u8) -> PeerId {
-        let bit_count = 4 * u32::from(self.digit_count);
-        let suffix = u64::from_be_bytes([fill_byte; 8]) >> bit_count;
-        let mut key = [fill_byte; 32];
-        key[..8].copy_from_slice(&(self.prefix.rotate_right(bit_count) | suffix).to_be_bytes());
-        PeerId(key)
-    }
 }
 
 impl NicknameIndex {

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::index::KeyRange;
 use crate::LinkId;
+use crate::message::names::KeyRange;
 
 /// A pull ends after this many consecutive requests without a new nickname.
 const MAX_UNPRODUCTIVE_REQUEST_COUNT: u32 = 32;

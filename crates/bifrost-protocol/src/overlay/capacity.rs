@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::round_trip::EchoPurpose;
 use super::uplink::{MAX_TRAIN_PACKET_COUNT, TRAIN_PADDING_BYTES, UplinkEstimator};
 use super::{OverlayMessage, OverlayTimer};
-use crate::link::Link;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::links::Link;
+use crate::{Channel, Context, Instant, LinkId};
 
 /// The full packets of the longest train of a peer that will hardly relay.
 const MAX_OUTBOUND_ONLY_TRAIN_PACKET_COUNT: u8 = 2;
@@ -111,7 +111,7 @@ impl Link {
     }
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn get_capacity(&self) -> Capacity {
         Capacity {
             uplink_kbps: self.overlay.capacity.uplink.get_rate_kbps(),

@@ -10,7 +10,7 @@ use rand::seq::IteratorRandom;
 
 use super::OverlayTimer;
 use super::round_trip::EchoPurpose;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// A reply is late beyond this excess over the link's usual round trip.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(60);
@@ -43,7 +43,7 @@ pub(super) struct CongestionState {
     lossy_until: Instant,
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn was_recently_congested(&self) -> bool {
         self.now < self.overlay.congestion.remembered_until
     }

@@ -9,12 +9,13 @@ use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
-use super::address_book::is_plausible_address;
 use super::puzzle::Solution;
 use super::{AddressProof, OverlayMessage, OverlayTimer};
+use crate::events::PeerEvent;
+use crate::links::is_plausible_address;
 use crate::message::Violation;
-use crate::transfers::{ConnectionProbe, ReporterKey};
-use crate::{Channel, Instant, LinkId, Output, Peer};
+use crate::message::transfers::{ConnectionProbe, ReporterKey};
+use crate::{Channel, Context, Instant, LinkId, Output};
 
 const SAMPLE_SIZE: usize = 8;
 /// Sampling starts every second, and slows down to this interval as the peer ages.
@@ -84,7 +85,7 @@ pub(super) struct DiscoveryState {
     sampled_link: Option<LinkId>,
 }
 
-impl Peer {
+impl Context {
     /// Returns whether strangers can reach this peer.
     pub fn accepts_inbound(&self) -> bool {
         self.overlay.discovery.reached_at.is_some()
@@ -234,7 +235,7 @@ impl Peer {
                 self.complete_hole_punch(address);
             }
             Ok(Probe::Pong { nonce, load }) => {
-                self.handle_host_pong(address);
+                self.push_event(PeerEvent::PongReceived(address));
                 self.handle_pong_probe(address, u32::from_le_bytes(nonce), load)
             }
             Ok(Probe::Challenge {
@@ -246,7 +247,9 @@ impl Peer {
             Ok(Probe::Solution { nonce, solution }) => {
                 self.handle_solution(address, nonce, &solution)
             }
-            Ok(Probe::Connection(key, probe)) => self.handle_connection_probe(address, key, probe),
+            Ok(Probe::Connection(key, probe)) => {
+                self.push_event(PeerEvent::ConnectionProbeReceived(address, key, probe))
+            }
             Ok(Probe::Ping { .. }) | Err(_) => {}
         }
     }
@@ -325,7 +328,7 @@ impl Peer {
         };
         if !state.is_inbound && is_plausible_address(address, state.address) {
             self.overlay.discovery.observed_address = Some(address);
-            self.record_observed_address(link, address);
+            self.push_event(PeerEvent::OwnAddressObserved(link, address));
             self.announce_forwarded_port(link);
         }
     }

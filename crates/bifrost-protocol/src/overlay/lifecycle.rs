@@ -6,15 +6,10 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 
 use super::selection::ANSWER_LIFETIME;
-use super::suspects::compute_address_digest;
-use super::{
-    HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, OverlayMessage, OverlayTimer,
-    Pauses, RoundTripTest, Status, TrainReceiver,
-};
-use crate::link::Link;
+use super::{LinkPurpose, OverlayMessage, OverlayTimer, Status};
+use crate::links::Link;
 use crate::message::Violation;
-use crate::token_bucket::TokenBucket;
-use crate::{Channel, CloseReason, LinkId, Output, Peer};
+use crate::{Channel, CloseReason, Context, LinkId, Output};
 
 /// Two links to one peer that open within this time are the result of simultaneous dials.
 const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(3);
@@ -27,7 +22,7 @@ const MAX_BAN_COUNT: usize = 1024;
 /// After a link to an address closes, a peer with other neighbors tries other addresses first.
 const REDIAL_BACKOFF: Duration = Duration::from_secs(10);
 
-impl Peer {
+impl Context {
     pub(crate) fn open_link(
         &mut self,
         link: LinkId,
@@ -81,28 +76,9 @@ impl Peer {
             .and_then(|entry| entry.probe_round_trip);
         let round_trip = round_trip.min(probe_round_trip.unwrap_or(round_trip));
         let state = Link {
-            peer,
-            address,
-            is_inbound,
             purpose: dial.map_or(LinkPurpose::Other, |dial| dial.purpose),
-            is_trusted: self.is_trusted(&peer),
-            opened_at: self.now,
-            round_trip,
-            round_trip_test: RoundTripTest::new(self.now),
-            loss: LossEstimator::default(),
-            train: TrainReceiver::default(),
-            status: None,
-            is_responsive: true,
-            ping: None,
-            heartbeats: HeartbeatModes::default(),
-            closes_at: None,
-            received_at: self.now,
-            sent_at: self.now,
             pinned_until: self.now + MIN_LINK_LIFETIME,
-            probe_budget: TokenBucket::new(1.0, 10.0),
-            pauses: Pauses::default(),
-            suspicion: LinkSuspicion::new(compute_address_digest(&self.community, address)),
-            datagram: Vec::new(),
+            ..self.create_link(peer, address, is_inbound, round_trip)
         };
         self.links.insert(link, state);
         self.metrics.add("links", "opened", 1);

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::{OverlayMessage, OverlayTimer};
-use crate::link::Link;
-use crate::{Channel, CloseReason, Instant, LinkId, Peer};
+use crate::links::Link;
+use crate::{Channel, CloseReason, Context, Instant, LinkId};
 
 /// A heartbeat may leave this much early, so that one wakeup serves several links.
 const HEARTBEAT_BATCH_WINDOW: Duration = Duration::from_millis(200);
@@ -60,7 +60,7 @@ impl Link {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns how long an immediate answer on `link` may take.
     pub(crate) fn get_reply_timeout(&self, link: &Link) -> Duration {
         link.round_trip * 3 / 2 + Duration::from_millis(40) + self.get_reply_allowance(link)

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use super::OverlayMessage;
-use crate::link::Link;
-use crate::{Channel, LinkId, Peer};
+use crate::links::Link;
+use crate::{Channel, Context, LinkId};
 
 /// The first datagrams of a link can overtake its handshake, and are then dropped. The gap shows
 /// with the next heartbeat at the latest, so a younger link's first gap is ignored.
@@ -47,7 +47,7 @@ impl LossEstimator {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns whether packets on `link` need redundancy.
     pub(crate) fn is_link_lossy(&self, link: &Link) -> bool {
         link.loss.is_lossy || self.overlay.access_link_loss.is_lossy

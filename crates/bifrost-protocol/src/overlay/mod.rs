@@ -29,15 +29,15 @@ mod uplink;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use bifrost_record::{PeerId, Role};
+use bifrost_record::PeerId;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::suspects::compute_address_digest;
 use crate::message::Violation;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::StoreError;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 use address_book::AddressBook;
-pub(crate) use address_book::is_plausible_address;
 pub use capacity::Capacity;
 pub use discovery::{PeerLoad, Probe};
 pub(crate) use liveness::{HeartbeatModes, PendingPing};
@@ -217,27 +217,7 @@ pub(crate) struct OverlayState {
     sent_status: Option<Status>,
 }
 
-impl Peer {
-    /// Returns whether this peer keeps all history.
-    pub fn is_archive(&self) -> bool {
-        self.config
-            .archive
-            .unwrap_or_else(|| self.roles.is_moderator(&self.peer_id()))
-    }
-
-    /// Returns whether `peer` is a member whose invite does not flood, or has credit.
-    pub(crate) fn is_trusted(&self, peer: &PeerId) -> bool {
-        match self.roles.get_role(peer) {
-            Role::Blocked => false,
-            Role::Guest => {
-                self.get_credit(peer)
-                    >= (self.roles.get_policy().endorsement_price_bytes / 2).max(1)
-            }
-            Role::Member => !self.is_from_flooding_invite(peer),
-            Role::Moderator | Role::Owner => true,
-        }
-    }
-
+impl Context {
     pub(crate) fn has_trusted_neighbor(&self) -> bool {
         self.links.values().any(|link| link.is_trusted)
     }

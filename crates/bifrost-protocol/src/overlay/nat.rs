@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::{OverlayMessage, OverlayTimer};
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// How long the other peer's probe is awaited. A later sample starts the next attempt.
 const PUNCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ pub(super) struct NatState {
     pub mapped_address: Option<SocketAddr>,
 }
 
-impl Peer {
+impl Context {
     /// Sets the public address that the router forwards to this peer, or clears it.
     pub fn set_mapped_address(&mut self, address: Option<SocketAddr>) {
         self.overlay.nat.mapped_address = address;

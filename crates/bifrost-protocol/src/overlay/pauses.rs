@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::OverlayMessage;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// Datagrams that were sent before a confirmation arrive at most this long after it.
 const REORDERING_GRACE: Duration = Duration::from_secs(2);
@@ -61,7 +61,7 @@ impl Pauses {
     }
 }
 
-impl Peer {
+impl Context {
     /// Demands `pause` of the neighbor on `link`, whose request this peer refuses. Closes the link
     /// if the neighbor keeps ignoring such demands. Trusted neighbors are exempt.
     pub(crate) fn demand_pause(&mut self, link: LinkId, kind: RequestKind, pause: Duration) {

@@ -12,8 +12,8 @@ use super::selection::{
     ANSWER_LIFETIME, LinkPurpose, PROBE_ROUND_DURATION, PROBE_TIMEOUT, PROBES_PER_MISSING_LINK,
     SELECTION_INTERVAL,
 };
-use crate::Peer;
-use crate::link::Link;
+use crate::Context;
+use crate::links::Link;
 
 /// Probes per round while there is no neighbor; with 40% online, about 13 are answered.
 const ISOLATED_PROBE_COUNT: usize = 32;
@@ -21,7 +21,7 @@ const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(60);
 /// A peer that has this many usable trusted links looks for the rest only now and then.
 const SUFFICIENT_LINK_COUNT: usize = 3;
 
-impl Peer {
+impl Context {
     /// Probes an address from a sample if it might become a neighbor.
     pub(super) fn consider_sampled_address(&mut self, address: SocketAddr) {
         let Some(entry) = self.overlay.book.entries.get(&address) else {

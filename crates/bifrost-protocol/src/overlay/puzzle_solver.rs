@@ -12,10 +12,10 @@ use rand::seq::IndexedRandom;
 use super::puzzle::{MAX_LEVEL, MIN_LEVEL, Puzzle, Solution};
 use super::selection::{ANSWER_LIFETIME, PROBE_ROUND_DURATION, PROBE_TIMEOUT};
 use super::{LinkPurpose, OverlayTimer, Probe};
-use crate::routing::push_bounded;
+use crate::collections::push_bounded;
 use crate::sync::REQUIRED_PARTNER_COUNT;
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 const MAX_CHALLENGE_COUNT: usize = 32;
 const MAX_SOLVED_ADDRESS_COUNT: usize = 16;
@@ -64,7 +64,7 @@ impl Default for PuzzleSolver {
     }
 }
 
-impl Peer {
+impl Context {
     /// `address` answered a ping of this peer with a challenge.
     pub(super) fn record_challenge(&mut self, address: SocketAddr, puzzle: Puzzle) {
         let solver = &mut self.overlay.puzzle_solver;

@@ -9,10 +9,10 @@ use super::address_book::Entry;
 use super::selection::{
     Candidate, FAR_SHARE, LinkPurpose, MAX_FAR_ROUND_TRIP, PROBES_PER_MISSING_LINK,
 };
-use crate::link::Link;
-use crate::{LinkId, Peer};
+use crate::links::Link;
+use crate::{Context, LinkId};
 
-impl Peer {
+impl Context {
     pub(super) fn needs_root_link(&self) -> bool {
         let near_limit = self.get_near_limit();
         let is_near_root = |(id, link): (&LinkId, &Link)| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::OverlayMessage;
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 /// The interval between tests is the link's age, within these bounds.
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ impl RoundTripTest {
     }
 }
 
-impl Peer {
+impl Context {
     /// Sends the requests that are due. A request and its reply each stand in for a heartbeat.
     pub(super) fn test_round_trips(&mut self) {
         let mut due_links = Vec::new();

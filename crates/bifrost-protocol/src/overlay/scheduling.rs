@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// A longer delay is a pause of the process, not a wait for a processor.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(1);
@@ -41,7 +41,7 @@ impl SchedulingDelay {
     }
 }
 
-impl Peer {
+impl Context {
     /// The earliest timer is late by `delay`.
     pub(crate) fn record_scheduling_delay(&mut self, delay: Duration) {
         self.overlay.scheduling.record_sample(self.now, delay);

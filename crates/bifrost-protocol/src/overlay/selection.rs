@@ -8,9 +8,9 @@ use rand::RngExt;
 use super::OverlayTimer;
 use super::address_book::Entry;
 use super::suspects::compute_address_digest;
-use crate::link::Link;
+use crate::links::Link;
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, LinkId, Output, Peer};
+use crate::{Context, Instant, LinkId, Output};
 
 pub(super) const SELECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// Time for a round of probes to be answered from anywhere, before random links are chosen.
@@ -102,7 +102,7 @@ impl Candidate {
     }
 }
 
-impl Peer {
+impl Context {
     /// Opens a link to `address` unless one is open or being opened. Use `pin_link` to keep it.
     pub(crate) fn dial(&mut self, address: SocketAddr) {
         self.dial_for(address, LinkPurpose::Other);

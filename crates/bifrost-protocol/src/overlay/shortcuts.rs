@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::address_book::is_plausible_address;
 use super::selection::{ANSWER_LIFETIME, LinkPurpose, PROBE_TIMEOUT};
 use super::{OverlayMessage, OverlayTimer};
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::links::is_plausible_address;
+use crate::{Channel, Context, Instant, LinkId};
 
 const ADDRESS_COUNT: usize = 4;
 /// Limit on the searches in progress.
@@ -38,7 +38,7 @@ pub(super) struct ShortcutState {
     attempts: BTreeMap<u8, (u32, Instant)>,
 }
 
-impl Peer {
+impl Context {
     pub(super) fn seek_shortcuts(&mut self) {
         if !self.is_root() {
             return;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::selection::{FAR_SHARE, LinkPurpose, MAX_FAR_ROUND_TRIP};
-use crate::Peer;
+use crate::Context;
 
-impl Peer {
+impl Context {
     pub(super) fn retire_surplus_outbound_links(&mut self) {
         for purpose in [
             LinkPurpose::Near,

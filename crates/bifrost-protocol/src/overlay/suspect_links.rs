@@ -18,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use super::Probe;
 use super::puzzle::{MAX_LEVEL, MIN_LEVEL, Puzzle, Solution};
 use super::suspects::{AddressDigest, compute_address_digest};
-use crate::link::Link;
-use crate::routing::push_bounded;
+use crate::collections::push_bounded;
+use crate::links::Link;
 use crate::token_bucket::TokenBucket;
-use crate::{Output, Peer};
+use crate::{Context, Output};
 
 /// A link of a ring's identity costs under 10 kB until it is closed again. At this rate, that is
 /// under a tenth of what a reachable peer receives at 300 edits a minute.
@@ -81,7 +81,7 @@ impl Default for SuspectLinkState {
     }
 }
 
-impl Peer {
+impl Context {
     /// Answers a ping with a pong, or with a challenge if `address` may not open a link now.
     pub(super) fn answer_ping(&mut self, address: SocketAddr, nonce: [u8; 4]) {
         let digest = compute_address_digest(&self.community, address);

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::suspect_links::Payments;
 use super::{OverlayMessage, OverlayTimer};
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, CloseReason, Instant, LinkId, Peer};
+use crate::{Channel, CloseReason, Context, Instant, LinkId};
 
 /// The time for which an address stays a suspect after a report.
 const SUSPICION_MINUTES: u8 = 60;
@@ -73,7 +73,7 @@ impl Default for SuspectState {
 }
 
 impl LinkSuspicion {
-    pub(super) fn new(digest: AddressDigest) -> Self {
+    pub(crate) fn new(digest: AddressDigest) -> Self {
         Self {
             digest,
             has_offended: false,
@@ -82,7 +82,7 @@ impl LinkSuspicion {
     }
 }
 
-pub(super) fn compute_address_digest(
+pub(crate) fn compute_address_digest(
     community: &CommunityId,
     address: SocketAddr,
 ) -> AddressDigest {
@@ -91,7 +91,7 @@ pub(super) fn compute_address_digest(
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-impl Peer {
+impl Context {
     /// Returns whether the neighbor on `link` is untrusted, and its address is a suspect.
     pub(crate) fn is_suspect_link(&self, link: LinkId) -> bool {
         (self.links.get(&link))

@@ -15,18 +15,17 @@ use std::time::Duration;
 
 use bifrost_record::{RoleChange, RoleTable, VideoKey, decode, encode};
 
+use crate::authority::visit_metadata;
+use crate::catalog::Replacement;
+use crate::runtime::Timer;
+use crate::store::{Principal, StoreError, StoreReader, Table, WinnerVersion};
+use crate::{Context, Instant};
 pub use principal_scan::{list_affected_videos, read_videos, visit_principal_edits};
 use queue::{Examination, RevalidationQueue, Scope, Task};
 pub(crate) use remaining::search_versions;
 pub use remaining::{Exclusion, Remaining, find_remaining_edit, is_revoked, read_version};
 pub use voucher::{GenerationClaim, Voucher};
 pub(crate) use voucher::{GenerationLimits, MAX_CLAIM_COUNT};
-
-use crate::authority::visit_metadata;
-use crate::catalog::Replacement;
-use crate::peer::Timer;
-use crate::store::{Principal, StoreError, StoreReader, Table, WinnerVersion};
-use crate::{Instant, Peer};
 
 /// Limit on the concurrent jobs. With four worker threads, another module's job waits for about two.
 const MAX_JOB_COUNT: usize = 8;
@@ -66,7 +65,7 @@ enum Action {
     },
 }
 
-impl Peer {
+impl Context {
     /// Resumes the tasks that the last run did not finish.
     pub(crate) fn start_restoration(&mut self) -> Result<(), StoreError> {
         let queue = &mut self.restoration.queue;

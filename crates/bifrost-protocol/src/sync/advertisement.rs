@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::message::SyncMessage;
 use super::{SyncTimer, Timer};
 use crate::broadcast::Tag;
-use crate::{Channel, Instant, Peer};
+use crate::{Channel, Context, Instant};
 
 /// The time for which unpushed winners are collected into one advertisement.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(250);
@@ -31,7 +31,7 @@ pub(super) struct PulledWinner {
 
 pub(super) type PulledWinners = VecDeque<PulledWinner>;
 
-impl Peer {
+impl Context {
     /// A pull staged the winner with `tag` after `previous_position`.
     pub(super) fn await_broadcast(&mut self, tag: Tag, previous_position: u64) {
         let winners = &mut self.sync.pulled_winners;

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::lookup::Callback;
 use super::{SyncTimer, Timer};
-use crate::Peer;
+use crate::Context;
 use crate::message::Violation;
-use crate::routing::{Route, RoutedContent, SearchTarget};
+use crate::message::routing::{RoutedContent, SearchTarget};
+use crate::routes::Route;
 use crate::token_bucket::TokenBucket;
 
 /// The wait for a search and one request, each over up to four hops and back.
@@ -56,7 +57,7 @@ impl Default for ArchiveLookups {
     }
 }
 
-impl Peer {
+impl Context {
     /// Asks the moderators that are not neighbors for the edit `id`.
     pub(super) fn ask_archives(&mut self, id: EditId, finish: Callback<Option<VerifiedEdit>>) {
         let moderators = self.list_distant_moderators();

@@ -9,7 +9,7 @@ use bifrost_record::{EditId, decode, encode};
 
 use super::{SyncTimer, Timer};
 use crate::store::{StoreError, StoreReader, Table};
-use crate::{Acceptance, LinkId, Peer};
+use crate::{Acceptance, Context, LinkId};
 
 const CURSOR_KEY: &[u8] = b"backfill_cursor";
 /// The winners that one job examines, and so the limit on requests in progress.
@@ -52,7 +52,7 @@ fn find_gaps(
     Ok(changes.last().map(|last| (last.position, ids.collect())))
 }
 
-impl Peer {
+impl Context {
     /// Skips the winners that the peer had when it became an archive, such as a first download,
     /// because few neighbors have their ancestors.
     pub(super) fn start_backfill(&mut self) {

@@ -12,7 +12,7 @@ use super::message::{ChangePage, ChangeStart, MAX_CHANGES_PER_PAGE, Request};
 use super::prefix::Prefix;
 use super::pull::{PullId, Scope, check_response};
 use crate::store::{Table, Write};
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 const CHECKPOINT_KEY: &[u8] = b"checkpoint";
 /// How far before the checkpoint a stream starts, for edits that were in flight then.
@@ -78,7 +78,7 @@ impl ChangeStream {
     }
 }
 
-impl Peer {
+impl Context {
     pub(super) fn load_checkpoint(&mut self) {
         // An empty catalog lacks no change to a video that it holds.
         if Prefix::ROOT.get_fingerprint(&*self.reader).count == 0 {

@@ -13,7 +13,7 @@ use super::message::{
 };
 use super::prefix::{CatalogHashes, Prefix, Reference, Salt};
 use super::pull::{PullError, PullId, check_response};
-use crate::Peer;
+use crate::Context;
 
 /// A prefix with at most this many expected winners is listed, which costs less than descending.
 const MAX_LISTED_COUNT: u64 = 16;
@@ -78,7 +78,7 @@ impl Descent {
     }
 }
 
-impl Peer {
+impl Context {
     /// Sends the next request of the descent, and returns false if it has to wait.
     pub(super) fn continue_descent(&mut self, id: PullId) -> bool {
         let awaits_turn = (self.sync.pulls.get(&id)).is_some_and(|pull| pull.descent.awaits_turn);

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use bifrost_record::{decode, encode};
-use serde::{Deserialize, Serialize};
 
 use super::prefix::Prefix;
+use crate::context::DiskState;
 use crate::store::Table;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 const MARKER_KEY: &[u8] = b"disk_marker";
 /// Limit on the time that pulls from further neighbors add to `syncing`.
@@ -19,20 +19,7 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// a partition all of them can lack a version, and most have it by then. See `journal/disk-loss.md`.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
 
-/// What a peer knows of its store. It is `Intact` once the peer has been ready.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DiskState {
-    /// Nothing shows that the store lacks a version that this peer has shown.
-    #[default]
-    Intact,
-    /// The store was created for a key that had never run.
-    New,
-    /// The store is a copy, or is empty although the key has run.
-    Replaced,
-}
-
-impl Peer {
+impl Context {
     pub(super) fn check_disk_marker(&mut self) {
         let Some(marker) = self.config.sync.disk_marker else {
             return;

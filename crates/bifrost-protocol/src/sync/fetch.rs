@@ -13,7 +13,7 @@ use super::pull::{PullId, Scope, check_response};
 use super::revert_text::restore_text;
 use super::sources::Work;
 use super::verification::{Delivery, UnpackedResponse};
-use crate::Peer;
+use crate::Context;
 use crate::message::Violation;
 use crate::packing::{BatchReader, BlockHashes, compute_check_byte};
 use crate::store::{StoreError, StoreReader, WinnerSummary};
@@ -46,7 +46,7 @@ struct MissingVersion {
     base: Option<VerifiedEdit>,
 }
 
-impl Peer {
+impl Context {
     /// Starts to fetch some of the queued work.
     pub(super) fn start_transfer(&mut self, id: PullId) {
         let Some(pull) = self.sync.pulls.get_mut(&id) else {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 /// The time between the starts of two pulls of a current peer.
 const PULL_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,7 +27,7 @@ impl Default for FloodState {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns the earliest time for the next pull, if a flood limits their rate.
     pub(super) fn get_flood_pull_time(&self) -> Option<Instant> {
         (self.is_flood_spreading() && self.is_ready() && !self.is_stale())

@@ -13,7 +13,7 @@ use super::message::Request;
 use super::{SyncTimer, Timer};
 use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
 use crate::token_bucket::TokenBucket;
-use crate::{Acceptance, Instant, LinkId, Peer};
+use crate::{Acceptance, Context, Instant, LinkId};
 
 /// Limit on the guests that relay one request.
 const MAX_RELAY_COUNT: u8 = 4;
@@ -62,7 +62,7 @@ impl ClaimQueue {
     }
 }
 
-impl Peer {
+impl Context {
     /// Offers `edit` to the catalog, with the generation under which `source` served it.
     pub(crate) fn accept_version(&mut self, source: LinkId, edit: &VerifiedEdit) -> Acceptance {
         let claim = GenerationClaim {

@@ -6,9 +6,10 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 use serde::{Deserialize, Serialize};
 
-use super::{DiskState, SyncMessage};
-use crate::routing::push_bounded;
-use crate::{Channel, Instant, LinkId, Peer};
+use super::SyncMessage;
+use crate::collections::push_bounded;
+use crate::context::DiskState;
+use crate::{Channel, Context, Instant, LinkId};
 
 /// A larger difference from the neighbors' clocks gives a warning.
 const MAX_CLOCK_OFFSET_MS: i64 = 120_000;
@@ -80,7 +81,7 @@ fn find_clock_skew(mut offsets_ms: Vec<i64>) -> Option<i64> {
     (lower_ms > MAX_CLOCK_OFFSET_MS || upper_ms < -MAX_CLOCK_OFFSET_MS).then_some(lower_ms)
 }
 
-impl Peer {
+impl Context {
     /// Lists the current warnings.
     pub fn list_warnings(&self) -> Vec<Warning> {
         let is_duplicate = self.now < self.sync.greetings.duplicate_warning_ends_at;

@@ -15,9 +15,10 @@ use super::history_page::{HistoryPage, HistoryQuery, PageBuilder, VersionsRespon
 use super::lookup::Callback;
 use super::message::Request;
 use super::{SyncTimer, Timer};
-use crate::routing::{Route, RoutedContent};
+use crate::message::routing::RoutedContent;
+use crate::routes::Route;
 use crate::store::StoreError;
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 /// Limit on the lookups that ask other peers at once. Further ones read only the store.
 const MAX_LOOKUP_COUNT: usize = 16;
@@ -53,7 +54,7 @@ struct HistoryLookup {
     finish: Callback<Result<HistoryPage, StoreError>>,
 }
 
-impl Peer {
+impl Context {
     /// Passes the versions that match `query` to `finish`; never within this call.
     pub fn fetch_history(
         &mut self,

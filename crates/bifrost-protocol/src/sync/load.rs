@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// Traffic and time lose weight with this time constant.
 const HORIZON: Duration = Duration::from_secs(1800);
@@ -45,7 +45,7 @@ impl Load {
     }
 }
 
-impl Peer {
+impl Context {
     /// Updates and returns this peer's load.
     pub(super) fn measure_load(&mut self) -> Load {
         let counters = self.metrics.list_counters();

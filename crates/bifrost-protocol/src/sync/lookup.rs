@@ -9,7 +9,7 @@ use super::REQUIRED_PARTNER_COUNT;
 use super::message::{RangePage, Request, apply_generation};
 use super::requests::RequestError;
 use crate::message::Violation;
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 /// Limit on the lookups in progress. Further ones fail at once.
 pub(super) const MAX_LOOKUP_COUNT: usize = 16;
@@ -27,9 +27,9 @@ pub(super) struct Lookups {
     next_version_number: u64,
 }
 
-pub(super) type Callback<T> = Box<dyn FnOnce(&mut Peer, T) + Send>;
+pub(super) type Callback<T> = Box<dyn FnOnce(&mut Context, T) + Send>;
 
-impl Peer {
+impl Context {
     /// Asks neighbors for the edit `id`, trusted peers first, and then distant moderators. The result
     /// is authentic, but not necessarily valid, and is not stored. `finish` may run within this call.
     pub fn fetch_version(

@@ -44,9 +44,13 @@ use std::time::Duration;
 use bifrost_record::{EditId, PeerId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::context::DiskState;
+use crate::message::Violation;
+use crate::runtime::Timer;
+use crate::store::StoreError;
+use crate::{Channel, Context, Instant, LinkId};
 pub use archive::ArchiveMessage;
 pub use changes::make_checkpoint;
-pub use disk_marker::DiskState;
 pub use greeting::{Greeting, Warning};
 pub use history::HistoryScope;
 pub use history_page::{HistoryPage, HistoryQuery, VersionsRequest};
@@ -55,11 +59,6 @@ pub use quorum::SyncingCause;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
 pub(crate) use remaining::MAX_REMAINING_LOOKUP_COUNT;
 pub use revert_text::format_revert_summary;
-
-use crate::message::Violation;
-use crate::peer::Timer;
-use crate::store::StoreError;
-use crate::{Channel, Instant, LinkId, Peer};
 
 /// Settings of the catch-up. `journal/catch-up.md` has the gain of each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,7 +168,7 @@ struct SyncLink {
     requests: VecDeque<requests::OutstandingRequest>,
 }
 
-impl Peer {
+impl Context {
     pub(crate) fn start_sync(&mut self) -> Result<(), StoreError> {
         self.sync.greetings.process_id = (self.now.0 ^ self.unix_ms) as u32;
         self.load_checkpoint();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::pull::PullId;
 use super::turn::MAX_WASTED_BYTES;
 use super::{SyncTimer, Timer};
-use crate::Peer;
+use crate::Context;
 
 /// IP bytes per 100 bytes of a response, with headers and the acknowledgements of the requests.
 const IP_BYTES_PERCENT: u64 = 106;
@@ -19,7 +19,7 @@ const UNPACED_BYTES: usize = 4096;
 /// Shorter than a turn, which each check renews.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-impl Peer {
+impl Context {
     /// Counts a response of `byte_count` bytes against the download limit.
     pub(super) fn charge_download(&mut self, byte_count: usize) {
         if let Some(bytes_per_second) = self.config.sync.download_bytes_per_second {

@@ -24,7 +24,7 @@ use super::{SyncTimer, Timer};
 use crate::broadcast::Tag;
 use crate::message::Violation;
 use crate::store::{StoreError, StoreReader};
-use crate::{Acceptance, Instant, LinkId, Peer};
+use crate::{Acceptance, Context, Instant, LinkId};
 
 /// Received bytes that one fetched winner justifies beyond its own synopsis.
 const JUSTIFIED_BYTES_PER_WINNER: usize = 1024;
@@ -154,7 +154,7 @@ impl Pull {
     }
 }
 
-impl Peer {
+impl Context {
     pub(super) fn start_pull(&mut self, link: LinkId, scope: Scope) {
         self.sync.pull_count += 1;
         let id = PullId {

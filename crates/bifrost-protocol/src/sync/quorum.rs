@@ -2,8 +2,9 @@
 
 use bifrost_record::PeerId;
 
-use super::{DiskState, REQUIRED_PARTNER_COUNT};
-use crate::Peer;
+use super::REQUIRED_PARTNER_COUNT;
+use crate::Context;
+use crate::context::DiskState;
 
 /// A neighbor's state when it supplied its versions.
 #[derive(Clone, Copy)]
@@ -54,7 +55,7 @@ fn is_quorum(
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns `None` if the peer is ready.
     pub fn get_syncing_cause(&self) -> Option<SyncingCause> {
         let lacks_partners = self.sync.disk == DiskState::Replaced

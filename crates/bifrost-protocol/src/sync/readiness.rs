@@ -12,9 +12,10 @@ use bifrost_record::PeerId;
 
 use super::quorum::Partner;
 use super::schedule::LinkSchedule;
-use super::{DiskState, SyncTimer, Timer};
-use crate::link::Link;
-use crate::{Instant, LinkId, Peer};
+use super::{SyncTimer, Timer};
+use crate::context::DiskState;
+use crate::links::Link;
+use crate::{Context, Instant, LinkId};
 
 /// The number of partners that a peer reconciles with, if it can reach that many.
 pub const REQUIRED_PARTNER_COUNT: usize = 3;
@@ -56,7 +57,6 @@ enum Phase {
 #[derive(Default)]
 pub(super) struct Readiness {
     phase: Phase,
-    has_been_ready: bool,
     /// When the peer last woke from a pause. Pulls that started earlier do not count.
     woken_at: Instant,
     /// The neighbors of completed pulls.
@@ -116,18 +116,7 @@ impl Readiness {
     }
 }
 
-impl Peer {
-    /// Returns whether the peer has left the `syncing` state.
-    pub fn is_ready(&self) -> bool {
-        self.sync.readiness.phase == Phase::Ready
-    }
-
-    /// Returns whether the peer has been ready since its start. No later winner can then be lower
-    /// than one that it has shown.
-    pub(crate) fn has_been_ready(&self) -> bool {
-        self.sync.readiness.has_been_ready
-    }
-
+impl Context {
     /// Ends the `syncing` state on the user's word that no reachable peer has newer data.
     pub fn assume_current(&mut self) {
         if self.sync.readiness.phase == Phase::Reconciling {
@@ -141,8 +130,8 @@ impl Peer {
         if delay < MIN_PAUSE_DURATION || !self.has_known_peers() {
             return;
         }
+        self.status.is_ready = false;
         self.sync.readiness = Readiness {
-            has_been_ready: self.has_been_ready(),
             woken_at: self.now,
             searching_since: self.now,
             ..Readiness::default()
@@ -275,7 +264,8 @@ impl Peer {
 
     fn enter_ready_state(&mut self) {
         self.sync.readiness.phase = Phase::Ready;
-        self.sync.readiness.has_been_ready = true;
+        self.status.is_ready = true;
+        self.status.has_been_ready = true;
         self.log_clock_skew();
         let partners = std::mem::take(&mut self.sync.readiness.partners);
         self.sync.readiness.final_partners = partners.keys().copied().collect();

@@ -22,7 +22,7 @@ use super::{REQUIRED_PARTNER_COUNT, SyncTimer, Timer};
 use crate::message::Violation;
 use crate::restoration::{Exclusion, read_version, search_versions};
 use crate::store::{Principal, StoreError, StoreReader};
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 /// Limit on the lookups of a revalidation that are in progress.
 pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;
@@ -59,7 +59,7 @@ struct Answer {
     is_certain: bool,
 }
 
-/// One part of a call of [`Peer::fetch_remaining_edits`].
+/// One part of a call of [`Context::fetch_remaining_edits`].
 pub(super) struct RemainingLookup {
     /// The videos for which the first source is yet to be asked.
     unasked_keys: VecDeque<VideoKey>,
@@ -69,7 +69,7 @@ pub(super) struct RemainingLookup {
     sources: Option<VecDeque<(LinkId, u64)>>,
     exclusion: Option<Exclusion>,
     retry_count: u32,
-    finish: Box<dyn FnOnce(&mut Peer) + Send>,
+    finish: Box<dyn FnOnce(&mut Context) + Send>,
 }
 
 impl RemainingRequest {
@@ -136,7 +136,7 @@ impl RemainingRequest {
     }
 }
 
-impl Peer {
+impl Context {
     /// Stores, as history, the neighbors' best edits of those of `keys` for which this peer may
     /// lack the best one that is neither revoked nor in `exclusion`. `finish` may run within this
     /// call.

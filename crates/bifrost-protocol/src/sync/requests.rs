@@ -9,7 +9,7 @@ use super::message::{Request, SyncMessage};
 use super::readiness::SOLE_SOURCE_TIMEOUT;
 use super::{SyncTimer, Timer};
 use crate::message::Message;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// Limit on the wait for a link's oldest request: a full response from each of four neighbors
 /// that share 1 Mbit/s.
@@ -27,7 +27,7 @@ pub(super) enum RequestError {
     Unanswered,
 }
 
-type ResponseHandler = Box<dyn FnOnce(&mut Peer, Result<Bytes, RequestError>) + Send>;
+type ResponseHandler = Box<dyn FnOnce(&mut Context, Result<Bytes, RequestError>) + Send>;
 
 /// A request that was sent and not yet answered.
 pub(super) struct OutstandingRequest {
@@ -36,7 +36,7 @@ pub(super) struct OutstandingRequest {
     handler: ResponseHandler,
 }
 
-impl Peer {
+impl Context {
     /// Sends `request`, and calls `handler` exactly once; within this call if `link` is closed.
     pub(super) fn send_sync_request(
         &mut self,

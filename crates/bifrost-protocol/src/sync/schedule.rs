@@ -11,7 +11,7 @@ use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
 use super::{REQUIRED_PARTNER_COUNT, SyncLink, SyncTimer, Timer};
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 /// Mean time between the pulls that repair what the push missed. Neighbors are used round robin.
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
@@ -156,7 +156,7 @@ impl LinkSchedule {
     }
 }
 
-impl Peer {
+impl Context {
     /// Starts the pulls that are due, as far as there is room.
     pub(super) fn schedule_pulls(&mut self) {
         if self.is_restoring() {

@@ -9,7 +9,7 @@ use super::message::{Request, SyncMessage};
 use super::responder::Responder;
 use crate::message::Violation;
 use crate::store::StoreError;
-use crate::{Channel, LinkId, Peer};
+use crate::{Channel, Context, LinkId};
 
 /// Limit on one neighbor's queued requests: a pull's largest window, and its lookups.
 const MAX_QUEUED_REQUESTS_PER_LINK: usize = 80;
@@ -33,7 +33,7 @@ pub(super) struct ServeQueue {
     job_count: usize,
 }
 
-impl Peer {
+impl Context {
     pub(super) fn enqueue_request(
         &mut self,
         link: LinkId,
@@ -78,7 +78,8 @@ impl Peer {
         match request {
             Request::Remaining(request) => {
                 // An exclusion's cost grows with the length of the histories, which a member can raise.
-                let is_moderator = |state: &crate::link::Link| self.roles.is_moderator(&state.peer);
+                let is_moderator =
+                    |state: &crate::links::Link| self.roles.is_moderator(&state.peer);
                 request.epoch <= self.roles.get_epoch()
                     && (request.excluded.is_empty()
                         || self.links.get(&link).is_some_and(is_moderator))

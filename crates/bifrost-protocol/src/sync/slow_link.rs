@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::requests::PIN_DURATION;
 use super::{SyncTimer, Timer};
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 const MAX_TIMEOUT_FACTOR: u32 = 8;
 /// Timeouts are forgotten once there has been none for this long.
@@ -26,7 +26,7 @@ pub(super) struct TimeoutHistory {
     expires_at: Instant,
 }
 
-impl Peer {
+impl Context {
     /// Returns the factor of all timeouts of a pull. Repeated timeouts raise it too, so that a
     /// catch-up ends even if congestion goes undetected.
     pub(super) fn get_timeout_factor(&self) -> u32 {

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::{SyncMessage, SyncTimer, Timer};
-use crate::link::Link;
-use crate::{Channel, LinkId, Peer};
+use crate::links::Link;
+use crate::{Channel, Context, LinkId};
 
 /// The distance of a ready neighbor that is untrusted. Any route to a trusted one is shorter, so a
 /// guest that claims to be ready does not end the wait for a member.
@@ -33,7 +33,7 @@ pub(super) struct DistantSourceWait {
     total_duration: Duration,
 }
 
-impl Peer {
+impl Context {
     pub(super) fn handle_source_distance(&mut self, link: LinkId, distance: Option<u8>) {
         if !self.is_ready()
             && let Some(state) = self.sync.links.get_mut(&link)

@@ -15,7 +15,7 @@ use super::fetch::QueuedVersion;
 use super::message::Request;
 use super::pull::{PullId, Scope};
 use super::{SyncTimer, Timer};
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 /// Steps in progress at first: about 400 KB, the bandwidth-delay product at 20 Mbit/s.
 const INITIAL_WINDOW: usize = 6;
@@ -129,7 +129,7 @@ impl Sources {
     }
 }
 
-impl Peer {
+impl Context {
     /// Returns the least loaded neighbor for the next transfer. Secondary sources serve only a
     /// catch-up, and only if `is_bulk`. Abandoned work goes to the partner, so that a full access
     /// link does not make every source in turn send it.

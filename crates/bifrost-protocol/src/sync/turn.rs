@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::pull::PullId;
 use super::{SyncTimer, Timer};
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// How long a turn lasts without any winner.
 const INITIAL_DURATION: Duration = Duration::from_millis(1500);
@@ -27,7 +27,7 @@ pub(super) struct Turn {
     expires_at: Instant,
 }
 
-impl Peer {
+impl Context {
     /// Returns whether the pull `id` holds the turn or could take it. If not, it is resumed later.
     pub(super) fn is_turn_available(&mut self, id: PullId) -> bool {
         let Some(turn) = self.sync.turn.filter(|turn| turn.holder != id) else {

@@ -17,7 +17,7 @@ use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
 use crate::message::Violation;
 use crate::store::StoreReader;
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 /// Limit on one pull's verification jobs. This many verify faster than the store writes.
 const MAX_JOB_COUNT: usize = 4;
@@ -78,7 +78,7 @@ impl VerificationQueue {
     }
 }
 
-impl Peer {
+impl Context {
     /// Queues a response from `source`, which `unpack` decodes.
     pub(super) fn enqueue_verification(
         &mut self,

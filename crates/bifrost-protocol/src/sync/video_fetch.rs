@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bifrost_record::{VerifiedEdit, VideoKey};
 
+use super::REQUIRED_PARTNER_COUNT;
 use super::lookup::{Callback, MAX_LOOKUP_COUNT, MAX_VERSION_SOURCE_COUNT};
 use super::quorum::Partner;
-use super::{DiskState, REQUIRED_PARTNER_COUNT};
-use crate::routing::push_bounded;
-use crate::{Acceptance, LinkId, Peer};
+use crate::collections::push_bounded;
+use crate::context::DiskState;
+use crate::{Acceptance, Context, LinkId};
 
 /// The neighbors that are asked beyond the required ones, so that a slow one delays nothing.
 const SPARE_SOURCE_COUNT: usize = 2;
@@ -30,7 +31,7 @@ struct VideoFetch {
     finish: Callback<bool>,
 }
 
-impl Peer {
+impl Context {
     /// Makes the local winner of one video current while the peer is `syncing`.
     ///
     /// `finish` receives true once the neighbors that the `syncing` rule requires have answered and

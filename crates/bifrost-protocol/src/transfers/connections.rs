@@ -10,15 +10,16 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use bifrost_record::{CommunityId, Payload, PeerId, RecordKind, Signature, Signed, encode};
+use bifrost_record::{CommunityId, Payload, PeerId, RecordKind, Signed, encode};
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::hosts::Binding;
-use super::{HostIdentity, ReporterKey};
-use crate::overlay::Probe;
+use super::{HostIdentity, Transfers};
+use crate::events::PeerEvent;
+use crate::message::transfers::{ConnectionProbe, Introduction, ReporterKey};
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
 /// A walk costs 1 to 10 kB, so a connection gets its first one, and each later one, only while
 /// this many of its bytes are unattributed.
@@ -34,7 +35,7 @@ const CONNECTION_LIFETIME: Duration = Duration::from_secs(900);
 const MAX_CONNECTION_COUNT: usize = 4096;
 
 /// The packets and signature operations that others can cause for one connection, between two
-/// calls of [`Peer::identify_partners`] that list it.
+/// calls of [`Context::identify_partners`] that list it.
 const MAX_OPERATION_COUNT: u8 = 24;
 
 /// One host can use all addresses that differ only in these bits.
@@ -50,30 +51,6 @@ pub struct TorrentConnection {
     pub local_ip: IpAddr,
     /// The bytes in both directions that are not yet attributed.
     pub pending_bytes: u64,
-}
-
-/// Tells the other end of a connection where the sender's peer listens, within the sender's network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Introduction {
-    port: u16,
-    /// Zero for IPv4.
-    masked_interface_id: u64,
-    /// A keyed hash of the whole socket address.
-    checksum: [u8; 8],
-}
-
-/// The packets that the two ends of the connection `key` send each other directly.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum ConnectionProbe {
-    Challenge {
-        nonce: [u8; 16],
-        /// If false, the receiver also challenges the sender, whose NAT is now open.
-        is_reply: bool,
-    },
-    Proof {
-        peer: PeerId,
-        signature: Signature,
-    },
 }
 
 #[derive(Serialize)]
@@ -228,33 +205,30 @@ impl ConnectionTable {
     }
 }
 
-impl Peer {
+impl Transfers {
     /// Returns who has proved to be at the other end of `listed`. While nobody has, this starts
     /// walks, so a later call may know more.
     pub(super) fn identify_connection(
         &mut self,
+        context: &mut Context,
         listed: &TorrentConnection,
         public_address: Option<SocketAddr>,
     ) -> HostIdentity {
-        let own_address = self.choose_own_address(listed, public_address);
+        let own_address = self.choose_own_address(context, listed, public_address);
         let endpoints = Endpoints::new(
-            &self.community,
+            &context.community,
             &listed.infohash,
             own_address,
             listed.remote_ip,
         );
-        let (table, key, now) = (
-            &mut self.transfers.connections,
-            endpoints.get_key(),
-            self.now,
-        );
+        let (table, key, now) = (&mut self.connections, endpoints.get_key(), context.now);
         if table.connections.len() >= MAX_CONNECTION_COUNT && !table.connections.contains_key(&key)
         {
             return HostIdentity::Unknown;
         }
         let connection = table.connections.entry(key).or_insert_with(|| Connection {
             endpoints,
-            nonce: self.rng.random(),
+            nonce: context.rng.random(),
             binding: Binding::default(),
             listed_at: now,
             next_walk_at: None,
@@ -267,26 +241,31 @@ impl Peer {
         if identity == HostIdentity::Unknown
             && listed.pending_bytes >= MIN_PENDING_BYTES[usize::from(is_retry)]
             && connection.next_walk_at <= Some(now)
-            && !self.links.is_empty()
+            && !context.links.is_empty()
             && table.walk_budget.try_take(now, 1.0)
         {
             connection.next_walk_at = Some(now + WALK_INTERVALS[usize::from(is_retry)]);
-            connection.nonce = self.rng.random();
-            self.start_rendezvous(key, endpoints.build_introduction(), is_retry);
+            connection.nonce = context.rng.random();
+            self.start_rendezvous(context, key, endpoints.build_introduction(), is_retry);
         }
         identity
     }
 
     pub(crate) fn record_observed_address(&mut self, link: LinkId, address: SocketAddr) {
-        (self.transfers.connections.observed_addresses).insert(link, address);
+        (self.connections.observed_addresses).insert(link, address);
     }
 
     /// Returns the address that most neighbors see, trusted ones first, with any forwarded port.
-    pub(super) fn estimate_public_address(&self) -> Option<SocketAddr> {
-        let observations = &self.transfers.connections.observed_addresses;
+    pub(super) fn estimate_public_address(&self, context: &Context) -> Option<SocketAddr> {
+        let observations = &self.connections.observed_addresses;
         let count_observers = |address: &SocketAddr| {
             let observers = (observations.iter()).filter(|(_, other)| other.ip() == address.ip());
-            let is_trusted = |link| self.links.get(link).is_some_and(|state| state.is_trusted);
+            let is_trusted = |link| {
+                context
+                    .links
+                    .get(link)
+                    .is_some_and(|state| state.is_trusted)
+            };
             (
                 observers
                     .clone()
@@ -299,8 +278,8 @@ impl Peer {
         let is_observed = |address: &SocketAddr| {
             observed_address.is_none_or(|observed| observed.ip() == address.ip())
         };
-        (self.config.advertised_address)
-            .or(self.get_public_address().filter(is_observed))
+        (context.config.advertised_address)
+            .or(context.get_public_address().filter(is_observed))
             .or(observed_address)
     }
 
@@ -308,11 +287,12 @@ impl Peer {
     /// leave the local network are translated.
     fn choose_own_address(
         &self,
+        context: &Context,
         listed: &TorrentConnection,
         public_address: Option<SocketAddr>,
     ) -> SocketAddr {
         let is_public_ipv4 = |ip| matches!(ip, IpAddr::V4(ip) if !(ip.is_private() || ip.is_loopback() || ip.is_link_local()));
-        let local_port = self
+        let local_port = context
             .config
             .local_address
             .map_or(0, |address| address.port());
@@ -325,21 +305,28 @@ impl Peer {
     /// Returns the introduction in the other direction.
     pub(super) fn accept_introduction(
         &mut self,
+        context: &mut Context,
         key: ReporterKey,
         introduction: Introduction,
     ) -> Option<Introduction> {
-        let endpoints = self.transfers.connections.connections.get(&key)?.endpoints;
-        self.send_connection_challenge(key, endpoints.open_introduction(introduction)?, false);
+        let endpoints = self.connections.connections.get(&key)?.endpoints;
+        self.send_connection_challenge(
+            context,
+            key,
+            endpoints.open_introduction(introduction)?,
+            false,
+        );
         Some(endpoints.build_introduction())
     }
 
     pub(crate) fn handle_connection_probe(
         &mut self,
+        context: &mut Context,
         address: SocketAddr,
         key: ReporterKey,
         probe: ConnectionProbe,
     ) {
-        let (own_id, table) = (self.peer_id(), &mut self.transfers.connections);
+        let (own_id, table) = (context.peer_id(), &mut self.connections);
         if !(table.connections.get(&key))
             .is_some_and(|known| known.endpoints.is_remote_host(address.ip()))
         {
@@ -357,15 +344,16 @@ impl Peer {
                     challenger_network: endpoints.get_remote_network(),
                     nonce,
                 };
-                if let Ok(proof) = self.identity.sign(&self.community, payload) {
+                if let Ok(proof) = context.identity.sign(&context.community, payload) {
                     let (peer, signature) = (own_id, proof.into_signed().signature);
-                    self.send_probe(
+                    context.push_event(PeerEvent::ConnectionProbeNeeded(
                         address,
-                        &Probe::Connection(key, ConnectionProbe::Proof { peer, signature }),
-                    );
+                        key,
+                        ConnectionProbe::Proof { peer, signature },
+                    ));
                 }
                 if !is_reply {
-                    self.send_connection_challenge(key, address, true);
+                    self.send_connection_challenge(context, key, address, true);
                 }
             }
             ConnectionProbe::Proof { peer, signature } => {
@@ -380,25 +368,30 @@ impl Peer {
                 };
                 if peer != own_id
                     && (Signed { payload, signature })
-                        .verify(&self.community)
+                        .verify(&context.community)
                         .is_ok()
                 {
-                    connection.binding.add_peer(peer, self.now);
+                    connection.binding.add_peer(peer, context.now);
                     connection.next_walk_at = None;
                 }
             }
         }
     }
 
-    fn send_connection_challenge(&mut self, key: ReporterKey, address: SocketAddr, is_reply: bool) {
-        if let Some(&mut Connection { nonce, .. }) =
-            self.transfers.connections.charge_operation(key)
-        {
-            self.record_contact(address);
-            self.send_probe(
+    fn send_connection_challenge(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        address: SocketAddr,
+        is_reply: bool,
+    ) {
+        if let Some(&mut Connection { nonce, .. }) = self.connections.charge_operation(key) {
+            context.record_contact(address);
+            context.push_event(PeerEvent::ConnectionProbeNeeded(
                 address,
-                &Probe::Connection(key, ConnectionProbe::Challenge { nonce, is_reply }),
-            );
+                key,
+                ConnectionProbe::Challenge { nonce, is_reply },
+            ));
         }
     }
 }

@@ -11,14 +11,16 @@ use rand::RngExt;
 use super::route::Route;
 use super::serve::DIAL_COST_BYTES;
 use super::storage::{PreparedReport, read_report};
-use super::{
-    FetchAnswer, FetchRequest, KeyPrefix, ReportMessage, ReporterKey, TransfersTimer, Walk,
+use super::{Transfers, TransfersTimer};
+use crate::events::PeerEvent;
+use crate::links::is_plausible_address;
+use crate::message::transfers::{
+    FetchAnswer, FetchRequest, KeyPrefix, ReportMessage, ReporterKey, Walk,
 };
-use crate::overlay::is_plausible_address;
-use crate::peer::Timer;
+use crate::runtime::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
-use crate::{LinkId, Peer};
+use crate::{Context, LinkId};
 
 /// After this, the next source is asked. A late answer is still accepted.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(4);
@@ -107,23 +109,24 @@ impl Fetch {
     }
 }
 
-impl Peer {
+impl Transfers {
     pub(super) fn handle_report_offer(
         &mut self,
+        context: &mut Context,
         key: ReporterKey,
         version: ReportVersion,
         route: Route,
     ) {
-        if self.is_report_needed(key) && self.is_version_useful(key, version) {
-            let fetch = self.transfers.fetch.fetches.entry(key).or_default();
+        if self.is_report_needed(context, key) && self.is_version_useful(context, key, version) {
+            let fetch = self.fetch.fetches.entry(key).or_default();
             fetch.add_source(version, route);
-            self.advance_fetch(key);
+            self.advance_fetch(context, key);
         }
     }
 
     /// Fetches the version of `walk` along `route`, and then continues `walk`.
-    pub(super) fn fetch_replica(&mut self, route: Route, walk: Walk) {
-        let (key, fetches) = (walk.key, &mut self.transfers.fetch.fetches);
+    pub(super) fn fetch_replica(&mut self, context: &mut Context, route: Route, walk: Walk) {
+        let (key, fetches) = (walk.key, &mut self.fetch.fetches);
         if fetches.len() >= MAX_FETCH_COUNT / if walk.is_trusted { 1 } else { 4 } {
             return;
         }
@@ -132,19 +135,20 @@ impl Peer {
         fetch.replications.push(walk);
         fetch.replications.sort_by_key(|walk| !walk.is_trusted);
         fetch.replications.truncate(MAX_SOURCE_COUNT);
-        self.advance_fetch(key);
+        self.advance_fetch(context, key);
     }
 
     /// Handles an `answer` that crossed `hop_count` links, if this peer asked for it.
     pub(super) fn handle_fetch_answer(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         key: ReporterKey,
         fetch_id: [u8; 4],
         answer: FetchAnswer,
         hop_count: usize,
     ) {
-        let Some(fetch) = self.transfers.fetch.fetches.get_mut(&key) else {
+        let Some(fetch) = self.fetch.fetches.get_mut(&key) else {
             return;
         };
         let Some(index) = fetch.attempts.iter().position(|(id, _)| *id == fetch_id) else {
@@ -155,24 +159,30 @@ impl Peer {
             index == fetch.attempts.len() && matches!(fetch.progress, Progress::Requesting);
         match answer {
             FetchAnswer::Redirect(address) if is_current && source.accepts_redirect => {
-                self.follow_redirect(link, key, source, address);
+                self.follow_redirect(context, link, key, source, address);
             }
             FetchAnswer::Redirect(_) | FetchAnswer::Unavailable if is_current => {
-                self.restart_fetch(key);
+                self.restart_fetch(context, key);
             }
             FetchAnswer::Redirect(_) | FetchAnswer::Unavailable => {}
             FetchAnswer::Report(_) | FetchAnswer::Delta(_) => {
                 fetch.progress = Progress::Verifying;
-                self.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
-                self.charge_fetch(key, &source, encode(&answer).len(), hop_count);
+                context.cancel_timer(Timer::Transfers(TransfersTimer::Fetch(key)));
+                self.charge_fetch(context, key, &source, encode(&answer).len(), hop_count);
                 // A neighbor that only relayed the answer is not responsible for it.
-                self.verify_fetch_answer(key, source, answer, (hop_count == 1).then_some(link));
+                self.verify_fetch_answer(
+                    context,
+                    key,
+                    source,
+                    answer,
+                    (hop_count == 1).then_some(link),
+                );
             }
         }
     }
 
-    pub(super) fn handle_fetch_timeout(&mut self, key: ReporterKey) {
-        let state = &mut self.transfers.fetch;
+    pub(super) fn handle_fetch_timeout(&mut self, context: &mut Context, key: ReporterKey) {
+        let state = &mut self.fetch;
         let Some(fetch) = state.fetches.get_mut(&key) else {
             return;
         };
@@ -181,17 +191,17 @@ impl Peer {
             Progress::Lingering => fetch.attempts.clear(),
             Progress::Idle | Progress::Requesting | Progress::Verifying => {}
         }
-        self.advance_fetch(key);
+        self.advance_fetch(context, key);
     }
 
     /// Repeats, on the new `link`, the requests that were redirected to its neighbor.
-    pub(super) fn resume_redirected_fetches(&mut self, link: LinkId) {
-        let Some(neighbor) = (self.links.get(&link)).map(|state| KeyPrefix::from(&state.peer))
+    pub(super) fn resume_redirected_fetches(&mut self, context: &mut Context, link: LinkId) {
+        let Some(neighbor) = (context.links.get(&link)).map(|state| KeyPrefix::from(&state.peer))
         else {
             return;
         };
         let mut resumed = Vec::new();
-        for (&key, fetch) in &self.transfers.fetch.fetches {
+        for (&key, fetch) in &self.fetch.fetches {
             if let Progress::Dialing(source) = &fetch.progress
                 && source.route.peers[0] == neighbor
             {
@@ -199,112 +209,121 @@ impl Peer {
             }
         }
         for (key, source) in resumed {
-            let budget = &mut self.transfers.fetch.failed_dial_budget;
-            budget.take_with_debt(self.now, -1.0);
-            self.request_on_link(link, key, source, true);
+            let budget = &mut self.fetch.failed_dial_budget;
+            budget.take_with_debt(context.now, -1.0);
+            self.request_on_link(context, link, key, source, true);
         }
     }
 
     /// Returns whether the report of `key` affects this peer's own view or log, or a user requested it.
-    pub(super) fn is_report_needed(&self, key: ReporterKey) -> bool {
-        self.transfers.uploaders.contains_key(&key)
-            || self.transfers.requested_at.contains_key(&key)
-            || key == self.get_own_reporter_key()
+    pub(super) fn is_report_needed(&self, context: &Context, key: ReporterKey) -> bool {
+        self.uploaders.contains_key(&key)
+            || self.requested_at.contains_key(&key)
+            || key == self.get_own_reporter_key(context)
     }
 
-    fn is_version_useful(&self, key: ReporterKey, version: ReportVersion) -> bool {
-        version > self.get_requested_version(key) && version != self.get_stored_version(key)
+    fn is_version_useful(
+        &self,
+        context: &Context,
+        key: ReporterKey,
+        version: ReportVersion,
+    ) -> bool {
+        version > self.get_requested_version(context, key)
+            && version != self.get_stored_version(key)
     }
 
-    fn restart_fetch(&mut self, key: ReporterKey) {
-        if let Some(fetch) = self.transfers.fetch.fetches.get_mut(&key) {
+    fn restart_fetch(&mut self, context: &mut Context, key: ReporterKey) {
+        if let Some(fetch) = self.fetch.fetches.get_mut(&key) {
             fetch.progress = Progress::Idle;
-            self.advance_fetch(key);
+            self.advance_fetch(context, key);
         }
     }
 
     /// Asks the next source if none is being asked, or ends the fetch if there is none.
-    fn advance_fetch(&mut self, key: ReporterKey) {
-        let fetches = &mut self.transfers.fetch.fetches;
+    fn advance_fetch(&mut self, context: &mut Context, key: ReporterKey) {
+        let fetches = &mut self.fetch.fetches;
         let is_idle =
             |fetch: &Fetch| matches!(fetch.progress, Progress::Idle | Progress::Lingering);
         if !fetches.get(&key).is_some_and(is_idle) {
             return;
         }
         let mut fetch = fetches.remove(&key).unwrap_or_default();
-        let (is_needed, now) = (self.is_report_needed(key), self.now);
+        let (is_needed, now) = (self.is_report_needed(context, key), context.now);
         fetch.sources.retain(|source| {
-            self.is_version_useful(key, source.version)
-                && (is_needed
-                    || (self.transfers.relay_budget).is_available(now, source.route.is_trusted))
+            self.is_version_useful(context, key, source.version)
+                && (is_needed || (self.relay_budget).is_available(now, source.route.is_trusted))
         });
         let timer = Timer::Transfers(TransfersTimer::Fetch(key));
         let stored_version = self.get_stored_version(key);
-        let budget = &self.transfers.fetch.update_budget;
+        let budget = &self.fetch.update_budget;
         let delay = budget.get_wait(now, 0.0);
         let must_wait = budget.get_tokens(now) < 0.0
             && (fetch.sources.first())
-                .is_some_and(|source| self.is_minor_update(key, source.version));
+                .is_some_and(|source| self.is_minor_update(context, key, source.version));
         let is_finished = |walk: &mut Walk| {
             must_wait || fetch.sources.is_empty() || walk.version <= stored_version
         };
         let replications: Vec<_> = fetch.replications.extract_if(.., is_finished).collect();
-        (replications.into_iter()).for_each(|walk| self.continue_replication(walk));
+        (replications.into_iter()).for_each(|walk| self.continue_replication(context, walk));
         if fetch.sources.is_empty() {
-            (fetch.attempts).retain(|(_, source)| self.is_version_useful(key, source.version));
+            (fetch.attempts)
+                .retain(|(_, source)| self.is_version_useful(context, key, source.version));
             if fetch.attempts.is_empty() {
-                return self.cancel_timer(timer);
+                return context.cancel_timer(timer);
             }
             fetch.progress = Progress::Lingering;
-            self.transfers.fetch.fetches.insert(key, fetch);
-            self.repeat_lookup(key);
-            return self.set_timer(timer, LATE_ANSWER_TIMEOUT);
+            self.fetch.fetches.insert(key, fetch);
+            self.repeat_lookup(context, key);
+            return context.set_timer(timer, LATE_ANSWER_TIMEOUT);
         }
         let source = (!must_wait).then(|| fetch.sources.remove(0));
         fetch.progress = Progress::Idle;
-        self.transfers.fetch.fetches.insert(key, fetch);
+        self.fetch.fetches.insert(key, fetch);
         match source {
-            Some(source) => self.request_report(key, source),
-            None => self.set_timer(timer, delay),
+            Some(source) => self.request_report(context, key, source),
+            None => context.set_timer(timer, delay),
         }
     }
 
     /// Returns whether `version` of an uploader's report counts against the update budget.
-    fn is_minor_update(&self, key: ReporterKey, version: ReportVersion) -> bool {
+    fn is_minor_update(&self, context: &Context, key: ReporterKey, version: ReportVersion) -> bool {
         let held_version = self.get_stored_version(key).0;
-        self.transfers.uploaders.get(&key).is_some_and(|uploader| {
+        self.uploaders.get(&key).is_some_and(|uploader| {
             let is_major = version.0 as f64 >= held_version as f64 * MAJOR_UPDATE_FACTOR;
-            held_version > 0 && !(is_major && self.is_trusted(uploader))
+            held_version > 0 && !(is_major && context.is_trusted(uploader))
         })
     }
 
-    fn request_report(&mut self, key: ReporterKey, mut source: Source) {
-        let (fetch_id, held_version) = (self.rng.random(), self.get_requested_version(key));
-        let state = &mut self.transfers.fetch;
-        source.accepts_redirect &= state.failed_dial_budget.get_tokens(self.now) >= 1.0;
+    fn request_report(&mut self, context: &mut Context, key: ReporterKey, mut source: Source) {
+        let (fetch_id, held_version) = (
+            context.rng.random(),
+            self.get_requested_version(context, key),
+        );
+        let state = &mut self.fetch;
+        source.accepts_redirect &= state.failed_dial_budget.get_tokens(context.now) >= 1.0;
         let fetch = state.fetches.entry(key).or_default();
         fetch.progress = Progress::Requesting;
         if fetch.attempts.len() >= MAX_SOURCE_COUNT {
             fetch.attempts.remove(0);
         }
         fetch.attempts.push((fetch_id, source.clone()));
-        self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
+        context.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
         let base_reporter = (self.get_stored_reporter(key)).filter(|_| source.accepts_delta);
-        let reader = self.reader.clone();
-        self.run_job(
+        let reader = context.reader.clone();
+        context.spawn_job(
             move || {
                 Some(ReportDigest::compute(
                     &read_report(&*reader, &base_reporter?)?.payload,
                 ))
             },
-            move |peer, base| {
+            move |this: &mut Self, context, base| {
                 let request = FetchRequest {
                     fetch_id,
                     held_version,
                     base,
                     accepts_redirect: source.accepts_redirect,
                 };
-                peer.send_on_route(key, source.route, ReportMessage::Fetch(request));
+                this.send_on_route(context, key, source.route, ReportMessage::Fetch(request));
             },
         );
     }
@@ -312,32 +331,34 @@ impl Peer {
     /// Dials the source. If that fails, the request is repeated on the same route without redirect.
     fn follow_redirect(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         key: ReporterKey,
         mut source: Source,
         address: SocketAddr,
     ) {
         source.accepts_redirect = false;
-        let mut links = self.links.iter();
+        let mut links = context.links.iter();
         let is_holder = |peer: &PeerId| KeyPrefix::from(peer) == source.route.peers[0];
         if let Some((&link, _)) = links.find(|(_, state)| is_holder(&state.peer)) {
-            return self.request_on_link(link, key, source, false);
+            return self.request_on_link(context, link, key, source, false);
         }
-        let is_plausible = (self.links.get(&link))
+        let is_plausible = (context.links.get(&link))
             .is_some_and(|state| state.is_trusted && is_plausible_address(address, state.address));
         // The token is returned when the link opens.
-        let state = &mut self.transfers.fetch;
-        if !is_plausible || !state.failed_dial_budget.try_take(self.now, 1.0) {
-            return self.request_report(key, source);
+        let state = &mut self.fetch;
+        if !is_plausible || !state.failed_dial_budget.try_take(context.now, 1.0) {
+            return self.request_report(context, key, source);
         }
         state.fetches.entry(key).or_default().progress = Progress::Dialing(source);
-        self.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
-        self.metrics.add("report_dials", "started", 1);
-        self.dial(address);
+        context.set_timer(Timer::Transfers(TransfersTimer::Fetch(key)), FETCH_TIMEOUT);
+        context.metrics.add("report_dials", "started", 1);
+        context.push_event(PeerEvent::DialNeeded(address));
     }
 
     fn request_on_link(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         key: ReporterKey,
         mut source: Source,
@@ -345,12 +366,13 @@ impl Peer {
     ) {
         source.route.peers.truncate(1);
         source.is_dialed = is_dialed;
-        self.pin_link(link, FETCH_TIMEOUT);
-        self.request_report(key, source);
+        context.pin_link(link, FETCH_TIMEOUT);
+        self.request_report(context, key, source);
     }
 
     fn charge_fetch(
         &mut self,
+        context: &Context,
         key: ReporterKey,
         source: &Source,
         size_bytes: usize,
@@ -358,57 +380,61 @@ impl Peer {
     ) {
         let link_bytes =
             size_bytes + FETCH_OVERHEAD_BYTES + usize::from(source.is_dialed) * DIAL_COST_BYTES;
-        if !self.is_report_needed(key) {
-            (self.transfers.relay_budget).take_with_debt(
-                self.now,
-                source.route.is_trusted,
-                link_bytes,
-            );
-        } else if self.is_minor_update(key, source.version) {
-            let budget = &mut self.transfers.fetch.update_budget;
-            budget.take_with_debt(self.now, (link_bytes * hop_count) as f64);
+        if !self.is_report_needed(context, key) {
+            (self.relay_budget).take_with_debt(context.now, source.route.is_trusted, link_bytes);
+        } else if self.is_minor_update(context, key, source.version) {
+            let budget = &mut self.fetch.update_budget;
+            budget.take_with_debt(context.now, (link_bytes * hop_count) as f64);
         }
     }
 
     /// Stores the report of a valid `answer`. An invalid one ends the link `responsible_link`.
     fn verify_fetch_answer(
         &mut self,
+        context: &mut Context,
         key: ReporterKey,
         mut source: Source,
         answer: FetchAnswer,
         responsible_link: Option<LinkId>,
     ) {
-        let (reader, community) = (self.reader.clone(), self.community);
+        let (reader, community) = (context.reader.clone(), context.community);
         let stored_reporter = self.get_stored_reporter(key);
-        self.run_job(
+        context.spawn_job(
             move || verify_answer(&*reader, &community, stored_reporter, answer),
-            move |peer, result| {
+            move |this: &mut Self, context, result| {
                 match (result, responsible_link) {
-                    (Ok(Some(prepared)), _) => peer.accept_fetched_report(key, prepared),
+                    (Ok(Some(prepared)), _) => this.accept_fetched_report(context, key, prepared),
                     (Ok(None), _) if std::mem::take(&mut source.accepts_delta) => {
-                        let fetch = peer.transfers.fetch.fetches.entry(key).or_default();
+                        let fetch = this.fetch.fetches.entry(key).or_default();
                         fetch.sources.insert(0, source);
                     }
-                    (Err(error), Some(link)) => peer.ban_neighbor(link, &error.into()),
+                    (Err(error), Some(link)) => {
+                        context.push_event(PeerEvent::ViolationDetected(link, error.into()))
+                    }
                     _ => {}
                 }
-                peer.restart_fetch(key);
+                this.restart_fetch(context, key);
             },
         );
     }
 
-    fn accept_fetched_report(&mut self, key: ReporterKey, prepared: PreparedReport) {
+    fn accept_fetched_report(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        prepared: PreparedReport,
+    ) {
         let (reporter, version) = (prepared.report.reporter, prepared.report.get_version());
         if ReporterKey::from(&reporter) != key {
             return;
         }
-        if version > self.get_requested_version(key) {
-            self.finish_lookup(&reporter, version);
+        if version > self.get_requested_version(context, key) {
+            self.finish_lookup(context, &reporter, version);
         }
-        if reporter == self.peer_id() {
-            self.recover_transfer_log(&prepared.report);
+        if reporter == context.peer_id() {
+            self.recover_transfer_log(context, &prepared.report);
         }
-        self.store_report(prepared);
+        self.store_report(context, prepared);
     }
 }
 

@@ -12,8 +12,10 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 
 use super::route::QUERY_COST_BYTES;
-use super::{TorrentConnection, TransfersMessage};
-use crate::{Channel, Instant, LinkId, Peer};
+use super::{TorrentConnection, Transfers};
+use crate::events::PeerEvent;
+use crate::message::transfers::TransfersMessage;
+use crate::{Channel, Context, Instant, LinkId};
 
 /// How long an address stays bound after its last proof. Home addresses are reassigned.
 pub(super) const BINDING_LIFETIME: Duration = Duration::from_secs(600);
@@ -80,108 +82,105 @@ struct Host {
 pub(super) struct HostTable {
     /// The addresses that the application has recently asked about.
     hosts: BTreeMap<IpAddr, Host>,
-    /// Whether the application has called [`Peer::identify_partners`] in this run.
+    /// Whether the application has called [`Context::identify_partners`] in this run.
     is_watching_client: bool,
 }
 
-impl Peer {
-    /// Returns who is at the other end of each of `connections`, and starts to identify the unknown
-    /// ones, the largest first. Unless `probe_ports` is empty, hosts outside the community get
-    /// probes on those ports.
-    pub fn identify_partners(
+impl Transfers {
+    pub(crate) fn identify_partners(
         &mut self,
+        context: &mut Context,
         connections: &[TorrentConnection],
         probe_ports: &[u16],
     ) -> Vec<HostIdentity> {
-        self.transfers.connections.remove_expired(self.now);
-        self.track_hosts(connections);
-        let public_address = self.estimate_public_address();
+        self.connections.remove_expired(context.now);
+        self.track_hosts(context, connections);
+        let public_address = self.estimate_public_address(context);
         let mut indexes: Vec<_> = (0..connections.len()).collect();
         indexes.sort_by_key(|&index| Reverse(connections[index].pending_bytes));
         let mut identities = vec![HostIdentity::Unknown; connections.len()];
         let mut probe_count = 0;
         for index in indexes {
             let ip = connections[index].remote_ip;
-            identities[index] = self.identify_connection(&connections[index], public_address);
+            identities[index] =
+                self.identify_connection(context, &connections[index], public_address);
             if identities[index] == HostIdentity::Unknown {
-                identities[index] = self.identify_host(ip);
-                probe_count +=
-                    usize::from(probe_count < MAX_PROBE_COUNT && self.probe_host(ip, probe_ports));
+                identities[index] = self.identify_host(context, ip);
+                probe_count += usize::from(
+                    probe_count < MAX_PROBE_COUNT && self.probe_host(context, ip, probe_ports),
+                );
             }
         }
         identities
     }
 
     /// Dials `address` if it answers a probe of [`Self::identify_partners`].
-    pub(crate) fn handle_host_pong(&mut self, address: SocketAddr) {
-        if let Some(host) = self.transfers.hosts.hosts.get_mut(&address.ip())
+    pub(crate) fn handle_host_pong(&mut self, context: &mut Context, address: SocketAddr) {
+        if let Some(host) = self.hosts.hosts.get_mut(&address.ip())
             && std::mem::take(&mut host.is_pong_expected)
         {
-            self.dial(address);
+            context.push_event(PeerEvent::DialNeeded(address));
         }
     }
 
     /// Asks the neighbor again, since it may have restarted with other settings.
-    pub(super) fn add_host_link(&mut self, link: LinkId) {
-        if let Some((host, _)) = self.find_link_host(link) {
+    pub(super) fn add_host_link(&mut self, context: &mut Context, link: LinkId) {
+        if let Some((host, _)) = self.find_link_host(context, link) {
             (host.asked_peer, host.clientless_peer) = (None, None);
         }
-        self.bind_link_host(link);
+        self.bind_link_host(context, link);
     }
 
-    fn bind_link_host(&mut self, link: LinkId) {
-        let now = self.now;
-        if let Some((host, peer)) = self.find_link_host(link) {
+    fn bind_link_host(&mut self, context: &mut Context, link: LinkId) {
+        let now = context.now;
+        if let Some((host, peer)) = self.find_link_host(context, link) {
             host.binding.add_peer(peer, now);
             if host.binding.0[1].is_none_or(|(_, time)| time < now)
                 && host.asked_peer.replace(peer) != Some(peer)
             {
-                self.send(link, Channel::Control, TransfersMessage::ClientQuery);
+                context.send(link, Channel::Control, TransfersMessage::ClientQuery);
             }
         }
     }
 
-    pub(super) fn answer_client_query(&mut self, link: LinkId) {
-        let is_trusted = self.is_neighbor_trusted(link);
-        if !self.transfers.hosts.is_watching_client
-            && (self.transfers.serve_budget).try_take(self.now, is_trusted, QUERY_COST_BYTES)
+    pub(super) fn answer_client_query(&mut self, context: &mut Context, link: LinkId) {
+        let is_trusted = self.is_neighbor_trusted(context, link);
+        if !self.hosts.is_watching_client
+            && (self.serve_budget).try_take(context.now, is_trusted, QUERY_COST_BYTES)
         {
-            self.send(link, Channel::Control, TransfersMessage::ClientAbsent);
+            context.send(link, Channel::Control, TransfersMessage::ClientAbsent);
         }
     }
 
-    pub(super) fn handle_client_absence(&mut self, link: LinkId) {
-        if let Some((host, peer)) = self.find_link_host(link) {
+    pub(super) fn handle_client_absence(&mut self, context: &Context, link: LinkId) {
+        if let Some((host, peer)) = self.find_link_host(context, link) {
             host.clientless_peer = Some(peer);
         }
     }
 
-    fn find_link_host(&mut self, link: LinkId) -> Option<(&mut Host, PeerId)> {
-        let state = self.links.get(&link)?;
-        Some((
-            self.transfers.hosts.hosts.get_mut(&state.address.ip())?,
-            state.peer,
-        ))
+    fn find_link_host(&mut self, context: &Context, link: LinkId) -> Option<(&mut Host, PeerId)> {
+        let state = context.links.get(&link)?;
+        Some((self.hosts.hosts.get_mut(&state.address.ip())?, state.peer))
     }
 
-    fn track_hosts(&mut self, connections: &[TorrentConnection]) {
-        self.transfers.hosts.is_watching_client = true;
-        let (hosts, now) = (&mut self.transfers.hosts.hosts, self.now);
+    fn track_hosts(&mut self, context: &mut Context, connections: &[TorrentConnection]) {
+        self.hosts.is_watching_client = true;
+        let (hosts, now) = (&mut self.hosts.hosts, context.now);
         hosts.retain(|_, host| now - host.requested_at < BINDING_LIFETIME);
         for connection in connections {
             if hosts.len() < MAX_HOST_COUNT || hosts.contains_key(&connection.remote_ip) {
                 hosts.entry(connection.remote_ip).or_default().requested_at = now;
             }
         }
-        for link in self.list_link_ids() {
-            self.bind_link_host(link);
+        for link in context.list_link_ids() {
+            self.bind_link_host(context, link);
         }
     }
 
     /// Several peers at `ip` give `Unknown`, since one of them may still prove the connection.
-    fn identify_host(&self, ip: IpAddr) -> HostIdentity {
-        let identity = self.transfers.hosts.hosts.get(&ip).and_then(|host| {
-            let identity = host.binding.get_identity(self.now, HostIdentity::Host);
+    fn identify_host(&self, context: &Context, ip: IpAddr) -> HostIdentity {
+        let identity = self.hosts.hosts.get(&ip).and_then(|host| {
+            let identity = host.binding.get_identity(context.now, HostIdentity::Host);
             (identity == HostIdentity::Host(host.clientless_peer?)).then_some(identity)
         });
         identity.unwrap_or(HostIdentity::Unknown)
@@ -189,19 +188,20 @@ impl Peer {
 
     /// Probes `ip` if that is due: at a port that the overlay already knows, or else at
     /// `probe_ports`. Returns whether it did.
-    fn probe_host(&mut self, ip: IpAddr, probe_ports: &[u16]) -> bool {
+    fn probe_host(&mut self, context: &mut Context, ip: IpAddr, probe_ports: &[u16]) -> bool {
         let ports =
-            (self.find_known_port(ip)).map_or_else(|| probe_ports.to_vec(), |port| vec![port]);
-        let Some(host) = self.transfers.hosts.hosts.get_mut(&ip) else {
+            (context.find_known_port(ip)).map_or_else(|| probe_ports.to_vec(), |port| vec![port]);
+        let Some(host) = self.hosts.hosts.get_mut(&ip) else {
             return false;
         };
         let contacted_at = host.probed_at.max(host.binding.0[0].map(|(_, time)| time));
-        if ports.is_empty() || contacted_at.is_some_and(|time| self.now - time < PROBE_INTERVAL) {
+        if ports.is_empty() || contacted_at.is_some_and(|time| context.now - time < PROBE_INTERVAL)
+        {
             return false;
         }
-        (host.probed_at, host.is_pong_expected) = (Some(self.now), true);
+        (host.probed_at, host.is_pong_expected) = (Some(context.now), true);
         for port in ports {
-            self.send_ping_probe((ip, port).into());
+            context.push_event(PeerEvent::PingNeeded((ip, port).into()));
         }
         true
     }

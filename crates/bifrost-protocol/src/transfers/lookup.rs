@@ -10,10 +10,11 @@ use bifrost_reputation::ReportVersion;
 use rand::seq::IndexedRandom;
 
 use super::walk::SUBSCRIPTION_LIFETIME;
-use super::{ReporterKey, TransfersMessage, TransfersTimer, Walk, WalkPurpose};
-use crate::peer::Timer;
+use super::{Transfers, TransfersTimer};
+use crate::message::transfers::{ReporterKey, TransfersMessage, Walk, WalkPurpose};
+use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// The targets of a lookup that does not meet the report, in a small and in a large community.
 const LOOKUP_TARGET_COUNTS: RangeInclusive<u8> = 16..=56;
@@ -83,172 +84,193 @@ impl Default for LookupState {
     }
 }
 
-impl Peer {
+impl Transfers {
     /// Looks for this peer's own report, since the disk may be a backup, for the missing reports,
     /// and for versions that appeared while this peer was offline.
-    pub(super) fn start_report_lookups(&mut self) {
-        self.transfers.lookup.recovered_version =
-            self.get_stored_version(self.get_own_reporter_key());
-        self.schedule_lookup(self.peer_id(), false);
-        for uploader in self.list_largest_partners(START_REFRESH_COUNT, |log| log.downloaded_bytes)
+    pub(super) fn start_report_lookups(&mut self, context: &mut Context) {
+        self.lookup.recovered_version = self.get_stored_version(self.get_own_reporter_key(context));
+        self.schedule_lookup(context, context.peer_id(), false);
+        for uploader in
+            context.list_largest_partners(START_REFRESH_COUNT, |log| log.downloaded_bytes)
         {
-            self.schedule_lookup(uploader, false);
+            self.schedule_lookup(context, uploader, false);
         }
-        self.schedule_missing_lookups();
+        self.schedule_missing_lookups(context);
     }
 
     /// Looks for the current reports of `uploaders`, which have just traded with this peer.
-    pub(super) fn look_up_uploaders(&mut self, mut uploaders: Vec<PeerId>) {
+    pub(super) fn look_up_uploaders(&mut self, context: &mut Context, mut uploaders: Vec<PeerId>) {
         uploaders
-            .sort_by_key(|uploader| Reverse(self.get_reputation().get_first_hand_bytes(uploader)));
+            .sort_by_key(|uploader| Reverse(context.reputation.get_first_hand_bytes(uploader)));
         for uploader in uploaders {
-            self.schedule_lookup(uploader, true);
+            self.schedule_lookup(context, uploader, true);
         }
     }
 
     /// Subscribes to the report of the neighbor on `link`, if that has uploaded to this peer.
-    pub(super) fn subscribe_at_reporter(&mut self, link: LinkId) {
-        let Some(key) = (self.links.get(&link))
+    pub(super) fn subscribe_at_reporter(&mut self, context: &mut Context, link: LinkId) {
+        let Some(key) = (context.links.get(&link))
             .map(|state| ReporterKey::from(&state.peer))
-            .filter(|key| self.transfers.uploaders.contains_key(key))
+            .filter(|key| self.uploaders.contains_key(key))
         else {
             return;
         };
         let walk = Walk {
-            visited: vec![(&self.peer_id()).into()],
+            visited: vec![(&context.peer_id()).into()],
             ..Walk::new(key, WalkPurpose::Lookup, self.get_stored_version(key), 1)
         };
-        self.send_within_budget(link, Channel::Control, TransfersMessage::Walk(walk));
+        self.send_within_budget(
+            context,
+            link,
+            Channel::Control,
+            TransfersMessage::Walk(walk),
+        );
     }
 
     /// A report of `reporter` arrived that is newer than the requested version.
-    pub(super) fn finish_lookup(&mut self, reporter: &PeerId, version: ReportVersion) {
-        let is_own = *reporter == self.peer_id();
-        let state = &mut self.transfers.lookup;
+    pub(super) fn finish_lookup(
+        &mut self,
+        context: &Context,
+        reporter: &PeerId,
+        version: ReportVersion,
+    ) {
+        let is_own = *reporter == context.peer_id();
+        let state = &mut self.lookup;
         if is_own {
             state.recovered_version = state.recovered_version.max(version);
         } else if let Some(lookup) = state.lookups.get_mut(reporter)
             && lookup.attempt_count > 0
         {
-            (lookup.is_pending, lookup.due_at) = (false, self.now + SUBSCRIPTION_LIFETIME);
+            (lookup.is_pending, lookup.due_at) = (false, context.now + SUBSCRIPTION_LIFETIME);
         }
     }
 
     /// Repeats all lookups of the own report, since those so far may have reached no holder.
-    pub(super) fn restart_own_lookup(&mut self) {
-        let own_id = self.peer_id();
-        if (self.get_lookup_age(&own_id)).is_none_or(|age| age > FIRST_RETRY_DELAY) {
-            self.transfers.lookup.lookups.remove(&own_id);
-            self.schedule_lookup(own_id, false);
+    pub(super) fn restart_own_lookup(&mut self, context: &mut Context) {
+        let own_id = context.peer_id();
+        if (self.get_lookup_age(context, &own_id)).is_none_or(|age| age > FIRST_RETRY_DELAY) {
+            self.lookup.lookups.remove(&own_id);
+            self.schedule_lookup(context, own_id, false);
         }
     }
 
     /// Returns the time since the lookup of `reporter` was scheduled.
-    pub(super) fn get_lookup_age(&self, reporter: &PeerId) -> Option<Duration> {
-        Some(self.now - self.transfers.lookup.lookups.get(reporter)?.scheduled_at)
+    pub(super) fn get_lookup_age(&self, context: &Context, reporter: &PeerId) -> Option<Duration> {
+        Some(context.now - self.lookup.lookups.get(reporter)?.scheduled_at)
     }
 
     /// Looks `key` up again, after no offer of it led to a report.
-    pub(super) fn repeat_lookup(&mut self, key: ReporterKey) {
-        let lookups = &mut self.transfers.lookup.lookups;
-        let uploader = self.transfers.uploaders.get(&key);
+    pub(super) fn repeat_lookup(&mut self, context: &mut Context, key: ReporterKey) {
+        let lookups = &mut self.lookup.lookups;
+        let uploader = self.uploaders.get(&key);
         if let Some(lookup) = uploader.and_then(|uploader| lookups.get_mut(uploader)) {
             let delay = compute_retry_delay(lookup.attempt_count);
-            (lookup.is_pending, lookup.due_at) = (true, self.now + delay);
-            self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
+            (lookup.is_pending, lookup.due_at) = (true, context.now + delay);
+            context.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
         }
     }
 
     /// Returns the version above which this peer requests the report of `key`.
-    pub(super) fn get_requested_version(&self, key: ReporterKey) -> ReportVersion {
-        if key == self.get_own_reporter_key() && self.transfers.recovery.is_in_progress(self.now) {
-            return self.transfers.lookup.recovered_version;
+    pub(super) fn get_requested_version(
+        &self,
+        context: &Context,
+        key: ReporterKey,
+    ) -> ReportVersion {
+        if key == self.get_own_reporter_key(context) && self.recovery.is_in_progress(context.now) {
+            return self.lookup.recovered_version;
         }
         self.get_stored_version(key)
     }
 
     /// Starts the lookups that are due and affordable: the own report, then first attempts and
     /// large uploaders.
-    pub(super) fn run_due_lookups(&mut self) {
-        if !self.transfers.is_gossip_started {
+    pub(super) fn run_due_lookups(&mut self, context: &mut Context) {
+        if !self.is_gossip_started {
             return;
         }
-        let own_id = self.peer_id();
-        self.remove_expired_report_requests();
-        let mut lookups = std::mem::take(&mut self.transfers.lookup.lookups);
-        lookups.retain(|reporter, _| self.is_report_needed(reporter.into()));
-        self.transfers.lookup.lookups = lookups;
+        let own_id = context.peer_id();
+        self.remove_expired_report_requests(context);
+        let mut lookups = std::mem::take(&mut self.lookup.lookups);
+        lookups.retain(|reporter, _| self.is_report_needed(context, reporter.into()));
+        self.lookup.lookups = lookups;
         let rank_lookup = |(reporter, lookup): (&PeerId, &Lookup)| {
-            let bytes = self.get_reputation().get_first_hand_bytes(reporter);
+            let bytes = context.reputation.get_first_hand_bytes(reporter);
             let rank = (*reporter != own_id, lookup.attempt_count, Reverse(bytes));
             (lookup.is_pending).then_some((rank, *reporter, lookup.due_at))
         };
-        let lookups = self.transfers.lookup.lookups.iter();
+        let lookups = self.lookup.lookups.iter();
         let mut queue: Vec<_> = lookups.filter_map(rank_lookup).collect();
         queue.sort_unstable();
         for (_, reporter, due_at) in queue {
-            let delay = match due_at > self.now {
-                true => due_at - self.now,
-                false => self.run_lookup(reporter),
+            let delay = match due_at > context.now {
+                true => due_at - context.now,
+                false => self.run_lookup(context, reporter),
             };
-            self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
+            context.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
         }
     }
 
     /// Schedules the missing reports, and one held report, drawn in proportion to the bytes
     /// received from its reporter.
-    pub(super) fn refresh_reports(&mut self) {
-        let now = self.now;
-        (self.transfers.lookup.lookups)
-            .retain(|_, lookup| lookup.is_pending || lookup.due_at > now);
-        self.schedule_missing_lookups();
-        let uploaders: Vec<_> = self.transfers.uploaders.values().copied().collect();
-        let reputation = &self.transfers.reputation;
+    pub(super) fn refresh_reports(&mut self, context: &mut Context) {
+        let now = context.now;
+        (self.lookup.lookups).retain(|_, lookup| lookup.is_pending || lookup.due_at > now);
+        self.schedule_missing_lookups(context);
+        let uploaders: Vec<_> = self.uploaders.values().copied().collect();
+        let reputation = &context.reputation;
         let get_weight = |uploader: &PeerId| reputation.get_first_hand_bytes(uploader) as f64;
-        if let Ok(&uploader) = uploaders.choose_weighted(&mut self.rng, get_weight) {
-            self.schedule_lookup(uploader, false);
+        if let Ok(&uploader) = uploaders.choose_weighted(&mut context.rng, get_weight) {
+            self.schedule_lookup(context, uploader, false);
         }
     }
 
-    fn schedule_missing_lookups(&mut self) {
-        let mut uploaders = self.list_largest_partners(usize::MAX, |log| log.downloaded_bytes);
+    fn schedule_missing_lookups(&mut self, context: &mut Context) {
+        let mut uploaders = context.list_largest_partners(usize::MAX, |log| log.downloaded_bytes);
         // A report that the disk limit evicted is still in the graph.
-        uploaders.retain(|uploader| self.get_reputation().get_report_version(uploader).is_none());
+        uploaders.retain(|uploader| context.reputation.get_report_version(uploader).is_none());
         for uploader in uploaders {
-            self.schedule_lookup(uploader, false);
+            self.schedule_lookup(context, uploader, false);
         }
     }
 
     /// Does nothing while the subscriptions of the last lookup of `reporter` are alive.
-    pub(super) fn schedule_lookup(&mut self, reporter: PeerId, is_urgent: bool) {
-        let is_uploader = self.transfers.uploaders.contains_key(&(&reporter).into());
-        let lookups = &mut self.transfers.lookup.lookups;
+    pub(super) fn schedule_lookup(
+        &mut self,
+        context: &mut Context,
+        reporter: PeerId,
+        is_urgent: bool,
+    ) {
+        let is_uploader = self.uploaders.contains_key(&(&reporter).into());
+        let lookups = &mut self.lookup.lookups;
         let is_allowed = match lookups.get(&reporter) {
             Some(old) if old.is_pending => {
-                is_urgent && self.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
+                is_urgent && context.now - old.scheduled_at >= SUBSCRIPTION_LIFETIME
             }
-            Some(old) => old.due_at <= self.now,
+            Some(old) => old.due_at <= context.now,
             None => lookups.len() < MAX_LOOKUP_COUNT || !is_uploader,
         };
         if is_allowed {
             let lookup = Lookup {
-                scheduled_at: self.now,
+                scheduled_at: context.now,
                 attempt_count: 0,
-                due_at: self.now,
+                due_at: context.now,
                 is_pending: true,
                 is_urgent,
             };
             lookups.insert(reporter, lookup);
-            self.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
+            context.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
         }
     }
 
     /// Starts a walk if the budgets allow, and returns the time until the next attempt.
-    fn run_lookup(&mut self, reporter: PeerId) -> Duration {
-        let (key, now) = (ReporterKey::from(&reporter), self.now);
-        let (is_own, version) = (reporter == self.peer_id(), self.get_requested_version(key));
+    fn run_lookup(&mut self, context: &mut Context, reporter: PeerId) -> Duration {
+        let (key, now) = (ReporterKey::from(&reporter), context.now);
+        let (is_own, version) = (
+            reporter == context.peer_id(),
+            self.get_requested_version(context, key),
+        );
         let is_missing = version == ReportVersion(0);
-        let state = &mut self.transfers.lookup;
+        let state = &mut self.lookup;
         let Some(lookup) = state.lookups.get_mut(&reporter) else {
             return MAX_RETRY_DELAY;
         };
@@ -281,22 +303,25 @@ impl Peer {
             false => SUBSCRIPTION_LIFETIME,
         };
         lookup.due_at = now + delay;
-        if is_first_attempt && let Some(link) = self.find_link(&reporter) {
-            self.subscribe_at_reporter(link);
+        if is_first_attempt && let Some(link) = context.find_link(&reporter) {
+            self.subscribe_at_reporter(context, link);
         }
         let (purpose, target_count) = match is_own {
-            true if self.transfers.recovery.may_have_lost_log => (
+            true if self.recovery.may_have_lost_log => (
                 WalkPurpose::Recovery,
-                self.scale_target_count(RECOVERY_TARGET_COUNT..=*LOOKUP_TARGET_COUNTS.end()),
+                self.scale_target_count(
+                    context,
+                    RECOVERY_TARGET_COUNT..=*LOOKUP_TARGET_COUNTS.end(),
+                ),
             ),
             true => (WalkPurpose::Recovery, RECOVERY_TARGET_COUNT),
             false => (
                 WalkPurpose::Lookup,
-                self.scale_target_count(LOOKUP_TARGET_COUNTS),
+                self.scale_target_count(context, LOOKUP_TARGET_COUNTS),
             ),
         };
         let walk = Walk::new(key, purpose, version, target_count);
-        self.start_walk(walk, !is_first_attempt);
+        self.start_walk(context, walk, !is_first_attempt);
         delay
     }
 }

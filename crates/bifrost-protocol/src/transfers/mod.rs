@@ -26,7 +26,6 @@ mod fetch;
 mod hosts;
 mod log;
 mod lookup;
-mod message;
 mod poll;
 mod publication;
 mod recovery;
@@ -35,41 +34,29 @@ mod rendezvous;
 mod route;
 mod serve;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod verdicts;
 mod walk;
 
 use std::collections::BTreeMap;
 
 use bifrost_record::PeerId;
-use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, TransferLog};
 
-pub use self::connections::{ConnectionProbe, Introduction, TorrentConnection};
+pub use self::connections::TorrentConnection;
 pub use self::hosts::HostIdentity;
 pub use self::log::{CreditedGuest, MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
-pub use self::message::{
-    FetchAnswer, FetchRequest, KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage,
-    TransfersMessage, Walk, WalkPurpose,
-};
 use self::route::TrustBudget;
 use crate::message::Violation;
-use crate::peer::Timer;
+pub use crate::message::transfers::{
+    ConnectionProbe, FetchAnswer, FetchRequest, Introduction, KeyPrefix, ReportMessage,
+    ReporterKey, RoutedReportMessage, TransfersMessage, Walk, WalkPurpose,
+};
+use crate::runtime::{Timer, TransfersTimer};
 use crate::store::StoreError;
-use crate::{Instant, LinkId, Peer};
+use crate::{Context, Instant, LinkId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum TransfersTimer {
-    Publish,
-    Replicate,
-    LookUp,
-    AnnounceRelays,
-    /// The fetch of this report timed out, or can now be afforded.
-    Fetch(ReporterKey),
-    /// Removes expired state, and schedules background lookups.
-    Refresh,
-}
-
-pub(crate) struct TransfersState {
-    reputation: Reputation,
+pub(crate) struct Transfers {
     /// The full ids of the peers that uploaded to this one.
     uploaders: BTreeMap<ReporterKey, PeerId>,
     /// The other peers whose verdict a user has requested.
@@ -92,12 +79,9 @@ pub(crate) struct TransfersState {
     serve_budget: TrustBudget,
 }
 
-impl Default for TransfersState {
-    /// Returns the state before [`Peer::start_transfers`] has loaded the log.
+impl Default for Transfers {
     fn default() -> Self {
-        let log = TransferLog::new(PeerId::default(), 0, [], Counters::default());
         Self {
-            reputation: Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES),
             uploaders: BTreeMap::new(),
             requested_at: BTreeMap::new(),
             recovery: recovery::RecoveryState::default(),
@@ -119,27 +103,28 @@ impl Default for TransfersState {
     }
 }
 
-impl Peer {
-    pub(crate) fn start_transfers(&mut self) -> Result<(), StoreError> {
-        self.load_transfer_log()?;
-        self.load_stored_reports();
+impl Transfers {
+    pub(crate) fn start_transfers(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.load_transfer_log(context)?;
+        self.load_stored_reports(context);
         Ok(())
     }
 
     /// All stored reports are loaded, so this peer knows which versions it holds.
-    fn finish_loading_reports(&mut self) {
-        self.transfers.storage.is_loaded = true;
-        self.start_publication();
-        self.start_report_lookups();
+    fn finish_loading_reports(&mut self, context: &mut Context) {
+        self.storage.is_loaded = true;
+        self.start_publication(context);
+        self.start_report_lookups(context);
         let timer = Timer::Transfers(TransfersTimer::Refresh);
-        self.set_timer(timer, lookup::REFRESH_INTERVAL);
-        for link in self.list_link_ids() {
-            self.add_transfers_link(link);
+        context.set_timer(timer, lookup::REFRESH_INTERVAL);
+        for link in context.list_link_ids() {
+            self.add_transfers_link(context, link);
         }
     }
 
     pub(crate) fn handle_transfers_message(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         message: TransfersMessage,
     ) -> Result<(), Violation> {
@@ -147,69 +132,70 @@ impl Peer {
             TransfersMessage::Relays { added, removed } => {
                 self.handle_relay_changes(link, added, removed);
             }
-            TransfersMessage::Walk(walk) => self.handle_walk(link, walk)?,
+            TransfersMessage::Walk(walk) => self.handle_walk(context, link, walk)?,
             TransfersMessage::Routed(message) => {
-                self.handle_routed_report_message(link, message)?
+                self.handle_routed_report_message(context, link, message)?
             }
-            TransfersMessage::ClientQuery => self.answer_client_query(link),
-            TransfersMessage::ClientAbsent => self.handle_client_absence(link),
-            TransfersMessage::VoteRequest(subject) => self.answer_vote_request(link, &subject),
-            TransfersMessage::VoteAnswer { key, votes } => {
-                self.transfers.polls.add_answer(link, key, votes)
+            TransfersMessage::ClientQuery => self.answer_client_query(context, link),
+            TransfersMessage::ClientAbsent => self.handle_client_absence(context, link),
+            TransfersMessage::VoteRequest(subject) => {
+                self.answer_vote_request(context, link, &subject)
             }
+            TransfersMessage::VoteAnswer { key, votes } => self.polls.add_answer(link, key, votes),
         }
         Ok(())
     }
 
-    pub(crate) fn handle_transfers_timer(&mut self, timer: TransfersTimer) {
+    pub(crate) fn handle_transfers_timer(&mut self, context: &mut Context, timer: TransfersTimer) {
         match timer {
-            TransfersTimer::Publish => self.publish_own_report(),
-            TransfersTimer::Replicate => self.replicate_own_report(),
-            TransfersTimer::LookUp => self.run_due_lookups(),
-            TransfersTimer::AnnounceRelays => self.announce_relays(),
-            TransfersTimer::Fetch(key) => self.handle_fetch_timeout(key),
+            TransfersTimer::Publish => self.publish_own_report(context),
+            TransfersTimer::Replicate => self.replicate_own_report(context),
+            TransfersTimer::LookUp => self.run_due_lookups(context),
+            TransfersTimer::AnnounceRelays => self.announce_relays(context),
+            TransfersTimer::Fetch(key) => self.handle_fetch_timeout(context, key),
             TransfersTimer::Refresh => {
-                self.remove_dead_subscriptions();
-                self.refresh_reports();
-                self.schedule_relay_announcement();
-                self.set_timer(Timer::Transfers(timer), lookup::REFRESH_INTERVAL);
+                self.remove_dead_subscriptions(context);
+                self.refresh_reports(context);
+                self.schedule_relay_announcement(context);
+                context.set_timer(Timer::Transfers(timer), lookup::REFRESH_INTERVAL);
             }
         }
     }
 
-    pub(crate) fn add_transfers_link(&mut self, link: LinkId) {
-        self.add_host_link(link);
-        self.schedule_relay_announcement();
-        self.resume_redirected_fetches(link);
-        if !self.transfers.storage.is_loaded {
+    pub(crate) fn add_transfers_link(&mut self, context: &mut Context, link: LinkId) {
+        self.add_host_link(context, link);
+        self.schedule_relay_announcement(context);
+        self.resume_redirected_fetches(context, link);
+        if !self.storage.is_loaded {
             return;
         }
-        self.subscribe_at_reporter(link);
-        if !std::mem::replace(&mut self.transfers.is_gossip_started, true) {
-            self.run_due_lookups();
-            self.start_recovery();
+        self.subscribe_at_reporter(context, link);
+        if !std::mem::replace(&mut self.is_gossip_started, true) {
+            self.run_due_lookups(context);
+            self.start_recovery(context);
         }
     }
 
-    pub(crate) fn update_transfers_link(&mut self, link: LinkId) {
-        if (self.links.get(&link)).is_some_and(|state| !state.is_responsive) {
-            self.reroute_walks(link);
+    pub(crate) fn update_transfers_link(&mut self, context: &mut Context, link: LinkId) {
+        if (context.links.get(&link)).is_some_and(|state| !state.is_responsive) {
+            self.reroute_walks(context, link);
         }
     }
 
-    pub(crate) fn remove_transfers_link(&mut self, link: LinkId) {
-        self.reroute_walks(link);
-        self.remove_relay_link(link);
-        self.transfers.connections.observed_addresses.remove(&link);
+    pub(crate) fn remove_transfers_link(&mut self, context: &mut Context, link: LinkId) {
+        self.reroute_walks(context, link);
+        self.remove_relay_link(context, link);
+        self.connections.observed_addresses.remove(&link);
     }
 
-    fn is_neighbor_trusted(&self, link: LinkId) -> bool {
-        self.links
+    fn is_neighbor_trusted(&self, context: &Context, link: LinkId) -> bool {
+        context
+            .links
             .get(&link)
-            .is_some_and(|state| self.is_trusted(&state.peer))
+            .is_some_and(|state| context.is_trusted(&state.peer))
     }
 
-    fn get_own_reporter_key(&self) -> ReporterKey {
-        ReporterKey::from(&self.peer_id())
+    fn get_own_reporter_key(&self, context: &Context) -> ReporterKey {
+        ReporterKey::from(&context.peer_id())
     }
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 use bifrost_record::PeerId;
 use bifrost_reputation::{NeighborPoll, Votes};
 
+use super::Transfers;
 use super::route::QUERY_COST_BYTES;
-use super::{ReporterKey, TransfersMessage};
-use crate::routing::push_bounded;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::collections::push_bounded;
+use crate::message::transfers::{ReporterKey, TransfersMessage};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// A poll's answers are reused for this long.
 const POLL_LIFETIME: Duration = Duration::from_secs(60);
@@ -61,18 +62,21 @@ impl PollTable {
     }
 }
 
-impl Peer {
-    /// Returns the answers so far on `subject`. The first call in a minute sends the requests.
-    pub fn poll_neighbors(&mut self, subject: &PeerId) -> NeighborPoll {
-        if let Some(poll) = self.transfers.polls.find_poll(subject, self.now) {
+impl Transfers {
+    pub(crate) fn poll_neighbors(
+        &mut self,
+        context: &mut Context,
+        subject: &PeerId,
+    ) -> NeighborPoll {
+        if let Some(poll) = self.polls.find_poll(subject, context.now) {
             return poll.result;
         }
-        let mut links = self.list_usable_link_ids();
-        links.retain(|link| self.links[link].is_trusted && self.links[link].peer != *subject);
-        links.sort_by_key(|link| self.links[link].round_trip);
+        let mut links = context.list_usable_link_ids();
+        links.retain(|link| context.links[link].is_trusted && context.links[link].peer != *subject);
+        links.sort_by_key(|link| context.links[link].round_trip);
         links.truncate(MAX_ASKED_COUNT);
         for &link in &links {
-            self.send(
+            context.send(
                 link,
                 Channel::Datagram,
                 TransfersMessage::VoteRequest(*subject),
@@ -84,22 +88,27 @@ impl Peer {
         };
         let poll = Poll {
             subject: *subject,
-            started_at: self.now,
+            started_at: context.now,
             unanswered_links: links,
             result,
         };
-        push_bounded(&mut self.transfers.polls.0, poll, MAX_POLL_COUNT);
+        push_bounded(&mut self.polls.0, poll, MAX_POLL_COUNT);
         result
     }
 
-    pub(super) fn answer_vote_request(&mut self, link: LinkId, subject: &PeerId) {
-        let is_trusted = self.is_neighbor_trusted(link);
-        if (self.transfers.serve_budget).try_take(self.now, is_trusted, QUERY_COST_BYTES) {
+    pub(super) fn answer_vote_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        subject: &PeerId,
+    ) {
+        let is_trusted = self.is_neighbor_trusted(context, link);
+        if (self.serve_budget).try_take(context.now, is_trusted, QUERY_COST_BYTES) {
             let answer = TransfersMessage::VoteAnswer {
                 key: subject.into(),
-                votes: self.get_reputation().count_votes(subject),
+                votes: context.reputation.count_votes(subject),
             };
-            self.send(link, Channel::Datagram, answer);
+            context.send(link, Channel::Datagram, answer);
         }
     }
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use bifrost_reputation::ReportVersion;
 
 use super::storage::PreparedReport;
-use super::{TransfersTimer, Walk, WalkPurpose};
-use crate::peer::Timer;
+use super::{Transfers, TransfersTimer};
+use crate::message::transfers::{Walk, WalkPurpose};
+use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, Peer};
+use crate::{Context, Instant};
 
 /// The targets that get a major version, in a small and in a large community. With 60% of them
 /// offline, 1 report in 170, or in 3,500, has no holder.
@@ -84,38 +85,38 @@ impl PublicationState {
     }
 }
 
-impl Peer {
-    pub(super) fn start_publication(&mut self) {
-        let version = self.get_stored_version(self.get_own_reporter_key());
-        let state = &mut self.transfers.publication;
-        (state.major_version, state.major_version_at) = (version, self.now);
-        self.schedule_publication(false);
+impl Transfers {
+    pub(super) fn start_publication(&mut self, context: &mut Context) {
+        let version = self.get_stored_version(self.get_own_reporter_key(context));
+        let state = &mut self.publication;
+        (state.major_version, state.major_version_at) = (version, context.now);
+        self.schedule_publication(context, false);
     }
 
-    pub(super) fn schedule_first_renewal(&mut self) {
-        self.transfers.publication.renewal_at = self.now + FIRST_RENEWAL_DELAY;
+    pub(super) fn schedule_first_renewal(&mut self, context: &Context) {
+        self.publication.renewal_at = context.now + FIRST_RENEWAL_DELAY;
     }
 
     /// Lets this peer sign and replicate its report after `delay`.
-    pub(super) fn allow_publication(&mut self, delay: Duration) {
-        self.set_timer(Timer::Transfers(TransfersTimer::Publish), delay);
-        let state = &mut self.transfers.publication;
-        state.allowed_at = Some(self.now + delay);
-        self.replicate_own_report();
+    pub(super) fn allow_publication(&mut self, context: &mut Context, delay: Duration) {
+        context.set_timer(Timer::Transfers(TransfersTimer::Publish), delay);
+        let state = &mut self.publication;
+        state.allowed_at = Some(context.now + delay);
+        self.replicate_own_report(context);
     }
 
     /// Arranges for the current log to be signed, if it is ahead of the last report.
-    pub(super) fn schedule_publication(&mut self, is_urgent: bool) {
-        if !self.transfers.storage.is_loaded || !self.is_own_report_outdated() {
+    pub(crate) fn schedule_publication(&mut self, context: &mut Context, is_urgent: bool) {
+        if !self.storage.is_loaded || !self.is_own_report_outdated(context) {
             return;
         }
-        let state = &self.transfers.publication;
-        let doubling_count = MAX_DOUBLING_COUNT - state.backoff.get_tokens(self.now);
+        let state = &self.publication;
+        let doubling_count = MAX_DOUBLING_COUNT - state.backoff.get_tokens(context.now);
         let mut interval = MIN_INTERVAL.mul_f64(doubling_count.exp2());
-        let log = self.get_reputation().get_log();
+        let log = context.reputation.get_log();
         if log.iter_pairs().len() > LARGE_LOG_PAIR_COUNT
             && !state.is_major(log.get_version())
-            && self.now - state.major_version_at > SETTLING_PERIOD
+            && context.now - state.major_version_at > SETTLING_PERIOD
         {
             interval = interval.max(MINOR_INTERVAL);
         }
@@ -124,30 +125,30 @@ impl Peer {
         }
         let elapsed = state
             .published_at
-            .map_or(Duration::MAX, |time| self.now - time);
+            .map_or(Duration::MAX, |time| context.now - time);
         let delay = interval.saturating_sub(elapsed).max(MIN_INTERVAL);
-        self.advance_timer(Timer::Transfers(TransfersTimer::Publish), delay);
+        context.advance_timer(Timer::Transfers(TransfersTimer::Publish), delay);
     }
 
-    pub(super) fn publish_own_report(&mut self) {
-        if !self.check_publication_allowed(TransfersTimer::Publish) {
+    pub(super) fn publish_own_report(&mut self, context: &mut Context) {
+        if !self.check_publication_allowed(context, TransfersTimer::Publish) {
             return;
         }
-        if !self.is_own_report_outdated() {
+        if !self.is_own_report_outdated(context) {
             return;
         }
-        self.mark_log_published();
-        self.transfers.publication.backoff.try_take(self.now, 1.0);
-        self.transfers.publication.published_at = Some(self.now);
-        let report = self.get_reputation().get_log().build_report();
-        let (identity, community) = (self.identity.clone(), self.community);
-        self.run_job(
+        self.mark_log_published(context);
+        self.publication.backoff.try_take(context.now, 1.0);
+        self.publication.published_at = Some(context.now);
+        let report = context.reputation.get_log().build_report();
+        let (identity, community) = (context.identity.clone(), context.community);
+        context.spawn_job(
             move || identity.sign(&community, report).map(PreparedReport::new),
-            |peer, prepared| match prepared {
+            |_: &mut Self, context, prepared| match prepared {
                 // A report must not state transfers that a crash could still remove from the log.
-                Ok(prepared) => peer.run_when_durable(|peer| {
-                    if peer.store_report(prepared) {
-                        peer.replicate_new_version();
+                Ok(prepared) => context.defer_until_durable(|this: &mut Self, context| {
+                    if this.store_report(context, prepared) {
+                        this.replicate_new_version(context);
                     }
                 }),
                 Err(error) => tracing::error!(%error, "cannot sign the transfer report"),
@@ -156,15 +157,15 @@ impl Peer {
     }
 
     /// Starts the replication that is due, if any, and sets the time of the next.
-    pub(super) fn replicate_own_report(&mut self) {
-        if !self.check_publication_allowed(TransfersTimer::Replicate) {
+    pub(super) fn replicate_own_report(&mut self, context: &mut Context) {
+        if !self.check_publication_allowed(context, TransfersTimer::Replicate) {
             return;
         }
-        let major_replica_count = self.scale_target_count(MAJOR_REPLICA_COUNTS);
-        let key = self.get_own_reporter_key();
-        let (version, now) = (self.get_stored_version(key), self.now);
+        let major_replica_count = self.scale_target_count(context, MAJOR_REPLICA_COUNTS);
+        let key = self.get_own_reporter_key(context);
+        let (version, now) = (self.get_stored_version(key), context.now);
         let timer = Timer::Transfers(TransfersTimer::Replicate);
-        let state = &mut self.transfers.publication;
+        let state = &mut self.publication;
         if state.renewal_at <= now {
             state.renewal_at = now + RENEWAL_INTERVAL;
             if version > ReportVersion(0) {
@@ -181,44 +182,48 @@ impl Peer {
                 source_index: 0,
                 failure_count: 0,
             };
-            self.start_walk(Walk::new(key, purpose, version, replica_count), is_retry);
+            self.start_walk(
+                context,
+                Walk::new(key, purpose, version, replica_count),
+                is_retry,
+            );
         }
-        self.set_timer(timer, delay);
+        context.set_timer(timer, delay);
     }
 
     /// The last peer of a replication has confirmed `version`.
-    pub(super) fn finish_replication(&mut self, version: ReportVersion) {
-        if version == self.get_stored_version(self.get_own_reporter_key()) {
-            self.transfers.publication.pending_replica_count = 0;
+    pub(super) fn finish_replication(&mut self, context: &Context, version: ReportVersion) {
+        if version == self.get_stored_version(self.get_own_reporter_key(context)) {
+            self.publication.pending_replica_count = 0;
         }
     }
 
-    fn replicate_new_version(&mut self) {
-        let major_replica_count = self.scale_target_count(MAJOR_REPLICA_COUNTS);
-        let version = self.get_stored_version(self.get_own_reporter_key());
-        let state = &mut self.transfers.publication;
+    fn replicate_new_version(&mut self, context: &mut Context) {
+        let major_replica_count = self.scale_target_count(context, MAJOR_REPLICA_COUNTS);
+        let version = self.get_stored_version(self.get_own_reporter_key(context));
+        let state = &mut self.publication;
         if state.is_major(version) {
-            (state.major_version, state.major_version_at) = (version, self.now);
+            (state.major_version, state.major_version_at) = (version, context.now);
             state.pending_replica_count = major_replica_count;
         }
         state.pending_replica_count = state.pending_replica_count.max(MINOR_REPLICA_COUNT);
         state.attempt_count = 0;
-        self.replicate_own_report();
+        self.replicate_own_report(context);
     }
 
     /// Returns whether the recovery's lead is over. If it is running, `timer` is set to its end.
-    fn check_publication_allowed(&mut self, timer: TransfersTimer) -> bool {
-        let Some(allowed_at) = self.transfers.publication.allowed_at else {
+    fn check_publication_allowed(&mut self, context: &mut Context, timer: TransfersTimer) -> bool {
+        let Some(allowed_at) = self.publication.allowed_at else {
             return false;
         };
-        if allowed_at > self.now {
-            self.set_timer(Timer::Transfers(timer), allowed_at - self.now);
+        if allowed_at > context.now {
+            context.set_timer(Timer::Transfers(timer), allowed_at - context.now);
         }
-        allowed_at <= self.now
+        allowed_at <= context.now
     }
 
-    fn is_own_report_outdated(&self) -> bool {
-        let log_version = self.get_reputation().get_log().get_version();
-        log_version > self.get_stored_version(self.get_own_reporter_key())
+    fn is_own_report_outdated(&self, context: &Context) -> bool {
+        let log_version = context.reputation.get_log().get_version();
+        log_version > self.get_stored_version(self.get_own_reporter_key(context))
     }
 }

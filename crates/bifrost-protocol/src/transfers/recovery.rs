@@ -9,11 +9,12 @@ use std::time::Duration;
 use bifrost_record::Signed;
 use bifrost_reputation::TransferReport;
 
+use super::Transfers;
 use super::route::Route;
-use super::{ReportMessage, ReporterKey};
-use crate::routing::push_bounded;
-use crate::sync::DiskState;
-use crate::{Instant, Peer};
+use crate::collections::push_bounded;
+use crate::context::DiskState;
+use crate::message::transfers::{ReportMessage, ReporterKey};
+use crate::{Context, Instant};
 
 /// The lead of the lookups of the own report over its first publication in a run: with a log on
 /// disk, and with a log that may have been lost. The latter covers three lookups.
@@ -33,8 +34,6 @@ const VERIFICATION_COST_BYTES: usize = 4000;
 pub(super) struct RecoveryState {
     /// When this run was first ready and had had a neighbor.
     started_at: Option<Instant>,
-    /// Whether the log began empty, and has been neither signed nor merged with a report since.
-    pub is_log_unpublished: bool,
     /// Whether this run began with a replaced disk, or with a log that the last run never published.
     pub may_have_lost_log: bool,
     displaced_reports: VecDeque<Signed<TransferReport>>,
@@ -50,58 +49,58 @@ impl RecoveryState {
     }
 }
 
-impl Peer {
+impl Transfers {
     /// The first link has opened.
-    pub(super) fn start_recovery(&mut self) {
-        self.transfers.recovery.may_have_lost_log |=
-            self.get_sync_progress().disk == DiskState::Replaced;
-        self.schedule_first_renewal();
-        self.resume_transfers();
+    pub(super) fn start_recovery(&mut self, context: &mut Context) {
+        self.recovery.may_have_lost_log |= context.get_sync_progress().disk == DiskState::Replaced;
+        self.schedule_first_renewal(context);
+        self.resume_transfers(context);
     }
 
     /// Starts the lead before publication, once this peer is ready and has had a neighbor.
-    pub(crate) fn resume_transfers(&mut self) {
-        let state = &self.transfers;
-        if !state.is_gossip_started || !self.is_ready() || state.recovery.started_at.is_some() {
+    pub(crate) fn resume_transfers(&mut self, context: &mut Context) {
+        if !self.is_gossip_started || !context.is_ready() || self.recovery.started_at.is_some() {
             return;
         }
-        self.transfers.recovery.started_at = Some(self.now);
-        let may_have_lost_log = self.transfers.recovery.may_have_lost_log;
+        self.recovery.started_at = Some(context.now);
+        let may_have_lost_log = self.recovery.may_have_lost_log;
         if may_have_lost_log {
-            self.restart_own_lookup();
+            self.restart_own_lookup(context);
         }
-        self.allow_publication(RECOVERY_LEADS[usize::from(may_have_lost_log)]);
+        self.allow_publication(context, RECOVERY_LEADS[usize::from(may_have_lost_log)]);
     }
 
     /// Sends the displaced report of `key`, if any, on `route`, which leads to its reporter.
-    pub(super) fn return_displaced_report(&mut self, key: ReporterKey, route: Route) {
-        let reports = &mut self.transfers.recovery.displaced_reports;
+    pub(super) fn return_displaced_report(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        route: Route,
+    ) {
+        let reports = &mut self.recovery.displaced_reports;
         let index = (reports.iter()).position(|report| key == (&report.payload.reporter).into());
         if let Some(report) = index.and_then(|index| reports.remove(index)) {
-            self.send_on_route(key, route, ReportMessage::Displaced(report.into()));
+            self.send_on_route(context, key, route, ReportMessage::Displaced(report.into()));
         }
     }
 
     pub(super) fn merge_displaced_report(
         &mut self,
+        context: &mut Context,
         report: Signed<TransferReport>,
         is_trusted: bool,
     ) {
-        if report.payload.reporter != self.peer_id()
-            || !(self.transfers.relay_budget).try_take(
-                self.now,
-                is_trusted,
-                VERIFICATION_COST_BYTES,
-            )
+        if report.payload.reporter != context.peer_id()
+            || !(self.relay_budget).try_take(context.now, is_trusted, VERIFICATION_COST_BYTES)
         {
             return;
         }
-        let community = self.community;
-        self.run_job(
+        let community = context.community;
+        context.spawn_job(
             move || report.verify(&community),
-            |peer, result| {
+            |this: &mut Self, context, result| {
                 if let Ok(report) = result {
-                    peer.recover_transfer_log(&report);
+                    this.recover_transfer_log(context, &report);
                 }
             },
         );

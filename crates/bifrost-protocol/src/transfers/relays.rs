@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
-use super::{KeyPrefix, TransfersMessage, TransfersTimer, Walk};
-use crate::link::Link;
-use crate::peer::Timer;
-use crate::{Channel, LinkId, Peer};
+use super::{Transfers, TransfersTimer};
+use crate::links::Link;
+use crate::message::transfers::{KeyPrefix, TransfersMessage, Walk};
+use crate::runtime::Timer;
+use crate::{Channel, Context, LinkId};
 
 /// A younger link may be one for a single fetch, so it is not announced, and walks avoid it.
 const MIN_STABLE_LINK_AGE: Duration = Duration::from_secs(10);
@@ -45,16 +46,20 @@ enum NeighborClass {
     Untrusted,
 }
 
-impl Peer {
+impl Transfers {
     /// Returns the link towards the peer nearest to the key of `walk` among the unvisited ones within
     /// two links, and that peer if it is not the neighbor itself.
-    pub(super) fn choose_next_step(&self, walk: &Walk) -> Option<(LinkId, Option<KeyPrefix>)> {
+    pub(super) fn choose_next_step(
+        &self,
+        context: &Context,
+        walk: &Walk,
+    ) -> Option<(LinkId, Option<KeyPrefix>)> {
         let rank_link = |(&link, state): (&LinkId, &Link)| {
             let prefix = KeyPrefix::from(&state.peer);
             if !state.is_usable() || walk.visited.contains(&prefix) {
                 return None;
             }
-            let table = (self.transfers.relays.tables.get(&link)).map_or(&[][..], Vec::as_slice);
+            let table = (self.relays.tables.get(&link)).map_or(&[][..], Vec::as_slice);
             let (mut best_distance, mut next_relay) = (prefix.compute_distance(walk.key), None);
             for relay in table {
                 let distance = relay.compute_distance(walk.key);
@@ -66,26 +71,25 @@ impl Peer {
                 }
             }
             // Of several neighbors that lead to one relay, that with the fewest links is least busy.
-            let class = self.classify_neighbor(state);
+            let class = self.classify_neighbor(context, state);
             Some((class, best_distance, next_relay, table.len(), link))
         };
-        let (_, _, next_relay, _, link) = self.links.iter().filter_map(rank_link).min()?;
+        let (_, _, next_relay, _, link) = context.links.iter().filter_map(rank_link).min()?;
         Some((link, next_relay))
     }
 
     /// Interpolates the targets of a walk between the values for the smallest community, and for
     /// one of [`LARGE_MEMBER_COUNT`]. There, each step sees only a tenth of the relays, so two
     /// short walks towards one key often have no target in common.
-    pub(super) fn scale_target_count(&self, counts: RangeInclusive<u8>) -> u8 {
-        let member_count = self.roles.get_grant_count().min(LARGE_MEMBER_COUNT);
+    pub(super) fn scale_target_count(&self, context: &Context, counts: RangeInclusive<u8>) -> u8 {
+        let member_count = context.roles.get_grant_count().min(LARGE_MEMBER_COUNT);
         let range_length = usize::from(counts.end() - counts.start());
         counts.start() + (range_length * member_count / LARGE_MEMBER_COUNT) as u8
     }
 
     /// Returns the factor by which this peer's links let it relay more than a typical relay.
     pub(super) fn get_relay_capacity_factor(&self) -> usize {
-        self.transfers
-            .relays
+        self.relays
             .announced
             .len()
             .div_ceil(TYPICAL_RELAY_LINK_COUNT)
@@ -93,11 +97,11 @@ impl Peer {
     }
 
     /// Returns a random link to a neighbor of the best class.
-    pub(super) fn choose_random_step(&mut self) -> Option<LinkId> {
-        let mut links = self.list_usable_link_ids();
-        links.shuffle(&mut self.rng);
+    pub(super) fn choose_random_step(&mut self, context: &mut Context) -> Option<LinkId> {
+        let mut links = context.list_usable_link_ids();
+        links.shuffle(&mut context.rng);
         (links.into_iter()).min_by_key(|link| {
-            (self.classify_neighbor(&self.links[link])).max(NeighborClass::NewRelay)
+            (self.classify_neighbor(context, &context.links[link])).max(NeighborClass::NewRelay)
         })
     }
 
@@ -107,35 +111,37 @@ impl Peer {
         added: Vec<KeyPrefix>,
         removed: Vec<KeyPrefix>,
     ) {
-        let table = self.transfers.relays.tables.entry(link).or_default();
+        let table = self.relays.tables.entry(link).or_default();
         let removed: BTreeSet<_> = removed.into_iter().collect();
         table.retain(|relay| !removed.contains(relay));
         let free_count = MAX_ANNOUNCED_COUNT - table.len();
         table.extend(added.into_iter().take(free_count));
     }
 
-    pub(super) fn remove_relay_link(&mut self, link: LinkId) {
-        self.transfers.relays.tables.remove(&link);
-        self.schedule_relay_announcement();
+    pub(super) fn remove_relay_link(&mut self, context: &mut Context, link: LinkId) {
+        self.relays.tables.remove(&link);
+        self.schedule_relay_announcement(context);
     }
 
-    pub(super) fn schedule_relay_announcement(&mut self) {
+    pub(super) fn schedule_relay_announcement(&mut self, context: &mut Context) {
         let timer = Timer::Transfers(TransfersTimer::AnnounceRelays);
-        self.advance_timer(timer, ANNOUNCEMENT_DELAY);
+        context.advance_timer(timer, ANNOUNCEMENT_DELAY);
     }
 
     /// Sends the whole list on each link that became stable, and the changes on the others.
-    pub(super) fn announce_relays(&mut self) {
-        let has_new_link =
-            (self.links.values()).any(|state| self.now - state.opened_at < MIN_STABLE_LINK_AGE);
-        let is_relay = self.is_report_relay();
-        let current: BTreeMap<_, _> = (self.links.iter())
+    pub(super) fn announce_relays(&mut self, context: &mut Context) {
+        let has_new_link = (context.links.values())
+            .any(|state| context.now - state.opened_at < MIN_STABLE_LINK_AGE);
+        let is_relay = self.is_report_relay(context);
+        let current: BTreeMap<_, _> = (context.links.iter())
             .filter(|(_, state)| is_relay && state.closes_at.is_none())
-            .filter(|(_, state)| self.classify_neighbor(state) == NeighborClass::StableRelay)
+            .filter(|(_, state)| {
+                self.classify_neighbor(context, state) == NeighborClass::StableRelay
+            })
             .map(|(&link, state)| (link, KeyPrefix::from(&state.peer)))
             .take(MAX_ANNOUNCED_COUNT)
             .collect();
-        let previous = std::mem::replace(&mut self.transfers.relays.announced, current.clone());
+        let previous = std::mem::replace(&mut self.relays.announced, current.clone());
         let subtract = |left: &BTreeMap<LinkId, KeyPrefix>, right: &BTreeMap<_, _>| -> Vec<_> {
             let entries = left.iter().filter(|(link, _)| !right.contains_key(*link));
             entries.map(|(_, prefix)| *prefix).collect()
@@ -147,30 +153,30 @@ impl Peer {
                     added: current.values().copied().collect(),
                     removed: Vec::new(),
                 };
-                self.send(link, Channel::Datagram, message);
+                context.send(link, Channel::Datagram, message);
             } else if !added.is_empty() || !removed.is_empty() {
                 let (added, removed) = (added.clone(), removed.clone());
-                self.send_deferred(link, TransfersMessage::Relays { added, removed });
+                context.send_deferred(link, TransfersMessage::Relays { added, removed });
             }
         }
         if has_new_link {
-            self.schedule_relay_announcement();
+            self.schedule_relay_announcement(context);
         }
     }
 
-    pub(super) fn is_report_relay(&self) -> bool {
-        self.accepts_inbound() && self.roles.is_member(&self.peer_id())
+    pub(super) fn is_report_relay(&self, context: &Context) -> bool {
+        context.accepts_inbound() && context.roles.is_member(&context.peer_id())
     }
 
-    fn classify_neighbor(&self, link: &Link) -> NeighborClass {
+    fn classify_neighbor(&self, context: &Context, link: &Link) -> NeighborClass {
         // A link that this peer dialed proves nothing, since it may have crossed a NAT by hole punching.
         let accepts_inbound =
             (link.status).map_or(!link.is_inbound, |status| status.accepts_inbound);
         if !link.is_trusted {
             NeighborClass::Untrusted
-        } else if !accepts_inbound || !self.roles.is_member(&link.peer) {
+        } else if !accepts_inbound || !context.roles.is_member(&link.peer) {
             NeighborClass::Trusted
-        } else if self.now - link.opened_at < MIN_STABLE_LINK_AGE {
+        } else if context.now - link.opened_at < MIN_STABLE_LINK_AGE {
             NeighborClass::NewRelay
         } else {
             NeighborClass::StableRelay

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bifrost_reputation::ReportVersion;
 
+use super::Transfers;
 use super::route::Route;
-use super::{Introduction, ReportMessage, ReporterKey, Walk, WalkPurpose};
-use crate::routing::push_bounded;
-use crate::{Instant, Peer};
+use crate::collections::push_bounded;
+use crate::message::transfers::{Introduction, ReportMessage, ReporterKey, Walk, WalkPurpose};
+use crate::{Context, Instant};
 
 /// The targets of a walk that meets no other, in a small and in a large community.
 const TARGET_COUNTS: RangeInclusive<u8> = 5..=16;
@@ -58,38 +59,55 @@ impl RendezvousTable {
     }
 }
 
-impl Peer {
+impl Transfers {
     pub(super) fn start_rendezvous(
         &mut self,
+        context: &mut Context,
         key: ReporterKey,
         introduction: Introduction,
         is_retry: bool,
     ) {
         let purpose = WalkPurpose::Rendezvous(introduction);
-        let target_count = self.scale_target_count(TARGET_COUNTS);
-        self.metrics.add("report_walks", "rendezvous", 1);
+        let target_count = self.scale_target_count(context, TARGET_COUNTS);
+        context.metrics.add("report_walks", "rendezvous", 1);
         self.start_walk(
+            context,
             Walk::new(key, purpose, ReportVersion(0), target_count),
             is_retry,
         );
     }
 
     /// Introduces the origin of `walk` to the other end: this peer, or the origin of an earlier walk.
-    pub(super) fn answer_rendezvous(&mut self, walk: &mut Walk, introduction: Introduction) {
+    pub(super) fn answer_rendezvous(
+        &mut self,
+        context: &mut Context,
+        walk: &mut Walk,
+        introduction: Introduction,
+    ) {
         let (key, route) = (walk.key, walk.get_route(0));
         let registration = Registration {
             key,
             introduction,
             route: route.clone(),
-            expires_at: self.now + REGISTRATION_LIFETIME,
+            expires_at: context.now + REGISTRATION_LIFETIME,
         };
-        let mut replies = Vec::from_iter(self.accept_introduction(key, introduction));
-        for other in self.transfers.rendezvous.register(registration, self.now) {
-            self.send_on_route(key, other.route, ReportMessage::Introduction(introduction));
+        let mut replies = Vec::from_iter(self.accept_introduction(context, key, introduction));
+        for other in self.rendezvous.register(registration, context.now) {
+            self.send_on_route(
+                context,
+                key,
+                other.route,
+                ReportMessage::Introduction(introduction),
+            );
             replies.push(other.introduction);
         }
         for reply in replies {
-            self.send_on_route(key, route.clone(), ReportMessage::Introduction(reply));
+            self.send_on_route(
+                context,
+                key,
+                route.clone(),
+                ReportMessage::Introduction(reply),
+            );
             walk.target_count = walk.target_count.min(REPETITION_TARGET_COUNT);
         }
     }

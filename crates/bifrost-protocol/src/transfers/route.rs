@@ -6,11 +6,14 @@
 
 use bifrost_record::encode;
 
-use super::{KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage};
+use super::Transfers;
+use crate::message::transfers::{
+    KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage,
+};
 use crate::message::{Message, Violation};
 use crate::source_route::{SourceRoute, check_hop_count};
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// Limit on the peers of a walk, and so of a route.
 pub(super) const MAX_ROUTE_LENGTH: usize = 120;
@@ -60,26 +63,36 @@ pub(super) fn check_route_length(peer_count: usize) -> Result<(), Violation> {
     check_hop_count(peer_count, 1..=MAX_ROUTE_LENGTH)
 }
 
-impl Peer {
-    pub(super) fn send_on_route(&mut self, key: ReporterKey, route: Route, content: ReportMessage) {
-        self.forward_on_route(RoutedReportMessage {
-            key,
-            route: SourceRoute::new(route.peers),
-            is_trusted: route.is_trusted,
-            content,
-        });
+impl Transfers {
+    pub(super) fn send_on_route(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        route: Route,
+        content: ReportMessage,
+    ) {
+        self.forward_on_route(
+            context,
+            RoutedReportMessage {
+                key,
+                route: SourceRoute::new(route.peers),
+                is_trusted: route.is_trusted,
+                content,
+            },
+        );
     }
 
     pub(super) fn handle_routed_report_message(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         mut message: RoutedReportMessage,
     ) -> Result<(), Violation> {
         check_route_length(message.route.return_path.len())?;
         message.route.check_length(MAX_ROUTE_LENGTH)?;
-        message.is_trusted &= self.is_neighbor_trusted(link);
+        message.is_trusted &= self.is_neighbor_trusted(context, link);
         if !message.route.path.is_empty() {
-            self.forward_on_route(message);
+            self.forward_on_route(context, message);
             return Ok(());
         }
         let key = message.key;
@@ -88,17 +101,17 @@ impl Peer {
             is_trusted: message.is_trusted,
         };
         match message.content {
-            ReportMessage::Offer(version) => self.handle_report_offer(key, version, route),
-            ReportMessage::Fetch(request) => self.serve_report(key, request, route),
+            ReportMessage::Offer(version) => self.handle_report_offer(context, key, version, route),
+            ReportMessage::Fetch(request) => self.serve_report(context, key, request, route),
             ReportMessage::Answer { fetch_id, answer } => {
-                self.handle_fetch_answer(link, key, fetch_id, answer, route.peers.len());
+                self.handle_fetch_answer(context, link, key, fetch_id, answer, route.peers.len());
             }
-            ReportMessage::Replicated(version) => self.finish_replication(version),
+            ReportMessage::Replicated(version) => self.finish_replication(context, version),
             ReportMessage::Introduction(introduction) => {
-                _ = self.accept_introduction(key, introduction)
+                _ = self.accept_introduction(context, key, introduction)
             }
             ReportMessage::Displaced(report) => {
-                self.merge_displaced_report(*report, route.is_trusted)
+                self.merge_displaced_report(context, *report, route.is_trusted)
             }
         }
         Ok(())
@@ -107,6 +120,7 @@ impl Peer {
     /// Sends `message` if its budget allows.
     pub(super) fn send_within_budget(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         channel: Channel,
         message: TransfersMessage,
@@ -128,22 +142,24 @@ impl Peer {
         let bytes = encode(&Message::from(message));
         let relay_factor = self.get_relay_capacity_factor();
         let (budget, factor) = match is_direct_answer {
-            true => (&mut self.transfers.serve_budget, 1),
-            false => (&mut self.transfers.relay_budget, relay_factor),
+            true => (&mut self.serve_budget, 1),
+            false => (&mut self.relay_budget, relay_factor),
         };
         let cost_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
-        if budget.try_take(self.now, is_trusted, cost_bytes.div_ceil(factor)) {
-            self.metrics.add("report_bytes", kind, cost_bytes);
-            self.send_encoded(link, channel, "transfers", &bytes);
+        if budget.try_take(context.now, is_trusted, cost_bytes.div_ceil(factor)) {
+            context.metrics.add("report_bytes", kind, cost_bytes);
+            context.send_encoded(link, channel, "transfers", &bytes);
         } else {
-            self.metrics.add("report_bytes", "over_budget", cost_bytes);
+            context
+                .metrics
+                .add("report_bytes", "over_budget", cost_bytes);
         }
     }
 
     /// Sends `message` to the last peer of its route, or to an earlier one that is a neighbor.
-    fn forward_on_route(&mut self, mut message: RoutedReportMessage) {
+    fn forward_on_route(&mut self, context: &mut Context, mut message: RoutedReportMessage) {
         let last_index = message.route.path.len().saturating_sub(1);
-        let candidates = self.links.iter().filter_map(|(&link, state)| {
+        let candidates = context.links.iter().filter_map(|(&link, state)| {
             let prefix = KeyPrefix::from(&state.peer);
             let index = message.route.path.iter().position(|peer| *peer == prefix)?;
             // A key with a given prefix is cheap to find, so a stranger is no shortcut.
@@ -156,11 +172,11 @@ impl Peer {
         let Some((index, _, link)) = candidates.min() else {
             return;
         };
-        message.route.advance_to(index, (&self.peer_id()).into());
+        message.route.advance_to(index, (&context.peer_id()).into());
         let channel = match message.content {
             ReportMessage::Answer { .. } | ReportMessage::Displaced(_) => Channel::Bulk,
             _ => Channel::Datagram,
         };
-        self.send_within_budget(link, channel, TransfersMessage::Routed(message));
+        self.send_within_budget(context, link, channel, TransfersMessage::Routed(message));
     }
 }

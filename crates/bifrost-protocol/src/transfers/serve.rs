@@ -3,10 +3,11 @@
 use bifrost_record::encode;
 use bifrost_reputation::ReportDelta;
 
+use super::Transfers;
 use super::route::{PACKET_OVERHEAD_BYTES, Route};
 use super::storage::read_report;
-use super::{FetchAnswer, FetchRequest, ReportMessage, ReporterKey};
-use crate::Peer;
+use crate::Context;
+use crate::message::transfers::{FetchAnswer, FetchRequest, ReportMessage, ReporterKey};
 
 /// The handshake and the first messages of a link.
 pub(super) const DIAL_COST_BYTES: usize = 6000;
@@ -14,9 +15,15 @@ pub(super) const DIAL_COST_BYTES: usize = 6000;
 /// Reading a report is charged as sending this share of it, since its answer may be tiny.
 const READ_COST_DIVISOR: usize = 16;
 
-impl Peer {
+impl Transfers {
     /// Sends the smaller of the report and a delta, or this peer's address if a link is cheaper.
-    pub(super) fn serve_report(&mut self, key: ReporterKey, request: FetchRequest, route: Route) {
+    pub(super) fn serve_report(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        request: FetchRequest,
+        route: Route,
+    ) {
         let FetchRequest {
             fetch_id,
             held_version,
@@ -24,23 +31,27 @@ impl Peer {
             accepts_redirect,
         } = request;
         let hop_count = route.peers.len();
-        let state = &mut self.transfers;
-        let stored = state.storage.reports.get(&key).filter(|stored| {
+        let stored = self.storage.reports.get(&key).filter(|stored| {
             let cost_bytes = PACKET_OVERHEAD_BYTES + stored.size_bytes / READ_COST_DIVISOR;
             stored.version > held_version
-                && (state.serve_budget).try_take(self.now, route.is_trusted, cost_bytes)
+                && (self.serve_budget).try_take(context.now, route.is_trusted, cost_bytes)
         });
-        let send_answer = move |peer: &mut Self, answer| {
-            peer.send_on_route(key, route, ReportMessage::Answer { fetch_id, answer });
+        let send_answer = move |this: &mut Self, context: &mut Context, answer| {
+            this.send_on_route(
+                context,
+                key,
+                route,
+                ReportMessage::Answer { fetch_id, answer },
+            );
         };
         let Some(stored) = stored else {
-            return send_answer(self, FetchAnswer::Unavailable);
+            return send_answer(self, context, FetchAnswer::Unavailable);
         };
         let (reporter, version, report_bytes) =
             (stored.reporter, stored.version, stored.size_bytes);
-        let address =
-            (self.get_public_address()).filter(|_| accepts_redirect && self.is_report_relay());
-        let reader = self.reader.clone();
+        let address = (context.get_public_address())
+            .filter(|_| accepts_redirect && self.is_report_relay(context));
+        let reader = context.reader.clone();
         let build_answer = move || {
             let report = read_report(&*reader, &reporter)?;
             let delta = base.and_then(|base| ReportDelta::compute(&base, &report));
@@ -53,11 +64,11 @@ impl Peer {
                 _ => FetchAnswer::Report(report.into()),
             })
         };
-        self.run_job(build_answer, move |peer, answer| {
+        context.spawn_job(build_answer, move |this: &mut Self, context, answer| {
             if answer.is_none() {
-                peer.discard_unreadable_report(key, version);
+                this.discard_unreadable_report(context, key, version);
             }
-            send_answer(peer, answer.unwrap_or(FetchAnswer::Unavailable));
+            send_answer(this, context, answer.unwrap_or(FetchAnswer::Unavailable));
         });
     }
 }

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use bifrost_record::{PeerId, Signed, Verified, decode, encode};
 use bifrost_reputation::{Counters, ReportVersion, TransferReport};
 
-use super::{KeyPrefix, ReporterKey};
-use crate::Peer;
+use super::Transfers;
+use crate::Context;
+use crate::message::transfers::{KeyPrefix, ReporterKey};
 use crate::store::{StoreReader, Table};
 
 /// Limit on the disk space of the reports that this peer keeps for others.
@@ -102,10 +103,9 @@ fn read_report_page(reader: &dyn StoreReader, first_key: &[u8], limit: usize) ->
     }
 }
 
-impl Peer {
+impl Transfers {
     pub(super) fn get_stored_version(&self, key: ReporterKey) -> ReportVersion {
-        self.transfers
-            .storage
+        self.storage
             .reports
             .get(&key)
             .map(|stored| stored.version)
@@ -113,97 +113,99 @@ impl Peer {
     }
 
     pub(super) fn get_stored_reporter(&self, key: ReporterKey) -> Option<PeerId> {
-        self.transfers
-            .storage
-            .reports
-            .get(&key)
-            .map(|stored| stored.reporter)
+        self.storage.reports.get(&key).map(|stored| stored.reporter)
     }
 
-    pub(super) fn load_stored_reports(&mut self) {
-        let page = read_report_page(&*self.reader, &[], INITIAL_LOAD_SIZE);
-        self.load_report_page(page);
+    pub(super) fn load_stored_reports(&mut self, context: &mut Context) {
+        let page = read_report_page(&*context.reader, &[], INITIAL_LOAD_SIZE);
+        self.load_report_page(context, page);
     }
 
     /// Stores `prepared` and offers it to subscribers, if it is newer than the stored version.
-    pub(super) fn store_report(&mut self, prepared: PreparedReport) -> bool {
+    pub(super) fn store_report(&mut self, context: &mut Context, prepared: PreparedReport) -> bool {
         let PreparedReport {
             report,
             displaced_report,
             bytes,
         } = prepared;
         let key = ReporterKey::from(&report.reporter);
-        let get_traded_bytes = |peer: &Self| {
-            peer.transfers
-                .storage
+        let get_traded_bytes = |this: &Self| {
+            this.storage
                 .reports
                 .get(&key)
                 .map(|stored| stored.traded_bytes)
         };
         let old_traded_bytes = get_traded_bytes(self);
-        if !self.index_report(&report, bytes.len()) {
+        if !self.index_report(context, &report, bytes.len()) {
             return false;
         }
-        self.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
+        context.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
         if let Some(displaced_report) = displaced_report {
-            self.transfers
-                .recovery
-                .keep_displaced_report(displaced_report);
+            self.recovery.keep_displaced_report(displaced_report);
         }
         if get_traded_bytes(self) != old_traded_bytes {
-            self.notify_subscribers(key, report.get_version());
+            self.notify_subscribers(context, key, report.get_version());
         }
-        self.evict_reports(self.is_report_needed(key));
+        self.evict_reports(context, self.is_report_needed(context, key));
         true
     }
 
     /// Adds the cached report of `uploader`, if any, to the graph after its first upload.
-    pub(super) fn adopt_cached_report(&mut self, uploader: &PeerId) {
+    pub(super) fn adopt_cached_report(&mut self, context: &mut Context, uploader: &PeerId) {
         if self.get_stored_reporter(uploader.into()) != Some(*uploader) {
             return;
         }
-        let (reader, uploader) = (self.reader.clone(), *uploader);
+        let (reader, uploader) = (context.reader.clone(), *uploader);
         let version = self.get_stored_version((&uploader).into());
-        self.run_job(
+        context.spawn_job(
             move || read_report(&*reader, &uploader),
-            move |peer, report| match report {
-                Some(report) => _ = peer.transfers.reputation.insert_report(&report.payload),
-                None => peer.discard_unreadable_report((&uploader).into(), version),
+            move |this: &mut Self, context, report| match report {
+                Some(report) => _ = context.reputation.insert_report(&report.payload),
+                None => this.discard_unreadable_report(context, (&uploader).into(), version),
             },
         );
     }
 
     /// Lets `version` be fetched again.
-    pub(super) fn discard_unreadable_report(&mut self, key: ReporterKey, version: ReportVersion) {
+    pub(super) fn discard_unreadable_report(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        version: ReportVersion,
+    ) {
         if self.get_stored_version(key) == version {
-            self.remove_report(key);
-            self.schedule_publication(false);
+            self.remove_report(context, key);
+            self.schedule_publication(context, false);
         }
     }
 
-    fn load_report_page(&mut self, page: ReportPage) {
+    fn load_report_page(&mut self, context: &mut Context, page: ReportPage) {
         for (report, size_bytes) in page.reports {
-            if report.reporter == self.peer_id() {
-                self.recover_transfer_log(&report);
+            if report.reporter == context.peer_id() {
+                self.recover_transfer_log(context, &report);
             }
-            self.index_report(&report, size_bytes);
+            self.index_report(context, &report, size_bytes);
         }
         if let Some(key) = page.next_key {
-            let reader = self.reader.clone();
-            self.run_job(
+            let reader = context.reader.clone();
+            context.spawn_job(
                 move || read_report_page(&*reader, &key, LOAD_BATCH_SIZE),
                 Self::load_report_page,
             );
         } else {
-            self.finish_loading_reports();
+            self.finish_loading_reports(context);
         }
     }
 
     /// Returns whether `report` is new, and then adds it to the index and the graph.
-    fn index_report(&mut self, report: &TransferReport, size_bytes: usize) -> bool {
+    fn index_report(
+        &mut self,
+        context: &mut Context,
+        report: &TransferReport,
+        size_bytes: usize,
+    ) -> bool {
         let key = ReporterKey::from(&report.reporter);
         let expected_reporter = self
-            .transfers
             .uploaders
             .get(&key)
             .copied()
@@ -213,8 +215,8 @@ impl Peer {
         {
             return false;
         }
-        self.transfers.reputation.insert_report(report);
-        let storage = &mut self.transfers.storage;
+        context.reputation.insert_report(report);
+        let storage = &mut self.storage;
         let stored = StoredReport {
             reporter: report.reporter,
             version: report.get_version(),
@@ -228,28 +230,29 @@ impl Peer {
 
     /// Keeps one of the two groups within its limit. The smallest uploaders go first. Of the
     /// replicas, those of untrusted reporters go first, then those that walks least likely seek here.
-    fn evict_reports(&mut self, is_needed: bool) {
+    fn evict_reports(&mut self, context: &mut Context, is_needed: bool) {
         let limit_bytes = if is_needed {
             MAX_UPLOADER_REPORT_BYTES
         } else {
             MAX_REPLICA_BYTES
         };
         let count_bytes = |stored: &StoredReport| stored.size_bytes.max(MIN_COUNTED_BYTES);
-        let reports = &self.transfers.storage.reports;
+        let reports = &self.storage.reports;
         if reports.values().map(count_bytes).sum::<usize>() <= limit_bytes {
             return;
         }
         let mut group: Vec<_> = reports
             .iter()
             .filter(|&(&key, stored)| {
-                self.is_report_needed(key) == is_needed && stored.reporter != self.peer_id()
+                self.is_report_needed(context, key) == is_needed
+                    && stored.reporter != context.peer_id()
             })
             .map(|(&key, stored)| {
-                let first_hand_bytes = self.get_reputation().get_first_hand_bytes(&stored.reporter);
-                let distance = KeyPrefix::from(&self.peer_id()).compute_distance(key);
+                let first_hand_bytes = context.reputation.get_first_hand_bytes(&stored.reporter);
+                let distance = KeyPrefix::from(&context.peer_id()).compute_distance(key);
                 (
                     first_hand_bytes,
-                    (self.is_trusted(&stored.reporter), Reverse(distance)),
+                    (context.is_trusted(&stored.reporter), Reverse(distance)),
                     key,
                     count_bytes(stored),
                 )
@@ -260,14 +263,14 @@ impl Peer {
         for (_, _, key, size_bytes) in group.into_iter().rev() {
             kept_bytes += size_bytes;
             if kept_bytes > limit_bytes {
-                self.remove_report(key);
+                self.remove_report(context, key);
             }
         }
     }
 
-    fn remove_report(&mut self, key: ReporterKey) {
-        if let Some(stored) = self.transfers.storage.reports.remove(&key) {
-            self.write_metadata(Table::TransferReports, &stored.reporter.0, None);
+    fn remove_report(&mut self, context: &mut Context, key: ReporterKey) {
+        if let Some(stored) = self.storage.reports.remove(&key) {
+            context.write_metadata(Table::TransferReports, &stored.reporter.0, None);
         }
     }
 }

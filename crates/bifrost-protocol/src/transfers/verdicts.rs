@@ -5,8 +5,9 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role};
 use bifrost_reputation::{Judgement, NeighborPoll};
 
-use super::ReporterKey;
-use crate::Peer;
+use super::Transfers;
+use crate::Context;
+use crate::message::transfers::ReporterKey;
 
 /// For this long after a request, new versions of the subject's report are accepted.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(300);
@@ -17,53 +18,51 @@ const MAX_REQUEST_COUNT: usize = 512;
 /// How long a caller should wait for a missing report.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Peer {
-    /// Returns the verdict on `subject`, from the stored reports and `poll`.
-    pub fn judge_peer(&self, subject: &PeerId, poll: &NeighborPoll) -> Judgement {
-        let stated_totals = (self.transfers.storage.reports.get(&subject.into()))
+impl Transfers {
+    pub(crate) fn judge_peer(
+        &self,
+        context: &Context,
+        subject: &PeerId,
+        poll: &NeighborPoll,
+    ) -> Judgement {
+        let stated_totals = (self.storage.reports.get(&subject.into()))
             .filter(|stored| stored.reporter == *subject)
             .map(|stored| stored.stated_totals);
-        let is_blocked = self.roles.get_role(subject) == Role::Blocked;
-        (self.get_reputation()).judge_peer(subject, stated_totals, is_blocked, poll)
+        let is_blocked = context.roles.get_role(subject) == Role::Blocked;
+        context
+            .reputation
+            .judge_peer(subject, stated_totals, is_blocked, poll)
     }
 
-    /// Looks up the report of `subject`, unless that is an uploader, whose report is followed anyway.
-    pub fn request_subject_report(&mut self, subject: &PeerId) {
+    pub(crate) fn request_subject_report(&mut self, context: &mut Context, subject: &PeerId) {
         let key = ReporterKey::from(subject);
-        self.remove_expired_report_requests();
-        if !self.is_report_needed(key) && self.transfers.requested_at.len() < MAX_REQUEST_COUNT {
-            self.transfers.requested_at.insert(key, self.now);
-            self.schedule_lookup(*subject, true);
+        self.remove_expired_report_requests(context);
+        if !self.is_report_needed(context, key) && self.requested_at.len() < MAX_REQUEST_COUNT {
+            self.requested_at.insert(key, context.now);
+            self.schedule_lookup(context, *subject, true);
         }
     }
 
-    /// Returns whether votes on `subject`, or its first report, are likely to arrive shortly.
-    pub fn is_evidence_pending(&self, subject: &PeerId) -> bool {
-        self.transfers.polls.is_pending(subject, self.now)
-            || !self.links.is_empty()
+    pub(crate) fn is_evidence_pending(&self, context: &Context, subject: &PeerId) -> bool {
+        self.polls.is_pending(subject, context.now)
+            || !context.links.is_empty()
                 && self.get_stored_reporter(subject.into()).is_none()
-                && (self.get_lookup_age(subject)).is_some_and(|age| age < REPORT_TIMEOUT)
+                && (self.get_lookup_age(context, subject)).is_some_and(|age| age < REPORT_TIMEOUT)
     }
 
-    pub(super) fn remove_expired_report_requests(&mut self) {
-        (self.transfers.requested_at).retain(|_, time| self.now - *time < REQUEST_LIFETIME);
+    pub(super) fn remove_expired_report_requests(&mut self, context: &Context) {
+        (self.requested_at).retain(|_, time| context.now - *time < REQUEST_LIFETIME);
     }
 
     /// Stops the flows through blocked uploaders, and restores those through unblocked ones.
-    pub(crate) fn apply_roles_to_transfers(&mut self) {
-        for uploader in self
-            .transfers
-            .uploaders
-            .values()
-            .copied()
-            .collect::<Vec<_>>()
-        {
-            self.apply_role_to_uploader(&uploader);
+    pub(crate) fn apply_roles_to_transfers(&mut self, context: &mut Context) {
+        for uploader in self.uploaders.values().copied().collect::<Vec<_>>() {
+            self.apply_role_to_uploader(context, &uploader);
         }
     }
 
-    pub(super) fn apply_role_to_uploader(&mut self, uploader: &PeerId) {
-        let is_blocked = self.roles.get_role(uploader) == Role::Blocked;
-        (self.transfers.reputation).set_report_excluded(uploader, is_blocked);
+    pub(super) fn apply_role_to_uploader(&mut self, context: &mut Context, uploader: &PeerId) {
+        let is_blocked = context.roles.get_role(uploader) == Role::Blocked;
+        (context.reputation).set_report_excluded(uploader, is_blocked);
     }
 }

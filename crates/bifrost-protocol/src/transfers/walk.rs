@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use bifrost_reputation::ReportVersion;
 
+use super::Transfers;
 use super::route::{MAX_ROUTE_LENGTH, Route, check_route_length};
-use super::{KeyPrefix, ReportMessage, ReporterKey, TransfersMessage, Walk, WalkPurpose};
+use crate::collections::push_bounded;
 use crate::message::Violation;
-use crate::routing::push_bounded;
-use crate::{Channel, Instant, LinkId, Peer};
+use crate::message::transfers::{
+    KeyPrefix, ReportMessage, ReporterKey, TransfersMessage, Walk, WalkPurpose,
+};
+use crate::{Channel, Context, Instant, LinkId};
 
 /// How long the target of a lookup offers new versions along its path.
 pub(super) const SUBSCRIPTION_LIFETIME: Duration = Duration::from_secs(300);
@@ -85,20 +88,25 @@ impl Walk {
     }
 }
 
-impl Peer {
-    pub(super) fn handle_walk(&mut self, link: LinkId, mut walk: Walk) -> Result<(), Violation> {
+impl Transfers {
+    pub(super) fn handle_walk(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        mut walk: Walk,
+    ) -> Result<(), Violation> {
         check_route_length(walk.visited.len())?;
         check_route_length(walk.unreachable.len() + 1)?;
-        walk.is_trusted &= self.is_neighbor_trusted(link);
+        walk.is_trusted &= self.is_neighbor_trusted(context, link);
         walk.target_count = walk.target_count.saturating_sub(walk.is_at_target().into());
         match walk.purpose {
             WalkPurpose::Lookup | WalkPurpose::Recovery => {
-                self.answer_lookup(&mut walk);
-                self.forward_walk(walk);
+                self.answer_lookup(context, &mut walk);
+                self.forward_walk(context, walk);
             }
             WalkPurpose::Rendezvous(introduction) => {
-                self.answer_rendezvous(&mut walk, introduction);
-                self.forward_walk(walk);
+                self.answer_rendezvous(context, &mut walk, introduction);
+                self.forward_walk(context, walk);
             }
             WalkPurpose::Replication { source_index, .. } => {
                 if usize::from(source_index) >= walk.visited.len() {
@@ -108,9 +116,9 @@ impl Peer {
                     )));
                 }
                 if walk.is_at_target() && self.get_stored_version(walk.key) < walk.version {
-                    self.fetch_replica(walk.get_route(source_index), walk);
+                    self.fetch_replica(context, walk.get_route(source_index), walk);
                 } else {
-                    self.continue_replication(walk);
+                    self.continue_replication(context, walk);
                 }
             }
         }
@@ -119,7 +127,7 @@ impl Peer {
 
     /// Passes on a replication, with this peer as the source if it stores the version. The last
     /// peer tells the reporter.
-    pub(super) fn continue_replication(&mut self, mut walk: Walk) {
+    pub(super) fn continue_replication(&mut self, context: &mut Context, mut walk: Walk) {
         let is_at_target = walk.is_at_target();
         let WalkPurpose::Replication {
             source_index,
@@ -137,111 +145,127 @@ impl Peer {
         let missed_count = failure_count.saturating_add(u8::from(is_too_long) * walk.target_count);
         let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
         let (key, version, route) = (walk.key, walk.version, walk.get_route(0));
-        self.return_displaced_report(key, route.clone());
-        if !self.forward_walk(walk) && is_success {
-            self.send_on_route(key, route, ReportMessage::Replicated(version));
+        self.return_displaced_report(context, key, route.clone());
+        if !self.forward_walk(context, walk) && is_success {
+            self.send_on_route(context, key, route, ReportMessage::Replicated(version));
         }
     }
 
     /// Starts `walk`. A retry takes a random first step, so that it does not repeat a failed path.
-    pub(super) fn start_walk(&mut self, mut walk: Walk, is_retry: bool) {
+    pub(super) fn start_walk(&mut self, context: &mut Context, mut walk: Walk, is_retry: bool) {
         if !is_retry {
-            self.forward_walk(walk);
-        } else if let Some(link) = self.choose_random_step() {
-            walk.visited.push((&self.peer_id()).into());
-            self.send_step(link, walk);
+            self.forward_walk(context, walk);
+        } else if let Some(link) = self.choose_random_step(context) {
+            walk.visited.push((&context.peer_id()).into());
+            self.send_step(context, link, walk);
         }
     }
 
     /// Sends `walk` one step further. Returns false if it ends here.
-    fn forward_walk(&mut self, mut walk: Walk) -> bool {
-        walk.visited.push((&self.peer_id()).into());
+    fn forward_walk(&mut self, context: &mut Context, mut walk: Walk) -> bool {
+        walk.visited.push((&context.peer_id()).into());
         if walk.target_count == 0 || walk.visited.len() > MAX_ROUTE_LENGTH {
             return false;
         }
         if let Some(relay) = walk.next_relay
             && walk.unreachable.len() + 1 < MAX_ROUTE_LENGTH
-            && !(self.links.values()).any(|link| link.is_usable() && relay == (&link.peer).into())
+            && !(context.links.values())
+                .any(|link| link.is_usable() && relay == (&link.peer).into())
         {
             walk.unreachable.push(relay);
         }
-        self.take_next_step(walk)
+        self.take_next_step(context, walk)
     }
 
     /// Returns false if every usable neighbor is in `walk.visited`.
-    fn take_next_step(&mut self, mut walk: Walk) -> bool {
-        let Some((link, next_relay)) = self.choose_next_step(&walk) else {
+    fn take_next_step(&mut self, context: &mut Context, mut walk: Walk) -> bool {
+        let Some((link, next_relay)) = self.choose_next_step(context, &walk) else {
             return false;
         };
         walk.next_relay = next_relay;
-        self.send_step(link, walk);
+        self.send_step(context, link, walk);
         true
     }
 
-    fn send_step(&mut self, link: LinkId, walk: Walk) {
-        self.remove_confirmed_steps();
+    fn send_step(&mut self, context: &mut Context, link: LinkId, walk: Walk) {
+        self.remove_confirmed_steps(context);
         let step = UnconfirmedStep {
             link,
-            confirmable_at: self.now + self.get_reply_timeout(&self.links[&link]),
+            confirmable_at: context.now + context.get_reply_timeout(&context.links[&link]),
             walk: walk.clone(),
         };
-        let steps = &mut self.transfers.unconfirmed_steps.0;
+        let steps = &mut self.unconfirmed_steps.0;
         push_bounded(steps, step, MAX_UNCONFIRMED_STEP_COUNT);
-        self.send_within_budget(link, Channel::Datagram, TransfersMessage::Walk(walk));
+        self.send_within_budget(
+            context,
+            link,
+            Channel::Datagram,
+            TransfersMessage::Walk(walk),
+        );
     }
 
-    fn remove_confirmed_steps(&mut self) {
-        let max_silence = Duration::from_millis(self.config.overlay.heartbeat_interval_ms);
-        (self.transfers.unconfirmed_steps.0).retain(|step| match self.links.get(&step.link) {
+    fn remove_confirmed_steps(&mut self, context: &Context) {
+        let max_silence = Duration::from_millis(context.config.overlay.heartbeat_interval_ms);
+        (self.unconfirmed_steps.0).retain(|step| match context.links.get(&step.link) {
             Some(link) => link.received_at <= step.confirmable_at,
-            None => self.now <= step.confirmable_at + max_silence,
+            None => context.now <= step.confirmable_at + max_silence,
         });
     }
 
     /// Sends the walks that the failed neighbor on `link` may have lost to other neighbors.
-    pub(super) fn reroute_walks(&mut self, link: LinkId) {
-        self.remove_confirmed_steps();
-        let steps = &mut self.transfers.unconfirmed_steps.0;
+    pub(super) fn reroute_walks(&mut self, context: &mut Context, link: LinkId) {
+        self.remove_confirmed_steps(context);
+        let steps = &mut self.unconfirmed_steps.0;
         let (lost_steps, other_steps) = steps.drain(..).partition(|step| step.link == link);
         *steps = other_steps;
         for step in lost_steps {
-            self.metrics.add("report_walks", "rerouted", 1);
-            self.take_next_step(step.walk);
+            context.metrics.add("report_walks", "rerouted", 1);
+            self.take_next_step(context, step.walk);
         }
     }
 
     /// Offers the stored `version` of `key` to the subscribers that lack it.
-    pub(super) fn notify_subscribers(&mut self, key: ReporterKey, version: ReportVersion) {
+    pub(super) fn notify_subscribers(
+        &mut self,
+        context: &mut Context,
+        key: ReporterKey,
+        version: ReportVersion,
+    ) {
         let range = (key, KeyPrefix([0; 4]))..=(key, KeyPrefix([u8::MAX; 4]));
         let mut routes = Vec::new();
-        for (_, subscription) in self.transfers.subscriptions.0.range_mut(range) {
-            if subscription.known_version < version && subscription.expires_at > self.now {
+        for (_, subscription) in self.subscriptions.0.range_mut(range) {
+            if subscription.known_version < version && subscription.expires_at > context.now {
                 subscription.known_version = version;
                 routes.push(subscription.route.clone());
             }
         }
         for route in routes {
-            self.send_on_route(key, route, ReportMessage::Offer(version));
+            self.send_on_route(context, key, route, ReportMessage::Offer(version));
         }
     }
 
     /// Removes the subscriptions that have expired, or whose first link has closed.
-    pub(super) fn remove_dead_subscriptions(&mut self) {
-        let neighbors: Vec<_> = (self.links.values())
+    pub(super) fn remove_dead_subscriptions(&mut self, context: &Context) {
+        let neighbors: Vec<_> = (context.links.values())
             .map(|link| KeyPrefix::from(&link.peer))
             .collect();
-        self.transfers.subscriptions.0.retain(|_, subscription| {
+        self.subscriptions.0.retain(|_, subscription| {
             let first_peer = subscription.route.peers.last();
-            subscription.expires_at > self.now
+            subscription.expires_at > context.now
                 && first_peer.is_some_and(|peer| neighbors.contains(peer))
         });
     }
 
-    fn answer_lookup(&mut self, walk: &mut Walk) {
+    fn answer_lookup(&mut self, context: &mut Context, walk: &mut Walk) {
         let version = self.get_stored_version(walk.key);
-        let can_serve = (self.transfers.serve_budget).is_available(self.now, walk.is_trusted);
+        let can_serve = (self.serve_budget).is_available(context.now, walk.is_trusted);
         if can_serve && version > walk.version {
-            self.send_on_route(walk.key, walk.get_route(0), ReportMessage::Offer(version));
+            self.send_on_route(
+                context,
+                walk.key,
+                walk.get_route(0),
+                ReportMessage::Offer(version),
+            );
         }
         // The newest version of a wiped peer's report may be one from after the wipe.
         if walk.purpose == WalkPurpose::Recovery {
@@ -252,18 +276,18 @@ impl Peer {
             walk.target_count = walk.target_count.min(CONFIRMATION_TARGET_COUNT);
         }
         if walk.is_at_target() {
-            self.add_subscription(walk);
+            self.add_subscription(context, walk);
         }
     }
 
-    fn add_subscription(&mut self, walk: &Walk) {
-        let table = &mut self.transfers.subscriptions.0;
+    fn add_subscription(&mut self, context: &Context, walk: &Walk) {
+        let table = &mut self.subscriptions.0;
         let entry_key = (walk.key, walk.visited[0]);
         let is_allowed = match table.get(&entry_key) {
             Some(old) => walk.is_trusted || !old.route.is_trusted,
             None => table.len() < MAX_SUBSCRIPTION_COUNT / if walk.is_trusted { 1 } else { 4 },
         };
-        let is_at_reporter = walk.key == ReporterKey::from(&self.identity.peer_id());
+        let is_at_reporter = walk.key == ReporterKey::from(&context.identity.peer_id());
         let lifetime = match walk.visited.len() {
             1 if is_at_reporter => NEIGHBOR_SUBSCRIPTION_LIFETIME,
             _ => SUBSCRIPTION_LIFETIME,
@@ -272,7 +296,7 @@ impl Peer {
             let subscription = Subscription {
                 route: walk.get_route(0),
                 known_version: walk.version,
-                expires_at: self.now + lifetime,
+                expires_at: context.now + lifetime,
             };
             table.insert(entry_key, subscription);
         }

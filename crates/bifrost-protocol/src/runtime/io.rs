@@ -1,4 +1,4 @@
-//! What passes between a [`Peer`] and its driver.
+//! What passes between a [`crate::Peer`] and its driver.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -6,8 +6,8 @@ use std::time::Duration;
 use bifrost_record::{EditId, PeerId, Ticket, VerifiedEdit, VideoId};
 use bytes::Bytes;
 
-use crate::Peer;
 use crate::store::WriteSequence;
+use crate::{Context, Job, JobResult};
 
 /// An authenticated connection. The driver chooses ids, and never reuses one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -112,17 +112,8 @@ pub enum Event {
     RolesChanged,
 }
 
-/// A computation that may read the store and take milliseconds.
-pub struct Job(pub(crate) Box<dyn FnOnce() -> JobResult + Send>);
-
-/// The outcome of a [`Job`], to be passed to the peer that issued it.
-pub struct JobResult(pub(crate) Continuation);
-
-pub(crate) type Continuation = Box<dyn FnOnce(&mut Peer) + Send>;
-
-impl Job {
-    /// Runs the computation on the calling thread.
-    pub fn run(self) -> JobResult {
-        (self.0)()
+impl Context {
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
     }
 }

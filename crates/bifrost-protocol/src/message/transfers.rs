@@ -2,17 +2,16 @@
 
 use std::net::SocketAddr;
 
-use bifrost_record::{PeerId, Signed};
+use bifrost_record::{PeerId, Signature, Signed};
 use bifrost_reputation::{ReportDelta, ReportDigest, ReportVersion, TransferReport, Votes};
 use serde::{Deserialize, Serialize};
 
-use super::Introduction;
 use crate::SourceRoute;
 
 /// The first 8 bytes of a reporter's id. A collision can delay a report, but not alter one.
 /// In a rendezvous, it is a hash of the torrent connection instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ReporterKey(pub(super) [u8; 8]);
+pub struct ReporterKey(pub [u8; 8]);
 
 /// The first 4 bytes of a peer's id: its position in the key space, and its name in a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -139,4 +138,28 @@ pub enum FetchAnswer {
     /// A link to this address of the holder costs fewer bytes than relaying the report.
     Redirect(SocketAddr),
     Unavailable,
+}
+
+/// The packets that the two ends of the connection `key` send each other directly.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ConnectionProbe {
+    Challenge {
+        nonce: [u8; 16],
+        /// If false, the receiver also challenges the sender, whose NAT is now open.
+        is_reply: bool,
+    },
+    Proof {
+        peer: PeerId,
+        signature: Signature,
+    },
+}
+
+/// Tells the other end of a connection where the sender's peer listens, within the sender's network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Introduction {
+    pub port: u16,
+    /// Zero for IPv4.
+    pub masked_interface_id: u64,
+    /// A keyed hash of the whole socket address.
+    pub checksum: [u8; 8],
 }

@@ -1,17 +1,20 @@
 //! The state of one connection, and the ways to send on it.
 
+mod address;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bifrost_record::{PeerId, Role, encode};
 
+pub(crate) use self::address::is_plausible_address;
 use crate::message::Message;
 use crate::overlay::{
     HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest,
-    TrainReceiver,
+    TrainReceiver, compute_address_digest,
 };
 use crate::token_bucket::TokenBucket;
-use crate::{Channel, Instant, LinkId, MAX_DATAGRAM_BYTES, Output, Peer};
+use crate::{Channel, Context, Instant, LinkId, MAX_DATAGRAM_BYTES, Output};
 
 /// An open connection to a neighbor.
 pub(crate) struct Link {
@@ -19,7 +22,7 @@ pub(crate) struct Link {
     pub address: SocketAddr,
     pub is_inbound: bool,
     pub purpose: LinkPurpose,
-    /// A copy of `Peer::is_trusted`, renewed when roles change and every few seconds.
+    /// A copy of `Context::is_trusted`, renewed when roles change and every few seconds.
     pub is_trusted: bool,
     pub opened_at: Instant,
     /// The round-trip time without queueing, as far as the samples show it.
@@ -76,21 +79,7 @@ impl Link {
     }
 }
 
-impl Peer {
-    /// Lists the open links.
-    pub fn list_neighbors(&self) -> Vec<NeighborInfo> {
-        let describe = |link: &Link| NeighborInfo {
-            peer: link.peer,
-            role: self.roles.get_role(&link.peer),
-            address: link.address,
-            is_inbound: link.is_inbound,
-            is_ready: link.is_ready(),
-            round_trip: link.round_trip,
-            age: self.now - link.opened_at,
-        };
-        self.links.values().map(describe).collect()
-    }
-
+impl Context {
     pub(crate) fn list_link_ids(&self) -> Vec<LinkId> {
         self.links.keys().copied().collect()
     }
@@ -183,6 +172,40 @@ impl Peer {
                 payload,
             });
             self.count_packet(link);
+        }
+    }
+
+    /// Returns the state of a link that opens now.
+    pub(crate) fn create_link(
+        &self,
+        peer: PeerId,
+        address: SocketAddr,
+        is_inbound: bool,
+        round_trip: Duration,
+    ) -> Link {
+        Link {
+            peer,
+            address,
+            is_inbound,
+            purpose: LinkPurpose::Other,
+            is_trusted: self.is_trusted(&peer),
+            opened_at: self.now,
+            round_trip,
+            round_trip_test: RoundTripTest::new(self.now),
+            loss: LossEstimator::default(),
+            train: TrainReceiver::default(),
+            status: None,
+            is_responsive: true,
+            ping: None,
+            heartbeats: HeartbeatModes::default(),
+            closes_at: None,
+            received_at: self.now,
+            sent_at: self.now,
+            pinned_until: self.now,
+            probe_budget: TokenBucket::new(1.0, 10.0),
+            pauses: Pauses::default(),
+            suspicion: LinkSuspicion::new(compute_address_digest(&self.community, address)),
+            datagram: Vec::new(),
         }
     }
 }

@@ -2,17 +2,21 @@
 //!
 //! The order of variants and fields, here and in each module's message type, is the format.
 
+pub mod names;
+pub mod routing;
+pub mod transfers;
+
 use serde::{Deserialize, Serialize};
 
+use self::names::NamesMessage;
+use self::routing::RoutingMessage;
+use self::transfers::TransfersMessage;
 use crate::admission::AdmissionMessage;
 use crate::authority::AuthorityMessage;
 use crate::broadcast::BroadcastMessage;
 use crate::custody::CustodyMessage;
-use crate::names::NamesMessage;
 use crate::overlay::OverlayMessage;
-use crate::routing::RoutingMessage;
 use crate::sync::SyncMessage;
-use crate::transfers::TransfersMessage;
 
 /// The version of the wire format. The transport's handshake requires equal versions.
 pub const WIRE_FORMAT_VERSION: u8 = 4;

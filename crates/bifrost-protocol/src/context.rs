@@ -1,0 +1,190 @@
+//! The state and the services that all components share.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bifrost_record::{CommunityId, Identity, PeerId, RoleTable, Ticket};
+use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, TransferLog};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::events::PeerEvent;
+use crate::links::Link;
+use crate::routes::KnownRoute;
+use crate::runtime::{Continuation, Timer};
+use crate::scheduler::Scheduler;
+use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
+use crate::time::TimerTable;
+use crate::{
+    Clock, Config, Instant, LinkId, Metrics, Output, admission, authoring, authority, broadcast,
+    custody, moderation, overlay, restoration, sync,
+};
+
+/// All that a [`crate::Peer`] needs in order to start.
+pub struct PeerSetup {
+    pub config: Config,
+    pub identity: Identity,
+    /// The ticket that this peer joined with. A founder's has no address and no invite.
+    pub ticket: Ticket,
+    pub store: Box<dyn Store>,
+    /// The role table, if the driver has it. A simulator shares one among its peers, which copy it
+    /// on their first change. With `None` it is loaded from `store`.
+    pub roles: Option<Arc<RoleTable>>,
+    /// Secret random bytes; new on every start.
+    pub seed: [u8; 32],
+    pub clock: Clock,
+}
+
+/// Facts about this peer. One component writes each field, and any may read it.
+#[derive(Default)]
+pub(crate) struct LocalStatus {
+    /// Whether the peer has left the `syncing` state.
+    pub is_ready: bool,
+    /// Whether the peer has been ready since its start. No later winner can then be lower than one
+    /// that it has shown.
+    pub has_been_ready: bool,
+    /// Whether no report includes any byte of the stored transfer log.
+    pub is_log_unpublished: bool,
+}
+
+/// All that a component can use besides its own state.
+pub struct Context {
+    pub(crate) config: Config,
+    pub(crate) identity: Identity,
+    pub(crate) ticket: Ticket,
+    pub(crate) community: CommunityId,
+    pub(crate) roles: Arc<RoleTable>,
+    pub(crate) store: Box<dyn Store>,
+    pub(crate) reader: Arc<dyn StoreReader>,
+    pub(crate) rng: ChaCha12Rng,
+    pub(crate) now: Instant,
+    pub(crate) unix_ms: u64,
+    pub(crate) started_at: Instant,
+    pub(crate) links: BTreeMap<LinkId, Link>,
+    /// Links with a datagram that is due, in the order of their first message.
+    pub(crate) links_to_flush: Vec<LinkId>,
+    pub(crate) outputs: VecDeque<Output>,
+    pub(crate) metrics: Metrics,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) status: LocalStatus,
+    /// Events that the peer has yet to route.
+    pub(crate) events: VecDeque<PeerEvent>,
+    pub(crate) timers: TimerTable<Timer>,
+    /// The last value of [`Write::SetArchive`].
+    pub(crate) is_store_archive: bool,
+    pub(crate) staged_sequence: WriteSequence,
+    /// The last write to each table.
+    pub(crate) table_sequences: BTreeMap<Table, WriteSequence>,
+    pub(crate) durable_sequence: WriteSequence,
+    pub(crate) durable_continuations: VecDeque<(WriteSequence, Continuation)>,
+    pub(crate) reputation: Reputation,
+    pub(crate) routes: VecDeque<KnownRoute>,
+
+    pub(crate) overlay: overlay::OverlayState,
+    pub(crate) broadcast: broadcast::BroadcastState,
+    pub(crate) sync: sync::SyncState,
+    pub(crate) restoration: restoration::RestorationState,
+    pub(crate) custody: custody::CustodyState,
+    pub(crate) authority: authority::AuthorityState,
+    pub(crate) admission: admission::AdmissionState,
+    pub(crate) moderation: moderation::ModerationState,
+    pub(crate) authoring: authoring::AuthoringState,
+}
+
+impl Context {
+    pub(crate) fn new(setup: PeerSetup) -> Result<Self, StoreError> {
+        let PeerSetup {
+            config,
+            identity,
+            ticket,
+            store,
+            roles,
+            seed,
+            clock,
+        } = setup;
+        let reader = store.get_reader();
+        let roles = match roles {
+            Some(roles) => roles,
+            None => Arc::new(load_role_table(&*reader, &ticket.charter)?),
+        };
+        // The `transfers` component loads the stored log when it starts.
+        let empty_log = TransferLog::new(PeerId::default(), 0, [], Counters::default());
+        Ok(Self {
+            community: ticket.charter.community_id(),
+            overlay: overlay::OverlayState::default(),
+            broadcast: broadcast::BroadcastState::new(&config.broadcast),
+            sync: sync::SyncState::default(),
+            restoration: restoration::RestorationState::default(),
+            custody: custody::CustodyState::default(),
+            authority: authority::AuthorityState::default(),
+            admission: admission::AdmissionState::default(),
+            moderation: moderation::ModerationState::default(),
+            authoring: authoring::AuthoringState::default(),
+            config,
+            identity,
+            ticket,
+            roles,
+            store,
+            reader,
+            rng: ChaCha12Rng::from_seed(seed),
+            now: clock.now,
+            unix_ms: clock.unix_ms,
+            started_at: clock.now,
+            links: BTreeMap::new(),
+            links_to_flush: Vec::new(),
+            outputs: VecDeque::new(),
+            metrics: Metrics::default(),
+            scheduler: Scheduler::new(),
+            status: LocalStatus::default(),
+            routes: VecDeque::new(),
+            reputation: Reputation::new(empty_log, DEFAULT_MEMORY_BUDGET_BYTES),
+            events: VecDeque::new(),
+            timers: TimerTable::new(),
+            is_store_archive: false,
+            staged_sequence: WriteSequence(0),
+            table_sequences: BTreeMap::new(),
+            durable_sequence: WriteSequence(0),
+            durable_continuations: VecDeque::new(),
+        })
+    }
+
+    /// Returns this peer's public key.
+    pub(crate) fn peer_id(&self) -> PeerId {
+        self.identity.peer_id()
+    }
+
+    /// Returns whether this peer keeps all history.
+    pub(crate) fn is_archive(&self) -> bool {
+        self.config
+            .archive
+            .unwrap_or_else(|| self.roles.is_moderator(&self.peer_id()))
+    }
+
+    /// Returns whether the peer has left the `syncing` state.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.status.is_ready
+    }
+
+    /// Queues `event`, which the peer routes once the current handler has returned.
+    pub(crate) fn push_event(&mut self, event: PeerEvent) {
+        self.events.push_back(event);
+    }
+
+    pub(crate) fn has_been_ready(&self) -> bool {
+        self.status.has_been_ready
+    }
+}
+
+/// What a peer knows of its store. It is `Intact` once the peer has been ready.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    /// Nothing shows that the store lacks a version that this peer has shown.
+    #[default]
+    Intact,
+    /// The store was created for a key that had never run.
+    New,
+    /// The store is a copy, or is empty although the key has run.
+    Replaced,
+}

@@ -1,0 +1,89 @@
+//! Direct notifications of the modules whose state is still part of the context.
+
+use bifrost_record::{PeerId, VerifiedEdit, VideoId};
+
+use crate::events::PeerEvent;
+use crate::message::routing::SearchTarget;
+use crate::{Context, Event, LinkId};
+
+impl Context {
+    /// `link` is now in `self.links`. Its status is still unknown.
+    pub(crate) fn on_link_opened(&mut self, link: LinkId) {
+        self.add_broadcast_link(link);
+        self.add_authority_link(link);
+        self.offer_rejections(link);
+        self.add_sync_link(link);
+        self.push_event(PeerEvent::LinkOpened(link));
+    }
+
+    /// The status or the responsiveness of `link` changed.
+    pub(crate) fn on_link_changed(&mut self, link: LinkId) {
+        self.update_broadcast_link(link);
+        self.update_sync_link(link);
+        self.update_custody_link(link);
+        self.update_admission_link(link);
+        self.push_event(PeerEvent::LinkChanged(link));
+    }
+
+    /// `link` is no longer in `self.links`.
+    pub(crate) fn on_link_closed(&mut self, link: LinkId) {
+        self.scheduler.remove_link(link);
+        self.remove_broadcast_link(link);
+        self.remove_authority_link(link);
+        self.remove_rejection_link(link);
+        self.remove_sync_link(link);
+        self.remove_custody_link(link);
+        self.remove_admission_link(link);
+        // No component may handle another event while it still knows the link.
+        self.events.push_front(PeerEvent::LinkClosed(link));
+    }
+
+    /// The peer left the `syncing` state.
+    pub(crate) fn on_ready(&mut self) {
+        self.emit(Event::Ready);
+        self.send_status_to_all();
+        self.refresh_broadcast();
+        self.resume_custody();
+        self.resume_authoring();
+        self.resume_admission();
+        self.push_event(PeerEvent::Ready);
+        self.upgrade_next_target();
+    }
+
+    /// The role table changed.
+    pub(crate) fn on_roles_changed(&mut self) {
+        self.emit(Event::RolesChanged);
+        self.update_link_trust();
+        self.update_store_archive();
+        self.apply_roles_to_restoration();
+        self.apply_roles_to_sync();
+        self.apply_roles_to_custody();
+        self.push_event(PeerEvent::RolesChanged);
+        self.apply_roles_to_admission();
+        self.apply_roles_to_authoring();
+        self.offer_rejections_to_all();
+        self.apply_roles_to_broadcast();
+    }
+
+    /// Every edit of `video` is revoked, and its absence is staged.
+    pub(crate) fn on_winner_removed(&mut self, video: VideoId) {
+        self.handle_absence_for_authoring(video.compute_key());
+    }
+
+    /// `edit` is staged as a winner. This runs for every record of a bulk download.
+    pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
+        self.handle_winner_for_broadcast(edit);
+        self.handle_winner_for_custody(edit);
+        self.handle_winner_for_admission(edit);
+        self.handle_winner_for_moderation(edit);
+        self.handle_winner_for_authoring(edit);
+    }
+
+    pub(crate) fn start_search(&mut self, target: SearchTarget, failure_count: u32) {
+        self.push_event(PeerEvent::SearchNeeded(target, failure_count));
+    }
+
+    pub(crate) fn check_route(&mut self, peer: &PeerId) {
+        self.push_event(PeerEvent::RouteCheckNeeded(*peer));
+    }
+}

@@ -1,0 +1,90 @@
+//! The commands and queries that need no component.
+
+use std::sync::Arc;
+
+use bifrost_record::{Charter, PeerId, RoleTable, Verified};
+use bifrost_reputation::Reputation;
+
+use crate::links::Link;
+use crate::store::{StoreError, Table};
+use crate::{Metrics, NeighborInfo, Peer};
+
+impl Peer {
+    /// Returns this peer's public key.
+    pub fn peer_id(&self) -> PeerId {
+        self.context.peer_id()
+    }
+
+    /// Returns whether the peer has left the `syncing` state.
+    pub fn is_ready(&self) -> bool {
+        self.context.is_ready()
+    }
+
+    /// Returns whether this peer keeps all history.
+    pub fn is_archive(&self) -> bool {
+        self.context.is_archive()
+    }
+
+    /// Returns the community's charter.
+    pub fn get_charter(&self) -> &Verified<Charter> {
+        &self.context.ticket.charter
+    }
+
+    /// Returns the wall clock that the driver last reported, in Unix milliseconds.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.context.unix_ms
+    }
+
+    /// Returns the current roles.
+    pub fn get_roles(&self) -> &Arc<RoleTable> {
+        &self.context.roles
+    }
+
+    /// Returns the protocol's counters.
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.context.metrics
+    }
+
+    /// Lists the first `limit` entries of [`Table::Application`] from `first_key`, staged ones too.
+    pub fn list_application_values(
+        &self,
+        first_key: &[u8],
+        limit: usize,
+    ) -> Result<Vec<crate::store::MetadataEntry>, StoreError> {
+        (self.context.store.get_reader()).list_metadata(Table::Application, first_key, limit)
+    }
+
+    /// Stages, or with `None` deletes, a value of [`Table::Application`]. Returns false, and
+    /// changes nothing, while the store accepts no writes.
+    pub fn try_set_application_value(&mut self, key: &[u8], value: Option<Vec<u8>>) -> bool {
+        let is_accepted = self.context.store.is_accepting_writes();
+        if is_accepted {
+            self.context.write_metadata(Table::Application, key, value);
+        }
+        is_accepted
+    }
+
+    /// Returns whether all writes to `table` are on disk.
+    pub fn is_table_durable(&self, table: Table) -> bool {
+        self.context.table_sequences.get(&table) <= Some(&self.context.durable_sequence)
+    }
+
+    /// Lists the open links.
+    pub fn list_neighbors(&self) -> Vec<NeighborInfo> {
+        let describe = |link: &Link| NeighborInfo {
+            peer: link.peer,
+            role: self.context.roles.get_role(&link.peer),
+            address: link.address,
+            is_inbound: link.is_inbound,
+            is_ready: link.is_ready(),
+            round_trip: link.round_trip,
+            age: self.context.now - link.opened_at,
+        };
+        self.context.links.values().map(describe).collect()
+    }
+
+    /// Returns this peer's view of the others, staged transfers included.
+    pub fn get_reputation(&self) -> &Reputation {
+        &self.context.reputation
+    }
+}

@@ -1,0 +1,54 @@
+//! The commands and queries of the `transfers` component.
+
+use bifrost_record::PeerId;
+use bifrost_reputation::{Judgement, NeighborPoll, Transfer};
+
+use crate::Peer;
+use crate::transfers::{CreditedGuest, HostIdentity, RecordTransfersError, TorrentConnection};
+
+impl Peer {
+    /// Returns who is at the other end of each of `connections`, and starts to identify the unknown
+    /// ones, the largest first. Unless `probe_ports` is empty, hosts outside the community get
+    /// probes on those ports.
+    pub fn identify_partners(
+        &mut self,
+        connections: &[TorrentConnection],
+        probe_ports: &[u16],
+    ) -> Vec<HostIdentity> {
+        self.transfers
+            .identify_partners(&mut self.context, connections, probe_ports)
+    }
+
+    /// Stages all of `transfers`, or none. Confirm them to the caller with
+    /// [`Self::run_when_durable`].
+    pub fn record_transfers(&mut self, transfers: &[Transfer]) -> Result<(), RecordTransfersError> {
+        self.transfers
+            .record_transfers(&mut self.context, transfers)
+    }
+
+    /// Lists the `limit` guests with the most credit, highest first.
+    pub fn list_guests_by_credit(&self, limit: usize) -> Vec<CreditedGuest> {
+        self.transfers.list_guests_by_credit(&self.context, limit)
+    }
+
+    /// Returns the answers so far on `subject`. The first call in a minute sends the requests.
+    pub fn poll_neighbors(&mut self, subject: &PeerId) -> NeighborPoll {
+        self.transfers.poll_neighbors(&mut self.context, subject)
+    }
+
+    /// Returns the verdict on `subject`, from the stored reports and `poll`.
+    pub fn judge_peer(&self, subject: &PeerId, poll: &NeighborPoll) -> Judgement {
+        self.transfers.judge_peer(&self.context, subject, poll)
+    }
+
+    /// Looks up the report of `subject`, unless that is an uploader, whose report is followed anyway.
+    pub fn request_subject_report(&mut self, subject: &PeerId) {
+        self.transfers
+            .request_subject_report(&mut self.context, subject)
+    }
+
+    /// Returns whether votes on `subject`, or its first report, are likely to arrive shortly.
+    pub fn is_evidence_pending(&self, subject: &PeerId) -> bool {
+        self.transfers.is_evidence_pending(&self.context, subject)
+    }
+}

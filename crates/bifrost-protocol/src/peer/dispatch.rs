@@ -1,0 +1,180 @@
+//! Splits received payloads into messages, and charges the cost of each to its link.
+
+use bytes::Bytes;
+
+use crate::message::routing::RoutedContent;
+use crate::message::{Message, Violation};
+use crate::routes::Route;
+use crate::runtime::Timer;
+use crate::{CloseReason, LinkId, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Peer};
+
+/// The estimated time on the event loop for one kind of message, in microseconds.
+struct Tariff {
+    base_cost: usize,
+    bytes_per_cost: usize,
+    max_bytes: usize,
+}
+
+impl Tariff {
+    /// A small request that causes a reply, which the cost also covers.
+    const REQUEST: Self = Self {
+        base_cost: 200,
+        bytes_per_cost: 16,
+        max_bytes: 64 << 10,
+    };
+    /// A frequent message whose content the event loop itself verifies.
+    const PUSH: Self = Self {
+        base_cost: 25,
+        bytes_per_cost: 4,
+        max_bytes: 64 << 10,
+    };
+    /// A message that may carry several records.
+    const RECORDS: Self = Self {
+        base_cost: 50,
+        bytes_per_cost: 64,
+        max_bytes: MAX_FRAME_BYTES,
+    };
+    /// A message whose content is read or verified by worker threads.
+    const BULK: Self = Self {
+        base_cost: 50,
+        bytes_per_cost: 512,
+        max_bytes: MAX_FRAME_BYTES,
+    };
+}
+
+/// Returns the cost of `message`, which had `byte_count` bytes.
+fn compute_cost(message: &Message, byte_count: usize) -> Result<usize, Violation> {
+    let tariff = match message {
+        Message::Overlay(_) => Tariff::REQUEST,
+        Message::Broadcast(_) => Tariff::PUSH,
+        Message::Sync(_) | Message::Custody(_) => Tariff::BULK,
+        _ => Tariff::RECORDS,
+    };
+    if byte_count > tariff.max_bytes {
+        return Err(Violation(format!(
+            "a {} message has {byte_count} bytes; the limit is {}",
+            message.get_kind(),
+            tariff.max_bytes
+        )));
+    }
+    Ok(tariff.base_cost + byte_count / tariff.bytes_per_cost)
+}
+
+impl Peer {
+    pub(super) fn receive_payload(&mut self, link: LinkId, payload: Bytes) {
+        self.context.record_activity(link);
+        self.route_events();
+        let Some(is_trusted) = self.context.links.get(&link).map(|state| state.is_trusted) else {
+            return;
+        };
+        if is_trusted {
+            self.context.record_bulk_frame(payload.len());
+        }
+        self.context.scheduler.set_link(link, is_trusted);
+        if self.context.scheduler.has_quota(link, self.context.now)
+            && !self.context.scheduler.has_backlog(link)
+        {
+            self.handle_payload(link, payload);
+        } else {
+            self.context.metrics.add("payloads", "deferred", 1);
+            if let Some(victim) = self.context.scheduler.push_back(link, payload) {
+                self.context.metrics.add("links", "backlog_overflow", 1);
+                self.context.close_link(victim, CloseReason::Surplus);
+            }
+        }
+        self.schedule_waiting_payloads();
+    }
+
+    pub(super) fn handle_waiting_payloads(&mut self) {
+        while let Some((link, payload)) = self.context.scheduler.pop_payload(self.context.now) {
+            self.handle_payload(link, payload);
+        }
+        self.schedule_waiting_payloads();
+    }
+
+    fn schedule_waiting_payloads(&mut self) {
+        if let Some(wait) = self.context.scheduler.get_wait(self.context.now) {
+            self.context.advance_timer(Timer::Scheduler, wait);
+        }
+    }
+
+    /// Handles the messages of `payload` while `link` has quota, and defers the rest.
+    fn handle_payload(&mut self, link: LinkId, payload: Bytes) {
+        let mut rest = &payload[..];
+        while !rest.is_empty() {
+            if !self.context.scheduler.has_quota(link, self.context.now) {
+                return self
+                    .context
+                    .scheduler
+                    .push_front(link, payload.slice_ref(rest));
+            }
+            if let Err(violation) = self.handle_first_message(link, &mut rest) {
+                return self.context.ban_neighbor(link, &violation);
+            }
+        }
+    }
+
+    fn handle_first_message(&mut self, link: LinkId, payload: &mut &[u8]) -> Result<(), Violation> {
+        let payload_bytes = payload.len();
+        let message = Message::take_from(payload)?;
+        if payload_bytes > MAX_DATAGRAM_BYTES && !payload.is_empty() {
+            return Err(Violation(format!(
+                "a frame of {payload_bytes} bytes has more than one message"
+            )));
+        }
+        let byte_count = payload_bytes - payload.len();
+        let cost = compute_cost(&message, byte_count)?;
+        self.context
+            .scheduler
+            .charge_cost(link, cost, self.context.now);
+        let kind = message.get_kind();
+        self.context
+            .metrics
+            .add("received_message_bytes", kind, byte_count);
+        self.context
+            .metrics
+            .add("received_message_cost", kind, cost);
+        let result = self.handle_message(link, message);
+        self.route_events();
+        result
+    }
+
+    fn handle_message(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
+        match message {
+            Message::Overlay(message) => self.context.handle_overlay_message(link, message),
+            Message::Broadcast(message) => self.context.handle_broadcast_message(link, message),
+            Message::Sync(message) => self.context.handle_sync_message(link, message),
+            Message::Custody(message) => self.context.handle_custody_message(link, message),
+            Message::Authority(message) => self.context.handle_authority_message(link, message),
+            Message::Admission(message) => self.context.handle_admission_message(link, message),
+            Message::Transfers(message) => {
+                self.transfers
+                    .handle_transfers_message(&mut self.context, link, message)
+            }
+            Message::Names(message) => {
+                self.names
+                    .handle_names_message(&mut self.context, link, message)
+            }
+            Message::Routing(message) => {
+                self.routing
+                    .handle_routing_message(&mut self.context, link, message)
+            }
+        }
+    }
+
+    pub(super) fn handle_routed_message(&mut self, route: &Route, content: RoutedContent) {
+        let context = &mut self.context;
+        let result = match content {
+            RoutedContent::Invite(message) => context.handle_invite_message(route, message),
+            RoutedContent::Endorsement(message) => {
+                context.handle_endorsement_message(route, message)
+            }
+            RoutedContent::Moderation(message) => context.handle_moderation_message(route, message),
+            RoutedContent::Archive(message) => context.handle_archive_message(route, message),
+            RoutedContent::Found(_) | RoutedContent::Check(_) => Ok(()),
+        };
+        if let Err(violation) = result {
+            context.report_routed_violation(route, violation);
+        }
+    }
+}

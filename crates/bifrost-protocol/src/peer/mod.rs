@@ -1,0 +1,194 @@
+//! Owns the components, and passes inputs, timers, events and commands to them.
+
+mod commands;
+mod dispatch;
+mod events;
+
+use std::any::{Any, TypeId};
+use std::ops::{Deref, DerefMut};
+
+use crate::names::Names;
+use crate::routing::Routing;
+use crate::runtime::{ComponentHost, Timer};
+use crate::store::StoreError;
+use crate::transfers::Transfers;
+use crate::{Clock, Context, Input, Instant, JobResult, Output, PeerSetup};
+
+/// One member of the network.
+pub struct Peer {
+    context: Context,
+    names: Names,
+    transfers: Transfers,
+    routing: Routing,
+}
+
+impl Peer {
+    /// Loads the peer's state from the store, and starts to look for neighbors.
+    pub fn new(setup: PeerSetup) -> Result<Self, StoreError> {
+        let context = Context::new(setup)?;
+        let mut peer = Self {
+            names: Names::default(),
+            transfers: Transfers::default(),
+            routing: Routing::default(),
+            context,
+        };
+        peer.start_components()?;
+        Ok(peer)
+    }
+
+    fn start_components(&mut self) -> Result<(), StoreError> {
+        self.context.update_store_archive();
+        self.context.start_authoring()?;
+        self.context.start_repair();
+        self.context.start_restoration()?;
+        self.context.start_overlay()?;
+        self.context.start_broadcast();
+        self.context.start_authority()?;
+        self.names.start_names(&mut self.context);
+        self.transfers.start_transfers(&mut self.context)?;
+        self.context.start_custody()?;
+        self.context.start_moderation()?;
+        self.context.start_sync()?;
+        self.route_events();
+        Ok(())
+    }
+
+    /// Sets the time for the calls that follow.
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.context.now = self.context.now.max(clock.now);
+        self.context.unix_ms = clock.unix_ms;
+        if let Some(deadline) = self.get_next_deadline() {
+            self.context.check_timer_delay(self.context.now - deadline);
+            self.context
+                .record_scheduling_delay(self.context.now - deadline);
+        }
+    }
+
+    /// Processes one input.
+    pub fn handle_input(&mut self, input: Input) {
+        self.route_events();
+        match input {
+            Input::LinkOpened {
+                link,
+                peer,
+                address,
+                is_inbound,
+                round_trip,
+            } => {
+                self.context
+                    .open_link(link, peer, address, is_inbound, round_trip);
+            }
+            Input::DialFailed { address } => self.context.handle_dial_failure(address),
+            Input::LinkClosed { link } => self.context.remove_link(link),
+            Input::Received { link, payload } => self.receive_payload(link, payload),
+            Input::DatagramLost { link } => self.context.handle_datagram_loss(link),
+            Input::ProbeReceived { address, payload } => {
+                self.context.handle_probe(address, &payload)
+            }
+            Input::Durable(sequence) => {
+                self.context.durable_sequence = self.context.durable_sequence.max(sequence)
+            }
+            Input::JobFinished(JobResult(continuation)) => continuation(self),
+        }
+        self.run_deferred_work();
+    }
+
+    /// Fires the timers that have expired.
+    pub fn handle_timeouts(&mut self) {
+        self.route_events();
+        while let Some(timer) = self.context.timers.pop_expired(self.context.now) {
+            match timer {
+                Timer::Scheduler => self.handle_waiting_payloads(),
+                Timer::Overlay(timer) => self.context.handle_overlay_timer(timer),
+                Timer::Broadcast(timer) => self.context.handle_broadcast_timer(timer),
+                Timer::Sync(timer) => self.context.handle_sync_timer(timer),
+                Timer::Restoration => self.context.advance_revalidation(),
+                Timer::Custody(timer) => self.context.handle_custody_timer(timer),
+                Timer::Authority(timer) => self.context.handle_authority_timer(timer),
+                Timer::Admission(timer) => self.context.handle_admission_timer(timer),
+                Timer::Transfers(timer) => self
+                    .transfers
+                    .handle_transfers_timer(&mut self.context, timer),
+                Timer::Names(timer) => self.names.handle_names_timer(&mut self.context, timer),
+                Timer::Repair => self.context.handle_repair_timer(),
+                Timer::Moderation(timer) => self.context.handle_moderation_timer(timer),
+                Timer::Authoring(timer) => self.context.handle_authoring_timer(timer),
+            }
+            self.route_events();
+        }
+    }
+
+    /// Returns the next action for the driver.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.run_deferred_work();
+        for link in std::mem::take(&mut self.context.links_to_flush) {
+            self.context.flush_datagram(link);
+        }
+        self.context.outputs.pop_front()
+    }
+
+    /// Returns the time at which [`Self::handle_timeouts`] next has work.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.context.timers.get_next_deadline()
+    }
+
+    /// Stages the state that is worth keeping before a clean stop. The driver then flushes the
+    /// store and closes all links.
+    pub fn prepare_shutdown(&mut self) {
+        self.context.save_address_book();
+        self.context.stop_sync();
+    }
+
+    /// Runs `continuation` once all writes staged so far are on disk; never within this call.
+    pub fn run_when_durable(&mut self, continuation: impl FnOnce(&mut Self) + Send + 'static) {
+        self.route_events();
+        self.context
+            .push_durable_continuation(Box::new(move |host| {
+                let host: &mut dyn Any = host;
+                continuation(
+                    host.downcast_mut()
+                        .expect("a peer is the host of its own context"),
+                );
+            }));
+    }
+
+    /// Routes the queued events, and runs the continuations whose writes are on disk.
+    fn run_deferred_work(&mut self) {
+        self.route_events();
+        while let Some(continuation) = self.context.pop_durable_continuation() {
+            continuation(self);
+            self.route_events();
+        }
+    }
+}
+
+impl ComponentHost for Peer {
+    fn get_context(&mut self) -> &mut Context {
+        &mut self.context
+    }
+
+    fn find_component(&mut self, type_id: TypeId) -> Option<(&mut dyn Any, &mut Context)> {
+        let components: [&mut dyn Any; _] =
+            [&mut self.routing, &mut self.transfers, &mut self.names];
+        let component = components
+            .into_iter()
+            .find(|component| (**component).type_id() == type_id)?;
+        Some((component, &mut self.context))
+    }
+}
+
+/// Exposes the commands of the modules whose state is still part of the context.
+impl Deref for Peer {
+    type Target = Context;
+
+    fn deref(&self) -> &Context {
+        &self.context
+    }
+}
+
+impl DerefMut for Peer {
+    fn deref_mut(&mut self) -> &mut Context {
+        self.route_events();
+        &mut self.context
+    }
+}

@@ -1,0 +1,318 @@
+//! Messages to a peer that is not a neighbor and whose address is unknown.
+//!
+//! A *search* spreads as a random tree with a fixed budget of peers, each of which checks its own
+//! neighbors for the target. The target answers with a signature, and the link ids that the answer
+//! collects on its way form a source route. Intermediate peers keep no state but rate limits.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bifrost_record::{PeerId, Signed, encode};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use crate::collections::push_bounded;
+use crate::events::PeerEvent;
+use crate::links::is_plausible_address;
+use crate::message::Violation;
+use crate::message::routing::MAX_SEARCH_KEYS;
+pub use crate::message::routing::{Presence, RoutedContent, RoutingMessage, SearchTarget};
+use crate::routes::{KnownRoute, Route};
+use crate::source_route::check_hop_count;
+use crate::token_bucket::TokenBucket;
+use crate::{Channel, Context, Instant, LinkId};
+
+/// Limit on the intermediate peers of a route.
+const MAX_HOP_COUNT: usize = 8;
+/// The neighbors among which each peer divides the remaining budget.
+const SEARCH_FAN_OUT: usize = 6;
+/// The budget of a first search: it covers a community of a few hundred online peers.
+const MIN_SEARCH_BUDGET: usize = 32;
+/// With about 25 neighbors checked per visited peer, this covers 16,000 online peers.
+const MAX_SEARCH_BUDGET: usize = 1024;
+/// The IP bytes that a search costs for each peer that it visits.
+const SEARCH_BYTES_PER_PEER: f64 = 100.0;
+/// The bytes per second that a neighbor may cause in the network, without and with trust.
+const RELAY_BYTES_PER_SECOND: [f64; 2] = [200.0, 20_000.0];
+const RELAY_BURST_BYTES: f64 = 100_000.0;
+/// Limit on the searches, own or answered, and on the routes that a peer caches.
+const MAX_CACHED_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Routing {
+    /// The nonce, target and start time of each search or check.
+    own_searches: VecDeque<([u8; 8], SearchTarget, Instant)>,
+    answered_nonces: VecDeque<[u8; 8]>,
+
+    relay_limits: BTreeMap<(LinkId, bool), TokenBucket>,
+}
+
+impl Routing {
+    /// Renews the route to `peer` if it still works. That costs two packets per hop, where a new
+    /// search costs one per visited peer.
+    pub(crate) fn check_route(&mut self, context: &mut Context, peer: &PeerId) {
+        let mut routes = context.routes.iter_mut();
+        if let Some(known) = routes.find(|known| known.peer == *peer) {
+            known.checked_at.get_or_insert(context.now);
+            let route = known.route.clone();
+            let nonce = self.register_search(context, SearchTarget::from_keys(&[*peer]));
+            context.send_routed(&route, RoutedContent::Check(nonce));
+        }
+    }
+
+    /// Returns the nonce that answers to a new search for `target` must carry.
+    fn register_search(&mut self, context: &mut Context, target: SearchTarget) -> [u8; 8] {
+        let nonce = context.rng.random();
+        push_bounded(&mut self.answered_nonces, nonce, MAX_CACHED_COUNT);
+        push_bounded(
+            &mut self.own_searches,
+            (nonce, target, context.now),
+            MAX_CACHED_COUNT,
+        );
+        nonce
+    }
+
+    /// Starts a search, whose budget doubles with `failure_count`. Each answer adds a route.
+    pub(crate) fn start_search(
+        &mut self,
+        context: &mut Context,
+        target: SearchTarget,
+        failure_count: u32,
+    ) {
+        let initial_budget = (context.roles.get_grant_count() / 64).max(MIN_SEARCH_BUDGET);
+        let budget = (initial_budget << failure_count.min(2)).min(MAX_SEARCH_BUDGET);
+        let nonce = self.register_search(context, target.clone());
+        context.metrics.add("searches", "started", 1);
+        self.spread_search(context, None, nonce, &target, budget, &[]);
+    }
+
+    pub(crate) fn handle_routing_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: RoutingMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            RoutingMessage::Search {
+                nonce,
+                target,
+                budget,
+                return_path,
+            } => {
+                if matches!(&target, SearchTarget::KeyPrefixes(keys) if keys.len() > MAX_SEARCH_KEYS)
+                {
+                    return Err(Violation(format!(
+                        "a search has over {MAX_SEARCH_KEYS} keys"
+                    )));
+                }
+                check_hop_count(return_path.len(), 0..=MAX_HOP_COUNT)?;
+                self.handle_search(context, link, nonce, &target, budget.into(), return_path);
+                Ok(())
+            }
+            RoutingMessage::Forward { mut route, content } => {
+                route.check_length(MAX_HOP_COUNT)?;
+                let Some(&next_link) = route.path.last() else {
+                    let route = Route {
+                        link,
+                        path: route.return_path,
+                    };
+                    if let Err(violation) = self.handle_routed_content(context, &route, content) {
+                        context.report_routed_violation(&route, violation);
+                    }
+                    return Ok(());
+                };
+                route.advance_to(route.path.len() - 1, link.0);
+                let message = RoutingMessage::Forward { route, content };
+                let cost_bytes = encode(&message).len() as f64 + SEARCH_BYTES_PER_PEER;
+                let now = context.now;
+                if self
+                    .get_relay_limit(context, link)
+                    .try_take(now, cost_bytes)
+                {
+                    context.send(LinkId(next_link), Channel::Datagram, message);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    pub(crate) fn remove_routing_link(&mut self, context: &mut Context, link: LinkId) {
+        self.relay_limits.retain(|(id, _), _| *id != link);
+        context.routes.retain(|known| known.route.link != link);
+    }
+
+    fn handle_routed_content(
+        &mut self,
+        context: &mut Context,
+        route: &Route,
+        content: RoutedContent,
+    ) -> Result<(), Violation> {
+        match content {
+            RoutedContent::Found(presence) => self.handle_presence(context, route, presence),
+            RoutedContent::Check(nonce) => {
+                let now = context.now;
+                if (self.get_relay_limit(context, route.link)).try_take(now, SEARCH_BYTES_PER_PEER)
+                {
+                    self.send_presence(context, route, nonce);
+                }
+                Ok(())
+            }
+            content => {
+                context.push_event(PeerEvent::RoutedContentReceived(
+                    route.clone(),
+                    Box::new(content),
+                ));
+                Ok(())
+            }
+        }
+    }
+
+    fn handle_search(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        nonce: [u8; 8],
+        target: &SearchTarget,
+        budget: usize,
+        mut return_path: Vec<u64>,
+    ) {
+        let now = context.now;
+        let limit = self.get_relay_limit(context, link);
+        let affordable_budget = (limit.get_tokens(now) / SEARCH_BYTES_PER_PEER / 2.0) as usize;
+        let budget = budget.min(affordable_budget);
+        if !limit.try_take(now, (budget + 1) as f64 * SEARCH_BYTES_PER_PEER) {
+            return;
+        }
+        let peer = context.peer_id();
+        let is_target = self.is_search_target(context, target, &peer);
+        if is_target && !self.answered_nonces.contains(&nonce) {
+            push_bounded(&mut self.answered_nonces, nonce, MAX_CACHED_COUNT);
+            let path = return_path.clone();
+            self.send_presence(context, &Route { link, path }, nonce);
+        }
+        if return_path.len() < MAX_HOP_COUNT && (budget > 0 || !is_target) {
+            return_path.push(link.0);
+            self.spread_search(context, Some(link), nonce, target, budget, &return_path);
+        }
+    }
+
+    fn send_presence(&mut self, context: &mut Context, route: &Route, nonce: [u8; 8]) {
+        let peer = context.peer_id();
+        let address = (context.get_public_address()).filter(|_| context.roles.is_member(&peer));
+        let presence = Presence {
+            peer,
+            nonce,
+            address,
+        };
+        if let Ok(presence) = context.identity.sign(&context.community, presence) {
+            context.send_routed(route, RoutedContent::Found(presence.into_signed()));
+        }
+    }
+
+    /// Sends a search to each neighbor that it looks for, and divides `budget` among some others.
+    fn spread_search(
+        &mut self,
+        context: &mut Context,
+        source: Option<LinkId>,
+        nonce: [u8; 8],
+        target: &SearchTarget,
+        budget: usize,
+        return_path: &[u64],
+    ) {
+        let (matching_links, mut other_links): (Vec<_>, Vec<_>) = context
+            .links
+            .iter()
+            .filter(|(id, link)| Some(**id) != source && link.is_responsive)
+            .map(|(id, link)| (*id, link.peer))
+            .partition(|(_, peer)| self.is_search_target(context, target, peer));
+        other_links.shuffle(&mut context.rng);
+        // Fake identities could discard the search, so members get it first.
+        other_links.sort_by_cached_key(|(_, peer)| {
+            (
+                !context.roles.is_member(peer),
+                context.is_from_flooding_invite(peer),
+            )
+        });
+        other_links.truncate(SEARCH_FAN_OUT.min(budget));
+        let share = (budget / other_links.len().max(1)).saturating_sub(1);
+        let matching_links = matching_links.into_iter().map(|(link, _)| (link, 0));
+        let other_links = other_links.into_iter().map(|(link, _)| (link, share));
+        for (link, budget) in matching_links.chain(other_links) {
+            let message = RoutingMessage::Search {
+                nonce,
+                target: target.clone(),
+                budget: u16::try_from(budget).unwrap_or(u16::MAX),
+                return_path: return_path.to_vec(),
+            };
+            context.send(link, Channel::Datagram, message);
+        }
+    }
+
+    fn handle_presence(
+        &mut self,
+        context: &mut Context,
+        route: &Route,
+        presence: Signed<Presence>,
+    ) -> Result<(), Violation> {
+        let Presence {
+            peer,
+            nonce,
+            address,
+        } = presence.payload;
+        let search = (self.own_searches.iter()).find(|(own_nonce, target, _)| {
+            *own_nonce == nonce && self.is_search_target(context, target, &peer)
+        });
+        let Some(&(_, _, started_at)) = search else {
+            return Ok(());
+        };
+        let round_trip = context.now - started_at;
+        let is_useless = context.find_known_route(&peer).is_some_and(|known| {
+            // A replayed answer is never faster than the first.
+            known.confirmed_at >= started_at
+                || known.route != *route && known.round_trip <= round_trip
+        });
+        if is_useless {
+            return Ok(());
+        }
+        presence.verify(&context.community)?;
+        let was_reachable = context.find_route(&peer).is_some();
+        let source = context.links.get(&route.link).map(|link| link.address);
+        let known = KnownRoute {
+            peer,
+            route: route.clone(),
+            confirmed_at: context.now,
+            round_trip,
+            address: address.filter(|address| {
+                source.is_some_and(|source| is_plausible_address(*address, source))
+            }),
+            checked_at: None,
+        };
+        context.remove_route(&peer);
+        push_bounded(&mut context.routes, known, MAX_CACHED_COUNT);
+        if !was_reachable {
+            context.push_event(PeerEvent::PeerReachable(peer));
+        }
+        Ok(())
+    }
+
+    fn is_search_target(&self, context: &Context, target: &SearchTarget, peer: &PeerId) -> bool {
+        match target {
+            SearchTarget::KeyPrefixes(prefixes) => {
+                prefixes.iter().any(|prefix| peer.0.starts_with(prefix))
+            }
+            SearchTarget::Moderators => context.roles.is_moderator(peer),
+        }
+    }
+
+    fn get_relay_limit(&mut self, context: &Context, link: LinkId) -> &mut TokenBucket {
+        let is_trusted = context
+            .links
+            .get(&link)
+            .is_some_and(|link| context.is_trusted(&link.peer));
+        let rate = RELAY_BYTES_PER_SECOND[usize::from(is_trusted)];
+        let limit = self.relay_limits.entry((link, is_trusted));
+        limit.or_insert_with(|| TokenBucket::new(rate, RELAY_BURST_BYTES))
+    }
+}

@@ -1,0 +1,11 @@
+//! Timers, jobs, staged writes and outputs.
+
+mod io;
+mod jobs;
+mod timers;
+mod writes;
+
+pub use self::io::{Channel, CloseReason, Event, Input, LinkId, Output};
+pub(crate) use self::jobs::{ComponentHost, Continuation};
+pub use self::jobs::{Job, JobResult};
+pub(crate) use self::timers::{NamesTimer, Timer, TransfersTimer};

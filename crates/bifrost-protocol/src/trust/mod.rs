@@ -1,0 +1,23 @@
+//! Decides which keys this peer trusts.
+
+mod credit;
+
+use bifrost_record::{PeerId, Role};
+
+pub(crate) use self::credit::UNPUBLISHED_KEY;
+use crate::Context;
+
+impl Context {
+    /// Returns whether `peer` is a member whose invite does not flood, or has credit.
+    pub(crate) fn is_trusted(&self, peer: &PeerId) -> bool {
+        match self.roles.get_role(peer) {
+            Role::Blocked => false,
+            Role::Guest => {
+                self.get_credit(peer)
+                    >= (self.roles.get_policy().endorsement_price_bytes / 2).max(1)
+            }
+            Role::Member => !self.is_from_flooding_invite(peer),
+            Role::Moderator | Role::Owner => true,
+        }
+    }
+}

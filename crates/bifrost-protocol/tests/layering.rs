@@ -1,0 +1,190 @@
+//! Checks the dependency rules between the modules of this crate.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// A module may import lower layers, and its own unless it is a component.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Layer {
+    Base,
+    Service,
+    Component,
+    Peer,
+}
+
+/// Modules whose state is still part of the context. Services may import them.
+const UNCONVERTED_MODULES: &[&str] = &[
+    "admission",
+    "authoring",
+    "authority",
+    "broadcast",
+    "custody",
+    "moderation",
+    "notifications",
+    "overlay",
+    "repair",
+    "restoration",
+    "sync",
+];
+
+fn get_layer(module: &str) -> Layer {
+    match module {
+        "checksum" | "collections" | "config" | "errors" | "message" | "metrics"
+        | "source_route" | "store" | "time" | "token_bucket" => Layer::Base,
+        "catalog" | "context" | "events" | "fixture" | "links" | "packing" | "routes"
+        | "runtime" | "scheduler" | "trust" => Layer::Service,
+        "peer" => Layer::Peer,
+        _ => Layer::Component,
+    }
+}
+
+struct SourceFile {
+    path: PathBuf,
+    /// The top-level module.
+    module: String,
+    /// The text without comment lines.
+    code: String,
+}
+
+fn list_files(path: PathBuf) -> Vec<PathBuf> {
+    if path.is_file() {
+        return vec![path];
+    }
+    let entries = fs::read_dir(path).unwrap();
+    entries
+        .flat_map(|entry| list_files(entry.unwrap().path()))
+        .collect()
+}
+
+fn read_source_files() -> Vec<SourceFile> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let read_file = |path: PathBuf| {
+        let first_segment = path.strip_prefix(&root).unwrap().iter().next().unwrap();
+        let text = fs::read_to_string(&path).unwrap();
+        let lines = text.split_inclusive('\n');
+        SourceFile {
+            module: first_segment.to_str().unwrap().replace(".rs", ""),
+            code: lines
+                .filter(|line| !line.trim_start().starts_with("//"))
+                .collect(),
+            path,
+        }
+    };
+    list_files(root.clone())
+        .into_iter()
+        .map(read_file)
+        .collect()
+}
+
+fn split_identifiers(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|character: char| !character.is_alphanumeric() && character != '_')
+        .filter(|identifier| !identifier.is_empty())
+}
+
+/// Returns the first segment of each path in the path or the `{}` group at the start of `code`.
+fn list_first_segments(code: &str) -> Vec<&str> {
+    if !code.starts_with('{') {
+        return split_identifiers(code).take(1).collect();
+    }
+    let (mut segments, mut depth, mut start) = (Vec::new(), 0, 0);
+    for (index, character) in code.char_indices() {
+        depth += i32::from(character == '{') - i32::from(character == '}');
+        if depth == 0 || (depth == 1 && character == ',') {
+            segments.extend(split_identifiers(&code[start..index]).next());
+            start = index;
+        }
+        if depth == 0 {
+            break;
+        }
+    }
+    segments
+}
+
+/// Lists the modules that `file` names, directly or through a re-export in `lib.rs`.
+fn list_imported_modules<'a>(file: &'a SourceFile, files: &'a [SourceFile]) -> BTreeSet<&'a str> {
+    let root = files.iter().find(|file| file.module == "lib").unwrap();
+    let is_module = |name: &str| files.iter().any(|file| file.module == name);
+    let resolve_name = |name: &'a str| {
+        if is_module(name) {
+            return Some(name);
+        }
+        let mut statements = root.code.split(';');
+        let export = statements.find(|code| split_identifiers(code).any(|word| word == name))?;
+        split_identifiers(export.split_once("use ")?.1)
+            .next()
+            .filter(|name| is_module(name))
+    };
+    let mut paths: Vec<_> = file.code.split("crate::").skip(1).collect();
+    paths.extend(file.code.split("super::super::").skip(1));
+    let module = &file.module;
+    if file.path.ends_with(format!("src/{module}.rs"))
+        || file.path.ends_with(format!("src/{module}/mod.rs"))
+    {
+        paths.extend(file.code.split("super::").skip(1));
+    }
+    paths
+        .into_iter()
+        .flat_map(list_first_segments)
+        .filter_map(resolve_name)
+        .collect()
+}
+
+fn is_import_allowed(importer: &str, imported: &str) -> bool {
+    let (importer_layer, imported_layer) = (get_layer(importer), get_layer(imported));
+    if importer == imported || UNCONVERTED_MODULES.contains(&importer) {
+        return true;
+    }
+    match importer_layer {
+        Layer::Component => imported_layer < importer_layer,
+        _ => imported_layer <= importer_layer || UNCONVERTED_MODULES.contains(&imported),
+    }
+}
+
+#[test]
+fn no_module_imports_a_higher_layer_or_another_component() {
+    let files = read_source_files();
+    let mut violations = Vec::new();
+    for file in files.iter().filter(|file| file.module != "lib") {
+        for imported in list_imported_modules(file, &files) {
+            if !is_import_allowed(&file.module, imported) {
+                violations.push(format!("{} imports {imported}", file.path.display()));
+            }
+        }
+    }
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
+#[test]
+fn only_their_own_layers_add_methods_to_peer_and_context() {
+    for SourceFile { path, module, code } in read_source_files() {
+        assert!(
+            module == "peer" || !code.contains("impl Peer {"),
+            "{path:?} has `impl Peer`"
+        );
+        let is_service =
+            get_layer(&module) == Layer::Service || UNCONVERTED_MODULES.contains(&&*module);
+        assert!(
+            is_service || !code.contains("impl Context {"),
+            "{path:?} has `impl Context`"
+        );
+    }
+}
+
+#[test]
+fn forbidden_imports_are_found_in_groups_expressions_and_re_exports() {
+    let file = SourceFile {
+        path: "src/example.rs".into(),
+        module: "example".into(),
+        code: "use crate::{store::{Table, sync}, Peer}; fn f() { super::names::g(); }".into(),
+    };
+    let files = read_source_files();
+    let verdicts: Vec<_> = list_imported_modules(&file, &files)
+        .into_iter()
+        .map(|module| (module, is_import_allowed("example", module)))
+        .collect();
+    assert_eq!(
+        verdicts,
+        [("names", false), ("peer", false), ("store", true)]
+    );
+}
