@@ -183,7 +183,7 @@ impl Context {
             }
         }
         let packed_edit = edit;
-        let edit = match self.unpack_edit(packed_edit) {
+        let edit = match self.unpack_edit(route.link, packed_edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(Answer::Unresolved),
             Err(UnpackError::Violation(violation)) => return Err(violation),
@@ -239,7 +239,7 @@ impl Context {
         {
             return Ok(());
         }
-        let edit = match self.unpack_edit(edit) {
+        let edit = match self.unpack_edit(link, edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(()),
             Err(UnpackError::Violation(violation)) => return Err(violation),

@@ -116,7 +116,7 @@ impl Context {
             BatchContent::Ids(ids) => Box::new(move || Ok(read_edits(&*reader, &ids))),
             // One signature check costs less than two thread switches.
             BatchContent::Packed(addressed) => {
-                let resolved = match self.unpack_edit(&addressed) {
+                let resolved = match self.unpack_edit(link, &addressed) {
                     Ok(edit) => Some(vec![edit]),
                     Err(UnpackError::Unresolved) => None,
                     Err(UnpackError::Violation(violation)) => return Err(violation),

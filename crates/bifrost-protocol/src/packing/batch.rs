@@ -5,6 +5,7 @@ use bifrost_record::{
     CommunityId, Edit, EndorsementKind, Payload, RecordError, RoleTable, Signature, VerifiedEdit,
     decode,
 };
+use bifrost_text::find_common_runs;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use super::blocks::BlockHashes;
 use super::body::{flatten, unflatten};
 use super::header::{Ancestry, Lineage, SignerReference};
 use super::page::{compress_page, decompress_page};
-use super::script::{EditScript, find_exact_matches};
+use super::script::EditScript;
 use super::{PackedEdit, PackedEndorsement, get_base_timestamp};
 
 const TEXT_COMPRESSION_LEVEL: i32 = 9;
@@ -75,7 +76,7 @@ impl BatchWriter {
                 (
                     pack_header(Some(base)),
                     base_text.len(),
-                    find_exact_matches(&text, &base_text),
+                    find_common_runs(&base_text, &text),
                 )
             }
             DeltaBase::Described {

@@ -1,6 +1,7 @@
 //! The hashes of a text's blocks, by which a sender finds them in its own text, as in rsync.
 
 use bifrost_record::Body;
+use bifrost_text::CommonRun;
 use serde::{Deserialize, Serialize};
 
 use super::body::flatten;
@@ -20,14 +21,6 @@ pub struct BlockHashes {
     text_bytes: u16,
     /// The last block ends with the text, so it can overlap the one before.
     hashes: Vec<BlockHash>,
-}
-
-/// Bytes that a text has in common with its base.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Match {
-    pub text_offset: usize,
-    pub base_offset: usize,
-    pub length: usize,
 }
 
 /// The division of a base into blocks, and their rolling hash.
@@ -57,7 +50,7 @@ impl BlockHashes {
     }
 
     /// Lists the blocks that `text` probably contains, in the order of `text`.
-    pub(super) fn find_matches(&self, text: &[u8], salt: [u8; 4]) -> Vec<Match> {
+    pub(super) fn find_matches(&self, text: &[u8], salt: [u8; 4]) -> Vec<CommonRun> {
         choose_layout(self.get_text_bytes(), salt).find_matches(&self.hashes, text)
     }
 }
@@ -87,7 +80,7 @@ impl BlockLayout {
     }
 
     /// Lists the parts of `text` that have one of `hashes`, without overlaps and in order.
-    pub fn find_matches(&self, hashes: &[BlockHash], text: &[u8]) -> Vec<Match> {
+    pub fn find_matches(&self, hashes: &[BlockHash], text: &[u8]) -> Vec<CommonRun> {
         let length = self.block_bytes;
         let mut sorted_hashes = Vec::from_iter(hashes.iter().copied().zip(0..));
         sorted_hashes.sort_unstable();
@@ -101,7 +94,7 @@ impl BlockLayout {
             Some(sorted_hashes[position.ok()?].1)
         };
         let first_weight = self.multiplier.wrapping_pow(length as u32);
-        let (mut matches, mut offset, mut next_index) = (Vec::<Match>::new(), 0, 0);
+        let (mut matches, mut offset, mut next_index) = (Vec::<CommonRun>::new(), 0, 0);
         let (mut rolled_hash, mut matched_bytes) = (None, 0_usize);
         while offset + length <= text.len() {
             let hash = rolled_hash
@@ -110,7 +103,7 @@ impl BlockLayout {
             if let Some(index) = find_block(hash, next_index) {
                 let (base_offset, overlap) =
                     (self.get_offset(index), matched_bytes.saturating_sub(offset));
-                matches.push(Match {
+                matches.push(CommonRun {
                     text_offset: offset + overlap,
                     base_offset: base_offset + overlap,
                     length: length - overlap,

@@ -1,20 +1,22 @@
-//! A body as the smaller of a splice of its base and a zstd frame with the base as its dictionary.
+//! A body as the smaller of a delta by the text model and a zstd frame with the base as its
+//! dictionary. zstd wins for moved or repeated text, random text and unknown scripts.
 
 use std::cell::RefCell;
 
 use bifrost_record::{Body, MAX_ENCODED_BODY_BYTES};
+use bifrost_text::encode_delta;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::{CCtx, DCtx, MAGICNUMBER, compress_bound};
 
-use super::script::measure_common_ends;
+use super::delta_cache::decode_body_delta;
 
 /// Ends each field of a flattened body. UTF-8 never contains it.
 const SEPARATOR: u8 = 0xff;
 /// The highest level that stays near 100 µs on a 2 KB body.
 const COMPRESSION_LEVEL: i32 = 9;
-/// A zstd frame is never shorter than a splice with this much text.
-const MIN_COMPRESSIBLE_BYTES: usize = 24;
+/// zstd is not tried for a delta up to this size, because a frame has about 20 bytes of overhead.
+const SMALL_DELTA_BYTES: usize = 32;
 
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
@@ -24,61 +26,63 @@ thread_local! {
 /// The body of an edit that is sent alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedBody {
-    text: PackedText,
-    /// Kept apart, because it has nothing in common with the base's.
-    summary: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum PackedText {
-    /// The base, with `removed_bytes` at `offset` replaced by `inserted`.
-    Splice {
-        offset: u16,
-        removed_bytes: u16,
-        inserted: Bytes,
-    },
-    /// A zstd frame without its magic number.
-    Compressed(Bytes),
+    /// Whether `data` is a zstd frame without its magic number, rather than a delta.
+    pub(super) is_zstd: bool,
+    pub(super) data: Bytes,
 }
 
 impl PackedBody {
+    /// Returns the smaller encoding of `body`.
     pub fn pack(body: &Body, base: Option<&Body>) -> Self {
-        let (text, base) = (flatten(body), base.map(flatten).unwrap_or_default());
-        let (offset, suffix_bytes) = measure_common_ends(&text, &base);
-        let inserted = &text[offset..text.len() - suffix_bytes];
-        let frame = (inserted.len() > MIN_COMPRESSIBLE_BYTES)
-            .then(|| compress(&text, &base))
-            .flatten();
-        let text = match frame.filter(|frame| frame.len() < inserted.len()) {
-            Some(frame) => PackedText::Compressed(frame),
-            // A base is a verified body, so its length fits.
-            None => PackedText::Splice {
-                offset: offset as u16,
-                removed_bytes: (base.len() - suffix_bytes - offset) as u16,
-                inserted: Bytes::copy_from_slice(inserted),
-            },
+        let (text, base_text) = (
+            flatten_with_summary(body, &body.summary),
+            flatten_base(base),
+        );
+        let encode_within = |max_bytes| {
+            let data = encode_delta(&base_text, &text, max_bytes)?.into();
+            Some(Self {
+                is_zstd: false,
+                data,
+            })
         };
+        encode_within(SMALL_DELTA_BYTES).unwrap_or_else(|| {
+            let frame = Self::pack_with_zstd(body, base);
+            encode_within(frame.data.len()).unwrap_or(frame)
+        })
+    }
+
+    /// Takes a fraction of the time of [`Self::pack`].
+    pub fn pack_with_zstd(body: &Body, base: Option<&Body>) -> Self {
+        let data = compress(
+            &flatten_with_summary(body, &body.summary),
+            &flatten_base(base),
+        );
         Self {
-            text,
-            summary: body.summary.clone(),
+            is_zstd: true,
+            data,
         }
     }
 
     pub fn unpack(&self, base: Option<&Body>) -> Option<Body> {
-        let base = base.map(flatten).unwrap_or_default();
-        let text = match &self.text {
-            PackedText::Splice {
-                offset,
-                removed_bytes,
-                inserted,
-            } => {
-                let (prefix, rest) = base.split_at_checked(usize::from(*offset))?;
-                [prefix, inserted, rest.get(usize::from(*removed_bytes)..)?].concat()
-            }
-            PackedText::Compressed(frame) => decompress(frame, &base)?,
+        let base = flatten_base(base);
+        let text = match self.is_zstd {
+            true => decompress(&self.data, &base)?,
+            false => decode_body_delta(&base, &self.data)?,
         };
-        unflatten(&text, self.summary.clone())
+        let mut parts = text.rsplitn(2, |byte| *byte == SEPARATOR);
+        let summary = String::from_utf8(parts.next()?.to_vec()).ok()?;
+        unflatten(parts.next()?, summary)
     }
+}
+
+fn flatten_with_summary(body: &Body, summary: &str) -> Vec<u8> {
+    [&flatten(body), summary.as_bytes()].join(&SEPARATOR)
+}
+
+/// Omits the summary of `base`, which has nothing in common with the next one.
+fn flatten_base(base: Option<&Body>) -> Vec<u8> {
+    base.map(|base| flatten_with_summary(base, ""))
+        .unwrap_or_default()
 }
 
 /// Undoes [`flatten`].
@@ -117,16 +121,14 @@ pub(super) fn flatten(body: &Body) -> Vec<u8> {
 }
 
 /// zstd would parse a `base` that starts with its dictionary magic number, but that is not UTF-8.
-fn compress(text: &[u8], base: &[u8]) -> Option<Bytes> {
+fn compress(text: &[u8], base: &[u8]) -> Bytes {
     let mut frame = Vec::with_capacity(compress_bound(text.len()));
     COMPRESSOR
         .with_borrow_mut(|context| {
             context.compress_using_dict(&mut frame, text, base, COMPRESSION_LEVEL)
         })
-        .ok()?;
-    frame
-        .strip_prefix(&MAGICNUMBER.to_le_bytes())
-        .map(Bytes::copy_from_slice)
+        .expect("the frame has the capacity of zstd's bound");
+    Bytes::copy_from_slice(&frame[size_of_val(&MAGICNUMBER)..])
 }
 
 fn decompress(frame: &[u8], base: &[u8]) -> Option<Vec<u8>> {
@@ -136,4 +138,31 @@ fn decompress(frame: &[u8], base: &[u8]) -> Option<Vec<u8>> {
         .with_borrow_mut(|context| context.decompress_using_dict(&mut text, &frame, base))
         .ok()?;
     Some(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn random_and_moved_text_fall_back_to_zstd() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let text: String = (0..2000).map(|_| rng.random_range('!'..='~')).collect();
+        let [moved, random] =
+            [[&text[1000..], &text[..1000]].concat(), text].map(|synopsis| Body {
+                synopsis,
+                ..Body::default()
+            });
+        for (body, base, max_bytes) in [(&random, None, 1750), (&moved, Some(&random), 40)] {
+            let packed = PackedBody::pack(body, base);
+            assert!(
+                packed.is_zstd && packed.data.len() < max_bytes,
+                "{} bytes",
+                packed.data.len()
+            );
+            assert_eq!(packed.unpack(base).as_ref(), Some(body));
+        }
+    }
 }

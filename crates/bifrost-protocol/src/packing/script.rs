@@ -2,14 +2,8 @@
 //! of many edits can be compressed together.
 
 use bifrost_record::MAX_ENCODED_BODY_BYTES;
+use bifrost_text::CommonRun;
 use serde::{Deserialize, Serialize};
-
-use super::blocks::{BlockLayout, Match};
-
-/// The block size with which a known base is searched.
-const SEARCH_BLOCK_BYTES: usize = 12;
-/// A shorter copy costs more than its compressed text.
-const MIN_MATCH_BYTES: usize = 20;
 
 /// Steps through the base from its start. After the last step, the rest of the base is copied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,10 +22,10 @@ impl EditScript {
     pub fn from_matches(
         text: &[u8],
         base_bytes: usize,
-        matches: &[Match],
+        matches: &[CommonRun],
         insertions: &mut Vec<u8>,
     ) -> Self {
-        let end = Match {
+        let end = CommonRun {
             text_offset: text.len(),
             base_offset: base_bytes,
             length: 0,
@@ -80,64 +74,6 @@ impl EditScript {
     }
 }
 
-/// Returns the lengths of the common prefix, and of the common suffix of the rest.
-pub(super) fn measure_common_ends(text: &[u8], base: &[u8]) -> (usize, usize) {
-    let prefix_bytes = count_equal(text.iter(), base.iter());
-    let [text, base] = [text, base].map(|bytes| bytes[prefix_bytes..].iter().rev());
-    (prefix_bytes, count_equal(text, base))
-}
-
-/// Lists what `text` has in common with `base`, without overlaps and in the order of `text`.
-pub(super) fn find_exact_matches(text: &[u8], base: &[u8]) -> Vec<Match> {
-    let (prefix_bytes, suffix_bytes) = measure_common_ends(text, base);
-    let [text, base] = [text, base].map(|bytes| &bytes[prefix_bytes..bytes.len() - suffix_bytes]);
-    let make_match = |text_offset: usize, base_offset: usize, length| Match {
-        text_offset: prefix_bytes + text_offset,
-        base_offset: prefix_bytes + base_offset,
-        length,
-    };
-    let mut matches = vec![Match {
-        text_offset: 0,
-        base_offset: 0,
-        length: prefix_bytes,
-    }];
-    if text.len().min(base.len()) >= MIN_MATCH_BYTES {
-        let layout = BlockLayout::new(base.len(), SEARCH_BLOCK_BYTES, [0; 4]);
-        let mut matched_bytes = 0;
-        for block in layout.find_matches(&layout.hash_blocks(base), text) {
-            let Match {
-                text_offset,
-                base_offset,
-                ..
-            } = block;
-            let Some(unmatched) = text.get(matched_bytes..text_offset) else {
-                continue;
-            };
-            let before = count_equal(unmatched.iter().rev(), base[..base_offset].iter().rev());
-            let after = count_equal(text[text_offset..].iter(), base[base_offset..].iter());
-            if before + after >= MIN_MATCH_BYTES {
-                matches.push(make_match(
-                    text_offset - before,
-                    base_offset - before,
-                    before + after,
-                ));
-                matched_bytes = text_offset + after;
-            }
-        }
-    }
-    matches.push(make_match(text.len(), base.len(), suffix_bytes));
-    matches
-}
-
-fn count_equal<T: PartialEq>(
-    left: impl Iterator<Item = T>,
-    right: impl Iterator<Item = T>,
-) -> usize {
-    left.zip(right)
-        .take_while(|(left, right)| left == right)
-        .count()
-}
-
 #[cfg(test)]
 mod tests {
     use bifrost_record::Body;
@@ -154,7 +90,7 @@ mod tests {
             ..Body::default()
         });
         let (base_text, text) = (flatten(&base), flatten(&text));
-        let count_insertions = |matches: Vec<Match>| {
+        let count_insertions = |matches: Vec<CommonRun>| {
             let mut insertions = Vec::new();
             let script =
                 EditScript::from_matches(&text, base_text.len(), &matches, &mut insertions);
@@ -171,7 +107,7 @@ mod tests {
             "several salts gave a false match"
         );
         [
-            count_insertions(find_exact_matches(&text, &base_text)).unwrap(),
+            count_insertions(bifrost_text::find_common_runs(&base_text, &text)).unwrap(),
             described_counts[0],
         ]
     }

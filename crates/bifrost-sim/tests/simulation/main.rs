@@ -10,6 +10,7 @@ mod hostile_neighbor;
 mod moderation;
 mod names;
 mod overload;
+mod packing;
 mod repair;
 mod scenarios;
 mod seed_sweep;

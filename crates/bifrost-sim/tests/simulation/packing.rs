@@ -1,0 +1,74 @@
+//! The size of pushed edits, and reverts that name the version that they restore.
+
+use std::time::Duration;
+
+use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_sim::{Blueprint, Simulation, make_video};
+
+const AUTHOR: usize = 1;
+const RECEIVER: usize = 5;
+const SYNOPSIS: &str = "A retired teacher inherits a small hotel on the coast, and soon learns \
+    that half of the town believes it belongs to someone else. With the help of her grandson and \
+    a suspicious lawyer, she searches through old letters for the truth about her father. When a \
+    storm cuts off the only road, the guests and their enemies must spend three nights under one \
+    roof, and each of them has a different story to tell about the summer when the owner vanished.";
+
+fn start_community() -> Simulation {
+    let mut simulation = Simulation::new(Blueprint::with_members(1, 8).with_catalog(1));
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(60));
+    simulation
+}
+
+/// Edits the synopsis, and returns the bytes of the broadcast messages that `RECEIVER` got meanwhile.
+fn push_synopsis(simulation: &mut Simulation, synopsis: &str) -> usize {
+    let count_bytes = |simulation: &Simulation| {
+        simulation.get_counter(RECEIVER, "received_message_bytes", "broadcast")
+    };
+    let initial_bytes = count_bytes(simulation);
+    let change = Change::Patch {
+        title: None,
+        tags: None,
+        synopsis: Some(synopsis.to_owned()),
+    };
+    let request = EditRequest::new(make_video(0), change);
+    let edit = simulation
+        .call(AUTHOR, |peer| peer.submit_edit(request))
+        .unwrap();
+    simulation.wait_until_shown(Duration::from_secs(1), &edit);
+    (count_bytes(simulation) - initial_bytes) as usize
+}
+
+#[test]
+fn new_text_is_pushed_in_a_third_of_its_size_and_a_revert_without_text() {
+    const MAX_HEADER_BYTES: usize = 110;
+    let mut simulation = start_community();
+    let rewrite_bytes = push_synopsis(&mut simulation, SYNOPSIS);
+    assert!(
+        rewrite_bytes < MAX_HEADER_BYTES + SYNOPSIS.len() / 3,
+        "{rewrite_bytes} bytes"
+    );
+    push_synopsis(&mut simulation, "Vandalized");
+    let revert_bytes = push_synopsis(&mut simulation, SYNOPSIS);
+    assert!(
+        (64..MAX_HEADER_BYTES).contains(&revert_bytes),
+        "{revert_bytes} bytes"
+    );
+    assert_eq!(simulation.get_counter(RECEIVER, "pushes", "unresolved"), 0);
+}
+
+#[test]
+fn peer_that_skipped_the_restored_version_requests_the_whole_revert() {
+    let mut simulation = start_community();
+    simulation.kill(RECEIVER);
+    simulation.run_for(Duration::from_secs(60));
+    push_synopsis(&mut simulation, SYNOPSIS);
+    simulation.run_for(Duration::from_secs(300));
+    push_synopsis(&mut simulation, "Vandalized");
+    simulation.start(RECEIVER);
+    simulation.wait_until_ready();
+    simulation.run_for(Duration::from_secs(20));
+    let initial_count = simulation.get_counter(RECEIVER, "pushes", "unresolved");
+    push_synopsis(&mut simulation, SYNOPSIS);
+    assert!(simulation.get_counter(RECEIVER, "pushes", "unresolved") > initial_count);
+}
