@@ -5,7 +5,7 @@ use bifrost_record::{
     CommunityId, Edit, EndorsementKind, Payload, RecordError, RoleTable, Signature, VerifiedEdit,
     decode,
 };
-use bifrost_text::find_common_runs;
+use bifrost_text::{decode_delta, encode_delta, find_common_runs};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,10 @@ use super::script::EditScript;
 use super::{PackedEdit, PackedEndorsement, get_base_timestamp};
 
 const TEXT_COMPRESSION_LEVEL: i32 = 9;
+/// A batch with more text uses zstd, because the text model, at 5 MB/s, would need more than one core
+/// to fill 20 Mbit/s. Typical edits have half as much text (see journal/text-model.md).
+const MODEL_BUDGET_BYTES_PER_SIGNATURE: usize = 384;
+const MIN_MODEL_BUDGET_BYTES: usize = 4096;
 
 /// What the sender knows of the version that the receiver holds.
 #[derive(Clone, Copy)]
@@ -47,7 +51,13 @@ pub struct BatchedEdit {
 struct Columns {
     signatures: Vec<Signature>,
     page: Bytes,
-    text: Bytes,
+    text: CompressedText,
+}
+
+#[derive(Serialize, Deserialize)]
+enum CompressedText {
+    Model(Bytes),
+    Zstd(Bytes),
 }
 
 /// Packs the edits of one batch.
@@ -120,10 +130,11 @@ impl BatchWriter {
 
     /// Returns the frame. `page` contains the results of [`Self::pack_edit`].
     pub fn into_frame(self, page: &impl Serialize) -> Vec<u8> {
+        let text = compress_text(&self.text, self.signatures.len());
         bifrost_record::encode(&Columns {
             signatures: self.signatures,
             page: compress_page(page).into(),
-            text: compress_text(&self.text).into(),
+            text,
         })
     }
 }
@@ -187,12 +198,41 @@ pub fn compute_check_byte(edit: &Edit, community: &CommunityId) -> u8 {
     edit.header.payload.compute_id(community).0[0]
 }
 
-fn compress_text(text: &[u8]) -> Vec<u8> {
-    zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
-        .expect("compression into a buffer of the bound's size cannot fail")
+fn compress_text(text: &[u8], signature_count: usize) -> CompressedText {
+    let frame = zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
+        .expect("compression into a buffer of the bound's size cannot fail");
+    if text.len() <= MIN_MODEL_BUDGET_BYTES.max(signature_count * MODEL_BUDGET_BYTES_PER_SIGNATURE)
+        && let Some(delta) = encode_delta(&[], text, frame.len())
+    {
+        return CompressedText::Model(delta.into());
+    }
+    CompressedText::Zstd(frame.into())
 }
 
-fn decompress_text(frame: &[u8], max_bytes: usize) -> Result<Vec<u8>, RecordError> {
-    zstd::bulk::decompress(frame, max_bytes)
-        .map_err(|error| RecordError::Malformed(error.to_string()))
+fn decompress_text(text: &CompressedText, max_bytes: usize) -> Result<Vec<u8>, RecordError> {
+    match text {
+        CompressedText::Model(delta) => decode_delta(&[], delta, max_bytes),
+        CompressedText::Zstd(frame) => zstd::bulk::decompress(frame, max_bytes).ok(),
+    }
+    .ok_or_else(|| {
+        RecordError::Malformed(format!(
+            "a batch's text is invalid or exceeds {max_bytes} bytes"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_uses_the_model_only_within_its_budget() {
+        let text = &include_bytes!("../../../../LICENSE").repeat(4)[..];
+        for (signature_count, uses_model) in [(1, false), (20, true)] {
+            let compressed = compress_text(text, signature_count);
+            assert_eq!(matches!(compressed, CompressedText::Model(_)), uses_model);
+            assert_eq!(decompress_text(&compressed, text.len()).unwrap(), text);
+            assert!(decompress_text(&compressed, text.len() - 1).is_err());
+        }
+    }
 }
