@@ -38,7 +38,8 @@ It lost all the same:
   record of 110 KB, a rule for replacing it, and a fallback for each peer that lacks it.
 - Text that it was not trained on grows by 13%.
 
-Bytes per edit and per day meet their goals without it. It is worth building if rewrites become common.
+Bytes per edit and per day met their goals without it. Later, a model of many languages was shipped after all: see
+[text-model.md](text-model.md).
 
 ## On disk
 

@@ -40,7 +40,7 @@ fn weights_and_encoding_match_the_wire_version() {
         [SENTENCES[1], "removed", SENTENCES[4]].concat(),
         SENTENCES.join("\n"),
     ));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "GOLDEN");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "d1863017fb3b5ae8");
 }
 
 #[test]

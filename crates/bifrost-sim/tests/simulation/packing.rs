@@ -20,12 +20,7 @@ fn start_community() -> Simulation {
     simulation
 }
 
-/// Edits the synopsis, and returns the bytes of the broadcast messages that `RECEIVER` got meanwhile.
-fn push_synopsis(simulation: &mut Simulation, synopsis: &str) -> usize {
-    let count_bytes = |simulation: &Simulation| {
-        simulation.get_counter(RECEIVER, "received_message_bytes", "broadcast")
-    };
-    let initial_bytes = count_bytes(simulation);
+fn edit_synopsis(simulation: &mut Simulation, synopsis: &str) {
     let change = Change::Patch {
         title: None,
         tags: None,
@@ -36,6 +31,15 @@ fn push_synopsis(simulation: &mut Simulation, synopsis: &str) -> usize {
         .call(AUTHOR, |peer| peer.submit_edit(request))
         .unwrap();
     simulation.wait_until_shown(Duration::from_secs(1), &edit);
+}
+
+/// Edits the synopsis, and returns the bytes of the broadcast messages that `RECEIVER` got meanwhile.
+fn measure_push(simulation: &mut Simulation, synopsis: &str) -> usize {
+    let count_bytes = |simulation: &Simulation| {
+        simulation.get_counter(RECEIVER, "received_message_bytes", "broadcast")
+    };
+    let initial_bytes = count_bytes(simulation);
+    edit_synopsis(simulation, synopsis);
     (count_bytes(simulation) - initial_bytes) as usize
 }
 
@@ -43,13 +47,13 @@ fn push_synopsis(simulation: &mut Simulation, synopsis: &str) -> usize {
 fn new_text_is_pushed_in_a_third_of_its_size_and_a_revert_without_text() {
     const MAX_HEADER_BYTES: usize = 110;
     let mut simulation = start_community();
-    let rewrite_bytes = push_synopsis(&mut simulation, SYNOPSIS);
+    let rewrite_bytes = measure_push(&mut simulation, SYNOPSIS);
     assert!(
         rewrite_bytes < MAX_HEADER_BYTES + SYNOPSIS.len() / 3,
         "{rewrite_bytes} bytes"
     );
-    push_synopsis(&mut simulation, "Vandalized");
-    let revert_bytes = push_synopsis(&mut simulation, SYNOPSIS);
+    edit_synopsis(&mut simulation, "Vandalized");
+    let revert_bytes = measure_push(&mut simulation, SYNOPSIS);
     assert!(
         (64..MAX_HEADER_BYTES).contains(&revert_bytes),
         "{revert_bytes} bytes"
@@ -62,13 +66,13 @@ fn peer_that_skipped_the_restored_version_requests_the_whole_revert() {
     let mut simulation = start_community();
     simulation.kill(RECEIVER);
     simulation.run_for(Duration::from_secs(60));
-    push_synopsis(&mut simulation, SYNOPSIS);
+    edit_synopsis(&mut simulation, SYNOPSIS);
     simulation.run_for(Duration::from_secs(300));
-    push_synopsis(&mut simulation, "Vandalized");
+    edit_synopsis(&mut simulation, "Vandalized");
     simulation.start(RECEIVER);
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(20));
     let initial_count = simulation.get_counter(RECEIVER, "pushes", "unresolved");
-    push_synopsis(&mut simulation, SYNOPSIS);
+    edit_synopsis(&mut simulation, SYNOPSIS);
     assert!(simulation.get_counter(RECEIVER, "pushes", "unresolved") > initial_count);
 }
