@@ -19,6 +19,9 @@ const COMPRESSION_LEVEL: i32 = 9;
 const SMALL_DELTA_BYTES: usize = 32;
 
 thread_local! {
+    /// The last base and text, and their result. An author packs an edit for its custodians, its
+    /// endorser and the broadcast.
+    static LAST_PACKED: RefCell<Option<([Vec<u8>; 2], PackedBody)>> = RefCell::default();
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
     static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
 }
@@ -34,20 +37,34 @@ pub struct PackedBody {
 impl PackedBody {
     /// Returns the smaller encoding of `body`.
     pub fn pack(body: &Body, base: Option<&Body>) -> Self {
-        let (text, base_text) = (
-            flatten_with_summary(body, &body.summary),
+        let texts = [
             flatten_base(base),
-        );
+            flatten_with_summary(body, &body.summary),
+        ];
+        LAST_PACKED.with_borrow_mut(|last| {
+            last.take_if(|(last_texts, _)| *last_texts != texts);
+            let (_, packed) = last.get_or_insert_with(|| {
+                let packed = Self::pack_text(&texts[0], &texts[1]);
+                (texts, packed)
+            });
+            packed.clone()
+        })
+    }
+
+    fn pack_text(base: &[u8], text: &[u8]) -> Self {
         let encode_within = |max_bytes| {
-            let data = encode_delta(&base_text, &text, max_bytes)?.into();
+            let data = encode_delta(base, text, max_bytes)?.into();
             Some(Self {
                 is_zstd: false,
                 data,
             })
         };
         encode_within(SMALL_DELTA_BYTES).unwrap_or_else(|| {
-            let frame = Self::pack_with_zstd(body, base);
-            encode_within(frame.data.len()).unwrap_or(frame)
+            let data = compress(text, base);
+            encode_within(data.len()).unwrap_or(Self {
+                is_zstd: true,
+                data,
+            })
         })
     }
 
