@@ -29,7 +29,25 @@ Short references are not salted. A reference that resolves to the wrong base or 
 fail, and the receiver asks for the whole edit. So a chosen collision costs one round trip, and only an invalid
 *whole* edit proves that the sender is at fault.
 
-## Not built
+## Second round
 
-- **A dictionary** was built as an experiment, and lost: see [dictionary.md](dictionary.md).
-- **Reverts as references to an old version.** Peers that were offline skipped that version.
+Record format 2 did not grow the push: its message averaged 231, 201 and 220 bytes for seeds 1 to 3, against 232, 201
+and 219 in release 0.3.0. [text-model.md](text-model.md) has the method and the largest gain. The rest:
+
+| Option | Gain | Kept |
+|---|---|---|
+| One byte of flags in place of six tags and lengths | 5 B for a member's edit (calculated) | Yes |
+| Several splices | None on the public workload, whose edits change one passage. Three changed words take at most 16 B | Yes |
+| A large revert refers to the base's parent | 0.2 to 1.0 B per typical edit (simulated); all the text of a reverted rewrite | Yes |
+| A reapplication names its original by 2 bytes | 1.92 to 1.28 MB of broadcast messages, for 300 edits of one video in a minute on 24 peers (simulated). The public workload had no reapplication | Yes |
+| A prefix for the key of a guest seen in the last 10 minutes | At most 2.9 B (calculated: 19% of the edits, 52% of which would qualify, save 29 B) | No |
+| Half-aggregating the endorser's signature | 6 B (calculated) | No |
+
+I had rejected references for reverts, because peers that were offline skipped the restored version. Such a peer asks
+for the whole edit, which costs a round trip. So a revert uses the reference only within 2 minutes, and only to
+replace over 64 bytes. Unconditional references to originals raised those retries from 33 to 88 of 10,250 pushes, so
+they are used only for an original that the sender stores and that is under 10 s old.
+
+Guests' prefixes were not built. Relays forward the same bytes to all, so each peer that missed the guest's last edit
+would need a retry, and about a tenth of all edits would risk one. Half-aggregation was not built either: the
+receiver could not recover the two signatures that a stored record consists of.

@@ -54,6 +54,8 @@ pub(super) enum Step {
     },
     /// The reapplication of this original onto the base.
     Reapplication(EditKind, Box<CarriedHeader>),
+    /// The same, with a prefix of the id of an original that the receiver stores.
+    StoredReapplication(EditKind, [u8; 2]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +182,7 @@ impl Lineage {
             Step::UnprotectedFix => (follow_base(EditKind::Fix { protected: false })?, None),
             Step::ProtectedFix => (follow_base(EditKind::Fix { protected: true })?, None),
             Step::Reapplication(kind, ref original) => (follow_base(kind)?, Some(&**original)),
+            Step::StoredReapplication(..) => return None,
             Step::Descendant {
                 parent,
                 edit_number,

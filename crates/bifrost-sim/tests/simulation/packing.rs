@@ -1,8 +1,11 @@
 //! The size of pushed edits, and reverts that name the version that they restore.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bifrost_protocol::broadcast::BroadcastMessage;
 use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::message::Message;
 use bifrost_sim::{Blueprint, Simulation, make_video};
 
 const AUTHOR: usize = 1;
@@ -75,4 +78,44 @@ fn peer_that_skipped_the_restored_version_requests_the_whole_revert() {
     let initial_count = simulation.get_counter(RECEIVER, "pushes", "unresolved");
     edit_synopsis(&mut simulation, SYNOPSIS);
     assert!(simulation.get_counter(RECEIVER, "pushes", "unresolved") > initial_count);
+}
+
+#[test]
+fn reapplication_is_pushed_without_the_header_of_its_original() {
+    let mut simulation = start_community();
+    let sizes = Arc::new(Mutex::new(Vec::new()));
+    let recorded_sizes = sizes.clone();
+    simulation.set_filter(move |_, message| {
+        if let Message::Broadcast(BroadcastMessage::Push { edit, .. }) = message {
+            recorded_sizes
+                .lock()
+                .unwrap()
+                .push(bifrost_record::encode(edit).len());
+        }
+        true
+    });
+    for (author, title, tags) in [
+        (2, Some("Storm".to_owned()), None),
+        (3, None, Some(vec!["noir".to_owned()])),
+    ] {
+        let request = EditRequest::new(
+            make_video(0),
+            Change::Patch {
+                title,
+                tags,
+                synopsis: None,
+            },
+        );
+        simulation
+            .call(author, |peer| peer.submit_edit(request))
+            .unwrap();
+    }
+    simulation.run_for(Duration::from_secs(10));
+    let winner = simulation.get_shown(RECEIVER, make_video(0)).unwrap();
+    assert_eq!(
+        (&*winner.body.title, &*winner.body.tags[0]),
+        ("Storm", "noir")
+    );
+    let max_size = sizes.lock().unwrap().iter().copied().max().unwrap();
+    assert!(max_size < 100, "max_size is {max_size}");
 }
