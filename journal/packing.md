@@ -45,8 +45,8 @@ and 219 in release 0.3.0. [text-model.md](text-model.md) has the method and the 
 
 I had rejected references for reverts, because peers that were offline skipped the restored version. Such a peer asks
 for the whole edit, which costs a round trip. So a revert uses the reference only within 2 minutes, and only to
-replace over 64 bytes. Unconditional references to originals raised those retries from 33 to 88 of 10,250 pushes, so
-they are used only for an original that the sender stores and that is under 10 s old.
+replace over 64 bytes. References to originals raised those retries from 33 to 88 of 10,250 pushes. They are
+used only for an original that the sender stores and that is under 10 s old, since an older one probably lost across a partition.
 
 Guests' prefixes were not built. Relays forward the same bytes to all, so each peer that missed the guest's last edit
 would need a retry, and about a tenth of all edits would risk one. Half-aggregation was not built either: the

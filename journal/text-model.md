@@ -60,5 +60,5 @@ each push once per thread, and takes 3 to 7% more CPU time.
 
 ## Limits
 
-English has half of the training text. Most other languages have 250 KB of news, and gain less. The corpus has
-hardly any URLs or emoji. Scripts outside it fall back to zstd or, for a few words, stay near their raw size.
+English has about half of the training text. Most other languages have 250 KB of news, and gain less. The corpus has
+hardly any URLs or emoji. Scripts outside it fall back to zstd or, for a few words, to raw bytes.

@@ -40,7 +40,7 @@ fn weights_and_encoding_match_the_wire_version() {
         [SENTENCES[1], "removed", SENTENCES[4]].concat(),
         SENTENCES.join("\n"),
     ));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "d1863017fb3b5ae8");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "e2925b1fddded3ff");
 }
 
 #[test]
@@ -74,6 +74,14 @@ fn repetitive_text_is_padded_and_refused_without_its_padding() {
         decode_delta(&[], &delta[..delta.len() - 1], usize::MAX),
         None
     );
+}
+
+#[test]
+fn unpredictable_insertion_costs_its_raw_size() {
+    for insertion in ["q#Z~7^xK|w{J`@9v}&", "🦊🧭🪁🫧"] {
+        let size = check_round_trip(SENTENCES[0], [SENTENCES[0], insertion].concat()).len();
+        assert!(size <= insertion.len() + 4, "{size} bytes for {insertion}");
+    }
 }
 
 #[test]
