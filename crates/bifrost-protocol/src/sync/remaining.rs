@@ -11,6 +11,7 @@ use postcard::experimental::serialized_size;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::lookup::MAX_VERSION_SOURCE_COUNT;
 use super::message::{
     FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RESPONSE_TARGET_BYTES, Request, compress_page,
     decompress_page,
@@ -37,6 +38,9 @@ const MAX_MODERATOR_VERSION_COUNT: usize = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Limit on the waits of one lookup. Anti-entropy brings what it has missed.
 const MAX_RETRY_COUNT: u32 = 20;
+/// A moderator's lookup asks no further neighbor once its unproductive requests have taken this long.
+/// The vandalism continues until it has ended.
+const MAX_UNPRODUCTIVE_DURATION: Duration = Duration::from_secs(15);
 
 /// Asks for the best valid edit of each of `items`, if it beats the held one.
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,6 +73,8 @@ pub(super) struct RemainingLookup {
     sources: Option<VecDeque<(LinkId, u64)>>,
     exclusion: Option<Exclusion>,
     retry_count: u32,
+    /// The duration of the requests that brought no edit and no certainty.
+    unproductive_duration: Duration,
     finish: Box<dyn FnOnce(&mut Context) + Send>,
 }
 
@@ -167,6 +173,7 @@ impl Context {
                 sources: None,
                 exclusion: exclusion.clone(),
                 retry_count: 0,
+                unproductive_duration: Duration::ZERO,
                 finish: Box::new(move |peer| {
                     if let Some(Ok(finish)) = Arc::into_inner(reference).map(Mutex::into_inner) {
                         finish(peer);
@@ -186,7 +193,9 @@ impl Context {
         if lookup.unasked_keys.is_empty() {
             lookup.skip_source();
         }
-        if lookup.unasked_keys.is_empty() {
+        let is_overdue =
+            lookup.exclusion.is_some() && lookup.unproductive_duration >= MAX_UNPRODUCTIVE_DURATION;
+        if lookup.unasked_keys.is_empty() || is_overdue {
             return (lookup.finish)(self);
         }
         if !self.store.is_accepting_writes() {
@@ -238,7 +247,16 @@ impl Context {
         exclusion: Option<&Exclusion>,
     ) -> Option<VecDeque<(LinkId, u64)>> {
         let mut links = self.list_version_sources();
-        if exclusion.is_none() {
+        if let Some(exclusion) = exclusion {
+            let get_principal = |link: &LinkId| Principal::Key(self.links[link].peer);
+            links.sort_by_key(|link| {
+                exclusion
+                    .principals
+                    .binary_search(&get_principal(link))
+                    .is_ok()
+            });
+            links.truncate(MAX_VERSION_SOURCE_COUNT);
+        } else {
             links.truncate(REQUIRED_PARTNER_COUNT);
         }
         let mut dates = vec![exclusion.map_or(0, |exclusion| exclusion.from_ms), 0];
@@ -255,8 +273,11 @@ impl Context {
         keys: Vec<VideoKey>,
         mut lookup: RemainingLookup,
     ) {
+        let sent_at = self.now;
         self.send_sync_request(link, Request::Remaining(request), move |peer, response| {
+            let duration = peer.now - sent_at;
             let Ok(payload) = response else {
+                lookup.unproductive_duration += duration;
                 lookup.unasked_keys.extend(keys);
                 if response == Err(RequestError::Busy) && lookup.try_count_retry() {
                     return peer.delay_remaining_lookup(lookup);
@@ -269,7 +290,11 @@ impl Context {
                 move || (verify_answers(&community, &payload, &keys), keys),
                 move |peer, (result, keys)| {
                     match result {
-                        Ok(answers) => peer.store_answers(link, &keys, answers, &mut lookup),
+                        Ok(answers) => {
+                            if !peer.store_answers(link, &keys, answers, &mut lookup) {
+                                lookup.unproductive_duration += duration;
+                            }
+                        }
                         Err(violation) => {
                             peer.ban_neighbor(link, &violation);
                             lookup.unasked_keys.extend(keys);
@@ -282,13 +307,15 @@ impl Context {
         });
     }
 
+    /// Returns whether any answer had an edit, or ended the lookup of its video.
     fn store_answers(
         &mut self,
         link: LinkId,
         keys: &[VideoKey],
         answers: Vec<(Option<VerifiedEdit>, bool)>,
         lookup: &mut RemainingLookup,
-    ) {
+    ) -> bool {
+        let mut has_progress = false;
         let is_reliable = self.rank_partner(link) == (true, true);
         lookup.unasked_keys.extend(&keys[answers.len()..]);
         for (key, (edit, mut is_certain)) in keys.iter().zip(answers) {
@@ -302,12 +329,15 @@ impl Context {
                 if is_usable {
                     self.metrics.add("remaining_edits", "fetched", 1);
                     self.stage_history(&edit);
+                    has_progress = true;
                 }
             }
             if !(is_certain && is_reliable) {
                 lookup.uncertain_keys.push(*key);
             }
+            has_progress |= is_certain && is_reliable;
         }
+        has_progress
     }
 
     fn delay_remaining_lookup(&mut self, lookup: RemainingLookup) {

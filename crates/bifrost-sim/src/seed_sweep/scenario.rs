@@ -433,6 +433,13 @@ impl Scenario {
                 let target = target.min(simulation.count_peers() - 1);
                 self.set_role(0, target, roles[variant]);
             }
+            (FaultKind::Rollback, 3) => {
+                self.run_moderator_command(kind, variant, index);
+                // An unblock must leave the rollback in force, whatever the dates are.
+                let delay = draw_duration(&mut self.rng, 0..=2000);
+                self.advance(delay)?;
+                self.run_moderator_command(FaultKind::Undo, 0, index);
+            }
             _ => self.run_moderator_command(kind, variant, index),
         }
         Ok(())

@@ -31,7 +31,8 @@ pub(super) struct SigningChecker {
 impl SigningChecker {
     /// Returns whether `edit` is the result of an ordered import row.
     pub fn take_import(&mut self, edit: &VerifiedEdit) -> bool {
-        (self.imported_titles).remove(&(edit.author(), edit.body.title.clone()))
+        edit.original().is_none()
+            && (self.imported_titles).remove(&(edit.author(), edit.body.title.clone()))
     }
 
     pub fn check_update(&mut self, ledger: &Ledger, update: &Update) -> CheckResult {

@@ -352,3 +352,15 @@ fn wiped_peer_whose_partner_is_a_guest_has_the_generation_once_it_is_ready() {
         assert_eq!(get_version(&simulation, index, 0).generation, 1);
     }
 }
+
+#[test]
+fn silent_neighbors_delay_the_signing_of_a_rollback_by_a_bounded_time() {
+    let mut simulation = start_community(Blueprint::with_members(14, 9).with_catalog(1));
+    // The moderator lacks the parent of the vandal's edit.
+    store_successors(&simulation, 2, 1..9, 0..1);
+    store_successors(&simulation, VANDAL, (0..9).rev(), 0..1);
+    simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
+    let start_time = simulation.get_time();
+    roll_back_vandal(&mut simulation);
+    assert!(simulation.get_time() - start_time < seconds(25));
+}
