@@ -429,14 +429,12 @@ const LOSS_VIOLATIONS: [(Promise, &str); 3] = [
 #[test]
 fn saved_edit_may_be_removed_only_by_the_rollback_of_its_endorser() {
     assert_violations(&[], add_removal_by_rollback);
-    assert_violations(&LOSS_VIOLATIONS, |entries| {
-        add_removal_by_rollback(entries);
-        find_entry(entries, "reply")["status"]["endorser"] = "p2".into();
-    });
-    assert_violations(&LOSS_VIOLATIONS[..1], |entries| {
-        add_removal_by_rollback(entries);
-        find_entry(entries, "reply")["status"]["endorser"] = Value::Null;
-    });
+    for endorser in [json!("p2"), Value::Null] {
+        assert_violations(&LOSS_VIOLATIONS[..1], |entries| {
+            add_removal_by_rollback(entries);
+            find_entry(entries, "reply")["status"]["endorser"] = endorser;
+        });
+    }
     // A rollback signs no deletion.
     assert_violations(&LOSS_VIOLATIONS[..1], |entries| {
         add_removal_by_rollback(entries);
@@ -465,7 +463,7 @@ fn unknown_endorser_belongs_to_the_ring_only_with_external_sybils() {
         add_removal_by_rollback(entries);
         find_entry(entries, "reply")["status"]["endorser"] = "".into();
     };
-    assert_violations(&LOSS_VIOLATIONS, add_unknown_endorser);
+    assert_violations(&LOSS_VIOLATIONS[..1], add_unknown_endorser);
     assert_violations(&[], |entries| {
         add_unknown_endorser(entries);
         entries.push(build_entry(

@@ -418,7 +418,7 @@ impl Scenario {
                     (_, None) => {}
                     (0, Some(receiver)) if rng.random() => self.claim_generation(vandal, receiver),
                     (0, Some(receiver)) => self.submit_crafted_revocation(1, receiver),
-                    (_, Some(receiver)) => self.submit_crafted_edit(vandal, receiver),
+                    (_, Some(receiver)) => self.submit_crafted_edit(vandal, receiver)?,
                 }
             }
             (FaultKind::Roster, _) => {

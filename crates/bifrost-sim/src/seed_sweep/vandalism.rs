@@ -11,6 +11,7 @@ use bifrost_record::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::Violation;
 use super::scenario::Scenario;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
@@ -18,7 +19,7 @@ const YEAR_MS: i64 = 365 * 86_400_000;
 impl Scenario {
     /// Gives peer `receiver` an edit by peer `vandal` with any parent, counter, date, generation
     /// and endorser, regardless of blocks.
-    pub fn submit_crafted_edit(&mut self, vandal: usize, receiver: usize) {
+    pub fn submit_crafted_edit(&mut self, vandal: usize, receiver: usize) -> Result<(), Violation> {
         let video = self.choose_video();
         let versions = (self.simulation.get_store(receiver)).list_versions(video.compute_key(), 4);
         let versions = versions.unwrap_or_default();
@@ -38,7 +39,7 @@ impl Scenario {
         let Ok(mut edit) =
             (self.simulation.get_identity(vandal)).sign_draft(&community, draft, context)
         else {
-            return;
+            return Ok(());
         };
         self.checker.record_crafted_record(edit.id());
         if self.rng.random() {
@@ -55,6 +56,8 @@ impl Scenario {
         self.run_command(receiver, text, |peer| {
             peer.submit_foreign_edit(Edit::clone(&edit)).map(drop)
         });
+        self.checker
+            .check_verdict(&self.simulation, receiver, &edit)
     }
 
     /// Gives peer `receiver` a revocation by peer `vandal` of any key, which lists any records.

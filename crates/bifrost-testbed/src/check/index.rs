@@ -163,16 +163,17 @@ impl<'a> Index<'a> {
             && statuses.any(|(_, status)| status.endorser.as_deref().is_some_and(is_ring_key))
     }
 
-    /// Lists the video and the rank of each edit that is known to survive the rollback of the ring.
+    /// Lists the video and the rank of each edit that no peer may treat as revoked. A guest's edit
+    /// can have several endorsements, of which a peer may hold only the ring's.
     pub fn list_honest_ranks(&self) -> HashSet<(&'a str, &'a str)> {
+        let is_honest_member = |peer| self.history.is_honest(peer) && !self.is_guest(peer);
         let mut ranks = HashSet::new();
         for submission in self.submissions.values() {
-            let is_honest =
-                self.history.is_honest(submission.author) && !self.is_endorsed_by_ring(submission);
-            for (_, status) in submission.statuses.iter().filter(|_| is_honest) {
-                if !self.is_guest(submission.author) || status.endorser.is_some() {
-                    ranks.insert((submission.video, get_rank(&status.version)));
-                }
+            if is_honest_member(submission.author) {
+                let statuses = submission.statuses.iter();
+                ranks.extend(
+                    statuses.map(|(_, status)| (submission.video, get_rank(&status.version))),
+                );
             }
         }
         for entry in &self.history.entries {
@@ -182,8 +183,7 @@ impl<'a> Index<'a> {
                 ..
             } = &entry.record
                 && let (Some(author), None) = (result.author, &result.original)
-                && self.history.is_honest(author)
-                && !self.is_guest(author)
+                && is_honest_member(author)
                 && let Some(id) = self.get_version(result.key)
             {
                 ranks.insert((&id.video_id, get_rank(&id.version)));

@@ -47,8 +47,10 @@ impl<'a> RollbackScope<'a> {
         for version in versions.filter(|version| version.original.is_none()) {
             let is_target = |peer: &usize| !scope.members.contains(peer);
             let verdict = match submitters.get(&version.text_hash) {
+                // Beside an honest endorsement, some peer can hold only a target's.
                 Some(author) if guests.contains(author) => (endorsers.get(&version.edit_id))
-                    .map(|endorsers| endorsers.iter().all(|peer| is_target(peer))),
+                    .is_some_and(|endorsers| endorsers.iter().all(|peer| is_target(peer)))
+                    .then_some(true),
                 author => author.map(is_target),
             };
             let key = (version.video.as_str(), get_rank(&version.version));

@@ -273,9 +273,12 @@ fn check_lower_rank(author: usize, endorser: Option<usize>, has_rollback: bool) 
 fn generation_may_lower_the_rank_only_below_a_revoked_edit() {
     let guest = CUSTODIANS[0];
     assert!(check_lower_rank(guest, Some(UNKNOWN_PEER), true).is_empty());
+    assert_eq!(
+        check_lower_rank(guest, Some(AUTHOR), true),
+        ["saved_edit_lost"]
+    );
     for (author, endorser, has_rollback) in [
         (guest, Some(UNKNOWN_PEER), false),
-        (guest, Some(AUTHOR), true),
         (AUTHOR, Some(UNKNOWN_PEER), true),
         (AUTHOR, None, false),
     ] {

@@ -144,7 +144,7 @@ fn check_roles(roles: &RoleTable, ledger: &Ledger, oracle: &Oracle, index: usize
     Ok(())
 }
 
-fn check_verdict(
+pub(super) fn check_verdict(
     roles: &RoleTable,
     ledger: &Ledger,
     oracle: &Oracle,

@@ -244,6 +244,25 @@ impl Checker {
         Ok(())
     }
 
+    /// Checks the verdict of peer `index` on `edit`, which it does not store if it refuses it.
+    pub(super) fn check_verdict(
+        &self,
+        simulation: &Simulation,
+        index: usize,
+        edit: &VerifiedEdit,
+    ) -> CheckResult {
+        let (roles, oracle) = (
+            simulation.get_peer(index).get_roles(),
+            &self.ledger.disks[index].oracle,
+        );
+        match oracle.has_missing_page {
+            true => Ok(()),
+            false => {
+                convergence::check_verdict(roles, &self.ledger, oracle, &self.ledger.get_copy(edit))
+            }
+        }
+    }
+
     /// Checks the state that ready neighbors must reach, whichever other peers are unreachable.
     pub fn check_neighbors(&self, simulation: &Simulation) -> CheckResult {
         convergence::check_neighbors(simulation, &self.ledger)

@@ -362,5 +362,6 @@ fn silent_neighbors_delay_the_signing_of_a_rollback_by_a_bounded_time() {
     simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
     let start_time = simulation.get_time();
     roll_back_vandal(&mut simulation);
-    assert!(simulation.get_time() - start_time < seconds(25));
+    // The limit of 15 s, and the doubled timeout of the request that passes it.
+    assert!(simulation.get_time() - start_time < seconds(35));
 }
