@@ -77,6 +77,8 @@ struct Batch {
     is_durable: bool,
     /// Whether this peer, if it is a guest, has seen an endorsement of the edit.
     is_endorsed: bool,
+    /// Whether the batch has been subject to the [`Throttle`]. An endorsement exempts it.
+    was_throttled: bool,
     custodians: Vec<PeerId>,
     /// At most one per link. One that timed out stays, because a late answer still counts.
     requests: Vec<Request>,
@@ -113,10 +115,15 @@ impl Batch {
             ids,
             is_durable: false,
             is_endorsed: false,
+            was_throttled: false,
             custodians: Vec::new(),
             requests: Vec::new(),
             timeout_count: 0,
         }
+    }
+
+    fn is_throttled(&self) -> bool {
+        self.was_throttled && !self.is_endorsed
     }
 
     fn list_live_requests(&self) -> impl Iterator<Item = &Request> {
@@ -234,8 +241,11 @@ impl Context {
             ]
         });
         let outbox = &mut self.custody.outbox;
-        let oldest_unendorsed = outbox.batches.iter().find(|(_, batch)| !batch.is_endorsed);
-        outbox.throttle.admitted_batch = oldest_unendorsed.map(|(number, _)| *number);
+        let oldest_throttled = outbox
+            .batches
+            .iter()
+            .find(|(_, batch)| batch.is_throttled());
+        (outbox.throttle).admit_batch(oldest_throttled.map(|(number, _)| *number), self.now);
         let wake_times = pause_ends
             .chain(outbox.throttle.get_pause_end())
             .filter(|time| *time > self.now);
@@ -312,7 +322,12 @@ impl Context {
             && !self.roles.is_member(&self.peer_id())
         {
             if self.is_repeatedly_refused() {
-                self.custody.outbox.throttle.record_refusal(self.now);
+                let outbox = &mut self.custody.outbox;
+                outbox.throttle.record_refusal(self.now);
+                outbox
+                    .batches
+                    .values_mut()
+                    .for_each(|batch| batch.was_throttled = true);
             } else if let Some(state) = self.get_custody_link(link) {
                 state.outbound.unendorsed_refused_until = refused_until;
             }
@@ -384,7 +399,9 @@ impl Context {
         value.map_err(|error| StoreError::Corrupt(format!("own edit status: {error}")))
     }
 
-    fn activate_batch(&mut self, number: BatchNumber, batch: Batch) {
+    fn activate_batch(&mut self, number: BatchNumber, mut batch: Batch) {
+        batch.was_throttled =
+            self.custody.outbox.throttle.is_active(self.now) && self.is_repeatedly_refused();
         self.custody.outbox.batches.insert(number, batch);
         self.run_when_durable(move |peer| {
             if let Some(batch) = peer.custody.outbox.batches.get_mut(&number) {
@@ -464,9 +481,7 @@ impl Context {
             return;
         };
         let throttle = &self.custody.outbox.throttle;
-        let is_throttled = !batch.is_endorsed
-            && throttle.is_active(self.now)
-            && !self.roles.is_member(&self.peer_id());
+        let is_throttled = batch.is_throttled() && !self.roles.is_member(&self.peer_id());
         if is_throttled && !throttle.is_permitted(number, self.now) {
             return;
         }
