@@ -58,6 +58,10 @@ core, and the same private memory. The p50 of staleness stayed at 53 ms, and the
 then still encoded each edit two or three times; it now does so once. The executable grows by 3.3 MB. The simulator decodes
 each push once per thread, and takes 3 to 7% more CPU time.
 
+Together with the concurrent changes to control traffic, at commit `0d768a0`, all traffic is 282, 269 and 264 bytes per
+typical edit on the ring, and 348, 328 and 347 with `--network internet` (simulated). A second pair of real runs gave 387
+bytes before and 304 at that commit, with a p99 of 96 and 95 ms.
+
 ## Limits
 
 English has about half of the training text. Most other languages have 250 KB of news, and gain less. The corpus has
