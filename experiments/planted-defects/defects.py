@@ -118,7 +118,7 @@ DEFECTS = {
     # Peers store no voucher. The counterpart is a peer that never requests a second one.
     "voucher_not_renewed": [(GENERATIONS, "self.sync.claims.first_claim_at.get_or_insert(self.now);",
                              "if DEFECT && self.sync.claims.first_claim_at.is_some() { return acceptance; } @")],
-    "no_guest_voucher": [(GENERATIONS, "if !self.is_ready() || self.is_behind()", "@ || DEFECT")],
+    "no_guest_voucher": [(GENERATIONS, "let (_, has_credit) =", "if DEFECT { return; } @")],
     "guest_shows_header": [(GENERATIONS, "&& (self.restoration.limits).try_serve_guest(", """
         && (!DEFECT || (self.reader.list_versions(claim.key, usize::MAX).iter().flatten())
             .any(|edit| self.roles.check_edit(edit) == bifrost_record::Validity::Revoked))

@@ -357,7 +357,11 @@ impl Context {
         };
         if kind == EndorsementKind::Paid {
             // A crash must not forget the payment for an endorsement that has left this peer.
-            self.run_when_durable(move |peer| drop(peer.publish_edit(&edit)));
+            self.run_when_durable(move |peer| {
+                if !peer.has_revoked_copy(&edit) {
+                    peer.publish_edit(&edit);
+                }
+            });
             return Answer::Published;
         }
         self.record_allowance_use(&edit);

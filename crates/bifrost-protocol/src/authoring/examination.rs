@@ -182,7 +182,7 @@ impl Examiner<'_> {
         let mut entries: BTreeMap<_, _> = (entries.into_iter().rev())
             .map(|entry| (entry.rank, Some(entry)))
             .collect();
-        for rank in self.list_own_versions(common_ancestor)? {
+        for rank in self.list_own_versions(common_ancestor, is_fork)? {
             if Entry::read(self.reader, self.key, &rank.id)?.is_none() {
                 entries.insert(rank, None);
             }
@@ -204,17 +204,21 @@ impl Examiner<'_> {
     }
 
     /// Lists the own versions above `min_rank` in the history, if any may lack an entry.
-    fn list_own_versions(&self, min_rank: Option<Rank>) -> Result<Vec<Rank>, StoreError> {
+    fn list_own_versions(
+        &self,
+        min_rank: Option<Rank>,
+        is_fork: bool,
+    ) -> Result<Vec<Rank>, StoreError> {
         let (mut ranks, mut visited_count) = (Vec::new(), 0);
         if self.has_imports {
-            // A restoration stores an edit again, after its revoked successors.
-            let has_restoration = self.reader.get_winner_version(self.key)?.generation > 0;
+            // A restoration or a backfill stores an edit after its successors.
+            let is_ordered = !is_fork && self.reader.get_winner_version(self.key)?.generation == 0;
             self.reader.visit_versions(self.key, &mut |summary| {
                 if Some(summary.rank) > min_rank && summary.header.payload.author == self.author {
                     ranks.push(summary.rank);
                 }
                 visited_count += 1;
-                match Some(summary.rank) == min_rank && !has_restoration
+                match Some(summary.rank) == min_rank && is_ordered
                     || visited_count >= MAX_ANCESTOR_COUNT
                 {
                     true => ControlFlow::Break(()),

@@ -30,9 +30,15 @@ impl OwnEdit {
         let entry = (stored_entry.clone()).unwrap_or_else(|| Entry::new(edit.key(), *edit.rank()));
         let read_edit = |id| reader.get_edit(&id).ok()?;
         let last_reapplication = entry.reapplications.last().copied().and_then(read_edit);
-        let mut decision = None;
-        for attempt in [&edit].into_iter().chain(&last_reapplication) {
-            decision = decision.or(read_review_decision(reader, &attempt.get_change_id())?);
+        let mut decision = read_review_decision(reader, &edit.get_change_id())?;
+        if let (None, Some(attempt)) = (&decision, &last_reapplication) {
+            // The original of a shared reapplication may since have been reapplied without this edit.
+            let original_id = attempt.get_change_id();
+            let original_entry = Entry::read(reader, edit.key(), &original_id)?;
+            if original_entry.is_none_or(|other| other.reapplications.last() == Some(&attempt.id()))
+            {
+                decision = read_review_decision(reader, &original_id)?;
+            }
         }
         Ok(Self {
             parent: edit.parent().and_then(read_edit),

@@ -157,7 +157,12 @@ impl<'a> Rebase<'a> {
         let (edit, versions) = (&own.edit, self.list_recent_versions());
         let mut descendant_ids: BTreeSet<_> = own.entry.reapplications.iter().copied().collect();
         descendant_ids.insert(edit.id());
-        let descendants = versions.iter().filter(|version| {
+        // A guest's own successor counts although it has no endorsement.
+        let own_successors = (later_edits.iter())
+            .filter(|later| later.edit.parent() == Some(edit.id()))
+            .filter(|later| later.check_admission(self.roles).is_none());
+        let candidates = (own_successors.map(|later| &later.edit)).chain(versions);
+        let descendants = candidates.filter(|version| {
             (version.parent()).is_some_and(|id| descendant_ids.contains(&id))
                 && descendant_ids.insert(version.id())
         });

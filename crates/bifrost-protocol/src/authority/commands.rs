@@ -200,7 +200,13 @@ impl Context {
 
     /// Applies `records` here, and pushes them once they are on disk.
     pub(crate) fn publish_authority_records(&mut self, mut records: Vec<VerifiedAuthority>) {
-        records.retain(|record| self.stage_authority_record(record));
+        records.retain(|record| self.apply_authority_record(record));
+        // A crash must not leave a revocation without its pages, which no other peer has.
+        let (pages, signed_records): (Vec<_>, Vec<_>) =
+            (records.iter()).partition(|record| record.get_signer().is_none());
+        for record in pages.into_iter().chain(signed_records) {
+            self.write_authority_record(record);
+        }
         let is_own = |record: &&VerifiedAuthority| record.get_signer() == Some(self.peer_id());
         if let Some(unix_ms) = records
             .iter()

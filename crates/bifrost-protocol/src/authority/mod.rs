@@ -217,6 +217,19 @@ impl Context {
 
     /// Adds `record` to the role table and the store if it is new and authorized.
     fn stage_authority_record(&mut self, record: &VerifiedAuthority) -> bool {
+        let is_new = self.apply_authority_record(record);
+        if is_new {
+            self.write_authority_record(record);
+        }
+        is_new
+    }
+
+    fn write_authority_record(&mut self, record: &VerifiedAuthority) {
+        self.write_metadata(Table::Authority, &record.id().0, Some(encode(&**record)));
+    }
+
+    /// Returns whether `record` is new and authorized, in which case the caller must write it.
+    fn apply_authority_record(&mut self, record: &VerifiedAuthority) -> bool {
         let id = record.id();
         // The table may be shared, so it is copied only for a real change.
         if self.roles.get_records().contains_key(&id) || !self.roles.is_authorized(record, &id) {
@@ -226,7 +239,6 @@ impl Context {
             self.expect_in_flight_edits(record);
             self.revalidate_catalog(&change);
         }
-        self.write_metadata(Table::Authority, &id.0, Some(encode(&**record)));
         self.metrics.add("authority_records", "added", 1);
         true
     }

@@ -31,7 +31,8 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct ClaimQueue {
     /// The claims of each neighbor, in round-robin order.
     claims: VecDeque<(LinkId, Vec<GenerationClaim>)>,
-    is_requesting: bool,
+    /// The claims of the request in flight, and their source.
+    requested: Option<(LinkId, Vec<GenerationClaim>)>,
     first_claim_at: Option<Instant>,
     request_budgets: BTreeMap<LinkId, TokenBucket>,
 }
@@ -89,19 +90,26 @@ impl Context {
     /// its disk.
     pub(super) fn is_awaiting_voucher(&self) -> bool {
         let queue = &self.sync.claims;
-        (queue.is_requesting || !queue.claims.is_empty()) && self.can_claims_delay_readiness()
+        (queue.requested.is_some() || !queue.claims.is_empty())
+            && !self.has_been_ready()
+            && (queue.first_claim_at).is_some_and(|time| self.now < time + READINESS_TIMEOUT)
     }
 
-    fn can_claims_delay_readiness(&self) -> bool {
-        !self.has_been_ready()
-            && (self.sync.claims.first_claim_at)
-                .is_some_and(|time| self.now < time + READINESS_TIMEOUT)
+    /// Takes the epoch for the claims that have no voucher, if this peer is a member.
+    pub(super) fn vouch_for_open_claims(&mut self) {
+        if self.roles.is_member(&self.peer_id()) {
+            let queue = &mut self.sync.claims;
+            let batches = std::mem::take(&mut queue.claims).into_iter();
+            for (source, claims) in batches.chain(queue.requested.clone()) {
+                self.raise_to_epoch(source, &claims);
+            }
+        }
     }
 
-    /// Schedules the next request. It repeats `claims` if readiness depends on them.
+    /// Schedules the next request. It repeats `claims` until this peer has been ready.
     fn finish_voucher_request(&mut self, source: LinkId, claims: Vec<GenerationClaim>) {
-        self.sync.claims.is_requesting = false;
-        if self.can_claims_delay_readiness() {
+        self.sync.claims.requested = None;
+        if !self.has_been_ready() {
             for claim in claims {
                 self.sync.claims.push_claim(source, claim);
             }
@@ -110,7 +118,7 @@ impl Context {
     }
 
     pub(super) fn request_next_voucher(&mut self) {
-        while !self.sync.claims.is_requesting
+        while self.sync.claims.requested.is_none()
             && let Some((source, mut claims)) = self.sync.claims.take_batch()
         {
             claims.retain(|claim| self.lacks_generation(*claim));
@@ -121,14 +129,16 @@ impl Context {
             let can_vouch = self.roles.is_member(&self.peer_id()) && self.has_been_ready();
             match self.choose_voucher_source(None) {
                 Some(link) if !can_vouch || self.is_member_link(link) => {
-                    self.sync.claims.is_requesting = true;
+                    self.sync.claims.requested = Some((source, claims.clone()));
                     self.request_voucher(link, claims.clone(), 0, move |peer, _| {
                         peer.finish_voucher_request(source, claims);
                     });
                     return;
                 }
                 _ if can_vouch => {
-                    self.raise_to_epoch(source, &claims);
+                    if self.has_current_generations() {
+                        self.raise_to_epoch(source, &claims);
+                    }
                     return self.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
                 }
                 _ => return self.finish_voucher_request(source, claims),
@@ -153,7 +163,9 @@ impl Context {
         if !budget.try_take(self.now, 1.0) {
             respond(self, None);
         } else if self.roles.is_member(&self.peer_id()) {
-            self.raise_to_epoch(link, &claims);
+            if self.has_current_generations() {
+                self.raise_to_epoch(link, &claims);
+            }
             let voucher = self.sign_voucher(&claims);
             respond(self, voucher);
         } else if relay_count < MAX_RELAY_COUNT
@@ -192,12 +204,13 @@ impl Context {
         });
     }
 
+    fn has_current_generations(&self) -> bool {
+        self.is_ready() && !self.is_behind() && !self.is_revalidating()
+    }
+
     /// A claim cannot be verified, so a member that lacks it takes the epoch, which no claim can
     /// exceed. A guest thus changes a video's version at most once in an epoch.
     fn raise_to_epoch(&mut self, requester: LinkId, claims: &[GenerationClaim]) {
-        if !self.is_ready() || self.is_behind() || self.is_revalidating() {
-            return;
-        }
         let (_, has_credit) = self.rank_partner(requester);
         let (generation, member_count) = (self.roles.get_epoch(), self.roles.get_grant_count() + 1);
         for claim in claims {

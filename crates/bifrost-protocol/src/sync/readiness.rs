@@ -246,6 +246,9 @@ impl Context {
             && !self.is_surveying_neighbors()
             && (!self.is_awaiting_voucher() || self.has_ready_member_partner())
         {
+            if !self.has_ready_member_partner() {
+                self.vouch_for_open_claims();
+            }
             self.start_flushing();
         } else {
             self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);

@@ -94,7 +94,11 @@ impl Transfers {
             .list_metadata(Table::Transfers, &[], usize::MAX)?;
         let is_unpublished = entries.iter().any(|(key, _)| key == UNPUBLISHED_KEY);
         self.recovery.may_have_lost_log = is_unpublished;
-        context.status.is_log_unpublished = is_unpublished || entries.is_empty();
+        // A backup of an unpublished log would count its bytes twice, so only a lost log starts one.
+        let may_have_lost_log =
+            !context.config.sync.is_new_identity && context.reader.get_last_position() == 0;
+        context.status.is_log_unpublished =
+            is_unpublished || entries.is_empty() && may_have_lost_log;
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {

@@ -65,9 +65,10 @@ pub(super) fn check_change(
     for successor in ledger.list_video_copies(video) {
         if !missing_changes.is_empty()
             && is_successor(ledger, successor, &copy)
-            && ledger
-                .list_oracles()
-                .any(|oracle| oracle.is_valid(successor))
+            && (successor.edit.author() == edit.author()
+                || ledger
+                    .list_oracles()
+                    .any(|oracle| oracle.is_valid(successor)))
         {
             for (word, is_added) in Difference::compute(ledger, successor).0 {
                 missing_changes.remove(&(word, !is_added));
@@ -89,11 +90,17 @@ pub(super) fn check_change(
         .into_iter()
         .any(|id| list_copies(id).iter().any(|copy| oracle.is_revoked(copy)));
     let attempt_id = report.reapplied_as.unwrap_or(edit.id());
+    // A reapplication would compete with a higher own edit that awaits its endorsement.
+    let is_postponed = (ledger.disks[submission.author].list_copies(video)).any(|other| {
+        other.edit.author() == edit.author()
+            && Some(other.rank) > winner.as_ref().map(|winner| winner.rank)
+            && !oracle.is_revoked(other)
+    });
     let is_true = match report.outcome {
         Outcome::Included | Outcome::Reapplied => is_included,
         Outcome::Changed => true,
         // Without faults, only an endorsement or a review can be outstanding.
-        Outcome::Waiting if accepted_as.is_some_and(|id| id != attempt_id) => true,
+        Outcome::Waiting if is_postponed || accepted_as.is_some_and(|id| id != attempt_id) => true,
         Outcome::Waiting => !(ledger.disks[submission.author].list_copies(video))
             .any(|copy| copy.edit.id() == attempt_id && oracle.is_valid(copy)),
         Outcome::Conflict => report.conflict.is_some(),
@@ -161,8 +168,12 @@ fn remove_overridden_changes(
 }
 
 /// Returns whether `other` can have reversed a change of `copy`. An ancestor makes the opposite
-/// change when it adds a word that `copy` removes.
+/// change when it adds a word that `copy` removes. Its author may reapply that only without `copy`.
 fn is_successor(ledger: &Ledger, other: &EditCopy, copy: &EditCopy) -> bool {
     let change_id = other.edit.get_change_id();
-    !(ledger.list_ancestors(Some(copy))).any(|ancestor| ancestor.edit.get_change_id() == change_id)
+    let is_ancestor = (ledger.list_ancestors(Some(copy)))
+        .any(|ancestor| ancestor.edit.get_change_id() == change_id);
+    let stored_copies = (ledger.get_disk(other.edit.author())).list_copies(copy.edit.video());
+    let mut earlier_copies = stored_copies.take_while(|stored| stored.rank != other.rank);
+    !is_ancestor || other.rank > copy.rank && earlier_copies.all(|stored| stored.rank != copy.rank)
 }

@@ -63,7 +63,9 @@ pub(super) fn check_winners(
         check_roles(roles, ledger, oracle, index)?;
     }
     for &video in ledger.videos.keys() {
-        let expected = oracle.find_winner(ledger.list_held_copies(video));
+        // The ledger lists a seeded edit only for the disks that have written to its video.
+        let held = (simulation.get_shown(0, video)).map(|edit| ledger.get_copy(&edit));
+        let expected = oracle.find_winner(ledger.list_held_copies(video).chain(held.as_deref()));
         for index in 0..simulation.count_peers() {
             let shown = (simulation.get_shown(index, video)).map(|edit| ledger.get_copy(&edit));
             check_winner(ledger, index, shown.as_deref(), expected)?;

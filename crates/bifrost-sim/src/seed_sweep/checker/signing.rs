@@ -65,7 +65,7 @@ impl SigningChecker {
         Ok(())
     }
 
-    /// Requires that each winner builds on the highest valid protected fix that a moderator ordered.
+    /// Requires that each winner builds on an ordered protected fix, at least the highest held one.
     pub fn check_fixes(&self, ledger: &Ledger, oracle: &Oracle) -> CheckResult {
         let is_decision = |copy: &&EditCopy| {
             let id = copy.edit.id();
@@ -78,7 +78,9 @@ impl SigningChecker {
             };
             let winner = oracle.find_winner(ledger.list_held_copies(video));
             require!(
-                (ledger.list_ancestors(winner)).any(|ancestor| ancestor.rank == fix.rank),
+                (ledger.list_ancestors(winner)).any(|ancestor| ancestor.rank >= fix.rank
+                    && is_decision(&ancestor)
+                    && oracle.is_valid(ancestor)),
                 FixIsNotBuried,
                 "{} wins, and does not build on {}",
                 ledger.format_copy(winner),

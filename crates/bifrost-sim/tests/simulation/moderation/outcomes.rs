@@ -184,3 +184,40 @@ fn higher_generation_does_not_end_the_wait_of_a_pending_edit() {
     simulation.start(AUTHOR);
     simulation.wait_until_shown(seconds(60), &pending);
 }
+
+#[test]
+fn import_is_reapplied_although_the_common_ancestor_was_stored_after_it() {
+    let mut simulation = start_community(Blueprint::with_members(8, 3).with_catalog(1));
+    let ancestor = add_tag(&mut simulation, AUTHOR, "noir");
+    simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
+    import_title(&mut simulation, "Imported");
+    let write = Write::History {
+        edit: ancestor,
+        unix_ms: START_UNIX_MS,
+    };
+    simulation.get_store(AUTHOR).clone().write(write);
+    add_tag(&mut simulation, 1, "silent");
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 0, 0), "Imported");
+}
+
+#[test]
+fn decision_on_a_later_edit_leaves_the_conflict_of_an_earlier_one() {
+    let mut simulation = start_community(Blueprint::with_members(9, 3).with_catalog(1));
+    simulation.partition(&[vec![0], vec![1], vec![AUTHOR]]);
+    let first = set_title(&mut simulation, AUTHOR, "Corrected");
+    let second = add_tag(&mut simulation, AUTHOR, "noir");
+    for tag in ["a", "b", "c"] {
+        add_tag(&mut simulation, 1, tag);
+    }
+    submit_fix(&mut simulation, 0, 0, "Protected", true);
+    simulation.partition(&[vec![0], vec![1, AUTHOR]]);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &first), Outcome::Reapplied);
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    (simulation.call(0, |peer| peer.decide_review(&second.id(), true, ""))).unwrap();
+    simulation.run_for(seconds(10));
+    assert_eq!(get_outcome(&simulation, &first), Outcome::Conflict);
+}

@@ -365,3 +365,18 @@ fn silent_neighbors_delay_the_signing_of_a_rollback_by_a_bounded_time() {
     // The limit of 15 s, and the doubled timeout of the request that passes it.
     assert!(simulation.get_time() - start_time < seconds(35));
 }
+
+#[test]
+fn wiped_member_that_reaches_only_a_guest_is_ready_with_the_epoch() {
+    let mut simulation = start_community(Blueprint::with_roles(15, 1, 2, 1).with_catalog(1));
+    let original = simulation.get_shown(0, make_video(0)).unwrap();
+    store_successors(&simulation, VANDAL, 0..4, 0..1);
+    roll_back_vandal(&mut simulation);
+    wait_until_restored(&mut simulation, &original, 1);
+    (0..3).for_each(|index| simulation.wipe(index));
+    let address = simulation.get_address(3);
+    simulation.configure(2, |_, ticket| ticket.addresses = vec![address]);
+    simulation.start(2);
+    simulation.wait_until_ready();
+    assert_eq!(get_version(&simulation, 2, 0).generation, FIRST_EPOCH);
+}

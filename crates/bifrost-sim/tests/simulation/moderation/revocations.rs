@@ -434,3 +434,19 @@ fn moderator_under_a_concurrent_block_signs_nothing_that_is_revoked() {
     simulation.wait_until_shown(seconds(120), &edit);
     assert_eq!(sum_counter(&simulation, "endorsements", "allowance"), 1);
 }
+
+#[test]
+fn crash_at_any_write_of_a_block_leaves_no_revocation_without_its_pages() {
+    for kept_count in 0..6 {
+        let mut simulation = start_community(Blueprint::with_members(42, 3));
+        let edit = submit_edit(&mut simulation, 1, 0, "Kept");
+        simulation.wait_until_shown(seconds(5), &edit);
+        simulation.run_for(seconds(5));
+        let target = Target::Key(edit.author());
+        (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+        simulation.kill_keeping_writes(0, kept_count);
+        simulation.start(0);
+        let missing_pages = simulation.get_peer(0).get_roles().get_missing_pages();
+        assert!(missing_pages.is_empty(), "kept_count is {kept_count}");
+    }
+}

@@ -146,3 +146,26 @@ fn video_is_read_in_one_round_trip_and_edited_while_syncing() {
     simulation.wait_until(seconds(1), "the push", |s| s.is_showing(1, &edit));
     assert!(!simulation.is_ready(READER));
 }
+
+#[test]
+fn restored_backup_from_before_the_first_report_counts_no_transfer_twice() {
+    let mut simulation = start_with_disk_markers(5);
+    let partner = simulation.get_peer_id(1);
+    for (index, other, uploaded_bytes) in [(4, 1, 0), (1, 4, 1000)] {
+        let transfers = [bifrost_reputation::Transfer {
+            partner: simulation.get_peer_id(other),
+            uploaded_bytes,
+            downloaded_bytes: 1000 - uploaded_bytes,
+        }];
+        (simulation.call(index, |peer| peer.record_transfers(&transfers))).unwrap();
+    }
+    let store = simulation.get_store(4);
+    store.commit(store.get_staged_sequence());
+    let snapshot = simulation.take_snapshot(4);
+    simulation.run_for(seconds(120));
+    simulation.restore(4, &snapshot);
+    simulation.start(4);
+    simulation.run_for(seconds(120));
+    let reputation = simulation.get_peer(4).get_reputation();
+    assert_eq!(reputation.get_first_hand_bytes(&partner), 1000);
+}
