@@ -10,11 +10,11 @@ use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use crate::StoredEdit;
 use crate::database::{Database, report_wrong_frame};
 use crate::frame::Frame;
-use crate::index::{Index, Key};
+use crate::index::{Index, Key, LocatedKey};
 
 impl Database {
     pub fn get_winner_summary(&self, key: VideoKey) -> Result<Option<VersionSummary>, StoreError> {
-        let summaries = self.read_summaries(Key::Winner(key), key, VersionKind::Winner);
+        let summaries = self.read_summaries((Key::Winner(key), None), key, VersionKind::Winner);
         // The full read registers a corrupt winner for repair.
         Ok(summaries.inspect_err(|_| drop(self.get_winner(key)))?.pop())
     }
@@ -28,7 +28,7 @@ impl Database {
     ) -> Result<(), StoreError> {
         for history_key in self.scan_history(&self.get_index(), key) {
             let history_key = history_key?;
-            let kind = match history_key {
+            let kind = match history_key.0 {
                 Key::Retained(_) => VersionKind::Retained,
                 _ => VersionKind::History,
             };
@@ -56,7 +56,7 @@ impl Database {
         let mut listed_ids: HashSet<_> =
             versions.iter().map(|stored| get_id(&stored.edit)).collect();
         for history_key in self.scan_history(&self.get_index(), key) {
-            let history_key = history_key?;
+            let (history_key, _) = history_key?;
             if versions.len() >= limit {
                 break;
             } else if matches!(history_key, Key::Retained(_)) {
@@ -80,7 +80,7 @@ impl Database {
         &self,
         index: &Index,
         key: VideoKey,
-    ) -> impl Iterator<Item = Result<Key<'static>, StoreError>> {
+    ) -> impl Iterator<Item = Result<LocatedKey, StoreError>> {
         let idle_sequence = self.packing_sequence.load(Ordering::SeqCst) & !1;
         let second_scan = std::iter::once_with(move || {
             (self.packing_sequence.load(Ordering::SeqCst) != idle_sequence)
@@ -89,19 +89,24 @@ impl Database {
         let packs = second_scan
             .flatten()
             .flatten()
-            .filter(|key| matches!(key, Ok(Key::Pack(..)) | Err(_)));
+            .filter(|key| matches!(key, Ok((Key::Pack(..), _)) | Err(_)));
         index.scan_history(key).chain(packs)
     }
 
     fn read_summaries(
         &self,
-        index_key: Key,
+        (index_key, location): LocatedKey,
         key: VideoKey,
         kind: VersionKind,
     ) -> Result<Vec<VersionSummary>, StoreError> {
         let summarize =
             |stored: StoredEdit| VersionSummary::from_edit(&stored.edit, kind, stored.stored_at_ms);
-        let edit = match self.read_frame(index_key)? {
+        let frame = match location.map(|location| self.log.read_frame(location)) {
+            Some(Ok(frame)) => Some(frame),
+            // The cleaner may have moved the frame since the scan.
+            _ => self.read_frame(index_key)?,
+        };
+        let edit = match frame {
             Some(Frame::Pack { pack, .. }) => {
                 return Ok(pack
                     .unpack(&self.community)?

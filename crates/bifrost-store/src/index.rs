@@ -87,6 +87,9 @@ pub(crate) struct HistoryEntry {
     pub epoch: u64,
 }
 
+/// A key, and the location of its frame if a scan has supplied it.
+pub(crate) type LocatedKey = (Key<'static>, Option<Location>);
+
 /// A key, and its new value or `None` to delete it.
 pub(crate) type Mutation = (Slice, Option<Slice>);
 
@@ -249,22 +252,21 @@ impl Index {
     }
 
     /// Iterates over the `History` and `Pack` keys of `video`, newest first, and then over the
-    /// `Retained` keys of its retained edits.
+    /// `Retained` keys of its retained edits. The former come with the location of their frame.
     pub fn scan_history(
         &self,
         video: VideoKey,
-    ) -> impl Iterator<Item = Result<Key<'static>, StoreError>> {
+    ) -> impl Iterator<Item = Result<LocatedKey, StoreError>> {
         let prefix_length = Key::History(video, 0).encode().len();
-        let entries =
-            self.scan_entries::<()>(Key::History(video, 0)..=Key::History(video, u64::MAX));
-        entries.rev().map(move |entry| {
-            let (encoded_key, ()) = entry?;
+        let keys = Key::History(video, 0).encode()..=Key::History(video, u64::MAX).encode();
+        self.tree.range(keys, NEWEST, None).rev().map(move |guard| {
+            let (encoded_key, value) = self.check_result(guard.into_inner())?;
             let (prefix, suffix) = encoded_key.split_at(prefix_length);
             let position = u64::from_be_bytes(get_key_suffix(prefix));
             Ok(match suffix {
-                [] => Key::History(video, position),
-                [_] => Key::Pack(video, position),
-                id => Key::Retained(get_key_suffix(id)),
+                [] => (Key::History(video, position), Some(decode_value(&value)?)),
+                [_] => (Key::Pack(video, position), Some(decode_value(&value)?)),
+                id => (Key::Retained(get_key_suffix(id)), None),
             })
         })
     }
@@ -331,7 +333,7 @@ impl Index {
         drop(version);
         let last_level_bytes = level_sizes.pop().unwrap_or(0);
         if level_sizes.iter().sum::<u64>() * LAST_LEVEL_RATIO >= last_level_bytes {
-            self.write_tables(|| self.tree.major_compact(TABLE_BYTES, NEWEST))?;
+            self.merge_all_tables()?;
         } else if let Some(level) = (1..level_sizes.len() - 1)
             .rfind(|level| level_sizes[*level] > LEVEL_BASE_BYTES << (2 * level))
         {
@@ -347,6 +349,11 @@ impl Index {
             self.write_tables(|| self.tree.compact(Arc::new(strategy), NEWEST))?;
         }
         Ok(true)
+    }
+
+    /// Rewrites the whole index as its last level.
+    pub fn merge_all_tables(&self) -> Result<(), StoreError> {
+        self.write_tables(|| self.tree.major_compact(TABLE_BYTES, NEWEST))
     }
 
     /// The library deletes incomplete tables only on opening, so retries would fill the disk.

@@ -39,5 +39,7 @@ pub(crate) fn migrate_store(database: &Database, format: Format) -> Result<(), S
     }
     index.seal_memtable();
     index.flush_memtables()?;
+    // An earlier table has one filter that is too large for the cache, which every lookup would read.
+    index.merge_all_tables()?;
     upgrade_format(&log.directory, format).map_err(convert_io_error)
 }

@@ -170,7 +170,7 @@ pub(crate) fn pack_history(
 fn build_packs(database: &Database, key: VideoKey) -> Result<Vec<Pack>, StoreError> {
     let (mut loose_keys, mut pack_key) = (Vec::new(), None);
     for history_key in database.get_index().scan_history(key) {
-        match history_key? {
+        match history_key?.0 {
             loose_key @ Key::History(..) => loose_keys.push(loose_key),
             other_key => {
                 pack_key = matches!(other_key, Key::Pack(..)).then_some(other_key);

@@ -1,6 +1,6 @@
 //! The videos that role changes can affect, listed a page at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ use crate::store::{Principal, StoreError, StoreReader};
 const PAGE_VIDEO_COUNT: usize = 1024;
 /// Limit on the principals that one page covers.
 const PAGE_PRINCIPAL_COUNT: usize = 256;
+/// Limit on the videos that are remembered as listed, in about 3 MB.
+const MAX_LISTED_COUNT: usize = 1 << 16;
 
 /// One role change that is not yet applied. Its encoding is part of the disk format.
 #[derive(Serialize, Deserialize)]
@@ -21,7 +23,7 @@ pub(super) struct Task {
 }
 
 /// What is read of a video.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
     /// The other edits are read only if the winner is revoked.
     Winner,
@@ -31,7 +33,7 @@ pub(super) enum Scope {
 }
 
 /// A video whose winner is to be checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Examination {
     pub key: VideoKey,
     pub scope: Scope,
@@ -52,6 +54,8 @@ pub(super) struct RevalidationQueue {
     listings: VecDeque<Listing>,
     is_listing: bool,
     examinations: VecDeque<Examination>,
+    /// What was recently listed since the last role change. Many principals of a flood share videos.
+    listed: BTreeSet<Examination>,
 }
 
 impl Listing {
@@ -79,7 +83,6 @@ impl Listing {
             keys.extend(page);
         }
         keys.sort_unstable();
-        keys.dedup();
         (self, Ok(keys))
     }
 }
@@ -95,6 +98,7 @@ impl RevalidationQueue {
     /// Queues a task that is stored under `number`.
     pub fn resume_task(&mut self, number: u64, task: Task) {
         self.task_numbers.push(number);
+        self.listed.clear();
         let next_key = VideoKey(0);
         self.listings.push_front(Listing { task, next_key });
     }
@@ -126,7 +130,12 @@ impl RevalidationQueue {
             true => Scope::AllEdits,
             false => Scope::Winner,
         };
-        (self.examinations).extend(keys.into_iter().map(|key| Examination { key, scope }));
+        if self.listed.len() >= MAX_LISTED_COUNT {
+            self.listed.clear();
+        }
+        let examinations = keys.into_iter().map(|key| Examination { key, scope });
+        (self.examinations)
+            .extend(examinations.filter(|examination| self.listed.insert(*examination)));
         if !listing.task.principals.is_empty() {
             self.listings.push_back(listing);
         }
@@ -146,6 +155,7 @@ impl RevalidationQueue {
     /// Returns the numbers of all stored tasks. The queue must be drained.
     pub fn take_finished_tasks(&mut self) -> Vec<u64> {
         self.examinations.shrink_to_fit();
+        self.listed.clear();
         std::mem::take(&mut self.task_numbers)
     }
 }
