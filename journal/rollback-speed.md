@@ -1,5 +1,7 @@
 # The speed of a rollback
 
+This entry is about rollbacks by machine-made reverts, which [restorations](restorations.md) have replaced.
+
 Figures are from `benches/rollback.rs` (20 processes, 100,000 edits, 18,771 reverts), as ranges of 3 alternating runs on
 an idle machine of 32 cores, unless they are marked *busy*: one run on 12 shared cores with a load average of 40 to 190.
 The old code was stopped after 30 s.
