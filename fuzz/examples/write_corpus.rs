@@ -9,7 +9,7 @@ use bifrost_fuzz::wire::{
     NEIGHBORS, RECEIVE, SUBJECTS, SUBMIT_EDIT, SYNCING_FLAG, WAIT, append_step,
 };
 use bifrost_fuzz::{GUEST, MEMBER, MODERATOR, OWNER, describe_community};
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::moderation::ReviewFilter;
 use bifrost_record::{AuthorityRecord, Edit, Record, Role, VerifiedEdit, encode};
 use bifrost_reputation::Transfer;

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::{
     Channel, Clock, Config, Event, Input, Instant, LinkId, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES,
     Output, Peer, PeerSetup,

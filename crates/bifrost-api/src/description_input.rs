@@ -1,8 +1,7 @@
 //! Checks the text that a user submits for one description.
 
-use bifrost_protocol::custody::{
-    BLANK_TITLE_MESSAGE, Change, EditRequest, deduplicate_tags, is_blank,
-};
+use bifrost_protocol::authoring::{Change, EditRequest};
+use bifrost_protocol::custody::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
 
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;

@@ -3,10 +3,9 @@
 use anyhow::Result;
 use bifrost_protocol::Channel;
 use bifrost_protocol::admission::{AdmissionMessage, EndorsementMessage};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::broadcast::{BroadcastMessage, Tag};
-use bifrost_protocol::custody::{
-    BatchContent, Change, CustodyMessage, EditRequest, REQUIRED_ACKNOWLEDGEMENTS,
-};
+use bifrost_protocol::custody::{BatchContent, CustodyMessage, REQUIRED_ACKNOWLEDGEMENTS};
 use bifrost_protocol::message::Message;
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Body, EditId, EditKind, PeerId, VerifiedEdit, VideoId, encode};

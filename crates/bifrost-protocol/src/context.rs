@@ -9,17 +9,18 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::generation_limits::GenerationLimits;
+use crate::catalog::revalidation::Revalidation;
 use crate::events::PeerEvent;
 use crate::links::Link;
 use crate::routes::KnownRoute;
 use crate::runtime::{Continuation, Timer};
 use crate::scheduler::Scheduler;
+use crate::signing::SigningState;
 use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
 use crate::time::TimerTable;
-use crate::{
-    Clock, Config, Instant, LinkId, Metrics, Output, admission, authoring, authority, broadcast,
-    custody, moderation, overlay, restoration, sync,
-};
+use crate::trust::GrantRates;
+use crate::{Clock, Config, Instant, LinkId, Metrics, Output, admission, broadcast, overlay, sync};
 
 /// All that a [`crate::Peer`] needs in order to start.
 pub struct PeerSetup {
@@ -80,16 +81,15 @@ pub struct Context {
     pub(crate) durable_continuations: VecDeque<(WriteSequence, Continuation)>,
     pub(crate) reputation: Reputation,
     pub(crate) routes: VecDeque<KnownRoute>,
+    pub(crate) revalidation: Revalidation,
+    pub(crate) generation_limits: GenerationLimits,
+    pub(crate) grant_rates: GrantRates,
+    pub(crate) signing: SigningState,
 
     pub(crate) overlay: overlay::OverlayState,
     pub(crate) broadcast: broadcast::BroadcastState,
     pub(crate) sync: sync::SyncState,
-    pub(crate) restoration: restoration::RestorationState,
-    pub(crate) custody: custody::CustodyState,
-    pub(crate) authority: authority::AuthorityState,
     pub(crate) admission: admission::AdmissionState,
-    pub(crate) moderation: moderation::ModerationState,
-    pub(crate) authoring: authoring::AuthoringState,
 }
 
 impl Context {
@@ -115,12 +115,7 @@ impl Context {
             overlay: overlay::OverlayState::default(),
             broadcast: broadcast::BroadcastState::new(&config.broadcast),
             sync: sync::SyncState::default(),
-            restoration: restoration::RestorationState::default(),
-            custody: custody::CustodyState::default(),
-            authority: authority::AuthorityState::default(),
             admission: admission::AdmissionState::default(),
-            moderation: moderation::ModerationState::default(),
-            authoring: authoring::AuthoringState::default(),
             config,
             identity,
             ticket,
@@ -137,6 +132,10 @@ impl Context {
             metrics: Metrics::default(),
             scheduler: Scheduler::new(),
             status: LocalStatus::default(),
+            signing: SigningState::default(),
+            grant_rates: GrantRates::default(),
+            generation_limits: GenerationLimits::default(),
+            revalidation: Revalidation::default(),
             routes: VecDeque::new(),
             reputation: Reputation::new(empty_log, DEFAULT_MEMORY_BUDGET_BYTES),
             events: VecDeque::new(),

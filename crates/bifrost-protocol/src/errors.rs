@@ -1,8 +1,10 @@
 //! The errors of commands that several components share.
 
+use std::fmt;
 use std::time::Duration;
 
-use bifrost_record::{EditId, RecordError, Validity, VideoId};
+use bifrost_record::{EditId, Field, RecordError, Validity, VideoId};
+use serde::{Deserialize, Serialize};
 
 use crate::store::StoreError;
 
@@ -46,5 +48,87 @@ fn describe_validity(validity: Validity) -> &'static str {
         }
         Validity::Revoked => "a moderator has revoked it, or a record that it depends on",
         Validity::Withheld => "its signer is blocked, or has lost its role",
+    }
+}
+
+/// The reason why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CommandError {
+    #[error("only a moderator may do this")]
+    NotModerator,
+    #[error("only the community's owner may appoint or remove moderators, or change the policy")]
+    NotOwner,
+    #[error("the record's signer lacks the role that this record requires")]
+    UnauthorizedSigner,
+    #[error(
+        "the rollback changes {video_count} descriptions, and removes {removed_count} of them; repeat it with --yes (API: confirm) to proceed"
+    )]
+    ConfirmationRequired {
+        video_count: usize,
+        removed_count: usize,
+    },
+    #[error("the peer is syncing; try again when it is ready")]
+    Syncing,
+    #[error("the store is not accepting writes; the disk may be full")]
+    StoreBusy,
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Conflict(String),
+    #[error("the edit cannot be merged: {0}")]
+    Merge(ConflictCause),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Why an edit that lost is not reapplied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ConflictCause {
+    Overlap(Vec<Field>),
+    MissingHistory,
+    Protection,
+    Contention,
+    Unauthorized,
+    Attack,
+}
+
+impl ConflictCause {
+    /// Returns a stable name for programs.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::Overlap(_) => "overlap",
+            Self::MissingHistory => "missing_history",
+            Self::Protection => "protection",
+            Self::Contention => "contention",
+            Self::Unauthorized => "unauthorized",
+            Self::Attack => "attack",
+        }
+    }
+}
+
+impl fmt::Display for ConflictCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Overlap(fields) if fields[..] == [Field::Deleted] => {
+                "one edit deleted the description, and another changed it"
+            }
+            Self::Overlap(fields) => {
+                let names: Vec<_> = fields.iter().map(Field::to_string).collect();
+                let names = names.join(" and the ");
+                return write!(
+                    formatter,
+                    "another edit changed the same part of the {names}"
+                );
+            }
+            Self::MissingHistory => "no reachable peer has the versions that the merge needs",
+            Self::Protection => "a concurrent fix set another protection",
+            Self::Contention => "too many concurrent edits were merged in a row",
+            Self::Unauthorized => "this peer's role no longer permits the edit",
+            Self::Attack => "another edit came first while an attack delayed guests' edits",
+        })
     }
 }

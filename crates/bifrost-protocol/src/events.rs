@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 
-use bifrost_record::PeerId;
+use bifrost_record::{EditId, PeerId, Rank, VerifiedEdit, VideoId, VideoKey};
 
 use crate::LinkId;
+use crate::catalog::remaining::Exclusion;
 use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::transfers::{ConnectionProbe, ReporterKey};
 use crate::routes::Route;
+use crate::runtime::{Callback, Continuation};
 
 /// A fact or a request that concerns other components. `peer/events.rs` routes each one.
 pub(crate) enum PeerEvent {
@@ -45,4 +47,43 @@ pub(crate) enum PeerEvent {
     RouteCheckNeeded(PeerId),
     /// Content for another component arrived; the route leads back to its sender.
     RoutedContentReceived(Route, Box<RoutedContent>),
+    /// A [`Callback`] has its result.
+    RequestCompleted(Continuation),
+    /// The edit is staged as a winner, at this position in the store.
+    /// A bulk download causes one for each record.
+    WinnerStaged(VerifiedEdit, u64),
+    /// Every edit of the video is revoked, and its absence is staged.
+    WinnerRemoved(VideoId),
+    /// Asks to store the neighbors' best edits of the videos that are neither revoked nor excluded.
+    RemainingEditsNeeded(Vec<VideoKey>, Option<Exclusion>, Callback<()>),
+    /// All role changes are applied to the catalog.
+    RevalidationFinished {
+        has_restored: bool,
+    },
+    /// This moderator's peer must block the member, for the given reason.
+    GrantRateExceeded(PeerId, String),
+    /// Asks to offer the retained edit to the moderators.
+    ReviewNeeded(VerifiedEdit),
+    /// This peer has signed the edit, which is yet to be published and saved.
+    OwnEditSigned(VerifiedEdit),
+    /// The same for the fix that applies an accepted edit, with its parent.
+    ReviewFixSigned(VerifiedEdit, Option<VerifiedEdit>),
+    /// A review decision on the own edit with this change id is staged.
+    OwnEditDecided(VideoKey, EditId),
+    /// Asks other peers for the edit.
+    VersionNeeded(EditId, Callback<Option<VerifiedEdit>>),
+    /// Asks other peers for up to `limit` versions below `before`, until one has `required_id`.
+    AncestorsNeeded {
+        key: VideoKey,
+        before: Box<Rank>,
+        limit: usize,
+        required_id: EditId,
+        callback: Callback<Vec<VerifiedEdit>>,
+    },
+    /// This peer has fetched the neighbor's authority records.
+    RolesReconciled(LinkId),
+    /// The neighbor seems to have authority records that this peer lacks.
+    RoleReconciliationNeeded(LinkId),
+    /// A periodic check of the neighbors has run.
+    NeighborsChecked,
 }

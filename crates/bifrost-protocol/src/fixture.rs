@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bifrost_record::{
-    Authority, EditId, Grant, Identity, Policy, RoleTable, Ticket, VerifiedEdit, VideoKey,
+    Authority, Body, EditId, EditKind, Grant, Identity, Policy, RoleTable, Ticket, VerifiedEdit,
+    VideoId, VideoKey,
 };
 
 use crate::message::Message;
@@ -23,6 +24,8 @@ use crate::{Clock, Config, Context, LinkId, Output, PeerSetup};
 pub const OWNER: u8 = 0;
 pub const MEMBER: u8 = 1;
 pub const GUEST: u8 = 2;
+
+pub const VIDEO: VideoId = VideoId::V1([1; 20]);
 
 pub fn create_identity(key_seed: u8) -> Identity {
     Identity::from_seed([key_seed; 32])
@@ -81,6 +84,48 @@ impl<C: Any> Fixture<C> {
             .create_link(peer, address, false, Duration::from_millis(10));
         self.context.links.insert(link, state);
         link
+    }
+
+    /// Returns an ordinary edit of [`VIDEO`] by the peer with `key_seed`. It is not stored.
+    pub fn sign_edit(
+        &self,
+        key_seed: u8,
+        parent: Option<&VerifiedEdit>,
+        title: &str,
+    ) -> VerifiedEdit {
+        let (author, context) = (create_identity(key_seed), &self.context);
+        let body = Body {
+            title: title.into(),
+            ..Body::default()
+        };
+        let signing_context = context
+            .roles
+            .get_signing_context(&author.peer_id(), context.unix_ms);
+        author
+            .sign_edit(
+                &context.community,
+                VIDEO,
+                parent,
+                EditKind::Ordinary,
+                body,
+                signing_context,
+            )
+            .unwrap()
+    }
+
+    /// Like [`Self::sign_edit`], and stages the edit as the winner without notifying the component.
+    pub fn add_winner(
+        &mut self,
+        key_seed: u8,
+        parent: Option<&VerifiedEdit>,
+        title: &str,
+    ) -> VerifiedEdit {
+        let edit = self.sign_edit(key_seed, parent, title);
+        self.context.write(Write::Winner {
+            edit: edit.clone(),
+            unix_ms: self.context.unix_ms,
+        });
+        edit
     }
 
     /// Advances the clock to the next deadline, and returns its timer.
@@ -255,7 +300,7 @@ impl StoreReader for WriteLog {
     }
 
     fn get_last_position(&self) -> u64 {
-        0
+        self.list_edits().len() as u64
     }
 
     fn find_position(&self, _: u64) -> Result<u64, StoreError> {

@@ -10,8 +10,6 @@ impl Context {
     /// `link` is now in `self.links`. Its status is still unknown.
     pub(crate) fn on_link_opened(&mut self, link: LinkId) {
         self.add_broadcast_link(link);
-        self.add_authority_link(link);
-        self.offer_rejections(link);
         self.add_sync_link(link);
         self.push_event(PeerEvent::LinkOpened(link));
     }
@@ -20,7 +18,6 @@ impl Context {
     pub(crate) fn on_link_changed(&mut self, link: LinkId) {
         self.update_broadcast_link(link);
         self.update_sync_link(link);
-        self.update_custody_link(link);
         self.update_admission_link(link);
         self.push_event(PeerEvent::LinkChanged(link));
     }
@@ -29,10 +26,7 @@ impl Context {
     pub(crate) fn on_link_closed(&mut self, link: LinkId) {
         self.scheduler.remove_link(link);
         self.remove_broadcast_link(link);
-        self.remove_authority_link(link);
-        self.remove_rejection_link(link);
         self.remove_sync_link(link);
-        self.remove_custody_link(link);
         self.remove_admission_link(link);
         // No component may handle another event while it still knows the link.
         self.events.push_front(PeerEvent::LinkClosed(link));
@@ -43,11 +37,8 @@ impl Context {
         self.emit(Event::Ready);
         self.send_status_to_all();
         self.refresh_broadcast();
-        self.resume_custody();
-        self.resume_authoring();
         self.resume_admission();
         self.push_event(PeerEvent::Ready);
-        self.upgrade_next_target();
     }
 
     /// The role table changed.
@@ -55,28 +46,24 @@ impl Context {
         self.emit(Event::RolesChanged);
         self.update_link_trust();
         self.update_store_archive();
-        self.apply_roles_to_restoration();
+        self.update_read_filter();
         self.apply_roles_to_sync();
-        self.apply_roles_to_custody();
         self.push_event(PeerEvent::RolesChanged);
         self.apply_roles_to_admission();
-        self.apply_roles_to_authoring();
-        self.offer_rejections_to_all();
         self.apply_roles_to_broadcast();
     }
 
     /// Every edit of `video` is revoked, and its absence is staged.
     pub(crate) fn on_winner_removed(&mut self, video: VideoId) {
-        self.handle_absence_for_authoring(video.compute_key());
+        self.push_event(PeerEvent::WinnerRemoved(video));
     }
 
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
         self.handle_winner_for_broadcast(edit);
-        self.handle_winner_for_custody(edit);
         self.handle_winner_for_admission(edit);
-        self.handle_winner_for_moderation(edit);
-        self.handle_winner_for_authoring(edit);
+        let position = self.reader.get_last_position();
+        self.push_event(PeerEvent::WinnerStaged(edit.clone(), position));
     }
 
     pub(crate) fn start_search(&mut self, target: SearchTarget, failure_count: u32) {
@@ -85,5 +72,13 @@ impl Context {
 
     pub(crate) fn check_route(&mut self, peer: &PeerId) {
         self.push_event(PeerEvent::RouteCheckNeeded(*peer));
+    }
+
+    pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
+        self.push_event(PeerEvent::ReviewNeeded(edit.clone()));
+    }
+
+    pub(crate) fn request_role_reconciliation(&mut self, link: LinkId) {
+        self.push_event(PeerEvent::RoleReconciliationNeeded(link));
     }
 }

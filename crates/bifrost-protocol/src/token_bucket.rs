@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use bifrost_record::Rate;
+
 use crate::Instant;
 
 /// A token bucket that starts full.
@@ -50,4 +52,17 @@ impl TokenBucket {
         let seconds = (amount - self.get_tokens(now)).max(0.0) / self.tokens_per_second;
         Duration::try_from_secs_f64(seconds + 0.001).unwrap_or(Duration::MAX)
     }
+}
+
+/// Returns the bucket in `limit`, which is replaced by a full one if its rate is not `rate`.
+pub(crate) fn get_rate_bucket(
+    limit: &mut Option<(Rate, TokenBucket)>,
+    rate: Rate,
+) -> &mut TokenBucket {
+    limit.take_if(|(current_rate, _)| *current_rate != rate);
+    let create_bucket = || {
+        let bucket = TokenBucket::new(f64::from(rate.per_minute) / 60.0, f64::from(rate.burst));
+        (rate, bucket)
+    };
+    &mut limit.get_or_insert_with(create_bucket).1
 }

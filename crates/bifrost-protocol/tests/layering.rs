@@ -14,26 +14,15 @@ enum Layer {
 }
 
 /// Modules whose state is still part of the context. Services may import them.
-const UNCONVERTED_MODULES: &[&str] = &[
-    "admission",
-    "authoring",
-    "authority",
-    "broadcast",
-    "custody",
-    "moderation",
-    "notifications",
-    "overlay",
-    "repair",
-    "restoration",
-    "sync",
-];
+const UNCONVERTED_MODULES: &[&str] =
+    &["admission", "broadcast", "notifications", "overlay", "sync"];
 
 fn get_layer(module: &str) -> Layer {
     match module {
         "checksum" | "collections" | "config" | "errors" | "message" | "metrics"
         | "source_route" | "store" | "time" | "token_bucket" => Layer::Base,
-        "catalog" | "context" | "events" | "fixture" | "links" | "packing" | "routes"
-        | "runtime" | "scheduler" | "trust" => Layer::Service,
+        "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "packing"
+        | "routes" | "runtime" | "scheduler" | "signing" | "trust" => Layer::Service,
         "peer" => Layer::Peer,
         _ => Layer::Component,
     }

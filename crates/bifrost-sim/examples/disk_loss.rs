@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_sim::{Blueprint, Simulation, make_video};
 use clap::Parser;
 

@@ -3,11 +3,10 @@
 use axum::extract::{Path, Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::authoring::{ConflictCause, Outcome};
 use bifrost_protocol::authority::CommandError;
-use bifrost_protocol::custody::{
-    BLANK_TITLE_MESSAGE, Change, EditRequest, SubmitError, deduplicate_tags, is_blank,
-};
+use bifrost_protocol::custody::{BLANK_TITLE_MESSAGE, SubmitError, deduplicate_tags, is_blank};
 use bifrost_record::{
     Body, EditId, Field, MAX_TAG_COUNT, Merge, VerifiedEdit, VideoId, merge_bodies,
 };

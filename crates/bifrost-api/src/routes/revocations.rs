@@ -8,7 +8,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bifrost_protocol::Peer;
 use bifrost_protocol::authority::CommandError;
-use bifrost_protocol::moderation::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
+use bifrost_protocol::authority::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
 use bifrost_record::{RecordId, RevocationCommand, RevocationStatus, RoleTable, UNBOUNDED_MS};
 use serde::Deserialize;
 use serde_json::{Value, json};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bifrost_node::{Node, NodeConfig, NodeHandle};
 use bifrost_protocol::Peer;
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_record::{Ticket, VerifiedEdit, VideoId};
 use tempfile::TempDir;
 

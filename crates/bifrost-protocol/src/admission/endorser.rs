@@ -18,9 +18,8 @@ use super::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
     GUEST_REQUESTS_PER_SECOND, MAX_ATTACK_EDIT_BYTES, Wait, exceeds_attack_limit,
 };
-use crate::authority::{ShortId, shorten_id};
 use crate::collections::push_bounded;
-use crate::message::Violation;
+use crate::message::{ShortId, Violation, shorten_id};
 use crate::overlay::RequestKind;
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::Route;

@@ -14,9 +14,8 @@ mod refusals;
 use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::authority::ShortId;
-use crate::message::Violation;
 use crate::message::routing::RoutedContent;
+use crate::message::{ShortId, Violation};
 use crate::packing::AddressedEdit;
 use crate::routes::Route;
 use crate::{Channel, Context, LinkId};

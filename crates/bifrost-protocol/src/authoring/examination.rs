@@ -7,11 +7,11 @@ use bifrost_record::{
     Authority, EditId, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
 };
 
-use super::ConflictCause;
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
 use super::own_edit::OwnEdit;
 use super::rebase::{Plan, Rebase};
 use super::table::{Entry, State, read_examined_rank};
+use crate::errors::ConflictCause;
 use crate::store::{StoreError, StoreReader};
 
 /// The newest conflicts and other unsettled edits that are examined again with each winner.

@@ -11,18 +11,23 @@ mod outcome;
 mod own_edit;
 mod rebase;
 mod schedule;
+mod submit;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use bifrost_record::{EditId, Rank, VerifiedEdit, VideoKey};
 
-use crate::authority::CommandError;
-use crate::runtime::Timer;
+use crate::errors::CommandError;
+pub use crate::errors::ConflictCause;
+use crate::runtime::{AuthoringTimer, Timer};
 use crate::store::StoreError;
 use crate::{Context, Event};
-pub use outcome::{ConflictCause, Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
+pub use outcome::{Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
 use schedule::{Scan, Schedule};
+pub use submit::{Change, EditRequest};
 pub use table::EditFilter;
 use table::{Checkpoint, Entry, State, make_examined_rank_write, read_examined_rank};
 
@@ -31,14 +36,8 @@ const CHECKPOINT_INTERVAL: u32 = 1024;
 /// Role changes within this time share one scan of the waiting and revoked edits.
 const INDEX_SCAN_DELAY: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum AuthoringTimer {
-    Examine,
-    ScanIndexes,
-}
-
 #[derive(Default)]
-pub(crate) struct AuthoringState {
+pub(crate) struct Authoring {
     /// `None` until this peer signs its first edit; the module does nothing before.
     checkpoint: Option<Checkpoint>,
     /// The winners since the checkpoint was written.
@@ -47,202 +46,233 @@ pub(crate) struct AuthoringState {
     is_job_running: bool,
 }
 
-impl Context {
-    /// Returns a reader for the outcomes of this peer's edits, under the current roles.
-    pub fn get_outcome_reader(&self) -> OutcomeReader {
+impl Authoring {
+    pub(crate) fn get_outcome_reader(&self, context: &Context) -> OutcomeReader {
         OutcomeReader {
-            reader: self.reader.clone(),
-            roles: self.roles.clone(),
-            author: self.peer_id(),
+            reader: context.reader.clone(),
+            roles: context.roles.clone(),
+            author: context.peer_id(),
         }
     }
 
-    /// Ends the conflict of the own edit `id`, and leaves the description as it is. Confirm the
-    /// result with [`Self::run_when_durable`].
-    pub fn dismiss_conflict(&mut self, id: &EditId) -> Result<(), CommandError> {
-        let entry = (self.reader.get_edit(id)?)
-            .map(|edit| Entry::read(&*self.reader, edit.key(), &edit.get_change_id()));
+    pub(crate) fn dismiss_conflict(
+        &mut self,
+        context: &mut Context,
+        id: &EditId,
+    ) -> Result<(), CommandError> {
+        let entry = (context.reader.get_edit(id)?)
+            .map(|edit| Entry::read(&*context.reader, edit.key(), &edit.get_change_id()));
         let entry = (entry.transpose()?.flatten()).ok_or_else(|| {
             CommandError::NotFound(format!("edit {id} is not in the list of this peer's edits"))
         })?;
         match entry.state {
-            State::Conflict(_) if !self.store.is_accepting_writes() => Err(CommandError::StoreBusy),
+            State::Conflict(_) if !context.store.is_accepting_writes() => {
+                Err(CommandError::StoreBusy)
+            }
             State::Conflict(_) | State::Closed => {
-                self.update_entry(entry.key, &entry.rank.id, |entry| {
+                self.update_entry(context, entry.key, &entry.rank.id, |entry| {
                     entry.state = State::Closed
                 });
-                self.examine_own_edits(entry.key);
+                self.examine_own_edits(context, entry.key);
                 Ok(())
             }
             _ => Err(CommandError::Conflict(format!("edit {id} has no conflict"))),
         }
     }
 
-    pub(crate) fn start_authoring(&mut self) -> Result<(), StoreError> {
-        self.authoring.checkpoint = match Checkpoint::read(&*self.reader) {
+    pub(crate) fn start_authoring(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.checkpoint = match Checkpoint::read(&*context.reader) {
             Err(StoreError::Corrupt(_)) => Some(Checkpoint {
                 position: 0,
                 has_imports: true,
             }),
             result => result?,
         };
-        if let Some(checkpoint) = self.authoring.checkpoint {
+        if let Some(checkpoint) = self.checkpoint {
             let after_position = checkpoint.position;
-            (self.authoring.schedule).add_scan(Scan::Changes { after_position });
-            self.apply_roles_to_authoring();
+            (self.schedule).add_scan(Scan::Changes { after_position });
+            self.apply_roles_to_authoring(context);
         }
         Ok(())
     }
 
-    pub(crate) fn resume_authoring(&mut self) {
-        if self.authoring.checkpoint.is_some() {
-            self.advance_timer(Timer::Authoring(AuthoringTimer::Examine), Duration::ZERO);
+    pub(crate) fn resume_authoring(&mut self, context: &mut Context) {
+        if self.checkpoint.is_some() {
+            context.advance_timer(Timer::Authoring(AuthoringTimer::Examine), Duration::ZERO);
         }
     }
 
-    pub(crate) fn apply_roles_to_authoring(&mut self) {
-        if self.authoring.checkpoint.is_some() {
-            self.advance_timer(
+    pub(crate) fn apply_roles_to_authoring(&mut self, context: &mut Context) {
+        if self.checkpoint.is_some() {
+            context.advance_timer(
                 Timer::Authoring(AuthoringTimer::ScanIndexes),
                 INDEX_SCAN_DELAY,
             );
         }
     }
 
-    pub(crate) fn handle_authoring_timer(&mut self, timer: AuthoringTimer) {
+    pub(crate) fn handle_authoring_timer(&mut self, context: &mut Context, timer: AuthoringTimer) {
         if timer == AuthoringTimer::ScanIndexes {
             for filter in [EditFilter::Waiting, EditFilter::Revoked] {
-                (self.authoring.schedule).add_scan(Scan::Index(filter, Vec::new()));
+                (self.schedule).add_scan(Scan::Index(filter, Vec::new()));
             }
         }
-        self.start_authoring_job();
+        self.start_authoring_job(context);
     }
 
-    pub(crate) fn handle_winner_for_authoring(&mut self, winner: &VerifiedEdit) {
+    pub(crate) fn handle_winner_for_authoring(
+        &mut self,
+        context: &mut Context,
+        winner: &VerifiedEdit,
+        position: u64,
+    ) {
         let key = winner.key();
-        let has_imports = (self.authoring.checkpoint).is_some_and(|state| state.has_imports);
-        let is_own = winner.author() == self.peer_id() && winner.original().is_none();
+        let has_imports = (self.checkpoint).is_some_and(|state| state.has_imports);
+        let is_own = winner.author() == context.peer_id() && winner.original().is_none();
         if is_own
             && !has_imports
-            && self.is_ready()
-            && Entry::read(&*self.reader, key, &winner.id()) == Ok(None)
+            && context.is_ready()
+            && Entry::read(&*context.reader, key, &winner.id()) == Ok(None)
         {
-            self.start_tracking(true);
+            self.start_tracking(context, position, true);
         }
-        let Some(checkpoint) = self.authoring.checkpoint else {
+        let Some(checkpoint) = self.checkpoint else {
             return;
         };
-        let state = &mut self.authoring;
-        state.winner_count = state.winner_count.saturating_add(1);
-        let get_previous_position = |peer: &Self| peer.reader.get_last_position().saturating_sub(1);
-        if state.winner_count >= CHECKPOINT_INTERVAL
-            && state.schedule.is_idle()
-            && !state.is_job_running
+        self.winner_count = self.winner_count.saturating_add(1);
+        let previous_position = position.saturating_sub(1);
+        if self.winner_count >= CHECKPOINT_INTERVAL
+            && self.schedule.is_idle()
+            && !self.is_job_running
         {
-            self.write_checkpoint(Checkpoint {
-                position: get_previous_position(self),
-                ..checkpoint
-            });
+            self.write_checkpoint(
+                context,
+                Checkpoint {
+                    position: previous_position,
+                    ..checkpoint
+                },
+            );
         }
         // An import builds on the previous winner, so it affects only edits that have an entry.
         let is_just_signed = is_own
             && winner.endorsement.is_none()
             && winner.generation() == winner.signed_generation();
-        if !self.is_ready() || !is_just_signed && !self.authoring.schedule.has_capacity() {
-            if !self.authoring.schedule.has_backlog() {
-                let after_position = get_previous_position(self);
-                (self.authoring.schedule).add_scan(Scan::Changes { after_position });
+        if !context.is_ready() || !is_just_signed && !self.schedule.has_capacity() {
+            if !self.schedule.has_backlog() {
+                let after_position = previous_position;
+                (self.schedule).add_scan(Scan::Changes { after_position });
             }
         } else if checkpoint.has_imports && !is_just_signed
             || (!is_just_signed || winner.parent().is_some() || winner.generation() > 0)
-                && read_examined_rank(&*self.reader, key) != Ok(None)
+                && read_examined_rank(&*context.reader, key) != Ok(None)
         {
-            self.examine_own_edits(key);
+            self.examine_own_edits(context, key);
         }
     }
 
-    pub(crate) fn handle_absence_for_authoring(&mut self, key: VideoKey) {
-        if self.authoring.checkpoint.is_some() && read_examined_rank(&*self.reader, key) != Ok(None)
-        {
-            self.examine_own_edits(key);
+    pub(crate) fn handle_absence_for_authoring(&mut self, context: &mut Context, key: VideoKey) {
+        if self.checkpoint.is_some() && read_examined_rank(&*context.reader, key) != Ok(None) {
+            self.examine_own_edits(context, key);
         }
     }
 
     /// Starts to follow `edit`, which this peer has just signed on `parent` for its user.
-    pub(crate) fn track_own_edit(&mut self, edit: &VerifiedEdit, parent: Option<&VerifiedEdit>) {
-        self.start_tracking(false);
+    pub(crate) fn track_own_edit(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        parent: Option<&VerifiedEdit>,
+    ) {
+        self.start_tracking(context, context.reader.get_last_position(), false);
         if let Some(parent) = parent {
             // A merge needs the parent, which the history may evict.
-            self.write(crate::store::Write::Retain {
+            context.write(crate::store::Write::Retain {
                 edit: parent.clone(),
             });
         }
-        if read_examined_rank(&*self.reader, edit.key()) == Ok(None) {
-            self.write(make_examined_rank_write(edit.key(), None));
+        if read_examined_rank(&*context.reader, edit.key()) == Ok(None) {
+            context.write(make_examined_rank_write(edit.key(), None));
         }
         for write in Entry::new(edit.key(), *edit.rank()).list_writes(None) {
-            self.write(write);
+            context.write(write);
         }
-        self.examine_own_edits(edit.key());
+        self.examine_own_edits(context, edit.key());
     }
 
     /// Returns the lowest date that ranks a new edit of `parent` above the waiting own edits of that
     /// parent. The higher of two such edits prevails, also if the clock was set back between them.
-    pub(crate) fn get_min_edit_timestamp(&self, key: VideoKey, parent: Option<&Rank>) -> u64 {
+    pub(crate) fn get_min_edit_timestamp(
+        &self,
+        context: &Context,
+        key: VideoKey,
+        parent: Option<&Rank>,
+    ) -> u64 {
         let counters = parent.map_or((None, None, 0), |rank| {
             (rank.anchor, rank.fix, rank.edit_number)
         });
-        (Entry::list(&*self.reader, key, false).into_iter().flatten())
-            .map(|entry| entry.rank)
-            .filter(|rank| (rank.anchor, rank.fix, rank.edit_number.wrapping_sub(1)) == counters)
-            .map(|rank| rank.timestamp_ms.saturating_add(1))
-            .fold(0, u64::max)
+        (Entry::list(&*context.reader, key, false)
+            .into_iter()
+            .flatten())
+        .map(|entry| entry.rank)
+        .filter(|rank| (rank.anchor, rank.fix, rank.edit_number.wrapping_sub(1)) == counters)
+        .map(|rank| rank.timestamp_ms.saturating_add(1))
+        .fold(0, u64::max)
     }
 
     /// Schedules the examination of the video `key`, and discards the result of a running one.
-    pub(crate) fn examine_own_edits(&mut self, key: VideoKey) {
-        self.authoring.schedule.enqueue_video(key);
-        self.resume_authoring();
+    pub(crate) fn examine_own_edits(&mut self, context: &mut Context, key: VideoKey) {
+        self.schedule.enqueue_video(key);
+        self.resume_authoring(context);
     }
 
-    fn start_tracking(&mut self, has_imports: bool) {
-        let checkpoint = self.authoring.checkpoint;
+    fn start_tracking(&mut self, context: &mut Context, position: u64, has_imports: bool) {
+        let checkpoint = self.checkpoint;
         if checkpoint.is_none() || has_imports {
-            let position =
-                checkpoint.map_or_else(|| self.reader.get_last_position(), |state| state.position);
-            self.write_checkpoint(Checkpoint {
-                position,
-                has_imports,
-            });
+            let position = checkpoint.map_or(position, |state| state.position);
+            self.write_checkpoint(
+                context,
+                Checkpoint {
+                    position,
+                    has_imports,
+                },
+            );
         }
     }
 
-    fn write_checkpoint(&mut self, checkpoint: Checkpoint) {
-        (self.authoring.checkpoint, self.authoring.winner_count) = (Some(checkpoint), 0);
-        self.write(checkpoint.to_write());
+    fn write_checkpoint(&mut self, context: &mut Context, checkpoint: Checkpoint) {
+        (self.checkpoint, self.winner_count) = (Some(checkpoint), 0);
+        context.write(checkpoint.to_write());
     }
 
-    fn update_entry(&mut self, key: VideoKey, id: &EditId, change: impl FnOnce(&mut Entry)) {
-        if let Ok(Some(mut entry)) = Entry::read(&*self.reader, key, id) {
+    fn update_entry(
+        &mut self,
+        context: &mut Context,
+        key: VideoKey,
+        id: &EditId,
+        change: impl FnOnce(&mut Entry),
+    ) {
+        if let Ok(Some(mut entry)) = Entry::read(&*context.reader, key, id) {
             let previous = entry.state.clone();
             change(&mut entry);
-            self.write_entry(&entry, Some(&previous));
+            self.write_entry(context, &entry, Some(&previous));
         }
     }
 
-    fn write_entry(&mut self, entry: &Entry, previous: Option<&State>) {
+    fn write_entry(&mut self, context: &mut Context, entry: &Entry, previous: Option<&State>) {
         if let State::Conflict(cause) = &entry.state
             && !matches!(previous, Some(State::Conflict(_)))
         {
-            self.metrics.add("edit_conflicts", cause.get_code(), 1);
+            context.metrics.add("edit_conflicts", cause.get_code(), 1);
         }
         for write in entry.list_writes(previous) {
-            self.write(write);
+            context.write(write);
         }
-        self.report_status_change(entry.rank.id);
+        self.report_status_change(context, entry.rank.id);
     }
 
-    fn report_status_change(&mut self, id: EditId) {
-        self.run_when_durable(move |peer| peer.emit(Event::EditStatusChanged(id)));
+    fn report_status_change(&mut self, context: &mut Context, id: EditId) {
+        context.defer_until_durable(move |_: &mut Self, context| {
+            context.emit(Event::EditStatusChanged(id))
+        });
     }
 }

@@ -1,16 +1,16 @@
 //! What the user is told about its own edits.
 
-use std::fmt;
 use std::sync::Arc;
 
-use bifrost_record::{Authority, EditId, Field, PeerId, RoleTable, VerifiedEdit};
+use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
 use super::own_edit::OwnEdit;
 use super::table::{
     Checkpoint, EditFilter, Entry, IndexItem, State, list_index, read_examined_rank,
 };
-use crate::moderation::ReviewDecision;
+use crate::errors::ConflictCause;
+use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader};
 
 /// What became of the change that an edit made.
@@ -29,17 +29,6 @@ pub enum Outcome {
     Conflict,
     Rejected,
     Revoked,
-}
-
-/// Why an edit that lost is not reapplied.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConflictCause {
-    Overlap(Vec<Field>),
-    MissingHistory,
-    Protection,
-    Contention,
-    Unauthorized,
-    Attack,
 }
 
 /// The outcome of an own edit, with its evidence.
@@ -146,43 +135,6 @@ impl OutcomeReader {
         Ok(OwnEditPage {
             edits: edits.collect(),
             next_cursor: items.pop().filter(|_| has_more).map(|item| item.cursor),
-        })
-    }
-}
-
-impl ConflictCause {
-    /// Returns a stable name for programs.
-    pub fn get_code(&self) -> &'static str {
-        match self {
-            Self::Overlap(_) => "overlap",
-            Self::MissingHistory => "missing_history",
-            Self::Protection => "protection",
-            Self::Contention => "contention",
-            Self::Unauthorized => "unauthorized",
-            Self::Attack => "attack",
-        }
-    }
-}
-
-impl fmt::Display for ConflictCause {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Overlap(fields) if fields[..] == [Field::Deleted] => {
-                "one edit deleted the description, and another changed it"
-            }
-            Self::Overlap(fields) => {
-                let names: Vec<_> = fields.iter().map(Field::to_string).collect();
-                let names = names.join(" and the ");
-                return write!(
-                    formatter,
-                    "another edit changed the same part of the {names}"
-                );
-            }
-            Self::MissingHistory => "no reachable peer has the versions that the merge needs",
-            Self::Protection => "a concurrent fix set another protection",
-            Self::Contention => "too many concurrent edits were merged in a row",
-            Self::Unauthorized => "this peer's role no longer permits the edit",
-            Self::Attack => "another edit came first while an attack delayed guests' edits",
         })
     }
 }

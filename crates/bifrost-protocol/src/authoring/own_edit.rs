@@ -7,7 +7,8 @@ use bifrost_record::{
 };
 
 use super::table::{Entry, State};
-use crate::moderation::{ReviewDecision, read_review_decision};
+use crate::decisions::read_review_decision;
+use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader};
 
 pub(super) struct OwnEdit {

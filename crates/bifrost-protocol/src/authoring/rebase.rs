@@ -8,9 +8,9 @@ use bifrost_record::{
     remove_undone_changes,
 };
 
-use super::ConflictCause;
 use super::own_edit::OwnEdit;
 use super::table::State;
+use crate::errors::ConflictCause;
 use crate::store::StoreReader;
 
 /// Limit on the reapplications of one edit.

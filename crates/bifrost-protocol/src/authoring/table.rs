@@ -11,9 +11,8 @@ use bifrost_record::{EditId, Rank, RecordId, VideoKey, decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::ConflictCause;
-use crate::authority::visit_metadata;
-use crate::store::{StoreError, StoreReader, Table, Write};
+use crate::errors::ConflictCause;
+use crate::store::{StoreError, StoreReader, Table, Write, visit_metadata};
 
 const CHECKPOINT_KEY: &[u8] = &[0];
 const VIDEO_PREFIX: u8 = 1;

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bifrost_record::{AuthorityRecord, VerifiedAuthority, encode};
 
-use super::{AuthorityMessage, AuthorityTimer, IdRange, MAX_BATCH_COUNT, ShortId, shorten_id};
+use super::{AuthorityComponent, AuthorityTimer, MAX_BATCH_COUNT, ShortId, shorten_id};
+use crate::message::authority::{AuthorityMessage, IdRange};
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, Instant, LinkId};
@@ -50,35 +51,36 @@ impl Default for PushState {
     }
 }
 
-impl Context {
+impl AuthorityComponent {
     /// Passes on `records`, which this peer created or received on `source`.
     pub(super) fn push_authority_records(
         &mut self,
+        context: &mut Context,
         source: Option<LinkId>,
         records: &[VerifiedAuthority],
     ) {
         let mut flooded_records = Vec::new();
         for record in records {
-            let push = &mut self.authority.push;
+            let push = &mut self.push;
             // A record that had to be requested is part of a burst.
             let was_requested = push.requests.contains_key(&shorten_id(&record.id()));
             let limit =
                 &mut push.flood_limits[usize::from(matches!(**record, AuthorityRecord::Grant(_)))];
-            if !was_requested && limit.try_take(self.now, encode(&**record).len() as f64) {
+            if !was_requested && limit.try_take(context.now, encode(&**record).len() as f64) {
                 flooded_records.push(AuthorityRecord::clone(record));
             } else {
-                self.announce_authority_record(source, record);
+                self.announce_authority_record(context, source, record);
             }
         }
         if !flooded_records.is_empty() {
-            let links: Vec<_> = self
+            let links: Vec<_> = context
                 .links
                 .keys()
                 .copied()
                 .filter(|link| Some(*link) != source)
                 .collect();
             for link in links {
-                self.send(
+                context.send(
                     link,
                     Channel::Control,
                     AuthorityMessage::Records(flooded_records.clone()),
@@ -90,10 +92,11 @@ impl Context {
     /// Adds `record` to the next announcement.
     pub(super) fn announce_authority_record(
         &mut self,
+        context: &mut Context,
         source: Option<LinkId>,
         record: &VerifiedAuthority,
     ) {
-        let push = &mut self.authority.push;
+        let push = &mut self.push;
         let id = shorten_id(&record.id());
         let mut holders = push
             .requests
@@ -106,45 +109,50 @@ impl Context {
         } else {
             push.has_overflowed = true;
         }
-        let delay = push.next_announcement_at - self.now;
-        self.advance_timer(Timer::Authority(AuthorityTimer::Announce), delay);
+        let delay = push.next_announcement_at - context.now;
+        context.advance_timer(Timer::Authority(AuthorityTimer::Announce), delay);
     }
 
     /// Sends a summary with the next announcement, in place of the ids.
-    pub(super) fn announce_role_summary(&mut self) {
-        self.authority.push.has_overflowed = true;
-        self.advance_timer(
+    pub(super) fn announce_role_summary(&mut self, context: &mut Context) {
+        self.push.has_overflowed = true;
+        context.advance_timer(
             Timer::Authority(AuthorityTimer::Announce),
             ANNOUNCE_INTERVAL,
         );
     }
 
-    pub(super) fn send_authority_announcements(&mut self) {
-        let push = &mut self.authority.push;
-        push.next_announcement_at = self.now + ANNOUNCE_INTERVAL;
+    pub(super) fn send_authority_announcements(&mut self, context: &mut Context) {
+        let push = &mut self.push;
+        push.next_announcement_at = context.now + ANNOUNCE_INTERVAL;
         let unannounced = std::mem::take(&mut push.unannounced);
         let has_overflowed = std::mem::take(&mut push.has_overflowed);
-        for link in self.links.keys().copied().collect::<Vec<_>>() {
+        for link in context.links.keys().copied().collect::<Vec<_>>() {
             let unknown_records = unannounced
                 .iter()
                 .filter(|(_, holders)| !holders.contains(&link));
             let ids: Vec<_> = unknown_records.map(|(id, _)| *id).collect();
             if has_overflowed {
-                self.send_role_summary(link);
-            } else if !ids.is_empty() && self.is_announcement_link(link) {
-                self.send(link, Channel::Control, AuthorityMessage::Announce(ids));
+                self.send_role_summary(context, link);
+            } else if !ids.is_empty() && context.is_announcement_link(link) {
+                context.send(link, Channel::Control, AuthorityMessage::Announce(ids));
             }
         }
     }
 
-    pub(super) fn handle_authority_announcement(&mut self, link: LinkId, ids: Vec<ShortId>) {
+    pub(super) fn handle_authority_announcement(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        ids: Vec<ShortId>,
+    ) {
         let mut requested_ids = Vec::new();
         for id in ids {
             let is_stored = IdRange::from_short_id(id)
-                .list_records(&self.roles)
+                .list_records(&context.roles)
                 .next()
                 .is_some();
-            let push = &mut self.authority.push;
+            let push = &mut self.push;
             let is_full = push.requests.len() >= MAX_REQUEST_COUNT;
             let holders = match push.requests.get_mut(&id) {
                 _ if is_stored => push.unannounced.get_mut(&id),
@@ -154,46 +162,53 @@ impl Context {
                 Some(holders) if !holders.contains(&link) => holders.push(link),
                 Some(_) => {}
                 None if is_stored => {}
-                None if is_full => self.request_role_reconciliation(link),
+                None if is_full => self.request_role_reconciliation(context, link),
                 None => {
-                    push.requests.insert(id, (self.now, vec![link]));
+                    push.requests.insert(id, (context.now, vec![link]));
                     requested_ids.push(id);
                 }
             }
         }
         if !requested_ids.is_empty() {
-            self.send(
+            context.send(
                 link,
                 Channel::Control,
                 AuthorityMessage::Request(requested_ids),
             );
-            self.advance_timer(
+            context.advance_timer(
                 Timer::Authority(AuthorityTimer::RequestTimeout),
                 REQUEST_TIMEOUT,
             );
         }
     }
 
-    pub(super) fn handle_authority_request(&mut self, link: LinkId, ids: &[ShortId]) {
-        let records = ids
-            .iter()
-            .filter_map(|id| IdRange::from_short_id(*id).list_records(&self.roles).next());
+    pub(super) fn handle_authority_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        ids: &[ShortId],
+    ) {
+        let records = ids.iter().filter_map(|id| {
+            IdRange::from_short_id(*id)
+                .list_records(&context.roles)
+                .next()
+        });
         let mut records: Vec<_> = records.cloned().collect();
         // A page is accepted only after its revocation.
         records.sort_by_key(|record| record.get_signer().is_none());
-        self.serve_authority_records(link, records, AuthorityMessage::Records);
+        self.serve_authority_records(context, link, records, AuthorityMessage::Records);
     }
 
-    pub(super) fn expire_authority_requests(&mut self) {
-        let now = self.now;
-        let requests = &mut self.authority.push.requests;
+    pub(super) fn expire_authority_requests(&mut self, context: &mut Context) {
+        let now = context.now;
+        let requests = &mut self.push.requests;
         let expired_requests: Vec<_> = requests
             .extract_if(.., |_, (requested_at, _)| {
                 now - *requested_at >= REQUEST_TIMEOUT
             })
             .collect();
         if !requests.is_empty() {
-            self.set_timer(
+            context.set_timer(
                 Timer::Authority(AuthorityTimer::RequestTimeout),
                 REQUEST_TIMEOUT / 2,
             );
@@ -202,7 +217,7 @@ impl Context {
             .into_iter()
             .flat_map(|(_, (_, links))| links)
         {
-            self.request_role_reconciliation(link);
+            self.request_role_reconciliation(context, link);
         }
     }
 }

@@ -8,21 +8,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bifrost_record::{
-    AuthorityRecord, IdPrefix128, RecordId, RoleTable, VerifiedAuthority, encode, hash_record_ids,
-};
+use bifrost_record::{AuthorityRecord, IdPrefix128, VerifiedAuthority, encode};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
 
-use super::{AuthorityMessage, AuthorityTimer, MAX_BATCH_COUNT, ShortId, check_batch_count};
+use super::{AuthorityComponent, AuthorityTimer, MAX_BATCH_COUNT, check_batch_count};
+use crate::events::PeerEvent;
 use crate::message::Violation;
+use crate::message::authority::{
+    AuthorityMessage, IdRange, PullRequest, PullSalt, RangeDigest, SPLIT_BITS, Summary,
+};
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, Instant, LinkId};
 
-/// A range splits into `2^SPLIT_BITS` parts.
-const SPLIT_BITS: u8 = 4;
 /// Ranges with this prefix length are not split; that suffices for 30 million records.
 const MAX_SPLIT_PREFIX_BITS: u8 = 16;
 /// Up to this many ids cost no more than the digests of a split, and save a round trip.
@@ -50,47 +49,7 @@ const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
 /// The mean time between summaries to a random neighbor, which repair any lost push.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(30);
 
-/// The digest of a role table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Summary {
-    pub record_count: u32,
-    pub hash: [u8; 16],
-    /// Only the owner signs these records, so 64 bits suffice.
-    pub governing_hash: [u8; 8],
-}
-
-/// The digest of the records in a range.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RangeDigest {
-    pub count: u32,
-    /// A salted hash of the ids.
-    pub hash: [u8; 8],
-}
-
-/// The records whose id starts with the `prefix_bits` low bits of `prefix`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdRange {
-    pub prefix_bits: u8,
-    pub prefix: u64,
-    /// Whether the range has only [`RoleTable::get_governing_records`].
-    pub is_governing_only: bool,
-}
-
-/// Random bytes that the requester draws for each pull, so no moderator can prepare a collision.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PullSalt(pub [u8; 8]);
-
-/// A question about one range.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum PullRequest {
-    /// Asks for the digest of each part of the range.
-    Split(IdRange),
-    /// Asks for the records of the range, except those whose ids have the listed salted hashes.
-    Fetch(IdRange, Vec<[u8; 8]>),
-}
-
 pub(super) struct LinkState {
-    is_reconciled: bool,
     /// The neighbor's last summary, if it differed and no pull has started for it.
     differing_summary: Option<Summary>,
     pull: Option<Pull>,
@@ -114,7 +73,6 @@ struct Pull {
 impl Default for LinkState {
     fn default() -> Self {
         Self {
-            is_reconciled: false,
             differing_summary: None,
             pull: None,
             next_pull_at: Instant(0),
@@ -125,130 +83,62 @@ impl Default for LinkState {
     }
 }
 
-impl Summary {
-    fn from_table(roles: &RoleTable) -> Self {
-        Self {
-            record_count: roles.get_records().len() as u32,
-            hash: roles.get_digest().to_be_bytes(),
-            governing_hash: (roles.get_governing_digest() as u64).to_be_bytes(),
-        }
-    }
-}
-
-impl IdRange {
-    pub(super) fn from_short_id(id: ShortId) -> Self {
-        Self {
-            prefix_bits: 64,
-            prefix: u64::from_be_bytes(id),
-            is_governing_only: false,
-        }
-    }
-
-    pub(super) fn list_records(
-        self,
-        roles: &RoleTable,
-    ) -> impl Iterator<Item = &VerifiedAuthority> {
-        let prefix_bits = u32::from(self.prefix_bits.min(64));
-        let first_prefix = self.prefix.unbounded_shl(64 - prefix_bits);
-        let last_prefix = first_prefix | u64::MAX.unbounded_shr(prefix_bits);
-        let make_id = |prefix: u64, padding| {
-            RecordId(std::array::from_fn(|index| {
-                prefix.to_be_bytes().get(index).copied().unwrap_or(padding)
-            }))
-        };
-        let records = match self.is_governing_only {
-            true => roles.get_governing_records(),
-            false => roles.get_records(),
-        };
-        records
-            .range(make_id(first_prefix, 0)..=make_id(last_prefix, 0xff))
-            .map(|(_, record)| record)
-    }
-
-    fn list_parts(self) -> impl Iterator<Item = Self> {
-        (0..1 << SPLIT_BITS).map(move |index| Self {
-            prefix_bits: self.prefix_bits.saturating_add(SPLIT_BITS),
-            prefix: self.prefix << SPLIT_BITS | index,
-            ..self
-        })
-    }
-
-    fn compute_digest(self, roles: &RoleTable, salt: PullSalt) -> RangeDigest {
-        let ids: Vec<_> = self.list_records(roles).map(|record| record.id()).collect();
-        RangeDigest {
-            count: ids.len() as u32,
-            hash: salt.hash_ids(ids),
-        }
-    }
-}
-
-impl PullSalt {
-    fn hash_ids(self, ids: impl IntoIterator<Item = RecordId>) -> [u8; 8] {
-        let salt = RecordId(std::array::from_fn(|index| self.0[index % self.0.len()]));
-        (hash_record_ids(std::iter::once(salt).chain(ids)) as u64).to_be_bytes()
-    }
-}
-
-impl Context {
-    /// Returns whether this peer has fetched the authority records that the neighbor had when
-    /// `link` opened. The module calls `update_sync_link` when this becomes true.
-    pub(crate) fn are_roles_reconciled(&self, link: LinkId) -> bool {
-        self.authority
-            .links
-            .get(&link)
-            .is_some_and(|state| state.is_reconciled)
-    }
-
+impl AuthorityComponent {
     /// The neighbor sent a record that is not valid here, so the role tables may differ.
     /// Rate-limited.
-    pub(crate) fn request_role_reconciliation(&mut self, link: LinkId) {
-        let Some(state) = self.authority.links.get_mut(&link) else {
+    pub(crate) fn request_role_reconciliation(&mut self, context: &mut Context, link: LinkId) {
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
-        if state.next_summary_request_at <= self.now {
-            state.next_summary_request_at = self.now + state.pull_interval;
-            self.send(link, Channel::Control, AuthorityMessage::SummaryRequest);
+        if state.next_summary_request_at <= context.now {
+            state.next_summary_request_at = context.now + state.pull_interval;
+            context.send(link, Channel::Control, AuthorityMessage::SummaryRequest);
         }
     }
 
-    pub(super) fn send_role_summary(&mut self, link: LinkId) {
-        let summary = Summary::from_table(&self.roles);
-        self.send(link, Channel::Control, AuthorityMessage::Summary(summary));
+    pub(super) fn send_role_summary(&mut self, context: &mut Context, link: LinkId) {
+        let summary = Summary::from_table(&context.roles);
+        context.send(link, Channel::Control, AuthorityMessage::Summary(summary));
     }
 
-    pub(super) fn schedule_periodic_summary(&mut self) {
-        let delay = SUMMARY_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
-        self.set_timer(Timer::Authority(AuthorityTimer::PeriodicSummary), delay);
+    pub(super) fn schedule_periodic_summary(&mut self, context: &mut Context) {
+        let delay = SUMMARY_INTERVAL.mul_f64(context.rng.random_range(0.5..1.5));
+        context.set_timer(Timer::Authority(AuthorityTimer::PeriodicSummary), delay);
     }
 
-    pub(super) fn send_periodic_summary(&mut self) {
-        if let Some(link) = self.links.keys().copied().choose(&mut self.rng) {
-            self.send_deferred(
+    pub(super) fn send_periodic_summary(&mut self, context: &mut Context) {
+        if let Some(link) = context.links.keys().copied().choose(&mut context.rng) {
+            context.send_deferred(
                 link,
-                AuthorityMessage::Summary(Summary::from_table(&self.roles)),
+                AuthorityMessage::Summary(Summary::from_table(&context.roles)),
             );
         }
-        self.schedule_periodic_summary();
+        self.schedule_periodic_summary(context);
     }
 
-    pub(super) fn handle_role_summary(&mut self, link: LinkId, summary: Summary) {
-        let is_neighbor_behind =
-            self.is_ready() && (summary.record_count as usize) < self.roles.get_records().len();
-        if let Some(state) = self.authority.links.get_mut(&link) {
+    pub(super) fn handle_role_summary(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        summary: Summary,
+    ) {
+        let is_neighbor_behind = context.is_ready()
+            && (summary.record_count as usize) < context.roles.get_records().len();
+        if let Some(state) = self.links.get_mut(&link) {
             if state.differing_summary.replace(summary).is_none() && is_neighbor_behind {
-                state.next_pull_at = state.next_pull_at.max(self.now + CATCH_UP_DELAY);
+                state.next_pull_at = state.next_pull_at.max(context.now + CATCH_UP_DELAY);
             }
-            self.start_role_pulls();
+            self.start_role_pulls(context);
         }
     }
 
     /// Starts the next pull. One runs at a time unless it stalls, so that a new peer does not
     /// download the same records from every neighbor.
-    pub(super) fn start_role_pulls(&mut self) {
-        let own_summary = Summary::from_table(&self.roles);
-        let now = self.now;
+    pub(super) fn start_role_pulls(&mut self, context: &mut Context) {
+        let own_summary = Summary::from_table(&context.roles);
+        let now = context.now;
         let mut equal_links = Vec::new();
-        for (link, state) in &mut self.authority.links {
+        for (link, state) in &mut self.links {
             let is_empty_or_equal =
                 |summary: &mut Summary| *summary == own_summary || summary.record_count == 0;
             if state.differing_summary.take_if(is_empty_or_equal).is_some() {
@@ -266,38 +156,48 @@ impl Context {
                 });
             }
         }
-        let links = &self.authority.links;
+        let links = &self.links;
         let is_pull_progressing = links.values().any(|state| state.pull.is_some())
-            && now - self.authority.pull_progress_at < PULL_STALL_TIMEOUT;
+            && now - self.pull_progress_at < PULL_STALL_TIMEOUT;
         let next_link = links
             .iter()
             .filter(|(_, state)| state.pull.is_none() && state.next_pull_at <= now)
             .filter_map(|(link, state)| Some((*link, state.differing_summary?)))
             .max_by_key(|(link, summary)| {
-                let is_member = self
+                let is_member = context
                     .links
                     .get(link)
-                    .is_some_and(|link| self.roles.is_member(&link.peer));
-                (!links[link].is_reconciled, is_member, summary.record_count)
+                    .is_some_and(|link| context.roles.is_member(&link.peer));
+                (
+                    !context.are_roles_reconciled(*link),
+                    is_member,
+                    summary.record_count,
+                )
             });
         if let Some((link, summary)) = next_link.filter(|_| !is_pull_progressing) {
-            self.start_role_pull(link, summary, own_summary);
+            self.start_role_pull(context, link, summary, own_summary);
         }
         let has_work =
             |state: &LinkState| state.differing_summary.is_some() || state.pull.is_some();
-        if self.authority.links.values().any(has_work) {
-            self.advance_timer(
+        if self.links.values().any(has_work) {
+            context.advance_timer(
                 Timer::Authority(AuthorityTimer::StartPull),
                 MIN_PULL_INTERVAL,
             );
         }
         for link in equal_links {
-            self.mark_roles_reconciled(link);
+            self.mark_roles_reconciled(context, link);
         }
     }
 
-    fn start_role_pull(&mut self, link: LinkId, summary: Summary, own_summary: Summary) {
-        let Some(state) = self.authority.links.get_mut(&link) else {
+    fn start_role_pull(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        summary: Summary,
+        own_summary: Summary,
+    ) {
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
         let all_records = IdRange {
@@ -317,20 +217,20 @@ impl Context {
         }
         state.differing_summary = None;
         state.pull = Some(Pull {
-            salt: PullSalt(self.rng.random()),
+            salt: PullSalt(context.rng.random()),
             ranges,
             split_ranges: Vec::new(),
             requested_pages: BTreeSet::new(),
-            answered_at: self.now,
+            answered_at: context.now,
             added_count: 0,
         });
-        self.authority.pull_progress_at = self.now;
-        self.metrics.add("authority_pulls", "started", 1);
-        self.send_role_pull_step(link);
+        self.pull_progress_at = context.now;
+        context.metrics.add("authority_pulls", "started", 1);
+        self.send_role_pull_step(context, link);
     }
 
-    fn send_role_pull_step(&mut self, link: LinkId) {
-        let Some(state) = self.authority.links.get_mut(&link) else {
+    fn send_role_pull_step(&mut self, context: &mut Context, link: LinkId) {
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
         let Some(pull) = &mut state.pull else { return };
@@ -338,7 +238,7 @@ impl Context {
             .ranges
             .last()
             .is_some_and(|(range, _)| range.is_governing_only);
-        let mut requests: Vec<_> = (self.roles.get_missing_pages().iter())
+        let mut requests: Vec<_> = (context.roles.get_missing_pages().iter())
             .filter(|id| pull.requested_pages.insert(**id))
             .take(MAX_STEP_REQUEST_COUNT)
             .map(|id| IdRange::from_short_id(std::array::from_fn(|index| id.0[index])))
@@ -354,7 +254,7 @@ impl Context {
                 .ranges
                 .pop_if(|(range, _)| range.is_governing_only == is_governing_step)
         {
-            let own_ids = range.list_records(&self.roles).take(MAX_BATCH_COUNT);
+            let own_ids = range.list_records(&context.roles).take(MAX_BATCH_COUNT);
             let own_ids: Vec<_> = own_ids.map(|record| record.id()).collect();
             let is_small =
                 own_ids.len() <= MAX_LISTED_ID_COUNT && remote_count <= MAX_STEP_RECORD_COUNT;
@@ -369,7 +269,7 @@ impl Context {
         }
         if !requests.is_empty() {
             let message = AuthorityMessage::Pull(pull.salt, requests);
-            return self.send(link, Channel::Control, message);
+            return context.send(link, Channel::Control, message);
         }
         let added_count = pull.added_count;
         state.pull = None;
@@ -377,43 +277,47 @@ impl Context {
             0 => (state.pull_interval * 2).min(MAX_PULL_INTERVAL),
             _ => MIN_PULL_INTERVAL,
         };
-        state.next_pull_at = self.now + state.pull_interval;
-        if added_count > MAX_LISTED_ID_COUNT || added_count > 0 && !self.is_ready() {
-            self.announce_role_summary();
+        state.next_pull_at = context.now + state.pull_interval;
+        if added_count > MAX_LISTED_ID_COUNT || added_count > 0 && !context.is_ready() {
+            self.announce_role_summary(context);
         }
-        self.mark_roles_reconciled(link);
-        self.start_role_pulls();
+        self.mark_roles_reconciled(context, link);
+        self.start_role_pulls(context);
     }
 
-    pub(super) fn record_pulled_records(&mut self, link: LinkId, records: &[VerifiedAuthority]) {
+    pub(super) fn record_pulled_records(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        records: &[VerifiedAuthority],
+    ) {
         let mut added_count = 0;
         if let Some(pull) = self
-            .authority
             .links
             .get_mut(&link)
             .and_then(|state| state.pull.as_mut())
         {
-            pull.answered_at = self.now;
+            pull.answered_at = context.now;
             pull.added_count += records.len();
             added_count = pull.added_count;
         }
         if !records.is_empty() {
-            self.authority.pull_progress_at = self.now;
+            self.pull_progress_at = context.now;
         }
-        if added_count <= MAX_LISTED_ID_COUNT && self.is_ready() {
+        if added_count <= MAX_LISTED_ID_COUNT && context.is_ready() {
             for record in records {
-                self.announce_authority_record(Some(link), record);
+                self.announce_authority_record(context, Some(link), record);
             }
         }
     }
 
     pub(super) fn finish_role_pull_step(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         digests: &[RangeDigest],
     ) -> Result<(), Violation> {
         let Some(pull) = self
-            .authority
             .links
             .get_mut(&link)
             .and_then(|state| state.pull.as_mut())
@@ -424,19 +328,20 @@ impl Context {
         if digests.len() != pull.split_ranges.len() << SPLIT_BITS {
             return Ok(());
         }
-        pull.answered_at = self.now;
+        pull.answered_at = context.now;
         let parts = pull.split_ranges.drain(..).flat_map(IdRange::list_parts);
         for (range, digest) in parts.zip(digests) {
-            if digest.count > 0 && *digest != range.compute_digest(&self.roles, pull.salt) {
+            if digest.count > 0 && *digest != range.compute_digest(&context.roles, pull.salt) {
                 pull.ranges.push((range, digest.count as usize));
             }
         }
-        self.send_role_pull_step(link);
+        self.send_role_pull_step(context, link);
         Ok(())
     }
 
     pub(super) fn serve_role_pull(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         salt: PullSalt,
         requests: Vec<PullRequest>,
@@ -446,19 +351,23 @@ impl Context {
         let mut records = Vec::new();
         for request in requests {
             let (PullRequest::Split(range) | PullRequest::Fetch(range, _)) = request;
-            let scanned_count = self
+            let scanned_count = context
                 .roles
                 .get_records()
                 .len()
                 .unbounded_shr(range.prefix_bits.into());
-            if !self.charge_served_bytes(link, (scanned_count + 100) as f64 * SCAN_COST_BYTES) {
+            if !self.charge_served_bytes(
+                context,
+                link,
+                (scanned_count + 100) as f64 * SCAN_COST_BYTES,
+            ) {
                 return Ok(());
             }
             match request {
                 PullRequest::Split(_) => digests.extend(
                     range
                         .list_parts()
-                        .map(|part| part.compute_digest(&self.roles, salt)),
+                        .map(|part| part.compute_digest(&context.roles, salt)),
                 ),
                 PullRequest::Fetch(_, mut known_ids) => {
                     check_batch_count(known_ids.len())?;
@@ -469,7 +378,12 @@ impl Context {
                                 .binary_search(&salt.hash_ids([record.id()]))
                                 .is_err()
                     };
-                    records.extend(range.list_records(&self.roles).filter(is_unknown).cloned());
+                    records.extend(
+                        range
+                            .list_records(&context.roles)
+                            .filter(is_unknown)
+                            .cloned(),
+                    );
                     if records.len() > 4 * MAX_STEP_RECORD_COUNT {
                         return Err(Violation(format!(
                             "a pull step asks for {} records",
@@ -479,8 +393,8 @@ impl Context {
                 }
             }
         }
-        if self.serve_authority_records(link, records, AuthorityMessage::PulledRecords) {
-            self.send(link, Channel::Control, AuthorityMessage::PullEnd(digests));
+        if self.serve_authority_records(context, link, records, AuthorityMessage::PulledRecords) {
+            context.send(link, Channel::Control, AuthorityMessage::PullEnd(digests));
         }
         Ok(())
     }
@@ -488,6 +402,7 @@ impl Context {
     /// Sends `records` in frames of bounded size. Returns false if `link` exceeded its byte limit.
     pub(super) fn serve_authority_records(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         records: Vec<VerifiedAuthority>,
         make_message: fn(Vec<AuthorityRecord>) -> AuthorityMessage,
@@ -502,24 +417,24 @@ impl Context {
                 batch_bytes += encode(&*record).len();
                 batch.push(AuthorityRecord::clone(&record));
             }
-            if !self.charge_served_bytes(link, batch_bytes as f64) {
+            if !self.charge_served_bytes(context, link, batch_bytes as f64) {
                 return false;
             }
-            self.send(link, Channel::Control, make_message(batch));
+            context.send(link, Channel::Control, make_message(batch));
         }
         true
     }
 
-    fn charge_served_bytes(&mut self, link: LinkId, byte_count: f64) -> bool {
-        let state = self.authority.links.get_mut(&link);
-        state.is_some_and(|state| state.served_bytes.try_take(self.now, byte_count))
+    fn charge_served_bytes(&mut self, context: &Context, link: LinkId, byte_count: f64) -> bool {
+        let state = self.links.get_mut(&link);
+        state.is_some_and(|state| state.served_bytes.try_take(context.now, byte_count))
     }
 
-    fn mark_roles_reconciled(&mut self, link: LinkId) {
-        if let Some(state) = self.authority.links.get_mut(&link)
-            && !std::mem::replace(&mut state.is_reconciled, true)
+    fn mark_roles_reconciled(&mut self, context: &mut Context, link: LinkId) {
+        if let Some(state) = context.links.get_mut(&link)
+            && !std::mem::replace(&mut state.are_roles_reconciled, true)
         {
-            self.update_sync_link(link);
+            context.push_event(PeerEvent::RolesReconciled(link));
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use bifrost_record::{PeerId, Rate, RecordError, RevocationCommand, Role, RoleTable, Target};
 
+use super::RevocationScope;
 use super::signer::RecordSigner;
-use super::{CommandError, RevocationScope};
+use crate::errors::CommandError;
 use crate::store::{StoreError, StoreReader};
 
 /// A command that can end an authority. It keeps the records that this peer holds.

@@ -6,7 +6,7 @@ use bifrost_record::{
     RevocationCommand, RoleTable, SigningContext, Verified, VerifiedAuthority,
 };
 
-use super::RevocationScope;
+use super::{AuthorityComponent, RevocationScope};
 use crate::Context;
 
 /// A previous command that is dated further ahead than this means that the clock was set back.
@@ -22,26 +22,26 @@ pub(crate) struct RecordSigner<'a> {
     pub records: Vec<VerifiedAuthority>,
 }
 
-impl Context {
-    /// Returns the authority and the date for an edit that this peer signs now.
-    pub fn get_signing_context(&self) -> SigningContext {
-        self.roles
-            .get_signing_context(&self.peer_id(), self.unix_ms)
-    }
-
-    pub(crate) fn create_record_signer<'a>(&'a self, reason: &'a str) -> RecordSigner<'a> {
+impl AuthorityComponent {
+    pub(crate) fn create_record_signer<'a>(
+        &'a self,
+        context: &'a Context,
+        reason: &'a str,
+    ) -> RecordSigner<'a> {
         // Commands in one millisecond get distinct dates, which keeps them apart in the log. A
         // record that equals an undone one would also have no effect.
-        let last_ms = self.authority.last_command_ms;
-        let unix_ms = match last_ms.checked_sub(self.unix_ms) {
+        let last_ms = self.last_command_ms;
+        let unix_ms = match last_ms.checked_sub(context.unix_ms) {
             Some(..MAX_TIMESTAMP_LEAD_MS) => last_ms + 1,
-            _ => self.unix_ms,
+            _ => context.unix_ms,
         };
         RecordSigner {
-            identity: &self.identity,
-            community: &self.community,
-            roles: &self.roles,
-            context: self.roles.get_signing_context(&self.peer_id(), unix_ms),
+            identity: &context.identity,
+            community: &context.community,
+            roles: &context.roles,
+            context: context
+                .roles
+                .get_signing_context(&context.peer_id(), unix_ms),
             reason,
             records: Vec::new(),
         }

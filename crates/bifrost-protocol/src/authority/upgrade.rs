@@ -6,47 +6,47 @@
 
 use bifrost_record::{Target, decode, encode};
 
-use super::RoleCommand;
+use super::{AuthorityComponent, RoleCommand};
 use crate::Context;
 use crate::store::Table;
 
 /// The key in [`Table::Upgrade`] of the targets that the store held at its first start.
 const TARGETS_KEY: &[u8] = b"format 1 targets";
 
-impl Context {
-    pub(super) fn load_upgrade_targets(&mut self) {
-        if let Some(value) = self
+impl AuthorityComponent {
+    pub(super) fn load_upgrade_targets(&mut self, context: &mut Context) {
+        if let Some(value) = context
             .reader
             .get_metadata(Table::Upgrade, TARGETS_KEY)
             .transpose()
         {
             // With a corrupt value, another moderator's peer signs the lists.
             let targets = value.ok().and_then(|value| decode(&value).ok());
-            self.authority.upgrade_targets = targets.unwrap_or_default();
+            self.upgrade_targets = targets.unwrap_or_default();
             return;
         }
         let has_withheld_edits = |target: &Target| {
-            let keys = self.roles.list_target_keys(*target);
-            keys.iter().any(|key| !self.roles.is_member(key))
+            let keys = context.roles.list_target_keys(*target);
+            keys.iter().any(|key| !context.roles.is_member(key))
         };
-        let targets = self.roles.list_targets_to_upgrade().into_iter();
-        self.authority.upgrade_targets = targets.filter(has_withheld_edits).collect();
-        let value = encode(&self.authority.upgrade_targets);
-        self.write_metadata(Table::Upgrade, TARGETS_KEY, Some(value));
+        let targets = context.roles.list_targets_to_upgrade().into_iter();
+        self.upgrade_targets = targets.filter(has_withheld_edits).collect();
+        let value = encode(&self.upgrade_targets);
+        context.write_metadata(Table::Upgrade, TARGETS_KEY, Some(value));
     }
 
     /// Signs the missing kept lists, one target at a time, if this peer is a ready moderator.
-    pub(crate) fn upgrade_next_target(&mut self) {
-        if self.is_ready()
-            && self.check_moderator().is_ok()
-            && let Some(target) = self.authority.upgrade_targets.pop()
+    pub(crate) fn upgrade_next_target(&mut self, context: &mut Context) {
+        if context.is_ready()
+            && context.check_moderator().is_ok()
+            && let Some(target) = self.upgrade_targets.pop()
         {
             let command = RoleCommand::Upgrade(target);
-            self.start_role_command(command, String::new(), move |peer, result| {
+            self.start_role_command(context, command, String::new(), move |_: &mut Self, context, result| {
                 if let Err(error) = result {
                     tracing::warn!(%error, ?target, "cannot sign a kept list; the next start retries");
                 }
-                peer.run_when_durable(Self::upgrade_next_target);
+                context.defer_until_durable(Self::upgrade_next_target);
             });
         }
     }

@@ -9,8 +9,9 @@ use std::time::Duration;
 use bifrost_record::{Edit, EditId, Validity, decode, encode, verify_edits};
 
 use super::retained::UNARCHIVED_PREFIX;
-use super::{CustodyMessage, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
+use super::{Custody, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
 use crate::message::Violation;
+use crate::message::custody::CustodyMessage;
 use crate::runtime::Timer;
 use crate::store::Table;
 use crate::{Channel, Context, LinkId};
@@ -32,41 +33,42 @@ pub(super) struct ArchiveState {
     expects_deposit: bool,
 }
 
-impl Context {
+impl Custody {
     /// Offers the unconfirmed edits again, on each link whose previous offer was answered.
-    pub(super) fn repeat_archive_offers(&mut self) {
-        for link in self.list_link_ids() {
-            let state = &mut self.custody.links.entry(link).or_default().archive;
+    pub(super) fn repeat_archive_offers(&mut self, context: &mut Context) {
+        for link in context.list_link_ids() {
+            let state = &mut self.links.entry(link).or_default().archive;
             if state.offered_entries.is_empty() && !state.is_depositing {
                 state.has_started = false;
-                self.start_archive_offers(link);
+                self.start_archive_offers(context, link);
             } else {
-                self.schedule_archive_offers();
+                self.schedule_archive_offers(context);
             }
         }
     }
 
-    pub(super) fn schedule_archive_offers(&mut self) {
-        self.advance_timer(Timer::Custody(CustodyTimer::ArchiveOffer), OFFER_DELAY);
+    pub(super) fn schedule_archive_offers(&mut self, context: &mut Context) {
+        context.advance_timer(Timer::Custody(CustodyTimer::ArchiveOffer), OFFER_DELAY);
     }
 
-    pub(super) fn start_archive_offers(&mut self, link: LinkId) {
+    pub(super) fn start_archive_offers(&mut self, context: &mut Context, link: LinkId) {
         // Only a member's word that it archives an edit ends the offers.
-        let is_eligible = self.links.get(&link).is_some_and(|state| {
+        let is_eligible = context.links.get(&link).is_some_and(|state| {
             (state.status).is_some_and(|status| status.is_archive && status.is_ready)
-                && self.roles.is_member(&state.peer)
+                && context.roles.is_member(&state.peer)
         });
         if is_eligible
-            && self.is_ready()
-            && let Some(state) = self.get_custody_link(link)
+            && context.is_ready()
+            && let Some(state) = self.get_custody_link(context, link)
             && !std::mem::replace(&mut state.archive.has_started, true)
         {
-            self.send_archive_offer(link, &[UNARCHIVED_PREFIX]);
+            self.send_archive_offer(context, link, &[UNARCHIVED_PREFIX]);
         }
     }
 
-    fn send_archive_offer(&mut self, link: LinkId, first_key: &[u8]) {
-        let entries = (self.reader).list_metadata(Table::Custody, first_key, MAX_ENTRIES_PER_OFFER);
+    fn send_archive_offer(&mut self, context: &mut Context, link: LinkId, first_key: &[u8]) {
+        let entries =
+            (context.reader).list_metadata(Table::Custody, first_key, MAX_ENTRIES_PER_OFFER);
         let mut ids = Vec::new();
         let mut offered_entries = Vec::new();
         for (key, value) in entries.unwrap_or_default() {
@@ -80,37 +82,38 @@ impl Context {
             offered_entries.push((key, entry_ids));
         }
         if !ids.is_empty()
-            && let Some(state) = self.get_custody_link(link)
+            && let Some(state) = self.get_custody_link(context, link)
         {
             state.archive.offered_entries = offered_entries;
-            self.send(link, Channel::Bulk, CustodyMessage::Offer { ids });
+            context.send(link, Channel::Bulk, CustodyMessage::Offer { ids });
         }
     }
 
     pub(super) fn handle_archive_offer(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         ids: Vec<EditId>,
     ) -> Result<(), Violation> {
         check_batch_length(ids.len())?;
-        if !self.is_archive()
-            || (self.get_custody_link(link))
+        if !context.is_archive()
+            || (self.get_custody_link(context, link))
                 .is_none_or(|state| std::mem::replace(&mut state.archive.is_answering, true))
         {
             return Ok(());
         }
-        let reader = self.reader.clone();
+        let reader = context.reader.clone();
         let list_missing = move || -> Vec<u16> {
             let is_missing = |id| !matches!(reader.get_edit(id), Ok(Some(_)));
             let missing = (0..).zip(&ids).filter(|(_, id)| is_missing(id));
             missing.map(|(index, _)| index).collect()
         };
-        self.run_job(list_missing, move |peer, indexes| {
-            peer.run_when_durable(move |peer| {
-                if let Some(state) = peer.get_custody_link(link) {
+        context.spawn_job(list_missing, move |_: &mut Self, context, indexes| {
+            context.defer_until_durable(move |this: &mut Self, context| {
+                if let Some(state) = this.get_custody_link(context, link) {
                     state.archive.is_answering = false;
                     state.archive.expects_deposit = !indexes.is_empty();
-                    peer.send(link, Channel::Bulk, CustodyMessage::Missing { indexes });
+                    context.send(link, Channel::Bulk, CustodyMessage::Missing { indexes });
                 }
             });
         });
@@ -119,8 +122,13 @@ impl Context {
 
     /// Deposits the missing edits, and removes the entries that the archive has in full. The
     /// others stay until a later offer confirms them.
-    pub(super) fn handle_archive_reply(&mut self, link: LinkId, indexes: &[u16]) {
-        let state = self.get_custody_link(link);
+    pub(super) fn handle_archive_reply(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        indexes: &[u16],
+    ) {
+        let state = self.get_custody_link(context, link);
         let entries = state.map(|state| std::mem::take(&mut state.archive.offered_entries));
         let entries = entries.unwrap_or_default();
         let Some(next_key) = entries.last().map(|(key, _)| [key, &[0][..]].concat()) else {
@@ -130,61 +138,60 @@ impl Context {
         let missing_ids: Vec<EditId> = (indexes.iter().take(MAX_BATCH_EDITS))
             .filter_map(|index| offered_ids.get(usize::from(*index)).copied())
             .collect();
-        let (reader, roles) = (self.reader.clone(), self.roles.clone());
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
         let read_valid_edits = move || -> Vec<_> {
             (missing_ids.iter())
                 .filter_map(|id| reader.get_edit(id).ok().flatten())
                 .filter(|edit| roles.check_edit(edit) == Validity::Valid)
                 .collect()
         };
-        self.custody
-            .links
-            .entry(link)
-            .or_default()
-            .archive
-            .is_depositing = true;
-        self.run_job(read_valid_edits, move |peer, missing_edits| {
-            if let Some(state) = peer.get_custody_link(link) {
-                state.archive.is_depositing = false;
-            }
-            for (key, ids) in &entries {
-                if !missing_edits.iter().any(|edit| ids.contains(&edit.id())) {
-                    peer.write_metadata(Table::Custody, key, None);
+        self.links.entry(link).or_default().archive.is_depositing = true;
+        context.spawn_job(
+            read_valid_edits,
+            move |this: &mut Self, context, missing_edits| {
+                if let Some(state) = this.get_custody_link(context, link) {
+                    state.archive.is_depositing = false;
                 }
-            }
-            let mut byte_count = 0;
-            let edits: Vec<Edit> = (missing_edits.iter().map(|edit| Edit::clone(edit)))
-                .take_while(|edit| {
-                    byte_count += encode(edit).len();
-                    byte_count <= MAX_BATCH_BYTES
-                })
-                .collect();
-            if !edits.is_empty() {
-                peer.send(link, Channel::Bulk, CustodyMessage::Deposit { edits });
-            }
-            peer.send_archive_offer(link, &next_key);
-        });
+                for (key, ids) in &entries {
+                    if !missing_edits.iter().any(|edit| ids.contains(&edit.id())) {
+                        context.write_metadata(Table::Custody, key, None);
+                    }
+                }
+                let mut byte_count = 0;
+                let edits: Vec<Edit> = (missing_edits.iter().map(|edit| Edit::clone(edit)))
+                    .take_while(|edit| {
+                        byte_count += encode(edit).len();
+                        byte_count <= MAX_BATCH_BYTES
+                    })
+                    .collect();
+                if !edits.is_empty() {
+                    context.send(link, Channel::Bulk, CustodyMessage::Deposit { edits });
+                }
+                this.send_archive_offer(context, link, &next_key);
+            },
+        );
     }
 
     pub(super) fn handle_archive_deposit(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         edits: Vec<Edit>,
     ) -> Result<(), Violation> {
         check_batch_length(edits.len())?;
-        if !(self.get_custody_link(link))
+        if !(self.get_custody_link(context, link))
             .is_some_and(|state| std::mem::take(&mut state.archive.expects_deposit))
         {
             return Ok(());
         }
-        let community = self.community;
-        self.run_job(
+        let community = context.community;
+        context.spawn_job(
             move || verify_edits(&community, edits),
-            move |peer, results| {
+            move |_: &mut Self, context, results| {
                 for result in results {
                     match result {
-                        Ok(edit) => drop(peer.accept_edit(&edit)),
-                        Err(error) => return peer.ban_neighbor(link, &error.into()),
+                        Ok(edit) => drop(context.accept_edit(&edit)),
+                        Err(error) => return context.ban_neighbor(link, &error.into()),
                     }
                 }
             },

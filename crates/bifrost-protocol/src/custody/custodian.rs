@@ -8,19 +8,18 @@ use bifrost_record::{
 
 use super::guest_limit::{GUEST_RATE, GuestLimit, LARGE_EDIT_COST};
 use super::quota::compute_charged_bytes;
-use super::submit::get_rate_bucket;
 use super::throttle::ATTACK_PAUSE;
 use super::{
-    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyTimer, check_batch_length,
-    compute_batch_digest, list_ids,
+    Acknowledgement, Custody, CustodyTimer, check_batch_length, compute_batch_digest, list_ids,
 };
 use crate::admission::exceeds_attack_limit;
 use crate::message::Violation;
+use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
 use crate::overlay::RequestKind;
 use crate::packing::UnpackError;
 use crate::runtime::Timer;
 use crate::store::StoreReader;
-use crate::token_bucket::TokenBucket;
+use crate::token_bucket::{TokenBucket, get_rate_bucket};
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// The wait for the push of an edit that came with a custody request. It is below the second that
@@ -67,32 +66,33 @@ pub(super) fn read_edits(reader: &dyn StoreReader, ids: &[EditId]) -> Option<Vec
     ids.iter().map(|id| reader.get_edit(id).ok()?).collect()
 }
 
-impl Context {
+impl Custody {
     /// Offers `edit` to the catalog, and returns whether it is in it.
-    fn accept_custody_edit(&mut self, edit: &VerifiedEdit) -> bool {
-        let acceptance = self.accept_edit(edit);
-        let signatures = &mut self.custody.unpushed_signatures;
+    fn accept_custody_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) -> bool {
+        let acceptance = context.accept_edit(edit);
+        let signatures = &mut self.unpushed_signatures;
         if matches!(acceptance, Acceptance::Won) && signatures.len() < MAX_UNPUSHED_COUNT {
             signatures.push(edit.header.signature);
-            self.advance_timer(Timer::Custody(CustodyTimer::PushCheck), PUSH_TIMEOUT);
+            context.advance_timer(Timer::Custody(CustodyTimer::PushCheck), PUSH_TIMEOUT);
         }
         super::retained::is_in_catalog(&acceptance)
     }
 
     /// An author that had no working link when it pushed still reaches its custodians later. They
     /// then have nothing to pull from it, so only they can tell their neighbors of the edit.
-    pub(super) fn advertise_if_unpushed(&mut self) {
-        let signatures = std::mem::take(&mut self.custody.unpushed_signatures);
+    pub(super) fn advertise_if_unpushed(&mut self, context: &mut Context) {
+        let signatures = std::mem::take(&mut self.unpushed_signatures);
         if !signatures
             .iter()
-            .all(|signature| self.was_pushed(signature))
+            .all(|signature| context.was_pushed(signature))
         {
-            self.advertise_unpushed_winners();
+            context.advertise_unpushed_winners();
         }
     }
 
     pub(super) fn handle_custody_request(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         batch: BatchNumber,
         content: BatchContent,
@@ -103,11 +103,11 @@ impl Context {
             BatchContent::Packed(_) => 1,
         };
         check_batch_length(edit_count)?;
-        if let Err(pause) = self.check_custody_capacity(link, edit_count) {
-            self.refuse_custody(link, batch, pause);
+        if let Err(pause) = self.check_custody_capacity(context, link, edit_count) {
+            self.refuse_custody(context, link, batch, pause);
             return Ok(());
         }
-        let (community, reader) = (self.community, self.reader.clone());
+        let (community, reader) = (context.community, context.reader.clone());
         let resolve: Box<dyn FnOnce() -> ResolvedBatch + Send> = match content {
             BatchContent::Whole(edits) => Box::new(move || {
                 let edits: Result<_, _> = verify_edits(&community, edits).into_iter().collect();
@@ -116,34 +116,35 @@ impl Context {
             BatchContent::Ids(ids) => Box::new(move || Ok(read_edits(&*reader, &ids))),
             // One signature check costs less than two thread switches.
             BatchContent::Packed(addressed) => {
-                let resolved = match self.unpack_edit(link, &addressed) {
+                let resolved = match context.unpack_edit(link, &addressed) {
                     Ok(edit) => Some(vec![edit]),
                     Err(UnpackError::Unresolved) => None,
                     Err(UnpackError::Violation(violation)) => return Err(violation),
                 };
                 let is_small = !exceeds_attack_limit(&addressed);
-                return self.take_custody(link, batch, Ok(resolved), is_small);
+                return self.take_custody(context, link, batch, Ok(resolved), is_small);
             }
         };
         if edit_count == 1 {
-            return self.take_custody(link, batch, resolve(), false);
+            return self.take_custody(context, link, batch, resolve(), false);
         }
-        self.update_custody_job_counts(link, 1);
-        self.run_job(resolve, move |peer, resolved| {
-            peer.update_custody_job_counts(link, -1);
-            if matches!(resolved, Ok(None)) && peer.is_pull_progressing(link) {
-                peer.send(link, Channel::Control, CustodyMessage::Defer { batch });
-            } else if let Err(violation) = peer.take_custody(link, batch, resolved, false) {
-                peer.ban_neighbor(link, &violation);
+        self.update_custody_job_counts(context, link, 1);
+        context.spawn_job(resolve, move |this: &mut Self, context, resolved| {
+            this.update_custody_job_counts(context, link, -1);
+            if matches!(resolved, Ok(None)) && this.is_pull_progressing(context, link) {
+                context.send(link, Channel::Control, CustodyMessage::Defer { batch });
+            } else if let Err(violation) = this.take_custody(context, link, batch, resolved, false)
+            {
+                context.ban_neighbor(link, &violation);
             }
         });
         Ok(())
     }
 
     /// Returns whether anti-entropy is likely to bring the edits that the neighbor named by id.
-    fn is_pull_progressing(&mut self, link: LinkId) -> bool {
-        let (now, fetched_count) = (self.now, self.get_sync_progress().fetched_count);
-        self.get_custody_link(link).is_some_and(|state| {
+    fn is_pull_progressing(&mut self, context: &Context, link: LinkId) -> bool {
+        let (now, fetched_count) = (context.now, context.get_sync_progress().fetched_count);
+        self.get_custody_link(context, link).is_some_and(|state| {
             let progress = &mut state.inbound.pull_progress;
             progress.take_if(|(count, _)| *count != fetched_count);
             now - progress.get_or_insert((fetched_count, now)).1 < PULL_STALL_TIMEOUT
@@ -151,16 +152,21 @@ impl Context {
     }
 
     /// Returns the pause to demand if the neighbor's request cannot be taken now.
-    fn check_custody_capacity(&mut self, link: LinkId, edit_count: usize) -> Result<(), Duration> {
+    fn check_custody_capacity(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        edit_count: usize,
+    ) -> Result<(), Duration> {
         let link_job_count =
-            (self.get_custody_link(link)).map_or(0, |state| state.inbound.job_count);
+            (self.get_custody_link(context, link)).map_or(0, |state| state.inbound.job_count);
         let are_jobs_full =
-            link_job_count >= MAX_JOBS_PER_LINK || self.custody.custodian.job_count >= MAX_JOBS;
-        if !self.store.is_accepting_writes() || edit_count > 1 && are_jobs_full {
+            link_job_count >= MAX_JOBS_PER_LINK || self.custodian.job_count >= MAX_JOBS;
+        if !context.store.is_accepting_writes() || edit_count > 1 && are_jobs_full {
             return Err(BUSY_PAUSE);
         }
         // A single edit is charged after its verification, which shows whether it is endorsed.
-        self.check_custody_rate(link, edit_count, edit_count == 1)
+        self.check_custody_rate(context, link, edit_count, edit_count == 1)
             .map(drop)
     }
 
@@ -169,30 +175,34 @@ impl Context {
     /// exempts a guest's edit from the shared limit, because the endorser has already applied one.
     fn check_custody_rate(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         edit_count: usize,
         is_endorsed: bool,
     ) -> Result<Option<(&mut TokenBucket, f64)>, Duration> {
-        let neighbor = self.links.get(&link).ok_or(BUSY_PAUSE)?;
+        let neighbor = context.links.get(&link).ok_or(BUSY_PAUSE)?;
         let (author, source) = (neighbor.peer, neighbor.address.ip());
-        let own_rate = match self.roles.get_role(&author) {
+        let own_rate = match context.roles.get_role(&author) {
             Role::Moderator | Role::Owner => return Ok(None),
             Role::Blocked => return Err(BLOCKED_PAUSE),
-            Role::Member => Some(self.get_member_custody_rate(&author)),
-            Role::Guest => (is_endorsed || self.has_custody_credit(&author)).then_some(GUEST_RATE),
+            Role::Member => Some(self.get_member_custody_rate(context, &author)),
+            Role::Guest => {
+                (is_endorsed || context.has_custody_credit(&author)).then_some(GUEST_RATE)
+            }
         };
-        let is_under_attack = own_rate.is_none() && self.is_attack_assumed(link);
-        let source = Some(source).filter(|_| !self.is_suspect_link(link));
-        let guest_limit = &mut self.custody.custodian.guest_limit;
+        let is_under_attack = own_rate.is_none() && context.is_attack_assumed(link);
+        let source = Some(source).filter(|_| !context.is_suspect_link(link));
+        let guest_limit = &mut self.custodian.guest_limit;
         let bucket = match own_rate {
-            Some(rate) => get_rate_bucket(
-                &mut self.custody.links.entry(link).or_default().inbound.limit,
-                rate,
-            ),
-            None if is_under_attack => guest_limit.get_attack_bucket(self.now, source, edit_count),
+            Some(rate) => {
+                get_rate_bucket(&mut self.links.entry(link).or_default().inbound.limit, rate)
+            }
+            None if is_under_attack => {
+                guest_limit.get_attack_bucket(context.now, source, edit_count)
+            }
             None => guest_limit.get_shared_bucket(),
         };
-        if bucket.get_tokens(self.now) >= edit_count as f64 {
+        if bucket.get_tokens(context.now) >= edit_count as f64 {
             let large_edit_cost = if is_under_attack {
                 LARGE_EDIT_COST
             } else {
@@ -203,7 +213,7 @@ impl Context {
             Err(ATTACK_PAUSE)
         } else {
             Err(bucket
-                .get_wait(self.now, edit_count as f64)
+                .get_wait(context.now, edit_count as f64)
                 .max(RATE_LIMIT_PAUSE))
         }
     }
@@ -211,14 +221,15 @@ impl Context {
     /// Takes the cost of `edit_count` edits from the neighbor's rate, or returns the pause to demand.
     pub(super) fn charge_custody_rate(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         edit_count: usize,
         is_endorsed: bool,
         is_small: bool,
     ) -> Result<(), Duration> {
-        let now = self.now;
+        let now = context.now;
         if let Some((bucket, large_edit_cost)) =
-            self.check_custody_rate(link, edit_count, is_endorsed)?
+            self.check_custody_rate(context, link, edit_count, is_endorsed)?
         {
             let cost = if is_small { 1.0 } else { large_edit_cost };
             bucket.take_with_debt(now, cost * edit_count as f64);
@@ -227,97 +238,105 @@ impl Context {
     }
 
     /// Refunds the custody rate of the author of `winner`, if that is an endorsed edit of a neighbor.
-    pub(crate) fn refund_custody_rate(&mut self, winner: &VerifiedEdit) {
+    pub(super) fn refund_custody_rate(&mut self, context: &Context, winner: &VerifiedEdit) {
         if winner.endorsement.is_some()
-            && let Some(link) = self
+            && let Some(link) = context
                 .links
                 .values()
                 .find(|link| link.peer == winner.author())
         {
-            (self.custody.custodian.guest_limit).refund_source(self.now, link.address.ip());
+            (self.custodian.guest_limit).refund_source(context.now, link.address.ip());
         }
     }
 
     /// Twice the grant's rate, so that a backlog drains while its author keeps editing.
-    fn get_member_custody_rate(&self, author: &PeerId) -> Rate {
-        let rate = (self.roles.get_grant(author)).map_or(GUEST_RATE, |grant| grant.rate);
+    fn get_member_custody_rate(&self, context: &Context, author: &PeerId) -> Rate {
+        let rate = (context.roles.get_grant(author)).map_or(GUEST_RATE, |grant| grant.rate);
         Rate {
             per_minute: rate.per_minute.saturating_mul(2).max(GUEST_RATE.per_minute),
             burst: rate.burst.saturating_mul(2).max(GUEST_RATE.burst),
         }
     }
 
-    fn update_custody_job_counts(&mut self, link: LinkId, change: isize) {
-        let total_count = &mut self.custody.custodian.job_count;
+    fn update_custody_job_counts(&mut self, context: &Context, link: LinkId, change: isize) {
+        let total_count = &mut self.custodian.job_count;
         *total_count = total_count.saturating_add_signed(change);
-        if let Some(state) = self.get_custody_link(link) {
+        if let Some(state) = self.get_custody_link(context, link) {
             state.inbound.job_count = state.inbound.job_count.saturating_add_signed(change);
         }
     }
 
     fn take_custody(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         batch: BatchNumber,
         resolved: ResolvedBatch,
         is_small: bool,
     ) -> Result<(), Violation> {
-        let Some(author) = self.links.get(&link).map(|state| state.peer) else {
+        let Some(author) = context.links.get(&link).map(|state| state.peer) else {
             return Ok(());
         };
         let Some(edits) = resolved? else {
-            match self.check_custody_rate(link, 1, false) {
-                Ok(_) => self.send(link, Channel::Control, CustodyMessage::Resend { batch }),
-                Err(pause) => self.refuse_custody(link, batch, pause),
+            match self.check_custody_rate(context, link, 1, false) {
+                Ok(_) => context.send(link, Channel::Control, CustodyMessage::Resend { batch }),
+                Err(pause) => self.refuse_custody(context, link, batch, pause),
             }
             return Ok(());
         };
         if edits.iter().any(|edit| edit.author() != author) {
             return Err(Violation("custody request for another key's edit".into()));
         }
-        let is_endorsed = (edits.iter()).all(|edit| self.roles.check_edit(edit) == Validity::Valid);
-        let payer = self.find_payer(link, author, is_endorsed);
+        let is_endorsed =
+            (edits.iter()).all(|edit| context.roles.check_edit(edit) == Validity::Valid);
+        let payer = self.find_payer(context, link, author, is_endorsed);
         // A request is repeated if its acknowledgement was lost.
-        let byte_count: u64 = match self.is_batch_listed(&list_ids(&edits)) {
+        let byte_count: u64 = match self.is_batch_listed(context, &list_ids(&edits)) {
             true => 0,
             false => edits.iter().map(compute_charged_bytes).sum(),
         };
         // Before the rate, so that a guest beyond its total takes none of the guests' shared rate.
-        if byte_count > 0 && !self.has_custody_space(&payer, byte_count) {
-            self.metrics.add("custody_edits", "over_total", edits.len());
-            let kind = match is_endorsed || self.roles.is_member(&author) {
+        if byte_count > 0 && !self.has_custody_space(context, &payer, byte_count) {
+            context
+                .metrics
+                .add("custody_edits", "over_total", edits.len());
+            let kind = match is_endorsed || context.roles.is_member(&author) {
                 true => RequestKind::Custody,
                 false => RequestKind::UnendorsedCustody,
             };
-            self.demand_pause(link, kind, FULL_PAUSE);
-            self.send(link, Channel::Datagram, CustodyMessage::Full { batch });
+            context.demand_pause(link, kind, FULL_PAUSE);
+            context.send(link, Channel::Datagram, CustodyMessage::Full { batch });
             return Ok(());
         }
-        if let Err(pause) = self.charge_custody_rate(link, edits.len(), is_endorsed, is_small) {
-            self.refuse_custody(link, batch, pause);
+        if let Err(pause) =
+            self.charge_custody_rate(context, link, edits.len(), is_endorsed, is_small)
+        {
+            self.refuse_custody(context, link, batch, pause);
             return Ok(());
         }
-        self.update_custody_totals(&payer, byte_count as i64);
+        self.update_custody_totals(context, &payer, byte_count as i64);
         // While syncing, the roles may be outdated; the review on becoming ready accepts these.
         let are_in_catalog: Vec<bool> = (edits.iter())
-            .map(|edit| self.is_ready() && self.accept_custody_edit(edit))
+            .map(|edit| context.is_ready() && self.accept_custody_edit(context, edit))
             .collect();
-        let holding = self.create_holding(payer, &edits[0]);
-        self.hold_edits(&edits, &are_in_catalog, holding);
-        self.metrics.add("custody_edits", "retained", edits.len());
+        let holding = self.create_holding(context, payer, &edits[0]);
+        self.hold_edits(context, &edits, &are_in_catalog, holding);
+        context
+            .metrics
+            .add("custody_edits", "retained", edits.len());
         let acknowledgement = Acknowledgement {
-            custodian: self.peer_id(),
+            custodian: context.peer_id(),
             batch_digest: compute_batch_digest(&list_ids(&edits)),
         };
-        let signed = self.identity.sign(&self.community, acknowledgement)?;
+        let signed = context.identity.sign(&context.community, acknowledgement)?;
         let signature = signed.into_signed().signature;
         // A lost acknowledgement of a large batch would cost a long timeout.
         let channel = match edits.len() {
             1 => Channel::Datagram,
             _ => Channel::Control,
         };
-        self.run_when_durable(move |peer| {
-            peer.send(
+        context.defer_until_durable(move |_: &mut Self, context| {
+            context.send(
                 link,
                 channel,
                 CustodyMessage::Acknowledge { batch, signature },
@@ -326,17 +345,23 @@ impl Context {
         Ok(())
     }
 
-    fn refuse_custody(&mut self, link: LinkId, batch: BatchNumber, pause: Duration) {
-        self.metrics.add("custody_edits", "refused", 1);
+    fn refuse_custody(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        batch: BatchNumber,
+        pause: Duration,
+    ) {
+        context.metrics.add("custody_edits", "refused", 1);
         let kind = match pause >= ATTACK_PAUSE {
             true => RequestKind::UnendorsedCustody,
             false => RequestKind::Custody,
         };
-        self.demand_pause(link, kind, pause);
+        context.demand_pause(link, kind, pause);
         let message = CustodyMessage::Refuse {
             batch,
             retry_after_ms: u32::try_from(pause.as_millis()).unwrap_or(u32::MAX),
         };
-        self.send(link, Channel::Datagram, message);
+        context.send(link, Channel::Datagram, message);
     }
 }

@@ -8,9 +8,8 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use bifrost_record::Rate;
 
-use super::submit::get_rate_bucket;
 use crate::Instant;
-use crate::token_bucket::TokenBucket;
+use crate::token_bucket::{TokenBucket, get_rate_bucket};
 
 /// The one rate for all guests without credit. It equals the default guest allowance, so that in a
 /// community of four, where each peer keeps every edit, custody is not the tighter limit.

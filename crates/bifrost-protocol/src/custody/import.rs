@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bifrost_record::{CommunityId, EditDraft, EditKind, Identity, Validity, VerifiedEdit, encode};
 
 use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
-use super::{MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
+use super::{Custody, MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Context;
 use crate::store::StoreReader;
 
 /// The result of [`Context::import_rows`]: the outcomes of the first rows, at least one.
-type ImportResult = Result<Vec<ImportOutcome>, SubmitError>;
+pub(crate) type ImportResult = Result<Vec<ImportOutcome>, SubmitError>;
 
 /// A signed edit, or the final outcome of a row that needs none.
 type SignedRow = Result<VerifiedEdit, ImportOutcome>;
@@ -68,68 +68,68 @@ impl RowSigner {
     }
 }
 
-impl Context {
-    /// Imports a prefix of `rows[first_index..]` as ordinary edits, signed in a job, and passes
-    /// the outcomes to `finish` once the edits are staged. The caller repeats the call for the
-    /// remaining rows.
-    pub fn import_rows(
+impl Custody {
+    pub(crate) fn import_rows(
         &mut self,
+        context: &mut Context,
         rows: Arc<[ImportRow]>,
         first_index: usize,
         options: ImportOptions,
-        finish: impl FnOnce(&mut Self, ImportResult) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, ImportResult) + Send + 'static,
     ) {
-        if let Err(error) = self.check_import_capacity() {
-            return finish(self, Err(error));
+        if let Err(error) = self.check_import_capacity(context) {
+            return finish(self, context, Err(error));
         }
-        let now = self.now;
-        let max_edit_count = self
+        let now = context.now;
+        let max_edit_count = context
             .get_signing_bucket()
             .map_or(MAX_BATCH_EDITS, |bucket| bucket.get_tokens(now) as usize)
             .clamp(1, MAX_BATCH_EDITS);
         let signer = RowSigner {
-            identity: self.identity.clone(),
-            community: self.community,
-            reader: self.reader.clone(),
-            context: self.get_signing_context(),
+            identity: context.identity.clone(),
+            community: context.community,
+            reader: context.reader.clone(),
+            context: context.get_signing_context(),
             options,
         };
-        self.run_job(
+        context.spawn_job(
             move || signer.sign_rows(rows.get(first_index..).unwrap_or(&[]), max_edit_count),
-            move |peer, signed_rows| {
-                let result = peer.stage_signed_rows(signed_rows, options.should_push);
-                finish(peer, result);
+            move |this: &mut Self, context, signed_rows| {
+                let result = this.stage_signed_rows(context, signed_rows, options.should_push);
+                finish(this, context, result);
             },
         );
     }
 
-    /// Returns the error that [`Self::import_rows`] would give for the state or role of this peer.
-    pub fn check_import_allowed(&self) -> Result<(), SubmitError> {
-        if !self.is_ready() {
+    pub(crate) fn check_import_allowed(&self, context: &Context) -> Result<(), SubmitError> {
+        if !context.is_ready() {
             Err(SubmitError::Syncing)
-        } else if !self.roles.is_member(&self.peer_id()) {
+        } else if !context.roles.is_member(&context.peer_id()) {
             Err(SubmitError::NotMember)
         } else {
             Ok(())
         }
     }
 
-    fn check_import_capacity(&self) -> Result<(), SubmitError> {
-        self.check_import_allowed()?;
-        (self.store.is_accepting_writes().then_some(())).ok_or(SubmitError::StoreBusy)
+    fn check_import_capacity(&self, context: &Context) -> Result<(), SubmitError> {
+        self.check_import_allowed(context)?;
+        (context.store.is_accepting_writes().then_some(())).ok_or(SubmitError::StoreBusy)
     }
 
     fn stage_signed_rows(
         &mut self,
+        context: &mut Context,
         signed_rows: Vec<SignedRow>,
         should_push: bool,
     ) -> ImportResult {
-        self.check_import_capacity()?;
-        self.take_signing_tokens(signed_rows.iter().flatten().count())
+        self.check_import_capacity(context)?;
+        context
+            .take_signing_tokens(signed_rows.iter().flatten().count())
             .map_err(SubmitError::RateLimited)?;
         let mut edits = Vec::new();
         let stage_row = |signed_row: SignedRow| {
-            let staged_row = signed_row.and_then(|edit| self.stage_signed_row(edit, should_push));
+            let staged_row =
+                signed_row.and_then(|edit| self.stage_signed_row(context, edit, should_push));
             staged_row.map_or_else(
                 |outcome| outcome,
                 |edit| {
@@ -144,23 +144,28 @@ impl Context {
         };
         let outcomes = signed_rows.into_iter().map(stage_row).collect();
         if !edits.is_empty() {
-            self.retain_edits(&edits, &vec![true; edits.len()]);
-            self.enqueue_batch(&edits);
+            self.retain_edits(context, &edits, &vec![true; edits.len()]);
+            self.enqueue_batch(context, &edits);
             if !should_push {
-                self.advertise_unpushed_winners();
+                context.advertise_unpushed_winners();
             }
         }
         Ok(outcomes)
     }
 
-    fn stage_signed_row(&mut self, edit: VerifiedEdit, should_push: bool) -> SignedRow {
+    fn stage_signed_row(
+        &mut self,
+        context: &mut Context,
+        edit: VerifiedEdit,
+        should_push: bool,
+    ) -> SignedRow {
         let create_failure = |error: SubmitError| ImportOutcome::Failed(error.to_string());
-        let validity = self.roles.check_edit(&edit);
+        let validity = context.roles.check_edit(&edit);
         if validity != Validity::Valid {
             return Err(create_failure(SubmitError::Invalid(validity)));
         }
-        let winner =
-            (self.read_valid_winner(edit.key())).map_err(|error| create_failure(error.into()))?;
+        let winner = (context.read_valid_winner(edit.key()))
+            .map_err(|error| create_failure(error.into()))?;
         if winner.as_ref().map(VerifiedEdit::id) != edit.parent() {
             return Err(ImportOutcome::Failed(format!(
                 "the description of {} changed during the import",
@@ -168,8 +173,8 @@ impl Context {
             )));
         }
         // A batch is staged whole, even if it takes the store past its budget.
-        if !(should_push && super::retained::is_in_catalog(&self.publish_edit(&edit))) {
-            self.stage_winner(&edit);
+        if !(should_push && super::retained::is_in_catalog(&context.publish_edit(&edit))) {
+            context.stage_winner(&edit);
         }
         Ok(edit)
     }

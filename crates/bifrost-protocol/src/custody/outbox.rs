@@ -10,7 +10,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, PeerId, Signature, Signed, VerifiedEdit, decode, encode};
+use bifrost_record::{
+    Edit, EditId, PeerId, Signature, Signed, Validity, VerifiedEdit, decode, encode,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,10 +20,11 @@ use super::custodian::FULL_PAUSE;
 use super::selection::Candidate;
 use super::throttle::{ATTACK_PAUSE, Throttle};
 use super::{
-    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, CustodyStatus, CustodyTimer,
-    REQUIRED_ACKNOWLEDGEMENTS, SaveState, compute_batch_digest, list_ids,
+    Acknowledgement, Custody, CustodyStatus, CustodyTimer, REQUIRED_ACKNOWLEDGEMENTS, SaveState,
+    compute_batch_digest, list_ids,
 };
 use crate::message::Violation;
+use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
 use crate::packing::AddressedEdit;
 use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
@@ -135,16 +138,19 @@ impl Batch {
     }
 }
 
-impl Context {
-    /// Returns the acknowledgements of an own edit. Any other edit is `queued`, with none.
-    pub fn get_custody_status(&self, id: &EditId) -> Result<CustodyStatus, StoreError> {
-        let Some(number) = self.read_own_value::<BatchNumber>(&id.0)? else {
+impl Custody {
+    pub(crate) fn get_custody_status(
+        &self,
+        context: &Context,
+        id: &EditId,
+    ) -> Result<CustodyStatus, StoreError> {
+        let Some(number) = self.read_own_value::<BatchNumber>(context, &id.0)? else {
             return Ok(CustodyStatus::default());
         };
         let acknowledged_by: Vec<PeerId> =
-            (self.read_own_value(&number.to_be_bytes())?).unwrap_or_default();
+            (self.read_own_value(context, &number.to_be_bytes())?).unwrap_or_default();
         let is_saved = acknowledged_by.len() >= REQUIRED_ACKNOWLEDGEMENTS
-            && !self.custody.outbox.batches.contains_key(&number);
+            && !self.outbox.batches.contains_key(&number);
         Ok(CustodyStatus {
             state: if is_saved {
                 SaveState::Saved
@@ -155,35 +161,34 @@ impl Context {
         })
     }
 
-    /// Returns whether any own edit is still `queued`.
-    pub fn has_queued_edits(&self) -> bool {
-        let outbox = &self.custody.outbox;
+    pub(crate) fn has_queued_edits(&self) -> bool {
+        let outbox = &self.outbox;
         !outbox.batches.is_empty() || outbox.backlog_start.is_some()
     }
 
-    pub(super) fn start_outbox(&mut self) -> Result<(), StoreError> {
-        self.custody.outbox.next_number = self.read_own_value(NEXT_NUMBER_KEY)?.unwrap_or(0);
-        self.custody.outbox.backlog_start = Some(0);
-        self.load_backlog();
+    pub(super) fn start_outbox(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.outbox.next_number = self.read_own_value(context, NEXT_NUMBER_KEY)?.unwrap_or(0);
+        self.outbox.backlog_start = Some(0);
+        self.load_backlog(context);
         Ok(())
     }
 
     /// Makes `edits`, which are staged as retained, one batch, and asks custodians for it.
-    pub(super) fn enqueue_batch(&mut self, edits: &[VerifiedEdit]) {
-        self.save_signing_debt();
+    pub(super) fn enqueue_batch(&mut self, context: &mut Context, edits: &[VerifiedEdit]) {
+        self.save_signing_debt(context);
         let ids = list_ids(edits);
-        let number = self.custody.outbox.next_number;
-        self.custody.outbox.next_number += 1;
-        self.write_metadata(
+        let number = self.outbox.next_number;
+        self.outbox.next_number += 1;
+        context.write_metadata(
             Table::OwnEdits,
             NEXT_NUMBER_KEY,
             Some(encode(&(number + 1))),
         );
-        self.write_metadata(Table::Outbox, &number.to_be_bytes(), Some(encode(&ids)));
+        context.write_metadata(Table::Outbox, &number.to_be_bytes(), Some(encode(&ids)));
         for id in &ids {
-            self.write_metadata(Table::OwnEdits, &id.0, Some(encode(&number)));
+            context.write_metadata(Table::OwnEdits, &id.0, Some(encode(&number)));
         }
-        let outbox = &mut self.custody.outbox;
+        let outbox = &mut self.outbox;
         let batch = Batch::new(ids);
         let max_batch_count = match batch.priority {
             Priority::Interactive => MAX_ACTIVE_BATCHES,
@@ -193,46 +198,50 @@ impl Context {
             outbox.backlog_start.get_or_insert(number);
             return;
         }
-        self.activate_batch(number, batch);
-        let mut candidates = self.list_loaded_candidates();
-        self.dispatch_batch(number, &mut candidates);
-        if self.custody.outbox.throttle.is_active(self.now) {
-            self.schedule_dispatch();
+        self.activate_batch(context, number, batch);
+        let mut candidates = self.list_loaded_candidates(context);
+        self.dispatch_batch(context, number, &mut candidates);
+        if self.outbox.throttle.is_active(context.now) {
+            self.schedule_dispatch(context);
         }
     }
 
     /// Exempts the own edit `id` from the throttle: custodians take an endorsed edit in an attack too.
-    pub(super) fn record_own_endorsement(&mut self, id: &EditId) {
-        if let Ok(Some(number)) = self.read_own_value(&id.0)
-            && let Some(batch) = self.custody.outbox.batches.get_mut(&number)
+    pub(super) fn record_own_endorsement(&mut self, context: &mut Context, id: &EditId) {
+        if let Ok(Some(number)) = self.read_own_value(context, &id.0)
+            && let Some(batch) = self.outbox.batches.get_mut(&number)
         {
             batch.is_endorsed = true;
-            self.schedule_dispatch();
+            self.schedule_dispatch(context);
         }
     }
 
-    pub(super) fn schedule_dispatch(&mut self) {
+    pub(super) fn schedule_dispatch(&mut self, context: &mut Context) {
         if self.has_queued_edits() {
-            self.advance_timer(Timer::Custody(CustodyTimer::Dispatch), DISPATCH_DELAY);
+            context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), DISPATCH_DELAY);
         }
     }
 
     /// Times out silent custodians, and asks others for every batch that needs them.
-    pub(super) fn dispatch_outbox(&mut self) {
-        self.load_backlog();
+    pub(super) fn dispatch_outbox(&mut self, context: &mut Context) {
+        self.load_backlog(context);
         let mut next_deadline = None::<Instant>;
-        for batch in self.custody.outbox.batches.values_mut() {
+        for batch in self.outbox.batches.values_mut() {
             for request in &mut batch.requests {
-                if request.deadline.take_if(|time| *time <= self.now).is_some() {
+                if request
+                    .deadline
+                    .take_if(|time| *time <= context.now)
+                    .is_some()
+                {
                     batch.timeout_count += 1;
-                    self.metrics.add("custody_requests", "timed_out", 1);
-                    let state = self.custody.links.entry(request.link).or_default();
-                    state.outbound.demoted_until = self.now + DEMOTION_DURATION;
+                    context.metrics.add("custody_requests", "timed_out", 1);
+                    let state = self.links.entry(request.link).or_default();
+                    state.outbound.demoted_until = context.now + DEMOTION_DURATION;
                 }
                 next_deadline = next_deadline.into_iter().chain(request.deadline).min();
             }
         }
-        let mut candidates = self.list_loaded_candidates();
+        let mut candidates = self.list_loaded_candidates(context);
         let pause_ends = (candidates.iter()).flat_map(|candidate| {
             [
                 candidate.refused_until,
@@ -240,29 +249,30 @@ impl Context {
                 candidate.deferred_until,
             ]
         });
-        let outbox = &mut self.custody.outbox;
+        let outbox = &mut self.outbox;
         let oldest_throttled = outbox
             .batches
             .iter()
             .find(|(_, batch)| batch.is_throttled());
-        (outbox.throttle).admit_batch(oldest_throttled.map(|(number, _)| *number), self.now);
+        (outbox.throttle).admit_batch(oldest_throttled.map(|(number, _)| *number), context.now);
         let wake_times = pause_ends
             .chain(outbox.throttle.get_pause_end())
-            .filter(|time| *time > self.now);
+            .filter(|time| *time > context.now);
         if let Some(time) = wake_times.chain(next_deadline).min()
             && self.has_queued_edits()
         {
-            self.advance_timer(Timer::Custody(CustodyTimer::Dispatch), time - self.now);
+            context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), time - context.now);
         }
         // The newest first: a user is most likely to be waiting for it.
-        let numbers: Vec<_> = self.custody.outbox.batches.keys().rev().copied().collect();
+        let numbers: Vec<_> = self.outbox.batches.keys().rev().copied().collect();
         for number in numbers {
-            self.dispatch_batch(number, &mut candidates);
+            self.dispatch_batch(context, number, &mut candidates);
         }
     }
 
     pub(super) fn handle_acknowledgement(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         number: BatchNumber,
         signature: Signature,
@@ -271,41 +281,46 @@ impl Context {
         let Some(request) = self.take_request(link, number) else {
             return Ok(());
         };
-        let batch = &self.custody.outbox.batches[&number];
+        let batch = &self.outbox.batches[&number];
         let payload = Acknowledgement {
             custodian: request.peer,
             batch_digest: compute_batch_digest(&batch.ids),
         };
-        Signed { payload, signature }.verify(&self.community)?;
+        Signed { payload, signature }.verify(&context.community)?;
         let groups: Vec<_> = (batch.custodians.iter())
-            .map(|peer| self.get_trust_group(peer))
+            .map(|peer| self.get_trust_group(context, peer))
             .collect();
         let is_needed = batch.custodians.len() < REQUIRED_ACKNOWLEDGEMENTS
             && !batch.custodians.contains(&request.peer)
-            && self.is_group_allowed(self.get_trust_group(&request.peer), &groups);
+            && self.is_group_allowed(
+                context,
+                self.get_trust_group(context, &request.peer),
+                &groups,
+            );
         if batch.priority == Priority::Interactive {
-            let round_trip = self.links.get(&link).map(|state| state.round_trip);
+            let round_trip = context.links.get(&link).map(|state| state.round_trip);
             let sample =
-                (self.now - request.sent_at).saturating_sub(round_trip.unwrap_or_default());
-            let average = &mut self.custody.outbox.processing_time;
+                (context.now - request.sent_at).saturating_sub(round_trip.unwrap_or_default());
+            let average = &mut self.outbox.processing_time;
             *average = (*average * 7 + sample.min(Duration::from_secs(1))) / 8;
         }
-        if let Some(state) = self.get_custody_link(link) {
+        if let Some(state) = self.get_custody_link(context, link) {
             state.outbound.demoted_until = Instant(0);
             state.outbound.deferred_since = None;
         }
-        if is_needed && let Some(batch) = self.custody.outbox.batches.get_mut(&number) {
+        if is_needed && let Some(batch) = self.outbox.batches.get_mut(&number) {
             batch.custodians.push(request.peer);
             let custodians = encode(&batch.custodians);
-            self.write_metadata(Table::OwnEdits, &number.to_be_bytes(), Some(custodians));
-            self.report_batch_progress(number);
+            context.write_metadata(Table::OwnEdits, &number.to_be_bytes(), Some(custodians));
+            self.report_batch_progress(context, number);
         }
-        self.schedule_dispatch();
+        self.schedule_dispatch(context);
         Ok(())
     }
 
     pub(super) fn handle_custody_refusal(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         number: BatchNumber,
         retry_after_ms: u32,
@@ -313,53 +328,63 @@ impl Context {
         let Some(request) = self.take_request(link, number) else {
             return;
         };
-        self.metrics.add("custody_requests", "refused", 1);
+        context.metrics.add("custody_requests", "refused", 1);
         let pause = Duration::from_millis(retry_after_ms.into());
-        let refused_until = self.now + pause.clamp(MIN_REFUSAL_PAUSE, MAX_TIMEOUT);
+        let refused_until = context.now + pause.clamp(MIN_REFUSAL_PAUSE, MAX_TIMEOUT);
         if pause >= ATTACK_PAUSE
             && !request.is_endorsed
-            && self.roles.is_member(&request.peer)
-            && !self.roles.is_member(&self.peer_id())
+            && context.roles.is_member(&request.peer)
+            && !context.roles.is_member(&context.peer_id())
         {
-            if self.is_repeatedly_refused() {
-                let outbox = &mut self.custody.outbox;
-                outbox.throttle.record_refusal(self.now);
+            if context.is_repeatedly_refused() {
+                let outbox = &mut self.outbox;
+                outbox.throttle.record_refusal(context.now);
                 outbox
                     .batches
                     .values_mut()
                     .for_each(|batch| batch.was_throttled = true);
-            } else if let Some(state) = self.get_custody_link(link) {
+            } else if let Some(state) = self.get_custody_link(context, link) {
                 state.outbound.unendorsed_refused_until = refused_until;
             }
-        } else if let Some(state) = self.get_custody_link(link) {
+        } else if let Some(state) = self.get_custody_link(context, link) {
             state.outbound.refused_until = refused_until;
         }
-        self.schedule_dispatch();
+        self.schedule_dispatch(context);
     }
 
     /// Unlike a refusal, this starts no throttle: other neighbors have totals of their own.
-    pub(super) fn handle_full_custodian(&mut self, link: LinkId, number: BatchNumber) {
+    pub(super) fn handle_full_custodian(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        number: BatchNumber,
+    ) {
         let Some(request) = self.take_request(link, number) else {
             return;
         };
-        self.metrics.add("custody_requests", "refused", 1);
-        let is_unendorsed = !request.is_endorsed && !self.roles.is_member(&self.peer_id());
-        let state = &mut self.custody.links.entry(link).or_default().outbound;
+        context.metrics.add("custody_requests", "refused", 1);
+        let is_unendorsed = !request.is_endorsed && !context.roles.is_member(&context.peer_id());
+        let state = &mut self.links.entry(link).or_default().outbound;
         match is_unendorsed {
-            true => state.unendorsed_refused_until = self.now + FULL_PAUSE,
-            false => state.refused_until = self.now + FULL_PAUSE,
+            true => state.unendorsed_refused_until = context.now + FULL_PAUSE,
+            false => state.refused_until = context.now + FULL_PAUSE,
         }
-        self.schedule_dispatch();
+        self.schedule_dispatch(context);
     }
 
-    pub(super) fn handle_custody_deferral(&mut self, link: LinkId, number: BatchNumber) {
-        let now = self.now;
+    pub(super) fn handle_custody_deferral(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        number: BatchNumber,
+    ) {
+        let now = context.now;
         let Some(request) = self.take_request(link, number) else {
             return;
         };
-        let is_bulk = self.custody.outbox.batches[&number].priority == Priority::Bulk;
+        let is_bulk = self.outbox.batches[&number].priority == Priority::Bulk;
         let Some(state) = self
-            .get_custody_link(request.link)
+            .get_custody_link(context, request.link)
             .map(|state| &mut state.outbound)
         else {
             return;
@@ -369,103 +394,109 @@ impl Context {
         } else {
             state.refused_until = now + MAX_TIMEOUT;
         }
-        self.metrics.add("custody_requests", "deferred", 1);
-        self.schedule_dispatch();
+        context.metrics.add("custody_requests", "deferred", 1);
+        self.schedule_dispatch(context);
     }
 
-    pub(super) fn resend_batch(&mut self, link: LinkId, number: BatchNumber) {
-        let request = (self.custody.outbox.batches.get_mut(&number)).and_then(|batch| {
+    pub(super) fn resend_batch(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        number: BatchNumber,
+    ) {
+        let request = (self.outbox.batches.get_mut(&number)).and_then(|batch| {
             let mut requests = batch.requests.iter_mut();
             requests.find(|request| request.link == link && request.is_abbreviated)
         });
         let Some(request) = request else { return };
         if std::mem::take(&mut request.is_delta_withheld) {
-            let id = self.custody.outbox.batches[&number].ids[0];
-            let content = self.pack_own_edit(id, &mut None);
-            self.send_custody_request(link, Channel::Datagram, number, content);
+            let id = self.outbox.batches[&number].ids[0];
+            let content = self.pack_own_edit(context, id, &mut None);
+            self.send_custody_request(context, link, Channel::Datagram, number, content);
         } else {
             request.is_abbreviated = false;
-            self.metrics.add("custody_requests", "resent_whole", 1);
-            self.send_stored_batch(link, number);
+            context.metrics.add("custody_requests", "resent_whole", 1);
+            self.send_stored_batch(context, link, number);
         }
     }
 
     fn read_own_value<T: Serialize + DeserializeOwned>(
         &self,
+        context: &Context,
         key: &[u8],
     ) -> Result<Option<T>, StoreError> {
-        let bytes = self.reader.get_metadata(Table::OwnEdits, key)?;
+        let bytes = context.reader.get_metadata(Table::OwnEdits, key)?;
         let value = bytes.map(|bytes| decode(&bytes)).transpose();
         value.map_err(|error| StoreError::Corrupt(format!("own edit status: {error}")))
     }
 
-    fn activate_batch(&mut self, number: BatchNumber, mut batch: Batch) {
+    fn activate_batch(&mut self, context: &mut Context, number: BatchNumber, mut batch: Batch) {
         batch.was_throttled =
-            self.custody.outbox.throttle.is_active(self.now) && self.is_repeatedly_refused();
-        self.custody.outbox.batches.insert(number, batch);
-        self.run_when_durable(move |peer| {
-            if let Some(batch) = peer.custody.outbox.batches.get_mut(&number) {
+            self.outbox.throttle.is_active(context.now) && context.is_repeatedly_refused();
+        self.outbox.batches.insert(number, batch);
+        context.defer_until_durable(move |this: &mut Self, context| {
+            if let Some(batch) = this.outbox.batches.get_mut(&number) {
                 batch.is_durable = true;
-                peer.report_batch_progress(number);
+                this.report_batch_progress(context, number);
             }
         });
     }
 
     /// Loads batches from disk while there is room.
-    fn load_backlog(&mut self) {
-        while let Some(first_number) = self.custody.outbox.backlog_start
-            && self.custody.outbox.batches.len() < MAX_BACKLOG_BATCHES
+    fn load_backlog(&mut self, context: &mut Context) {
+        while let Some(first_number) = self.outbox.backlog_start
+            && self.outbox.batches.len() < MAX_BACKLOG_BATCHES
         {
-            let entries = (self.reader)
+            let entries = (context.reader)
                 .list_metadata(Table::Outbox, &first_number.to_be_bytes(), 1)
                 .inspect_err(|error| tracing::warn!(%error, "cannot read the outbox"));
             let Ok(entries) = entries else { return };
             let entry = entries.first().and_then(|(key, value)| {
                 Some((BatchNumber::from_be_bytes(*key.first_chunk()?), value))
             });
-            self.custody.outbox.backlog_start = entry.map(|(number, _)| number + 1);
+            self.outbox.backlog_start = entry.map(|(number, _)| number + 1);
             if let Some((number, value)) = entry
-                && !self.custody.outbox.batches.contains_key(&number)
+                && !self.outbox.batches.contains_key(&number)
                 && let Ok(ids) = decode::<Vec<EditId>>(value)
             {
                 let mut batch = Batch::new(ids);
-                let custodians = self.read_own_value(&number.to_be_bytes());
+                let custodians = self.read_own_value(context, &number.to_be_bytes());
                 batch.custodians = custodians.ok().flatten().unwrap_or_default();
                 let first_edit = batch
                     .ids
                     .first()
-                    .and_then(|id| self.reader.get_edit(id).ok()?);
+                    .and_then(|id| context.reader.get_edit(id).ok()?);
                 batch.is_endorsed = first_edit.is_some_and(|edit| edit.endorsement.is_some());
-                self.activate_batch(number, batch);
+                self.activate_batch(context, number, batch);
             }
         }
     }
 
     /// Finishes the batch if it is saved, and tells the user of an interactive one.
-    fn report_batch_progress(&mut self, number: BatchNumber) {
-        let batch = &self.custody.outbox.batches[&number];
+    fn report_batch_progress(&mut self, context: &mut Context, number: BatchNumber) {
+        let batch = &self.outbox.batches[&number];
         let interactive_id = (batch.ids.first().copied()).filter(|_| batch.ids.len() == 1);
         if batch.is_durable && batch.custodians.len() >= REQUIRED_ACKNOWLEDGEMENTS {
-            self.metrics.add("own_edits", "saved", batch.ids.len());
-            self.custody.outbox.batches.remove(&number);
-            self.write_metadata(Table::Outbox, &number.to_be_bytes(), None);
-            self.schedule_dispatch();
+            context.metrics.add("own_edits", "saved", batch.ids.len());
+            self.outbox.batches.remove(&number);
+            context.write_metadata(Table::Outbox, &number.to_be_bytes(), None);
+            self.schedule_dispatch(context);
         }
         if let Some(id) = interactive_id {
-            self.emit(Event::EditStatusChanged(id));
+            context.emit(Event::EditStatusChanged(id));
         }
     }
 
     fn take_request(&mut self, link: LinkId, number: BatchNumber) -> Option<Request> {
-        let requests = &mut self.custody.outbox.batches.get_mut(&number)?.requests;
+        let requests = &mut self.outbox.batches.get_mut(&number)?.requests;
         let index = requests.iter().position(|request| request.link == link)?;
         Some(requests.swap_remove(index))
     }
 
     /// Lists the candidates, each with the number of requests that it has yet to answer.
-    fn list_loaded_candidates(&self) -> Vec<Candidate> {
-        let mut candidates = self.list_custody_candidates();
-        for batch in self.custody.outbox.batches.values() {
+    fn list_loaded_candidates(&self, context: &Context) -> Vec<Candidate> {
+        let mut candidates = self.list_custody_candidates(context);
+        for batch in self.outbox.batches.values() {
             for request in batch.list_live_requests() {
                 if let Ok(index) = candidates.binary_search_by_key(&request.link, |c| c.link) {
                     candidates[index].request_counts[batch.priority as usize] += 1;
@@ -476,19 +507,24 @@ impl Context {
     }
 
     /// Sends requests until 3 custodians have acknowledged the batch or are about to.
-    fn dispatch_batch(&mut self, number: BatchNumber, candidates: &mut [Candidate]) {
-        let Some(batch) = self.custody.outbox.batches.get(&number) else {
+    fn dispatch_batch(
+        &mut self,
+        context: &mut Context,
+        number: BatchNumber,
+        candidates: &mut [Candidate],
+    ) {
+        let Some(batch) = self.outbox.batches.get(&number) else {
             return;
         };
-        let throttle = &self.custody.outbox.throttle;
-        let is_throttled = batch.is_throttled() && !self.roles.is_member(&self.peer_id());
-        if is_throttled && !throttle.is_permitted(number, self.now) {
+        let throttle = &self.outbox.throttle;
+        let is_throttled = batch.is_throttled() && !context.roles.is_member(&context.peer_id());
+        if is_throttled && !throttle.is_permitted(number, context.now) {
             return;
         }
         let mut packed_edit = None;
-        while let Some(index) = self.choose_custodian(number, candidates) {
+        while let Some(index) = self.choose_custodian(context, number, candidates) {
             let candidate = &mut candidates[index];
-            let outbox = &mut self.custody.outbox;
+            let outbox = &mut self.outbox;
             let Some(batch) = outbox.batches.get_mut(&number) else {
                 return;
             };
@@ -507,29 +543,37 @@ impl Context {
             batch.requests.push(Request {
                 link,
                 peer: candidate.peer,
-                sent_at: self.now,
-                deadline: Some(self.now + timeout),
+                sent_at: context.now,
+                deadline: Some(context.now + timeout),
                 is_abbreviated: true,
                 is_delta_withheld: is_throttled && batch.ids.len() == 1,
                 is_endorsed: batch.is_endorsed,
             });
             let (channel, content) = match batch.ids[..] {
                 [id] if is_throttled => (Channel::Datagram, BatchContent::Ids(vec![id])),
-                [id] => (Channel::Datagram, self.pack_own_edit(id, &mut packed_edit)),
+                [id] => (
+                    Channel::Datagram,
+                    self.pack_own_edit(context, id, &mut packed_edit),
+                ),
                 _ => (Channel::Control, BatchContent::Ids(batch.ids.clone())),
             };
-            self.send_custody_request(link, channel, number, content);
-            self.metrics.add("custody_requests", "sent", 1);
-            self.pin_link(link, timeout);
-            self.advance_timer(Timer::Custody(CustodyTimer::Dispatch), timeout);
+            self.send_custody_request(context, link, channel, number, content);
+            context.metrics.add("custody_requests", "sent", 1);
+            context.pin_link(link, timeout);
+            context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), timeout);
         }
     }
 
     /// Returns the edit as a delta. `cache` saves packing it again for the next custodian.
-    fn pack_own_edit(&self, id: EditId, cache: &mut Option<AddressedEdit>) -> BatchContent {
+    fn pack_own_edit(
+        &self,
+        context: &Context,
+        id: EditId,
+        cache: &mut Option<AddressedEdit>,
+    ) -> BatchContent {
         if cache.is_none() {
-            let edit = self.reader.get_edit(&id).ok().flatten();
-            *cache = edit.map(|edit| self.pack_edit(&edit));
+            let edit = context.reader.get_edit(&id).ok().flatten();
+            *cache = edit.map(|edit| context.pack_edit(&edit));
         }
         match cache {
             Some(addressed) => BatchContent::Packed(Box::new(addressed.clone())),
@@ -538,8 +582,13 @@ impl Context {
     }
 
     /// Returns the index of the next candidate to ask, if the batch needs one and one is free.
-    fn choose_custodian(&self, number: BatchNumber, candidates: &[Candidate]) -> Option<usize> {
-        let batch = self.custody.outbox.batches.get(&number)?;
+    fn choose_custodian(
+        &self,
+        context: &Context,
+        number: BatchNumber,
+        candidates: &[Candidate],
+    ) -> Option<usize> {
+        let batch = self.outbox.batches.get(&number)?;
         let asked_peers = batch.list_live_requests().map(|request| request.peer);
         let holders: Vec<PeerId> = batch
             .custodians
@@ -552,16 +601,16 @@ impl Context {
         }
         let groups: Vec<_> = holders
             .iter()
-            .map(|peer| self.get_trust_group(peer))
+            .map(|peer| self.get_trust_group(context, peer))
             .collect();
         let priority = batch.priority as usize;
         let (index, best) = (candidates.iter().enumerate())
             .filter(|(_, candidate)| {
                 !holders.contains(&candidate.peer)
-                    && candidate.refused_until <= self.now
-                    && (batch.is_endorsed || candidate.unendorsed_refused_until <= self.now)
+                    && candidate.refused_until <= context.now
+                    && (batch.is_endorsed || candidate.unendorsed_refused_until <= context.now)
                     && (candidate.is_ready || batch.priority == Priority::Interactive)
-                    && self.is_group_allowed(candidate.group, &groups)
+                    && self.is_group_allowed(context, candidate.group, &groups)
             })
             .min_by_key(|(_, candidate)| {
                 let asked_at = batch
@@ -571,19 +620,25 @@ impl Context {
             })?;
         // A busy custodian is worth the wait: falling back would hand a burst to strangers.
         let is_busy = best.request_counts[priority] >= MAX_REQUESTS_PER_LINK[priority]
-            || batch.priority == Priority::Bulk && best.deferred_until > self.now;
+            || batch.priority == Priority::Bulk && best.deferred_until > context.now;
         (!is_busy).then_some(index)
     }
 
-    fn send_stored_batch(&mut self, link: LinkId, number: BatchNumber) {
-        let batch = &self.custody.outbox.batches[&number];
+    fn send_stored_batch(&mut self, context: &mut Context, link: LinkId, number: BatchNumber) {
+        let batch = &self.outbox.batches[&number];
         let (ids, channel) = (batch.ids.clone(), select_channel(batch.priority));
-        let reader = self.reader.clone();
-        self.run_job(
+        let reader = context.reader.clone();
+        context.spawn_job(
             move || super::custodian::read_edits(&*reader, &ids),
-            move |peer, edits| match edits {
+            move |this: &mut Self, context, edits| match edits {
                 Some(edits) => {
-                    peer.send_custody_request(link, channel, number, copy_whole_edits(&edits));
+                    this.send_custody_request(
+                        context,
+                        link,
+                        channel,
+                        number,
+                        copy_whole_edits(&edits),
+                    );
                 }
                 None => tracing::warn!(batch = number, "cannot read a queued edit from the store"),
             },
@@ -592,12 +647,25 @@ impl Context {
 
     fn send_custody_request(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         channel: Channel,
         batch: BatchNumber,
         content: BatchContent,
     ) {
-        self.send(link, channel, CustodyMessage::Request { batch, content });
+        context.send(link, channel, CustodyMessage::Request { batch, content });
+    }
+
+    /// Publishes and saves `edit`, which this peer has just signed.
+    /// It takes no signing token.
+    pub(crate) fn submit_signed_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        let is_valid = context.roles.check_edit(edit) == Validity::Valid;
+        let is_in_catalog = is_valid && super::retained::is_in_catalog(&context.publish_edit(edit));
+        self.retain_edits(context, std::slice::from_ref(edit), &[is_in_catalog]);
+        self.enqueue_batch(context, std::slice::from_ref(edit));
+        if !is_valid {
+            context.request_admission(edit);
+        }
     }
 }
 

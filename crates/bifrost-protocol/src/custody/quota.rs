@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use bifrost_record::{InviteId, PeerId, Role, VerifiedEdit, decode, encode};
 use serde::{Deserialize, Serialize};
 
+use super::Custody;
 use super::guest_limit::truncate_ipv6;
 use crate::store::Table;
 use crate::{Context, LinkId};
@@ -107,22 +108,33 @@ pub(super) fn compute_charged_bytes(edit: &VerifiedEdit) -> u64 {
     encode::<bifrost_record::Edit>(edit).len() as u64 + OVERHEAD_BYTES
 }
 
-impl Context {
+impl Custody {
     /// Returns the accounts for an edit of `author` that arrived on `link`, which must be open.
-    pub(super) fn find_payer(&self, link: LinkId, author: PeerId, is_valid: bool) -> Payer {
-        let sender = &self.links[&link];
+    pub(super) fn find_payer(
+        &self,
+        context: &Context,
+        link: LinkId,
+        author: PeerId,
+        is_valid: bool,
+    ) -> Payer {
+        let sender = &context.links[&link];
         let network = Account::Network(truncate_ipv6(sender.address.ip(), IPV6_SITE_PREFIX_BITS));
         let is_renewal = sender.peer != author;
-        let (pool, group) = match self.roles.get_role(&author) {
+        let (pool, group) = match context.roles.get_role(&author) {
             _ if is_renewal && !sender.is_trusted => (Pool::UnendorsedGuests, network),
             Role::Owner | Role::Moderator => (Pool::Moderators, Account::Sender(author)),
             Role::Member => {
-                let invite = self.roles.get_grant(&author).and_then(|grant| grant.invite);
+                let invite = context
+                    .roles
+                    .get_grant(&author)
+                    .and_then(|grant| grant.invite);
                 let group = invite.map_or(Account::Sender(author), Account::Invite);
                 (Pool::Members, group)
             }
             _ if is_renewal => (Pool::RenewedGuests, Account::Sender(sender.peer)),
-            _ if is_valid || self.has_custody_credit(&author) => (Pool::SponsoredGuests, network),
+            _ if is_valid || context.has_custody_credit(&author) => {
+                (Pool::SponsoredGuests, network)
+            }
             _ => (Pool::UnendorsedGuests, network),
         };
         Payer {
@@ -133,39 +145,65 @@ impl Context {
     }
 
     /// Returns whether the disk and the accounts of `payer` have room for `byte_count` more bytes.
-    pub(super) fn has_custody_space(&self, payer: &Payer, byte_count: u64) -> bool {
-        let totals = (payer.list_account_keys()).map(|key| self.read_total(&key) + byte_count);
-        let disk_limit = self.store.get_disk_limit();
+    pub(super) fn has_custody_space(
+        &self,
+        context: &Context,
+        payer: &Payer,
+        byte_count: u64,
+    ) -> bool {
+        let totals =
+            (payer.list_account_keys()).map(|key| self.read_total(context, &key) + byte_count);
+        let disk_limit = context.store.get_disk_limit();
         let quota = payer.pool.get_quota(disk_limit.map(|limit| limit.bytes));
         disk_limit.is_none_or(|limit| !limit.is_reached) && quota.permits_totals(totals)
     }
 
     /// Adds `byte_change` to the totals of `payer`.
-    pub(super) fn update_custody_totals(&mut self, payer: &Payer, byte_change: i64) {
+    pub(super) fn update_custody_totals(
+        &mut self,
+        context: &mut Context,
+        payer: &Payer,
+        byte_change: i64,
+    ) {
         for key in payer.list_account_keys() {
-            let total = self.read_total(&key).saturating_add_signed(byte_change);
-            self.write_metadata(Table::Custody, &key, (total > 0).then(|| encode(&total)));
+            let total = self
+                .read_total(context, &key)
+                .saturating_add_signed(byte_change);
+            context.write_metadata(Table::Custody, &key, (total > 0).then(|| encode(&total)));
         }
     }
 
     /// Moves `edit`, which has become valid, out of the pool of unendorsed edits if another has room.
-    pub(super) fn transfer_custody_charge(&mut self, payer: Payer, edit: &VerifiedEdit) {
+    pub(super) fn transfer_custody_charge(
+        &mut self,
+        context: &mut Context,
+        payer: Payer,
+        edit: &VerifiedEdit,
+    ) {
         let byte_count = compute_charged_bytes(edit);
         let sponsored_payer = Payer {
             pool: Pool::SponsoredGuests,
             ..payer
         };
         if payer.pool == Pool::UnendorsedGuests
-            && self.has_custody_space(&sponsored_payer, byte_count)
+            && self.has_custody_space(context, &sponsored_payer, byte_count)
         {
             let endorsement_bytes = edit.endorsement.as_ref().map_or(0, |e| encode(e).len());
-            self.update_custody_totals(&sponsored_payer, byte_count as i64);
-            self.update_custody_totals(&payer, endorsement_bytes as i64 - byte_count as i64);
+            self.update_custody_totals(context, &sponsored_payer, byte_count as i64);
+            self.update_custody_totals(
+                context,
+                &payer,
+                endorsement_bytes as i64 - byte_count as i64,
+            );
         }
     }
 
-    fn read_total(&self, key: &[u8]) -> u64 {
-        let value = self.reader.get_metadata(Table::Custody, key).ok().flatten();
+    fn read_total(&self, context: &Context, key: &[u8]) -> u64 {
+        let value = context
+            .reader
+            .get_metadata(Table::Custody, key)
+            .ok()
+            .flatten();
         value.and_then(|bytes| decode(&bytes).ok()).unwrap_or(0)
     }
 }

@@ -13,7 +13,7 @@ use bifrost_record::{EditId, RecordId, Validity, VerifiedEdit, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::quota::Payer;
-use super::{CustodyTimer, compute_batch_digest};
+use super::{Custody, CustodyTimer, compute_batch_digest};
 use crate::runtime::Timer;
 use crate::store::{StoreError, StoreReader, Table, Write};
 use crate::{Acceptance, Context};
@@ -90,105 +90,131 @@ fn read_unaccepted_page(
         .collect())
 }
 
-impl Context {
+impl Custody {
     /// Stages own `edits` as retained. `are_in_catalog` has one value for each.
-    pub(super) fn retain_edits(&mut self, edits: &[VerifiedEdit], are_in_catalog: &[bool]) {
-        self.hold_edits(edits, are_in_catalog, Holding::new(None, self.unix_ms));
+    pub(super) fn retain_edits(
+        &mut self,
+        context: &mut Context,
+        edits: &[VerifiedEdit],
+        are_in_catalog: &[bool],
+    ) {
+        self.hold_edits(
+            context,
+            edits,
+            are_in_catalog,
+            Holding::new(None, context.unix_ms),
+        );
     }
 
     /// Like [`Self::retain_edits`], with the `holding` of those that are not in the catalog.
     pub(super) fn hold_edits(
         &mut self,
+        context: &mut Context,
         edits: &[VerifiedEdit],
         are_in_catalog: &[bool],
         holding: Holding,
     ) {
         let mut accepted_ids = Vec::new();
         for (edit, is_in_catalog) in edits.iter().zip(are_in_catalog) {
-            self.write(Write::Retain { edit: edit.clone() });
+            context.write(Write::Retain { edit: edit.clone() });
             if *is_in_catalog {
                 accepted_ids.push(edit.id());
                 continue;
             }
-            if self.read_holding(&edit.id()).is_none() {
-                self.write_holding(&edit.id(), Some(holding));
+            if self.read_holding(context, &edit.id()).is_none() {
+                self.write_holding(context, &edit.id(), Some(holding));
             }
-            match self.roles.check_edit(edit) {
-                Validity::Valid => self.schedule_retained_review(),
-                _ => self.schedule_waiting_edit(edit),
+            match context.roles.check_edit(edit) {
+                Validity::Valid => self.schedule_retained_review(context),
+                _ => self.schedule_waiting_edit(context, edit),
             }
         }
-        self.list_as_unarchived(&accepted_ids);
+        self.list_as_unarchived(context, &accepted_ids);
     }
 
     /// Returns whether one of the two lists shows that the batch `ids` is already retained.
-    pub(super) fn is_batch_listed(&self, ids: &[EditId]) -> bool {
+    pub(super) fn is_batch_listed(&self, context: &Context, ids: &[EditId]) -> bool {
         let key = make_key(UNARCHIVED_PREFIX, &compute_batch_digest(ids));
-        matches!(self.reader.get_metadata(Table::Custody, &key), Ok(Some(_)))
-            || ids.iter().all(|id| self.read_holding(id).is_some())
+        matches!(
+            context.reader.get_metadata(Table::Custody, &key),
+            Ok(Some(_))
+        ) || ids
+            .iter()
+            .all(|id| self.read_holding(context, id).is_some())
     }
 
     /// Release 0.3.0 stored empty values, which give the largest `since_ms`.
-    pub(super) fn read_holding(&self, id: &EditId) -> Option<Holding> {
+    pub(super) fn read_holding(&self, context: &Context, id: &EditId) -> Option<Holding> {
         let key = make_key(UNACCEPTED_PREFIX, &id.0);
-        let value = self.reader.get_metadata(Table::Custody, &key).ok()??;
+        let value = context.reader.get_metadata(Table::Custody, &key).ok()??;
         Some(decode(&value).unwrap_or(Holding::new(None, u64::MAX)))
     }
 
-    pub(super) fn write_holding(&mut self, id: &EditId, holding: Option<Holding>) {
+    pub(super) fn write_holding(
+        &mut self,
+        context: &mut Context,
+        id: &EditId,
+        holding: Option<Holding>,
+    ) {
         let key = make_key(UNACCEPTED_PREFIX, &id.0);
-        self.write_metadata(Table::Custody, &key, holding.as_ref().map(encode));
+        context.write_metadata(Table::Custody, &key, holding.as_ref().map(encode));
     }
 
     /// Publishes those of `edits` that have become valid, and removes them and the outranked ones
     /// from the list. Returns the others.
-    pub(super) fn settle_edits(&mut self, mut edits: Vec<VerifiedEdit>) -> Vec<VerifiedEdit> {
+    pub(super) fn settle_edits(
+        &mut self,
+        context: &mut Context,
+        mut edits: Vec<VerifiedEdit>,
+    ) -> Vec<VerifiedEdit> {
         let mut accepted_ids = Vec::new();
         edits.retain(|edit| {
-            let winner = self.reader.get_winner(edit.key()).ok().flatten();
+            let winner = context.reader.get_winner(edit.key()).ok().flatten();
             let is_outranked = winner.is_some_and(|winner| winner.rank() >= edit.rank());
-            let is_settled = match self.roles.check_edit(edit) {
-                Validity::Valid if is_in_catalog(&self.publish_edit(edit)) => {
+            let is_settled = match context.roles.check_edit(edit) {
+                Validity::Valid if is_in_catalog(&context.publish_edit(edit)) => {
                     accepted_ids.push(edit.id());
                     if let Some(Holding {
                         payer: Some(payer), ..
-                    }) = self.read_holding(&edit.id())
+                    }) = self.read_holding(context, &edit.id())
                     {
-                        self.transfer_custody_charge(payer, edit);
+                        self.transfer_custody_charge(context, payer, edit);
                     }
                     true
                 }
                 Validity::Valid => false,
                 // A moderator can merge a proposal into a later version.
-                Validity::Proposal => matches!(self.get_review_decision(&edit.id()), Ok(Some(_))),
+                Validity::Proposal => {
+                    matches!(context.get_review_decision(&edit.id()), Ok(Some(_)))
+                }
                 _ => is_outranked,
             };
             if is_settled {
-                self.write_holding(&edit.id(), None);
+                self.write_holding(context, &edit.id(), None);
             }
             !is_settled
         });
-        self.list_as_unarchived(&accepted_ids);
+        self.list_as_unarchived(context, &accepted_ids);
         edits
     }
 
     /// Starts a pass over the edits that are not in the catalog, after the current one.
-    pub(super) fn schedule_retained_review(&mut self) {
-        let state = &mut self.custody.review;
+    pub(super) fn schedule_retained_review(&mut self, context: &mut Context) {
+        let state = &mut self.review;
         state.is_another_pass_needed = true;
         if state.next_key.is_none() {
-            self.advance_timer(
+            context.advance_timer(
                 Timer::Custody(CustodyTimer::Review),
                 Duration::from_millis(1),
             );
         }
     }
 
-    pub(super) fn review_retained_page(&mut self) {
-        if !self.is_ready() || self.custody.review.is_job_running {
+    pub(super) fn review_retained_page(&mut self, context: &mut Context) {
+        if !context.is_ready() || self.review.is_job_running {
             return;
         }
-        let state = &mut self.custody.review;
+        let state = &mut self.review;
         if state.next_key.is_none() && std::mem::take(&mut state.is_another_pass_needed) {
             state.next_key = Some(vec![UNACCEPTED_PREFIX]);
         }
@@ -196,37 +222,40 @@ impl Context {
             return;
         };
         state.is_job_running = true;
-        let reader = self.reader.clone();
-        self.run_job(
+        let reader = context.reader.clone();
+        context.spawn_job(
             move || read_unaccepted_page(&*reader, &first_key),
-            |peer, page| {
-                peer.custody.review.is_job_running = false;
-                let delay = match page.is_ok_and(|page| peer.review_page(&page)) {
+            |this: &mut Self, context, page| {
+                this.review.is_job_running = false;
+                let delay = match page.is_ok_and(|page| this.review_page(context, &page)) {
                     true => REVIEW_PAGE_INTERVAL,
                     false => REVIEW_RETRY_INTERVAL,
                 };
-                peer.set_timer(Timer::Custody(CustodyTimer::Review), delay);
+                context.set_timer(Timer::Custody(CustodyTimer::Review), delay);
             },
         );
     }
 
     /// Returns false if the page must be read again.
-    fn review_page(&mut self, page: &[(EditId, Option<VerifiedEdit>)]) -> bool {
+    fn review_page(
+        &mut self,
+        context: &mut Context,
+        page: &[(EditId, Option<VerifiedEdit>)],
+    ) -> bool {
         let edits = page.iter().filter_map(|(_, edit)| edit.clone());
-        for edit in self.settle_edits(edits.collect()) {
-            if !self.custody.review.has_finished_pass
-                && self.roles.check_edit(&edit) != Validity::Valid
+        for edit in self.settle_edits(context, edits.collect()) {
+            if !self.review.has_finished_pass && context.roles.check_edit(&edit) != Validity::Valid
             {
-                self.request_admission(&edit);
-                self.schedule_waiting_edit(&edit);
+                context.request_admission(&edit);
+                self.schedule_waiting_edit(context, &edit);
             } else {
-                self.endorse_own_edit(&edit);
+                context.endorse_own_edit(&edit);
             }
         }
-        if !self.store.is_accepting_writes() {
+        if !context.store.is_accepting_writes() {
             return false;
         }
-        let state = &mut self.custody.review;
+        let state = &mut self.review;
         state.next_key = (page.last())
             .filter(|_| page.len() == REVIEW_PAGE_LENGTH)
             .map(|(id, _)| [&[UNACCEPTED_PREFIX], &id.0[..], &[0]].concat());
@@ -234,11 +263,11 @@ impl Context {
         true
     }
 
-    fn list_as_unarchived(&mut self, ids: &[EditId]) {
+    fn list_as_unarchived(&mut self, context: &mut Context, ids: &[EditId]) {
         if !ids.is_empty() {
             let key = make_key(UNARCHIVED_PREFIX, &compute_batch_digest(ids));
-            self.write_metadata(Table::Custody, &key, Some(encode(ids)));
-            self.schedule_archive_offers();
+            context.write_metadata(Table::Custody, &key, Some(encode(ids)));
+            self.schedule_archive_offers(context);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bifrost_record::{InviteId, PeerId, Role};
 
-use super::REQUIRED_ACKNOWLEDGEMENTS;
+use super::{Custody, REQUIRED_ACKNOWLEDGEMENTS};
 use crate::overlay::RequestKind;
 use crate::{Context, Instant, LinkId};
 
@@ -80,65 +80,70 @@ pub(super) struct MemberAbsence {
     checked_at: Instant,
 }
 
-impl Context {
+impl Custody {
     /// Returns whether a custodian from `group` may join `used_groups`. While a member may be
     /// reachable, guests alone never make an edit saved: their keys are free, so one ring could
     /// hold them all.
-    pub(super) fn is_group_allowed(&self, group: TrustGroup, used_groups: &[TrustGroup]) -> bool {
+    pub(super) fn is_group_allowed(
+        &self,
+        context: &Context,
+        group: TrustGroup,
+        used_groups: &[TrustGroup],
+    ) -> bool {
         let guest_count = (used_groups.iter())
             .filter(|used| **used == TrustGroup::Guests)
             .count();
         group != TrustGroup::Guests
             || guest_count + 1 < REQUIRED_ACKNOWLEDGEMENTS
-            || self.are_members_unreachable()
+            || self.are_members_unreachable(context)
     }
 
     /// Updates the time for which guests have been the only neighbors.
-    pub(crate) fn check_member_absence(&mut self) {
-        let (now, has_only_guests) = (self.now, self.has_only_guest_neighbors());
-        let absence = &mut self.custody.member_absence;
+    pub(crate) fn check_member_absence(&mut self, context: &mut Context) {
+        let (now, has_only_guests) = (context.now, self.has_only_guest_neighbors(context));
+        let absence = &mut self.member_absence;
         let since = (absence.since).filter(|_| now - absence.checked_at <= MAX_CHECK_GAP);
         absence.since = has_only_guests.then(|| since.unwrap_or(now));
         absence.checked_at = now;
-        if self.are_members_unreachable() {
-            self.schedule_dispatch();
+        if self.are_members_unreachable(context) {
+            self.schedule_dispatch(context);
         }
     }
 
-    fn are_members_unreachable(&self) -> bool {
-        let MemberAbsence { since, checked_at } = self.custody.member_absence;
-        since.is_some_and(|time| self.now - time >= MEMBER_SEARCH_DURATION)
-            && self.now - checked_at <= MAX_CHECK_GAP
-            && self.has_only_guest_neighbors()
+    fn are_members_unreachable(&self, context: &Context) -> bool {
+        let MemberAbsence { since, checked_at } = self.member_absence;
+        since.is_some_and(|time| context.now - time >= MEMBER_SEARCH_DURATION)
+            && context.now - checked_at <= MAX_CHECK_GAP
+            && self.has_only_guest_neighbors(context)
     }
 
-    fn has_only_guest_neighbors(&self) -> bool {
-        let mut links = self
+    fn has_only_guest_neighbors(&self, context: &Context) -> bool {
+        let mut links = context
             .links
             .values()
             .filter(|link| link.is_usable())
             .peekable();
         links.peek().is_some()
-            && links.all(|link| self.get_trust_group(&link.peer) == TrustGroup::Guests)
+            && links.all(|link| self.get_trust_group(context, &link.peer) == TrustGroup::Guests)
     }
 
     /// Lists the responsive neighbors that are not blocked.
-    pub(super) fn list_custody_candidates(&self) -> Vec<Candidate> {
+    pub(super) fn list_custody_candidates(&self, context: &Context) -> Vec<Candidate> {
         let default_state = CandidateState::default();
-        self.links
+        context
+            .links
             .iter()
             .filter(|(_, link)| link.is_usable() && link.status.is_some())
-            .filter(|(_, link)| self.roles.get_role(&link.peer) != Role::Blocked)
+            .filter(|(_, link)| context.roles.get_role(&link.peer) != Role::Blocked)
             .map(|(id, link)| {
-                let state =
-                    (self.custody.links.get(id)).map_or(&default_state, |state| &state.outbound);
+                let state = (self.links.get(id)).map_or(&default_state, |state| &state.outbound);
                 Candidate {
                     link: *id,
                     peer: link.peer,
-                    group: self.get_trust_group(&link.peer),
-                    has_credit: self.has_custody_credit(&link.peer),
+                    group: self.get_trust_group(context, &link.peer),
+                    has_credit: context.has_custody_credit(&link.peer),
                     is_ready: link.is_ready(),
-                    is_demoted: state.demoted_until > self.now,
+                    is_demoted: state.demoted_until > context.now,
                     refused_until: (state.refused_until)
                         .max(link.pauses.get_own_pause_end(RequestKind::Custody)),
                     unendorsed_refused_until: (state.unendorsed_refused_until).max(
@@ -153,11 +158,11 @@ impl Context {
             .collect()
     }
 
-    pub(super) fn get_trust_group(&self, peer: &PeerId) -> TrustGroup {
-        match self.roles.get_role(peer) {
+    pub(super) fn get_trust_group(&self, context: &Context, peer: &PeerId) -> TrustGroup {
+        match context.roles.get_role(peer) {
             Role::Blocked | Role::Guest => TrustGroup::Guests,
-            Role::Member if self.is_from_flooding_invite(peer) => TrustGroup::Guests,
-            Role::Member => (self.roles.get_grant(peer))
+            Role::Member if context.is_from_flooding_invite(peer) => TrustGroup::Guests,
+            Role::Member => (context.roles.get_grant(peer))
                 .and_then(|grant| grant.invite)
                 .map_or(TrustGroup::Key(*peer), TrustGroup::Invite),
             Role::Moderator | Role::Owner => TrustGroup::Key(*peer),

@@ -2,6 +2,7 @@
 
 use bifrost_record::{decode, encode};
 
+use super::Custody;
 use crate::Context;
 use crate::store::Table;
 
@@ -9,25 +10,25 @@ const DEBT_KEY: &[u8] = b"signing_debt";
 /// A smaller part of the burst is not stored, which saves a write for nearly every edit.
 const MIN_STORED_BURST_RATIO: f64 = 1.0 / 64.0;
 
-impl Context {
-    pub(super) fn save_signing_debt(&mut self) {
-        let now = self.now;
-        if let Some(rate) = self.get_own_rate()
-            && let Some(bucket) = self.get_signing_bucket()
+impl Custody {
+    pub(super) fn save_signing_debt(&mut self, context: &mut Context) {
+        let now = context.now;
+        if let Some(rate) = self.get_own_rate(context)
+            && let Some(bucket) = context.get_signing_bucket()
             && let used_count = f64::from(rate.burst) - bucket.get_tokens(now)
             && used_count >= f64::from(rate.burst) * MIN_STORED_BURST_RATIO
         {
-            let value = encode(&(self.unix_ms, used_count.round() as u32));
-            self.write_metadata(Table::OwnEdits, DEBT_KEY, Some(value));
+            let value = encode(&(context.unix_ms, used_count.round() as u32));
+            context.write_metadata(Table::OwnEdits, DEBT_KEY, Some(value));
         }
     }
 
-    pub(super) fn load_signing_debt(&mut self) {
-        let (now, unix_ms) = (self.now, self.unix_ms);
-        if let Ok(Some(value)) = self.reader.get_metadata(Table::OwnEdits, DEBT_KEY)
+    pub(super) fn load_signing_debt(&mut self, context: &mut Context) {
+        let (now, unix_ms) = (context.now, context.unix_ms);
+        if let Ok(Some(value)) = context.reader.get_metadata(Table::OwnEdits, DEBT_KEY)
             && let Ok((saved_at_ms, used_count)) = decode::<(u64, u32)>(&value)
-            && let Some(rate) = self.get_own_rate()
-            && let Some(bucket) = self.get_signing_bucket()
+            && let Some(rate) = self.get_own_rate(context)
+            && let Some(bucket) = context.get_signing_bucket()
         {
             let elapsed_minutes = unix_ms.saturating_sub(saved_at_ms) as f64 / 60_000.0;
             let debt = f64::from(used_count) - elapsed_minutes * f64::from(rate.per_minute);
@@ -35,7 +36,7 @@ impl Context {
         }
     }
 
-    fn get_own_rate(&self) -> Option<bifrost_record::Rate> {
-        (self.roles.get_grant(&self.peer_id())).map(|grant| grant.rate)
+    fn get_own_rate(&self, context: &Context) -> Option<bifrost_record::Rate> {
+        (context.roles.get_grant(&context.peer_id())).map(|grant| grant.rate)
     }
 }

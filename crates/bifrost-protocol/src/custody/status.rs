@@ -3,6 +3,7 @@
 use bifrost_record::{EditId, PeerId, RoleTable, Validity, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 
+use super::Custody;
 use crate::Context;
 use crate::store::StoreError;
 
@@ -58,17 +59,19 @@ impl Visibility {
     }
 }
 
-impl Context {
-    /// Returns the status of a stored edit. The visibility includes staged winners, so a caller
-    /// that shows it to a user computes it from durable state, with [`Visibility::compute`].
-    pub fn get_edit_status(&self, id: &EditId) -> Result<Option<EditStatus>, StoreError> {
-        let Some(edit) = self.reader.get_edit(id)? else {
+impl Custody {
+    pub(crate) fn get_edit_status(
+        &self,
+        context: &Context,
+        id: &EditId,
+    ) -> Result<Option<EditStatus>, StoreError> {
+        let Some(edit) = context.reader.get_edit(id)? else {
             return Ok(None);
         };
-        let winner = self.reader.get_winner(edit.key())?;
+        let winner = context.reader.get_winner(edit.key())?;
         Ok(Some(EditStatus {
-            custody: self.get_custody_status(id)?,
-            visibility: Visibility::compute(&edit, winner.as_ref(), &self.roles),
+            custody: self.get_custody_status(context, id)?,
+            visibility: Visibility::compute(&edit, winner.as_ref(), &context.roles),
             edit,
         }))
     }

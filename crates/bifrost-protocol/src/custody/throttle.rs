@@ -9,8 +9,8 @@
 
 use std::time::Duration;
 
-use super::BatchNumber;
 use crate::Instant;
+use crate::message::custody::BatchNumber;
 
 /// The pause that a custodian demands for an unendorsed edit during an attack. A refusal with at
 /// least this pause starts the throttle.

@@ -13,9 +13,11 @@ use rand::{Rng, RngExt};
 
 use super::quota::{Payer, compute_charged_bytes};
 use super::retained::Holding;
-use super::{CustodyMessage, CustodyTimer};
+use super::{Custody, CustodyTimer};
 use crate::admission::RETRY_PERIOD;
+use crate::events::PeerEvent;
 use crate::message::Violation;
+use crate::message::custody::CustodyMessage;
 use crate::runtime::Timer;
 use crate::{Channel, Context, Instant, LinkId};
 
@@ -94,217 +96,248 @@ fn count_due_renewals(age_ms: u64) -> u8 {
     RENEWAL_AGES_MS.partition_point(|due_ms| *due_ms <= age_ms) as u8
 }
 
-impl Context {
+impl Custody {
     /// Starts the checks of `edit`, which is retained and not valid.
-    pub(super) fn schedule_waiting_edit(&mut self, edit: &VerifiedEdit) {
+    pub(super) fn schedule_waiting_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
         // The first holder to ask spares the others their requests.
-        let delay = MIN_CHECK_INTERVAL.mul_f64(self.rng.random_range(1.0..1.5));
+        let delay = MIN_CHECK_INTERVAL.mul_f64(context.rng.random_range(1.0..1.5));
         let entry = Entry {
             author: edit.author(),
-            has_trusted_author: edit.author() == self.peer_id() || self.is_trusted(&edit.author()),
-            scheduled_at: self.now,
-            due_at: self.now + delay,
+            has_trusted_author: edit.author() == context.peer_id()
+                || context.is_trusted(&edit.author()),
+            scheduled_at: context.now,
+            due_at: context.now + delay,
             renewal_link: None,
         };
-        (self.custody.waiting).insert_entry(edit.id(), entry, &mut self.rng);
-        self.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
+        (self.waiting).insert_entry(edit.id(), entry, &mut context.rng);
+        context.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
     }
 
     /// `author` is no longer a neighbor, so this peer soon acts for its edits.
-    pub(super) fn handle_author_departure(&mut self, author: &PeerId) {
-        (self.custody.waiting).advance_checks(author, self.now + MIN_CHECK_INTERVAL);
-        self.schedule_waiting_round();
+    pub(super) fn handle_author_departure(&mut self, context: &mut Context, author: &PeerId) {
+        (self.waiting).advance_checks(author, context.now + MIN_CHECK_INTERVAL);
+        self.schedule_waiting_round(context);
     }
 
     /// Returns the initial state of `edit`, whose author asks for custody. Backlogs get no requests
     /// for endorsement: that of an attack would use up the allowance afterwards.
-    pub(super) fn create_holding(&mut self, payer: Payer, edit: &VerifiedEdit) -> Holding {
-        let is_backlog = self.is_attack_known()
-            || self
+    pub(super) fn create_holding(
+        &mut self,
+        context: &mut Context,
+        payer: Payer,
+        edit: &VerifiedEdit,
+    ) -> Holding {
+        let is_backlog = self.is_attack_known(context)
+            || context
                 .unix_ms
                 .saturating_sub(edit.header.payload.timestamp_ms)
                 > MAX_NEW_EDIT_AGE_MS
-                && (self.roles.is_member(&self.peer_id()) || self.has_trusted_neighbor());
+                && (context.roles.is_member(&context.peer_id()) || context.has_trusted_neighbor());
         Holding {
             request_count: if is_backlog { MAX_REQUEST_COUNT } else { 0 },
-            ..Holding::new(Some(payer), self.unix_ms)
+            ..Holding::new(Some(payer), context.unix_ms)
         }
     }
 
-    fn is_attack_known(&mut self) -> bool {
-        self.is_attack_reported() || self.get_allowance_status().is_under_attack
+    fn is_attack_known(&mut self, context: &mut Context) -> bool {
+        context.is_attack_reported() || context.get_allowance_status().is_under_attack
     }
 
     /// At the start of an attack, its first edits are already among the waiting ones.
-    fn cancel_requests_on_attack(&mut self) {
-        let is_under_attack = self.is_attack_known();
-        let schedule = &mut self.custody.waiting;
+    fn cancel_requests_on_attack(&mut self, context: &mut Context) {
+        let is_under_attack = self.is_attack_known(context);
+        let schedule = &mut self.waiting;
         if std::mem::replace(&mut schedule.was_under_attack, is_under_attack) || !is_under_attack {
             return;
         }
         for id in schedule.entries.keys().copied().collect::<Vec<_>>() {
-            if let Some(mut holding) = self.read_holding(&id)
+            if let Some(mut holding) = self.read_holding(context, &id)
                 && std::mem::replace(&mut holding.request_count, MAX_REQUEST_COUNT)
                     < MAX_REQUEST_COUNT
             {
-                self.write_holding(&id, Some(holding));
+                self.write_holding(context, &id, Some(holding));
             }
         }
     }
 
-    pub(super) fn run_waiting_round(&mut self) {
-        self.cancel_requests_on_attack();
-        if self.is_ready() && self.store.is_accepting_writes() {
-            for id in self.custody.waiting.take_due_ids(self.now) {
-                match self.read_waiting_edit(&id) {
-                    Some((edit, holding)) => self.check_waiting_edit(&edit, holding),
-                    None => drop(self.custody.waiting.entries.remove(&id)),
+    pub(super) fn run_waiting_round(&mut self, context: &mut Context) {
+        self.cancel_requests_on_attack(context);
+        if context.is_ready() && context.store.is_accepting_writes() {
+            for id in self.waiting.take_due_ids(context.now) {
+                match self.read_waiting_edit(context, &id) {
+                    Some((edit, holding)) => self.check_waiting_edit(context, &edit, holding),
+                    None => drop(self.waiting.entries.remove(&id)),
                 }
             }
         }
-        self.schedule_waiting_round();
+        self.schedule_waiting_round(context);
     }
 
-    fn schedule_waiting_round(&mut self) {
-        let entries = self.custody.waiting.entries.values();
+    fn schedule_waiting_round(&mut self, context: &mut Context) {
+        let entries = self.waiting.entries.values();
         if let Some(due_at) = entries.map(|entry| entry.due_at).min() {
-            let delay = (due_at - self.now).max(ROUND_INTERVAL);
-            self.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
+            let delay = (due_at - context.now).max(ROUND_INTERVAL);
+            context.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
         }
     }
 
     /// Returns `None` if the edit `id` no longer waits.
-    fn read_waiting_edit(&mut self, id: &EditId) -> Option<(VerifiedEdit, Holding)> {
-        let edit = self.reader.get_edit(id).ok()??;
-        let holding = self.read_holding(id)?;
-        let is_listed = self.settle_edits(vec![edit.clone()]).len() == 1;
-        (is_listed && self.is_waiting(&edit)).then_some((edit, holding))
+    fn read_waiting_edit(
+        &mut self,
+        context: &mut Context,
+        id: &EditId,
+    ) -> Option<(VerifiedEdit, Holding)> {
+        let edit = context.reader.get_edit(id).ok()??;
+        let holding = self.read_holding(context, id)?;
+        let is_listed = self.settle_edits(context, vec![edit.clone()]).len() == 1;
+        (is_listed && self.is_waiting(context, &edit)).then_some((edit, holding))
     }
 
-    fn is_waiting(&self, edit: &VerifiedEdit) -> bool {
+    fn is_waiting(&self, context: &Context, edit: &VerifiedEdit) -> bool {
         matches!(
-            self.roles.check_edit(edit),
+            context.roles.check_edit(edit),
             Validity::Pending | Validity::Proposal
-        ) && self.roles.get_role(&edit.author()) != bifrost_record::Role::Blocked
-            && matches!(self.get_review_decision(&edit.id()), Ok(None))
+        ) && context.roles.get_role(&edit.author()) != bifrost_record::Role::Blocked
+            && matches!(context.get_review_decision(&edit.id()), Ok(None))
     }
 
-    fn check_waiting_edit(&mut self, edit: &VerifiedEdit, stored_holding: Holding) {
+    fn check_waiting_edit(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        stored_holding: Holding,
+    ) {
         let mut holding = stored_holding;
         // This dates an entry of an earlier release, and one from before the clock stepped back.
-        holding.since_ms = holding.since_ms.min(self.unix_ms);
-        let age_ms = self.unix_ms - holding.since_ms;
+        holding.since_ms = holding.since_ms.min(context.unix_ms);
+        let age_ms = context.unix_ms - holding.since_ms;
         let is_author_present =
-            edit.author() == self.peer_id() || self.find_link(&edit.author()).is_some();
+            edit.author() == context.peer_id() || context.find_link(&edit.author()).is_some();
         if !is_author_present {
-            self.submit_for_review(edit);
-            if holding.request_count < MAX_REQUEST_COUNT && self.request_held_endorsement(edit) {
+            context.push_event(PeerEvent::ReviewNeeded(edit.clone()));
+            if holding.request_count < MAX_REQUEST_COUNT && context.request_held_endorsement(edit) {
                 holding.request_count += 1;
             }
         } else if Duration::from_millis(age_ms) > RETRY_PERIOD
-            && self.choose_random_endorser_link().is_some()
+            && context.choose_random_endorser_link().is_some()
         {
             // The members have refused the author itself.
             holding.request_count = MAX_REQUEST_COUNT;
         }
         if holding != stored_holding {
-            self.write_holding(&edit.id(), Some(holding));
+            self.write_holding(context, &edit.id(), Some(holding));
         }
         if holding.renewal_count < count_due_renewals(age_ms) {
-            let links = self.links.iter().filter(|(_, link)| {
+            let links = context.links.iter().filter(|(_, link)| {
                 link.is_usable() && link.is_ready() && link.is_trusted && link.peer != edit.author()
             });
-            if let Some((&link, _)) = links.choose(&mut self.rng) {
-                self.send_renewal(link, edit, holding);
+            if let Some((&link, _)) = links.choose(&mut context.rng) {
+                self.send_renewal(context, link, edit, holding);
             }
         }
     }
 
     /// Gives the waiting edits to the neighbor on `link`, once it is ready after a disk loss.
-    pub(super) fn replace_lost_copies(&mut self, link: LinkId) {
-        let Some(neighbor) = self.links.get(&link).filter(|state| state.is_ready()) else {
+    pub(super) fn replace_lost_copies(&mut self, context: &mut Context, link: LinkId) {
+        let Some(neighbor) = context.links.get(&link).filter(|state| state.is_ready()) else {
             return;
         };
         let (neighbor, is_trusted) = (neighbor.peer, neighbor.is_trusted);
-        if !self.has_neighbor_replaced_disk(link)
-            || (self.get_custody_link(link))
+        if !context.has_neighbor_replaced_disk(link)
+            || (self.get_custody_link(context, link))
                 .is_none_or(|state| std::mem::replace(&mut state.has_replaced_copies, true))
         {
             return;
         }
-        let mut entries: Vec<_> = (self.custody.waiting.entries.iter())
+        let mut entries: Vec<_> = (self.waiting.entries.iter())
             .filter(|(_, entry)| is_trusted || entry.author == neighbor)
             .map(|(id, entry)| (entry.author != neighbor, !entry.has_trusted_author, *id))
             .collect();
         entries.sort_unstable();
         for (.., id) in entries.into_iter().take(MAX_REPLACED_COUNT) {
-            if let Some((edit, holding)) = self.read_waiting_edit(&id) {
-                self.send_renewal(link, &edit, holding);
+            if let Some((edit, holding)) = self.read_waiting_edit(context, &id) {
+                self.send_renewal(context, link, &edit, holding);
             }
         }
     }
 
-    fn send_renewal(&mut self, link: LinkId, edit: &VerifiedEdit, holding: Holding) {
-        if let Some(entry) = self.custody.waiting.entries.get_mut(&edit.id()) {
+    fn send_renewal(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        edit: &VerifiedEdit,
+        holding: Holding,
+    ) {
+        if let Some(entry) = self.waiting.entries.get_mut(&edit.id()) {
             entry.renewal_link = Some(link);
         }
         let message = CustodyMessage::Renew {
             edit: Box::new(Edit::clone(edit)),
-            age_ms: self.unix_ms.saturating_sub(holding.since_ms),
+            age_ms: context.unix_ms.saturating_sub(holding.since_ms),
             request_count: holding.request_count,
         };
-        self.send(link, Channel::Bulk, message);
+        context.send(link, Channel::Bulk, message);
     }
 
     /// A renewal counts against the same rates and totals as a request. Beyond them it is ignored.
     pub(super) fn handle_renewal(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         edit: Edit,
         age_ms: u64,
         request_count: u8,
     ) -> Result<(), Violation> {
-        if !self.is_ready()
-            || !self.store.is_accepting_writes()
-            || self.charge_custody_rate(link, 1, false, false).is_err()
+        if !context.is_ready()
+            || !context.store.is_accepting_writes()
+            || self
+                .charge_custody_rate(context, link, 1, false, false)
+                .is_err()
         {
             return Ok(());
         }
-        let edit = edit.verify(&self.community)?;
+        let edit = edit.verify(&context.community)?;
         let id = edit.id();
-        if !matches!(self.reader.get_edit(&id), Ok(Some(_))) {
-            let payer = self.find_payer(link, edit.author(), false);
+        if !matches!(context.reader.get_edit(&id), Ok(Some(_))) {
+            let payer = self.find_payer(context, link, edit.author(), false);
             let byte_count = compute_charged_bytes(&edit);
-            if !self.is_waiting(&edit) || !self.has_custody_space(&payer, byte_count) {
+            if !self.is_waiting(context, &edit)
+                || !self.has_custody_space(context, &payer, byte_count)
+            {
                 return Ok(());
             }
-            self.update_custody_totals(&payer, byte_count as i64);
+            self.update_custody_totals(context, &payer, byte_count as i64);
             let holding = Holding {
                 payer: Some(payer),
-                since_ms: self.unix_ms.saturating_sub(age_ms),
+                since_ms: context.unix_ms.saturating_sub(age_ms),
                 request_count,
                 renewal_count: count_due_renewals(age_ms),
             };
-            self.hold_edits(std::slice::from_ref(&edit), &[false], holding);
-            self.metrics.add("custody_edits", "renewed", 1);
-            if edit.author() == self.peer_id() {
-                self.request_admission(&edit);
+            self.hold_edits(context, std::slice::from_ref(&edit), &[false], holding);
+            context.metrics.add("custody_edits", "renewed", 1);
+            if edit.author() == context.peer_id() {
+                context.request_admission(&edit);
             }
         }
-        self.run_when_durable(move |peer| {
-            peer.send(link, Channel::Control, CustodyMessage::Renewed { id });
+        context.defer_until_durable(move |_: &mut Self, context| {
+            context.send(link, Channel::Control, CustodyMessage::Renewed { id });
         });
         Ok(())
     }
 
-    pub(super) fn handle_renewal_confirmation(&mut self, link: LinkId, id: EditId) {
-        if let Some(entry) = self.custody.waiting.entries.get_mut(&id)
+    pub(super) fn handle_renewal_confirmation(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: EditId,
+    ) {
+        if let Some(entry) = self.waiting.entries.get_mut(&id)
             && entry.renewal_link.take_if(|asked| *asked == link).is_some()
-            && let Some(mut holding) = self.read_holding(&id)
+            && let Some(mut holding) = self.read_holding(context, &id)
         {
-            let age_ms = self.unix_ms.saturating_sub(holding.since_ms);
+            let age_ms = context.unix_ms.saturating_sub(holding.since_ms);
             holding.renewal_count = count_due_renewals(age_ms);
-            self.write_holding(&id, Some(holding));
+            self.write_holding(context, &id, Some(holding));
         }
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct Link {
     pub purpose: LinkPurpose,
     /// A copy of `Context::is_trusted`, renewed when roles change and every few seconds.
     pub is_trusted: bool,
+    /// Whether this peer has fetched the authority records that the neighbor had at the opening.
+    pub are_roles_reconciled: bool,
     pub opened_at: Instant,
     /// The round-trip time without queueing, as far as the samples show it.
     pub round_trip: Duration,
@@ -189,6 +191,7 @@ impl Context {
             is_inbound,
             purpose: LinkPurpose::Other,
             is_trusted: self.is_trusted(&peer),
+            are_roles_reconciled: false,
             opened_at: self.now,
             round_trip,
             round_trip_test: RoundTripTest::new(self.now),
@@ -207,5 +210,11 @@ impl Context {
             suspicion: LinkSuspicion::new(compute_address_digest(&self.community, address)),
             datagram: Vec::new(),
         }
+    }
+
+    pub(crate) fn are_roles_reconciled(&self, link: LinkId) -> bool {
+        self.links
+            .get(&link)
+            .is_some_and(|state| state.are_roles_reconciled)
     }
 }

@@ -2,19 +2,24 @@
 //!
 //! The order of variants and fields, here and in each module's message type, is the format.
 
+pub mod authority;
+pub mod custody;
+pub mod moderation;
 pub mod names;
 pub mod routing;
 pub mod transfers;
+pub mod voucher;
 
+use bifrost_record::RecordId;
 use serde::{Deserialize, Serialize};
 
+use self::authority::AuthorityMessage;
+use self::custody::CustodyMessage;
 use self::names::NamesMessage;
 use self::routing::RoutingMessage;
 use self::transfers::TransfersMessage;
 use crate::admission::AdmissionMessage;
-use crate::authority::AuthorityMessage;
 use crate::broadcast::BroadcastMessage;
-use crate::custody::CustodyMessage;
 use crate::overlay::OverlayMessage;
 use crate::sync::SyncMessage;
 
@@ -81,4 +86,12 @@ impl Message {
         *payload = rest;
         Ok(message)
     }
+}
+
+/// The first 8 bytes of a record id.
+pub type ShortId = [u8; 8];
+
+/// Returns the first 8 bytes of `id`.
+pub fn shorten_id(id: &RecordId) -> ShortId {
+    id.get_prefix().to_be_bytes()
 }

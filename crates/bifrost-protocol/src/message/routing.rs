@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use bifrost_record::{Payload, PeerId, RecordKind, Signed};
 use serde::{Deserialize, Serialize};
 
+use super::authority::InviteMessage;
+use super::moderation::ModerationMessage;
 use crate::SourceRoute;
 use crate::admission::EndorsementMessage;
-use crate::authority::InviteMessage;
-use crate::moderation::ModerationMessage;
 use crate::sync::ArchiveMessage;
 
 /// Limit on the keys that one search looks for.

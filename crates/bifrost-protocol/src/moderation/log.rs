@@ -4,8 +4,10 @@
 use bifrost_record::{PeerId, Target, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{DECISION_PREFIX, LOG_PREFIX, ReviewDecision, make_key};
+use super::{LOG_PREFIX, Moderation};
 use crate::Context;
+use crate::decisions::{DECISION_PREFIX, make_review_key};
+use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, Table};
 
 /// Limit on the entries. A decision is forgotten together with its entry.
@@ -37,13 +39,16 @@ pub enum LogAction {
 
 /// Sequence numbers descend, so the newest entry has the lowest key.
 fn make_log_key(sequence: u64) -> Vec<u8> {
-    make_key(LOG_PREFIX, &sequence.to_be_bytes())
+    make_review_key(LOG_PREFIX, &sequence.to_be_bytes())
 }
 
-impl Context {
-    /// Lists the newest `limit` entries, newest first.
-    pub fn list_moderation_log(&self, limit: usize) -> Result<Vec<LogEntry>, StoreError> {
-        let entries = self
+impl Moderation {
+    pub(crate) fn list_moderation_log(
+        &self,
+        context: &Context,
+        limit: usize,
+    ) -> Result<Vec<LogEntry>, StoreError> {
+        let entries = context
             .reader
             .list_metadata(Table::Review, &[LOG_PREFIX], limit)?;
         let entries = entries
@@ -54,8 +59,12 @@ impl Context {
             .collect())
     }
 
-    pub(super) fn append_to_moderation_log(&mut self, entry: &LogEntry) -> Result<(), StoreError> {
-        let newest_entry = self
+    pub(super) fn append_to_moderation_log(
+        &mut self,
+        context: &mut Context,
+        entry: &LogEntry,
+    ) -> Result<(), StoreError> {
+        let newest_entry = context
             .reader
             .list_metadata(Table::Review, &[LOG_PREFIX], 1)?
             .pop();
@@ -64,21 +73,21 @@ impl Context {
             .map_or(u64::MAX - MAX_ENTRY_COUNT, u64::from_be_bytes);
         let sequence = newest_sequence.saturating_sub(1);
         let expired_key = make_log_key(sequence.saturating_add(MAX_ENTRY_COUNT));
-        if let Some(value) = self.reader.get_metadata(Table::Review, &expired_key)? {
-            self.write_metadata(Table::Review, &expired_key, None);
+        if let Some(value) = context.reader.get_metadata(Table::Review, &expired_key)? {
+            context.write_metadata(Table::Review, &expired_key, None);
             if let Ok(LogEntry {
                 action: LogAction::Review { decision, .. },
                 ..
             }) = decode(&value)
             {
-                self.write_metadata(
+                context.write_metadata(
                     Table::Review,
-                    &make_key(DECISION_PREFIX, &decision.edit.0),
+                    &make_review_key(DECISION_PREFIX, &decision.edit.0),
                     None,
                 );
             }
         }
-        self.write_metadata(Table::Review, &make_log_key(sequence), Some(encode(entry)));
+        context.write_metadata(Table::Review, &make_log_key(sequence), Some(encode(entry)));
         Ok(())
     }
 }

@@ -13,87 +13,53 @@
 //! | `7`, edit id | the date of a decision that members replicate, and the id |
 //! | `8`, edit id | the id of its reapplication that was rejected from the queue |
 
-mod absence;
 mod decision;
-mod in_flight;
 mod log;
-mod rate;
 mod rejections;
 mod review;
-mod rollback;
-mod rollback_period;
-mod rollback_preview;
 mod submission;
+#[cfg(test)]
+mod tests;
 
-use bifrost_record::{Edit, Signed, VerifiedEdit};
-use serde::{Deserialize, Serialize};
+use bifrost_record::VerifiedEdit;
 
 use crate::Context;
-use crate::authority::ShortId;
 use crate::message::Violation;
+pub use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
 use crate::message::routing::RoutedContent;
 use crate::routes::Route;
+use crate::runtime::ModerationTimer;
 use crate::store::StoreError;
-pub(crate) use decision::read_review_decision;
-pub use decision::{MergeInput, ReviewDecision};
+pub use decision::MergeInput;
 pub use log::{LogAction, LogEntry};
-pub use rejections::RejectionMessage;
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
-pub use rollback::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
-pub use rollback_preview::{InheritedText, PlannedRevert, RollbackPreview};
 
 const QUEUE_PREFIX: u8 = 0;
-const DECISION_PREFIX: u8 = 1;
 const LOG_PREFIX: u8 = 2;
 const PROPOSAL_PREFIX: u8 = 4;
-const ABSENCE_PREFIX: u8 = 6;
 const REJECTION_PREFIX: u8 = 7;
 const REAPPLICATION_PREFIX: u8 = 8;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
-/// The messages of this module. All travel along routes, and their senders repeat them.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum ModerationMessage {
-    /// The change ids of edits that await review, each with whether its author is a member.
-    Offer(Vec<(ShortId, bool)>),
-    /// A moderator asks for offered edits.
-    Request(Vec<ShortId>),
-    Submit(Box<Edit>),
-    Decision(Box<Signed<ReviewDecision>>),
-    /// Sent only to a neighbor, and reliably.
-    Rejections(RejectionMessage),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum ModerationTimer {
-    OfferRound,
-}
-
 #[derive(Default)]
-pub(crate) struct ModerationState {
-    rates: rate::RateState,
-    /// How many more revoked winners this peer may offer for review.
-    in_flight_limit: usize,
+pub(crate) struct Moderation {
     queue: review::ReviewQueue,
     submissions: submission::SubmissionState,
     decisions: decision::DecisionState,
     rejections: rejections::RejectionSet,
 }
 
-fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
-    [&[prefix], suffix].concat()
-}
-
-impl Context {
-    pub(crate) fn start_moderation(&mut self) -> Result<(), StoreError> {
-        self.load_rejections()?;
-        self.load_review_queue()?;
-        self.load_own_proposals()
+impl Moderation {
+    pub(crate) fn start_moderation(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.load_rejections(context)?;
+        self.load_review_queue(context)?;
+        self.load_own_proposals(context)
     }
 
     pub(crate) fn handle_moderation_message(
         &mut self,
+        context: &mut Context,
         route: &Route,
         message: ModerationMessage,
     ) -> Result<(), Violation> {
@@ -105,55 +71,72 @@ impl Context {
         };
         match message {
             ModerationMessage::Offer(items) => {
-                check_count(items.len()).map(|()| self.handle_review_offer(route, &items))
+                check_count(items.len()).map(|()| self.handle_review_offer(context, route, &items))
             }
             ModerationMessage::Request(ids) => {
-                check_count(ids.len()).map(|()| self.handle_review_request(route, &ids))
+                check_count(ids.len()).map(|()| self.handle_review_request(context, route, &ids))
             }
-            ModerationMessage::Submit(edit) => self.handle_review_submission(*edit),
-            ModerationMessage::Decision(decision) => {
-                self.handle_review_decision(*decision, false).map(drop)
-            }
+            ModerationMessage::Submit(edit) => self.handle_review_submission(context, *edit),
+            ModerationMessage::Decision(decision) => self
+                .handle_review_decision(context, *decision, false)
+                .map(drop),
             ModerationMessage::Rejections(message) if route.is_direct() => {
-                self.handle_rejection_message(route.link, message)
+                self.handle_rejection_message(context, route.link, message)
             }
             ModerationMessage::Rejections(_) => Ok(()),
         }
     }
 
-    pub(crate) fn handle_moderation_timer(&mut self, timer: ModerationTimer) {
+    pub(crate) fn handle_moderation_timer(
+        &mut self,
+        context: &mut Context,
+        timer: ModerationTimer,
+    ) {
         match timer {
-            ModerationTimer::OfferRound => self.run_offer_round(),
+            ModerationTimer::OfferRound => self.run_offer_round(context),
         }
     }
 
-    pub(crate) fn handle_winner_for_moderation(&mut self, winner: &VerifiedEdit) {
-        self.remove_from_review_queue(&winner.get_change_id());
+    pub(crate) fn handle_winner_for_moderation(
+        &mut self,
+        context: &mut Context,
+        winner: &VerifiedEdit,
+    ) {
+        self.remove_from_review_queue(context, &winner.get_change_id());
     }
 
     /// Sends what awaits `peer`, which just became reachable.
-    pub(crate) fn send_moderation_backlog(&mut self, peer: &bifrost_record::PeerId) {
-        self.send_recent_decisions(peer);
-        if self.roles.is_moderator(peer) {
-            self.send_review_offer(peer);
+    pub(crate) fn send_moderation_backlog(
+        &mut self,
+        context: &mut Context,
+        peer: &bifrost_record::PeerId,
+    ) {
+        self.send_recent_decisions(context, peer);
+        if context.roles.is_moderator(peer) {
+            self.send_review_offer(context, peer);
         }
     }
 
-    fn send_moderation_message(&mut self, route: &Route, message: ModerationMessage) {
-        self.send_routed(route, RoutedContent::Moderation(message));
+    fn send_moderation_message(
+        &mut self,
+        context: &mut Context,
+        route: &Route,
+        message: ModerationMessage,
+    ) {
+        context.send_routed(route, RoutedContent::Moderation(message));
     }
 
     /// Calls [`Self::send_moderation_backlog`] for each moderator that is a neighbor, and for each
     /// that a new search finds.
-    fn contact_moderators(&mut self, failure_count: u32) {
-        let mut moderators = self.roles.list_moderators();
-        moderators.push(self.roles.get_owner());
+    fn contact_moderators(&mut self, context: &mut Context, failure_count: u32) {
+        let mut moderators = context.roles.list_moderators();
+        moderators.push(context.roles.get_owner());
         for moderator in moderators {
-            self.remove_route(&moderator);
-            if self.find_route(&moderator).is_some() {
-                self.send_moderation_backlog(&moderator);
+            context.remove_route(&moderator);
+            if context.find_route(&moderator).is_some() {
+                self.send_moderation_backlog(context, &moderator);
             }
         }
-        self.start_search(crate::routing::SearchTarget::Moderators, failure_count);
+        context.start_search(crate::routing::SearchTarget::Moderators, failure_count);
     }
 }

@@ -8,16 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bifrost_record::{EditId, Signed, decode, encode};
-use serde::{Deserialize, Serialize};
 
-use super::decision::read_signed_decision;
-use super::{
-    DECISION_PREFIX, MAX_OFFER_COUNT, ModerationMessage, REJECTION_PREFIX, ReviewDecision, make_key,
-};
-use crate::authority::visit_metadata;
+use super::{MAX_OFFER_COUNT, Moderation, REJECTION_PREFIX};
+use crate::decisions::{DECISION_PREFIX, make_review_key, read_signed_decision};
 use crate::message::Violation;
+use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
 use crate::message::routing::{RoutedContent, RoutingMessage};
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, visit_metadata};
 use crate::{Channel, Context, LinkId};
 
 /// Limit on the replicated decisions; the oldest ones go first. About 2 MB on disk.
@@ -27,19 +24,6 @@ const MAX_DAY_COUNT: usize = 90;
 const DAY_MS: u64 = 86_400_000;
 /// What a peer learns within this time after its start is not new to its neighbors.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(2);
-
-/// The messages between two neighbors.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum RejectionMessage {
-    /// For each day, the sum of the fingerprints of its decisions. Sent once on a link.
-    Digests(Vec<(u64, u32)>),
-    /// Asks for the decisions of an offered day, except those with these fingerprints.
-    Request {
-        day: u64,
-        fingerprints: Vec<u32>,
-    },
-    Decisions(Vec<Signed<ReviewDecision>>),
-}
 
 /// The index of the replicated decisions.
 #[derive(Default)]
@@ -80,11 +64,11 @@ impl RejectionSet {
     }
 }
 
-impl Context {
-    pub(super) fn load_rejections(&mut self) -> Result<(), StoreError> {
-        let entries = &mut self.moderation.rejections.entries;
+impl Moderation {
+    pub(super) fn load_rejections(&mut self, context: &Context) -> Result<(), StoreError> {
+        let entries = &mut self.rejections.entries;
         visit_metadata(
-            &*self.reader,
+            &*context.reader,
             Table::Review,
             &[REJECTION_PREFIX],
             |(_, value)| {
@@ -94,9 +78,9 @@ impl Context {
     }
 
     /// Sends the digests on `link`, once its neighbor is known to be a member.
-    pub(crate) fn offer_rejections(&mut self, link: LinkId) {
-        let is_member_link = self.is_member_link(link);
-        let state = &mut self.moderation.rejections;
+    pub(crate) fn offer_rejections(&mut self, context: &mut Context, link: LinkId) {
+        let is_member_link = context.is_member_link(link);
+        let state = &mut self.rejections;
         if is_member_link && !state.entries.is_empty() && !state.offered_days.contains_key(&link) {
             let digests: Vec<_> = state
                 .compute_digests()
@@ -105,29 +89,30 @@ impl Context {
                 .take(MAX_DAY_COUNT)
                 .collect();
             (state.offered_days).insert(link, digests.iter().map(|(day, _)| *day).collect());
-            self.send_rejection_message(link, RejectionMessage::Digests(digests));
+            self.send_rejection_message(context, link, RejectionMessage::Digests(digests));
         }
     }
 
-    pub(crate) fn offer_rejections_to_all(&mut self) {
-        if !self.moderation.rejections.entries.is_empty() {
-            for link in Vec::from_iter(self.links.keys().copied()) {
-                self.offer_rejections(link);
+    pub(crate) fn offer_rejections_to_all(&mut self, context: &mut Context) {
+        if !self.rejections.entries.is_empty() {
+            for link in Vec::from_iter(context.links.keys().copied()) {
+                self.offer_rejections(context, link);
             }
         }
     }
 
     pub(crate) fn remove_rejection_link(&mut self, link: LinkId) {
-        self.moderation.rejections.offered_days.remove(&link);
-        self.moderation.rejections.compared_links.remove(&link);
+        self.rejections.offered_days.remove(&link);
+        self.rejections.compared_links.remove(&link);
     }
 
     pub(super) fn handle_rejection_message(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         message: RejectionMessage,
     ) -> Result<(), Violation> {
-        let state = &mut self.moderation.rejections;
+        let state = &mut self.rejections;
         match message {
             RejectionMessage::Digests(digests) if digests.len() <= MAX_DAY_COUNT => {
                 if !state.compared_links.insert(link) {
@@ -136,9 +121,10 @@ impl Context {
                 let own_digests = state.compute_digests();
                 for (day, digest) in BTreeMap::from_iter(digests) {
                     if own_digests.get(&day) != Some(&digest) {
-                        let entries = self.moderation.rejections.list_day(day);
+                        let entries = self.rejections.list_day(day);
                         let fingerprints = entries.map(compute_fingerprint).collect();
                         self.send_rejection_message(
+                            context,
                             link,
                             RejectionMessage::Request { day, fingerprints },
                         );
@@ -156,12 +142,14 @@ impl Context {
                     .filter(|entry| !fingerprints.contains(&compute_fingerprint(entry)));
                 let (ids, reader) = (
                     Vec::from_iter(missing.map(|(_, id)| *id)),
-                    self.reader.clone(),
+                    context.reader.clone(),
                 );
                 let read_decision = move |id: EditId| read_signed_decision(&*reader, &id.0).ok()?;
-                self.run_job(
+                context.spawn_job(
                     move || Vec::from_iter(ids.into_iter().filter_map(read_decision)),
-                    move |peer, decisions| peer.send_decisions(link, &decisions),
+                    move |this: &mut Self, context, decisions| {
+                        this.send_decisions(context, link, &decisions)
+                    },
                 );
             }
             RejectionMessage::Decisions(decisions) if decisions.len() <= MAX_OFFER_COUNT => {
@@ -170,18 +158,18 @@ impl Context {
                     let ReviewDecision {
                         timestamp_ms, edit, ..
                     } = signed.payload;
-                    let state = &self.moderation.rejections;
+                    let state = &self.rejections;
                     if state.has_capacity(timestamp_ms)
                         && !state.entries.contains(&(timestamp_ms, edit))
-                        && self.handle_review_decision(signed, true)?
+                        && self.handle_review_decision(context, signed, true)?
                     {
-                        new_decisions.extend(self.index_rejection(&edit));
+                        new_decisions.extend(self.index_rejection(context, &edit));
                     }
                 }
-                if self.now - self.started_at > CATCH_UP_PERIOD {
-                    self.push_rejections(Some(link), &new_decisions);
+                if context.now - context.started_at > CATCH_UP_PERIOD {
+                    self.push_rejections(context, Some(link), &new_decisions);
                 }
-                self.offer_rejections_to_all();
+                self.offer_rejections_to_all(context);
             }
             _ => {
                 return Err(Violation(
@@ -193,26 +181,42 @@ impl Context {
     }
 
     /// Adds the stored decision on `id` to the set, and returns it if it is new there.
-    pub(super) fn index_rejection(&mut self, id: &EditId) -> Option<Signed<ReviewDecision>> {
-        let signed = read_signed_decision(&*self.reader, &id.0).ok()??;
+    pub(super) fn index_rejection(
+        &mut self,
+        context: &mut Context,
+        id: &EditId,
+    ) -> Option<Signed<ReviewDecision>> {
+        let signed = read_signed_decision(&*context.reader, &id.0).ok()??;
         let (key, entry) = (
-            make_key(REJECTION_PREFIX, &id.0),
+            make_review_key(REJECTION_PREFIX, &id.0),
             (signed.payload.timestamp_ms, *id),
         );
-        let entries = &mut self.moderation.rejections.entries;
+        let entries = &mut self.rejections.entries;
         if !entries.insert(entry) {
             return None;
         }
-        let stored_value = self.reader.get_metadata(Table::Review, &key).ok().flatten();
+        let stored_value = context
+            .reader
+            .get_metadata(Table::Review, &key)
+            .ok()
+            .flatten();
         if let Some(replaced) = stored_value.and_then(|value| decode(&value).ok()) {
             entries.remove(&replaced);
         }
         let evicted = (entries.len() > MAX_REJECTION_COUNT).then(|| entries.pop_first());
-        self.write_metadata(Table::Review, &key, Some(encode(&entry)));
+        context.write_metadata(Table::Review, &key, Some(encode(&entry)));
         if let Some((_, id)) = evicted.flatten() {
-            self.write_metadata(Table::Review, &make_key(REJECTION_PREFIX, &id.0), None);
-            if self.reader.get_edit(&id) == Ok(None) {
-                self.write_metadata(Table::Review, &make_key(DECISION_PREFIX, &id.0), None);
+            context.write_metadata(
+                Table::Review,
+                &make_review_key(REJECTION_PREFIX, &id.0),
+                None,
+            );
+            if context.reader.get_edit(&id) == Ok(None) {
+                context.write_metadata(
+                    Table::Review,
+                    &make_review_key(DECISION_PREFIX, &id.0),
+                    None,
+                );
             }
         }
         (evicted != Some(Some(entry))).then_some(signed)
@@ -220,25 +224,36 @@ impl Context {
 
     pub(super) fn push_rejections(
         &mut self,
+        context: &mut Context,
         source: Option<LinkId>,
         decisions: &[Signed<ReviewDecision>],
     ) {
-        for link in self.choose_member_gossip_links(source) {
-            self.send_decisions(link, decisions);
+        for link in context.choose_member_gossip_links(source) {
+            self.send_decisions(context, link, decisions);
         }
     }
 
-    fn send_decisions(&mut self, link: LinkId, decisions: &[Signed<ReviewDecision>]) {
+    fn send_decisions(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        decisions: &[Signed<ReviewDecision>],
+    ) {
         for chunk in decisions.chunks(MAX_OFFER_COUNT) {
-            self.send_rejection_message(link, RejectionMessage::Decisions(chunk.to_vec()));
+            self.send_rejection_message(context, link, RejectionMessage::Decisions(chunk.to_vec()));
         }
     }
 
-    fn send_rejection_message(&mut self, link: LinkId, message: RejectionMessage) {
+    fn send_rejection_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: RejectionMessage,
+    ) {
         let message = RoutingMessage::Forward {
             route: crate::SourceRoute::new(Vec::new()),
             content: RoutedContent::Moderation(ModerationMessage::Rejections(message)),
         };
-        self.send(link, Channel::Control, message);
+        context.send(link, Channel::Control, message);
     }
 }

@@ -7,12 +7,14 @@ use std::time::Duration;
 use bifrost_record::{Edit, EditId, PeerId, Role, VerifiedEdit, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{ModerationMessage, QUEUE_PREFIX, make_key, read_review_decision};
+use super::{Moderation, QUEUE_PREFIX};
 use crate::Context;
-use crate::authority::{CommandError, ShortId, shorten_id, visit_metadata};
-use crate::message::Violation;
+use crate::decisions::{make_review_key, read_review_decision};
+use crate::errors::CommandError;
+use crate::message::moderation::ModerationMessage;
+use crate::message::{ShortId, Violation, shorten_id};
 use crate::routes::Route;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, visit_metadata};
 use crate::token_bucket::TokenBucket;
 
 /// Limit on the edits in the queue: about 4 MB on disk.
@@ -127,20 +129,19 @@ impl ReviewQueue {
     }
 }
 
-impl Context {
-    /// Iterates over the id, the author and the video of each edit in the queue.
-    pub fn iter_review_ids(&self) -> impl Iterator<Item = (EditId, PeerId, VideoId)> {
-        (self.moderation.queue.entries.values()).map(|entry| (entry.id, entry.author, entry.video))
+impl Moderation {
+    pub(crate) fn iter_review_ids(&self) -> impl Iterator<Item = (EditId, PeerId, VideoId)> {
+        (self.queue.entries.values()).map(|entry| (entry.id, entry.author, entry.video))
     }
 
-    /// Lists `limit` edits of the queue from `offset`: the highest class first, then the oldest.
-    pub fn list_review_queue(
+    pub(crate) fn list_review_queue(
         &self,
+        context: &Context,
         filter: ReviewFilter,
         offset: usize,
         limit: usize,
     ) -> Result<ReviewPage, CommandError> {
-        if !self.roles.is_moderator(&self.peer_id()) {
+        if !context.roles.is_moderator(&context.peer_id()) {
             return Err(CommandError::NotModerator);
         }
         let is_selected = |entry: &&Entry| {
@@ -152,25 +153,19 @@ impl Context {
                 && filter
                     .author_class
                     .is_none_or(|class| class == entry.author_class)
-                && self.roles.get_role(&entry.author) != Role::Blocked
+                && context.roles.get_role(&entry.author) != Role::Blocked
         };
-        let mut entries: Vec<_> = self
-            .moderation
-            .queue
-            .entries
-            .values()
-            .filter(is_selected)
-            .collect();
+        let mut entries: Vec<_> = self.queue.entries.values().filter(is_selected).collect();
         entries.sort_by_key(|entry| (Reverse(entry.author_class), entry.received_at_ms));
         let mut items = Vec::new();
         for entry in entries.iter().skip(offset).take(limit) {
             items.extend(
-                self.read_queued_edit(&shorten_id(&entry.change_id))?
+                self.read_queued_edit(context, &shorten_id(&entry.change_id))?
                     .map(|edit| ReviewItem {
                         edit,
                         is_proposal: entry.is_proposal,
                         author_class: entry.author_class,
-                        credit_bytes: self.get_credit(&entry.author),
+                        credit_bytes: context.get_credit(&entry.author),
                         received_at_ms: entry.received_at_ms,
                     }),
             );
@@ -181,131 +176,149 @@ impl Context {
         })
     }
 
-    pub(super) fn load_review_queue(&mut self) -> Result<(), StoreError> {
-        let reader = self.reader.clone();
+    pub(super) fn load_review_queue(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        let reader = context.reader.clone();
         visit_metadata(&*reader, Table::Review, &[QUEUE_PREFIX], |(_, value)| {
-            if let Some((edit, author_class, received_at_ms)) = self.decode_queued_edit(&value) {
+            if let Some((edit, author_class, received_at_ms)) =
+                self.decode_queued_edit(context, &value)
+            {
                 self.index_queued_edit(&edit, author_class, received_at_ms);
             }
         })?;
-        if !self.moderation.queue.is_empty() {
-            self.restart_offer_rounds(SHARING_DELAYS[1]);
+        if !self.queue.is_empty() {
+            self.restart_offer_rounds(context, SHARING_DELAYS[1]);
         }
         Ok(())
     }
 
     pub(super) fn read_queued_edit(
         &self,
+        context: &Context,
         id: &ShortId,
     ) -> Result<Option<VerifiedEdit>, StoreError> {
-        let Some(entry) = self.moderation.queue.entries.get(id) else {
+        let Some(entry) = self.queue.entries.get(id) else {
             return Ok(None);
         };
-        let value = self
+        let value = context
             .reader
-            .get_metadata(Table::Review, &make_key(QUEUE_PREFIX, &entry.id.0))?;
+            .get_metadata(Table::Review, &make_review_key(QUEUE_PREFIX, &entry.id.0))?;
         Ok(value
-            .and_then(|value| self.decode_queued_edit(&value))
+            .and_then(|value| self.decode_queued_edit(context, &value))
             .map(|(edit, ..)| edit))
     }
 
-    pub(super) fn handle_review_offer(&mut self, route: &Route, items: &[(ShortId, bool)]) {
-        if !self.roles.is_moderator(&self.peer_id()) {
+    pub(super) fn handle_review_offer(
+        &mut self,
+        context: &mut Context,
+        route: &Route,
+        items: &[(ShortId, bool)],
+    ) {
+        if !context.roles.is_moderator(&context.peer_id()) {
             return;
         }
-        let guest_cost = if self.get_allowance_status().is_under_attack {
+        let guest_cost = if context.get_allowance_status().is_under_attack {
             ATTACK_REQUEST_COST
         } else {
             1.0
         };
         let mut requested_ids = Vec::new();
         for (id, has_member_author) in items {
-            if self.moderation.queue.entries.contains_key(id)
-                || self.answer_with_decision(route, id)
-            {
+            if self.queue.entries.contains_key(id) || context.answer_with_decision(route, id) {
                 continue;
             }
-            if self.moderation.queue.request_limits[usize::from(*has_member_author)]
-                .try_take(self.now, if *has_member_author { 1.0 } else { guest_cost })
-            {
+            if self.queue.request_limits[usize::from(*has_member_author)].try_take(
+                context.now,
+                if *has_member_author { 1.0 } else { guest_cost },
+            ) {
                 requested_ids.push(*id);
             }
         }
         if !requested_ids.is_empty() {
-            self.send_moderation_message(route, ModerationMessage::Request(requested_ids));
+            self.send_moderation_message(context, route, ModerationMessage::Request(requested_ids));
         }
     }
 
-    pub(super) fn handle_review_submission(&mut self, edit: Edit) -> Result<(), Violation> {
-        let id = edit.compute_rank(&self.community)?.id;
+    pub(super) fn handle_review_submission(
+        &mut self,
+        context: &mut Context,
+        edit: Edit,
+    ) -> Result<(), Violation> {
+        let id = edit.compute_rank(&context.community)?.id;
         let id =
             (edit.header.payload.reapplication).map_or(id, |reapplication| reapplication.original);
         let author = edit.header.payload.author;
-        let limit_index = usize::from(self.classify_author(&author) > AuthorClass::Guest);
-        if self.roles.is_moderator(&self.peer_id())
-            && self.has_review_capacity(&id, &author)
-            && self.moderation.queue.intake_limits[limit_index].try_take(self.now, 1.0)
+        let limit_index = usize::from(self.classify_author(context, &author) > AuthorClass::Guest);
+        if context.roles.is_moderator(&context.peer_id())
+            && self.has_review_capacity(context, &id, &author)
+            && self.queue.intake_limits[limit_index].try_take(context.now, 1.0)
         {
-            let edit = edit.verify(&self.community)?;
-            self.add_to_review_queue(&edit);
+            let edit = edit.verify(&context.community)?;
+            self.add_to_review_queue(context, &edit);
         }
         Ok(())
     }
 
-    pub(super) fn add_to_review_queue(&mut self, edit: &VerifiedEdit) {
+    pub(super) fn add_to_review_queue(&mut self, context: &mut Context, edit: &VerifiedEdit) {
         let id = edit.get_change_id();
-        let is_new = self.has_review_capacity(&id, &edit.author())
-            && self.roles.is_reviewable(edit)
-            && read_review_decision(&*self.reader, &id) == Ok(None)
-            && self.reader.get_winner(edit.key()).is_ok_and(|winner| {
+        let is_new = self.has_review_capacity(context, &id, &edit.author())
+            && context.roles.is_reviewable(edit)
+            && read_review_decision(&*context.reader, &id) == Ok(None)
+            && context.reader.get_winner(edit.key()).is_ok_and(|winner| {
                 // An outranked pending edit may have been endorsed. A proposal cannot have been.
                 winner.is_none_or(|winner| winner.rank() < edit.rank() || edit.is_protected())
             });
         if !is_new {
             return;
         }
-        let author_class = self.classify_author(&edit.author());
-        let value = encode(&(&**edit, author_class, self.unix_ms));
-        self.write_metadata(
+        let author_class = self.classify_author(context, &edit.author());
+        let value = encode(&(&**edit, author_class, context.unix_ms));
+        context.write_metadata(
             Table::Review,
-            &make_key(QUEUE_PREFIX, &edit.id().0),
+            &make_review_key(QUEUE_PREFIX, &edit.id().0),
             Some(value),
         );
-        self.index_queued_edit(edit, author_class, self.unix_ms);
-        if let Some(id) = self.moderation.queue.choose_eviction() {
-            self.remove_from_review_queue(&id);
+        self.index_queued_edit(edit, author_class, context.unix_ms);
+        if let Some(id) = self.queue.choose_eviction() {
+            self.remove_from_review_queue(context, &id);
         }
-        self.restart_offer_rounds(SHARING_DELAYS[usize::from(author_class == AuthorClass::Member)]);
+        self.restart_offer_rounds(
+            context,
+            SHARING_DELAYS[usize::from(author_class == AuthorClass::Member)],
+        );
     }
 
     /// Returns the change id of the queued edit `id`.
     pub(super) fn find_queued_change(&self, id: &EditId) -> Option<EditId> {
-        let mut entries = self.moderation.queue.entries.values();
+        let mut entries = self.queue.entries.values();
         Some(entries.find(|entry| entry.id == *id)?.change_id)
     }
 
-    pub(super) fn remove_from_review_queue(&mut self, id: &EditId) {
-        if let Some(entry) = self.moderation.queue.entries.remove(&shorten_id(id)) {
-            self.write_metadata(Table::Review, &make_key(QUEUE_PREFIX, &entry.id.0), None);
+    pub(super) fn remove_from_review_queue(&mut self, context: &mut Context, id: &EditId) {
+        if let Some(entry) = self.queue.entries.remove(&shorten_id(id)) {
+            context.write_metadata(
+                Table::Review,
+                &make_review_key(QUEUE_PREFIX, &entry.id.0),
+                None,
+            );
         }
     }
 
-    fn has_review_capacity(&self, id: &EditId, author: &PeerId) -> bool {
-        let entries = &self.moderation.queue.entries;
+    fn has_review_capacity(&self, context: &Context, id: &EditId, author: &PeerId) -> bool {
+        let entries = &self.queue.entries;
         let author_count = entries
             .values()
             .filter(|entry| entry.author == *author)
             .count();
         !entries.contains_key(&shorten_id(id))
-            && self.store.is_accepting_writes()
-            && self.roles.get_role(author) != Role::Blocked
-            && author_count < MAX_COUNT_PER_AUTHOR[self.classify_author(author) as usize]
+            && context.store.is_accepting_writes()
+            && context.roles.get_role(author) != Role::Blocked
+            && author_count < MAX_COUNT_PER_AUTHOR[self.classify_author(context, author) as usize]
     }
 
-    fn classify_author(&self, author: &PeerId) -> AuthorClass {
-        if self.roles.is_member(author) {
+    fn classify_author(&self, context: &Context, author: &PeerId) -> AuthorClass {
+        if context.roles.is_member(author) {
             AuthorClass::Member
-        } else if self.get_credit(author) >= self.roles.get_policy().endorsement_price_bytes {
+        } else if context.get_credit(author) >= context.roles.get_policy().endorsement_price_bytes {
             AuthorClass::CreditedGuest
         } else {
             AuthorClass::Guest
@@ -327,16 +340,19 @@ impl Context {
             author_class,
             received_at_ms,
         };
-        self.moderation
-            .queue
+        self.queue
             .entries
             .insert(shorten_id(&entry.change_id), entry);
     }
 
-    fn decode_queued_edit(&self, value: &[u8]) -> Option<(VerifiedEdit, AuthorClass, u64)> {
+    fn decode_queued_edit(
+        &self,
+        context: &Context,
+        value: &[u8],
+    ) -> Option<(VerifiedEdit, AuthorClass, u64)> {
         let (edit, author_class, received_at_ms): (Edit, _, _) = decode(value).ok()?;
         Some((
-            edit.restore_from_storage(&self.community).ok()?,
+            edit.restore_from_storage(&context.community).ok()?,
             author_class,
             received_at_ms,
         ))

@@ -13,15 +13,14 @@ use bifrost_record::{
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::{
-    MAX_OFFER_COUNT, ModerationMessage, ModerationTimer, PROPOSAL_PREFIX, make_key,
-    read_review_decision,
-};
-use crate::authority::{ShortId, shorten_id, visit_metadata};
+use super::{MAX_OFFER_COUNT, Moderation, ModerationTimer, PROPOSAL_PREFIX};
 use crate::collections::push_bounded;
+use crate::decisions::{make_review_key, read_review_decision};
+use crate::message::moderation::ModerationMessage;
+use crate::message::{ShortId, shorten_id};
 use crate::routes::Route;
 use crate::runtime::Timer;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, visit_metadata};
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant};
 
@@ -77,85 +76,87 @@ impl Default for SubmissionState {
     }
 }
 
-impl Context {
+impl Moderation {
     /// Offers `edit`, which this peer retains, for review until it is decided or outranked.
-    pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
-        let validity = self.roles.check_edit(edit);
-        if !self.roles.is_reviewable(edit)
+    pub(crate) fn submit_for_review(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        let validity = context.roles.check_edit(edit);
+        if !context.roles.is_reviewable(edit)
             || (self.find_submission(&edit.get_change_id()))
                 .is_some_and(|rank| rank >= *edit.rank())
             || matches!(
-                read_review_decision(&*self.reader, &edit.get_change_id()),
+                read_review_decision(&*context.reader, &edit.get_change_id()),
                 Ok(Some(_))
             )
         {
             return;
         }
-        if self.roles.is_moderator(&self.peer_id()) {
-            return self.add_to_review_queue(edit);
+        if context.roles.is_moderator(&context.peer_id()) {
+            return self.add_to_review_queue(context, edit);
         }
-        self.remove_submission(&edit.get_change_id());
+        self.remove_submission(context, &edit.get_change_id());
         let submission = Submission {
             key: edit.key(),
             rank: *edit.rank(),
             change_id: edit.get_change_id(),
-            has_member_author: self.roles.is_member(&edit.author()),
+            has_member_author: context.roles.is_member(&edit.author()),
             is_proposal: validity == Validity::Proposal,
             was_requested: false,
         };
-        let key = make_key(PROPOSAL_PREFIX, &edit.id().0);
+        let key = make_review_key(PROPOSAL_PREFIX, &edit.id().0);
         if submission.is_proposal
-            && edit.author() == self.peer_id()
-            && self.reader.get_metadata(Table::Review, &key) == Ok(None)
+            && edit.author() == context.peer_id()
+            && context.reader.get_metadata(Table::Review, &key) == Ok(None)
         {
-            self.write_metadata(Table::Review, &key, Some(encode(&self.unix_ms)));
+            context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
         }
         // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
-        let is_urgent =
-            submission.has_member_author || self.moderation.submissions.submissions.is_empty();
-        let state = &mut self.moderation.submissions;
+        let is_urgent = submission.has_member_author || self.submissions.submissions.is_empty();
+        let state = &mut self.submissions;
         if submission.has_member_author && state.submissions.len() >= MIN_BURST_COUNT {
-            state.burst_ends_at = self.now + BURST_DURATION;
+            state.burst_ends_at = context.now + BURST_DURATION;
         }
         push_bounded(&mut state.submissions, submission, MAX_SUBMISSION_COUNT);
         if is_urgent {
-            self.restart_offer_rounds(if validity == Validity::Proposal {
-                PROPOSAL_DELAY
-            } else {
-                PENDING_DELAY
-            });
+            self.restart_offer_rounds(
+                context,
+                if validity == Validity::Proposal {
+                    PROPOSAL_DELAY
+                } else {
+                    PENDING_DELAY
+                },
+            );
         }
     }
 
-    pub(super) fn load_own_proposals(&mut self) -> Result<(), StoreError> {
-        let reader = self.reader.clone();
+    pub(super) fn load_own_proposals(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        let reader = context.reader.clone();
         visit_metadata(
             &*reader,
             Table::Review,
             &[PROPOSAL_PREFIX],
             |(key, value)| {
-                let age_ms = decode(&value).map(|unix_ms| self.unix_ms.abs_diff(unix_ms));
+                let age_ms = decode(&value).map(|unix_ms| context.unix_ms.abs_diff(unix_ms));
                 let id = key[1..]
                     .try_into()
                     .ok()
                     .filter(|_| age_ms.is_ok_and(|age_ms| age_ms < PROPOSAL_LIFETIME_MS));
                 match id.map(|id| reader.get_edit(&RecordId(id))) {
-                    Some(Ok(Some(edit))) => self.submit_for_review(&edit),
+                    Some(Ok(Some(edit))) => self.submit_for_review(context, &edit),
                     Some(Err(_)) => {}
-                    _ => self.write_metadata(Table::Review, &key, None),
+                    _ => context.write_metadata(Table::Review, &key, None),
                 }
             },
         )
     }
 
-    pub(super) fn restart_offer_rounds(&mut self, delay: Duration) {
-        self.moderation.submissions.round_count = 0;
-        self.advance_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+    pub(super) fn restart_offer_rounds(&mut self, context: &mut Context, delay: Duration) {
+        self.submissions.round_count = 0;
+        context.advance_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
     }
 
     /// Returns the rank of the offered edit with this change id.
     pub(super) fn find_submission(&self, change_id: &EditId) -> Option<Rank> {
-        let mut submissions = self.moderation.submissions.submissions.iter();
+        let mut submissions = self.submissions.submissions.iter();
         Some(
             submissions
                 .find(|submission| submission.change_id == *change_id)?
@@ -163,31 +164,35 @@ impl Context {
         )
     }
 
-    pub(super) fn remove_submission(&mut self, change_id: &EditId) {
+    pub(super) fn remove_submission(&mut self, context: &mut Context, change_id: &EditId) {
         if let Some(rank) = self.find_submission(change_id) {
-            self.write_metadata(Table::Review, &make_key(PROPOSAL_PREFIX, &rank.id.0), None);
-            let submissions = &mut self.moderation.submissions.submissions;
+            context.write_metadata(
+                Table::Review,
+                &make_review_key(PROPOSAL_PREFIX, &rank.id.0),
+                None,
+            );
+            let submissions = &mut self.submissions.submissions;
             submissions.retain(|submission| submission.change_id != *change_id);
         }
     }
 
-    pub(super) fn run_offer_round(&mut self) {
-        let is_throttled = self.is_attack_reported();
-        let state = &mut self.moderation.submissions;
+    pub(super) fn run_offer_round(&mut self, context: &mut Context) {
+        let is_throttled = context.is_attack_reported();
+        let state = &mut self.submissions;
         state.submissions.retain(|submission| {
-            let winner = self.reader.get_winner(submission.key).ok().flatten();
+            let winner = context.reader.get_winner(submission.key).ok().flatten();
             submission.is_proposal || winner.is_none_or(|winner| *winner.rank() < submission.rank)
         });
-        if state.submissions.is_empty() && self.moderation.queue.is_empty() {
+        if state.submissions.is_empty() && self.queue.is_empty() {
             return;
         }
         // During an attack, hundreds of guests have pending edits. Their rounds are spread out.
         if is_throttled && state.round_count < BACKOFF_ROUND_COUNT {
             state.round_count = BACKOFF_ROUND_COUNT;
-            let delay = MAX_ROUND_INTERVAL.mul_f64(self.rng.random());
-            return self.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+            let delay = MAX_ROUND_INTERVAL.mul_f64(context.rng.random());
+            return context.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
         }
-        if self.now < state.burst_ends_at && state.failure_count == 0 && !is_throttled {
+        if context.now < state.burst_ends_at && state.failure_count == 0 && !is_throttled {
             state.round_count = state.round_count.min(MAX_BURST_ROUND_COUNT);
         }
         let interval = (MIN_ROUND_INTERVAL * 3u32.pow(state.round_count.min(BACKOFF_ROUND_COUNT)))
@@ -195,13 +200,13 @@ impl Context {
         let failure_count = state.failure_count;
         state.round_count = state.round_count.saturating_add(1);
         state.failure_count = failure_count.saturating_add(1);
-        let delay = interval.mul_f64(self.rng.random_range(0.75..1.25));
-        self.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
-        self.contact_moderators(failure_count);
+        let delay = interval.mul_f64(context.rng.random_range(0.75..1.25));
+        context.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
+        self.contact_moderators(context, failure_count);
     }
 
-    pub(super) fn send_review_offer(&mut self, moderator: &PeerId) {
-        let state = &mut self.moderation.submissions;
+    pub(super) fn send_review_offer(&mut self, context: &mut Context, moderator: &PeerId) {
+        let state = &mut self.submissions;
         state.failure_count = 0;
         let submissions = state.submissions.iter();
         // In a burst of members' edits, samples would miss a few until the interval is long.
@@ -219,19 +224,28 @@ impl Context {
             )
         });
         let items = items
-            .chain(self.moderation.queue.list_offers())
-            .sample(&mut self.rng, item_count);
-        if let Some(route) = self.find_route(moderator).filter(|_| !items.is_empty()) {
+            .chain(self.queue.list_offers())
+            .sample(&mut context.rng, item_count);
+        if let Some(route) = context.find_route(moderator).filter(|_| !items.is_empty()) {
             for chunk in items.chunks(MAX_OFFER_COUNT) {
-                self.send_moderation_message(&route, ModerationMessage::Offer(chunk.to_vec()));
+                self.send_moderation_message(
+                    context,
+                    &route,
+                    ModerationMessage::Offer(chunk.to_vec()),
+                );
             }
         }
     }
 
-    pub(super) fn handle_review_request(&mut self, route: &Route, ids: &[ShortId]) {
+    pub(super) fn handle_review_request(
+        &mut self,
+        context: &mut Context,
+        route: &Route,
+        ids: &[ShortId],
+    ) {
         for id in ids {
-            let state = &mut self.moderation.submissions;
-            if !state.sent_edits.try_take(self.now, 1.0) {
+            let state = &mut self.submissions;
+            if !state.sent_edits.try_take(context.now, 1.0) {
                 return;
             }
             let submission = state
@@ -241,21 +255,22 @@ impl Context {
             let edit = match submission {
                 Some(submission) => {
                     let is_first_request = !std::mem::replace(&mut submission.was_requested, true);
-                    let edit = self.reader.get_edit(&submission.rank.id);
+                    let edit = context.reader.get_edit(&submission.rank.id);
                     // The moderator may have left other edits for later. Repeated requests, as for
                     // an author whose share of the queue is full, do not stop the backoff.
                     if is_first_request
                         && submission.has_member_author
                         && state.submissions.len() > 1
                     {
-                        self.restart_offer_rounds(MIN_ROUND_INTERVAL);
+                        self.restart_offer_rounds(context, MIN_ROUND_INTERVAL);
                     }
                     edit
                 }
-                None => self.read_queued_edit(id),
+                None => self.read_queued_edit(context, id),
             };
             if let Ok(Some(edit)) = edit {
                 self.send_moderation_message(
+                    context,
                     route,
                     ModerationMessage::Submit(Box::new(Edit::clone(&edit))),
                 );

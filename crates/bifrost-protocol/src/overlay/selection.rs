@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::OverlayTimer;
 use super::address_book::Entry;
 use super::suspects::compute_address_digest;
+use crate::events::PeerEvent;
 use crate::links::Link;
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant, LinkId, Output};
@@ -139,7 +140,7 @@ impl Context {
             .dials
             .retain(|_, dial| now - dial.started_at < DIAL_TIMEOUT);
         self.update_link_trust();
-        self.check_member_absence();
+        self.push_event(PeerEvent::NeighborsChecked);
         self.request_suspect_lists();
         self.test_round_trips();
         self.measure_uplink();

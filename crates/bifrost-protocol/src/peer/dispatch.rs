@@ -144,8 +144,14 @@ impl Peer {
             Message::Overlay(message) => self.context.handle_overlay_message(link, message),
             Message::Broadcast(message) => self.context.handle_broadcast_message(link, message),
             Message::Sync(message) => self.context.handle_sync_message(link, message),
-            Message::Custody(message) => self.context.handle_custody_message(link, message),
-            Message::Authority(message) => self.context.handle_authority_message(link, message),
+            Message::Custody(message) => {
+                self.custody
+                    .handle_custody_message(&mut self.context, link, message)
+            }
+            Message::Authority(message) => {
+                self.authority
+                    .handle_authority_message(&mut self.context, link, message)
+            }
             Message::Admission(message) => self.context.handle_admission_message(link, message),
             Message::Transfers(message) => {
                 self.transfers
@@ -165,11 +171,15 @@ impl Peer {
     pub(super) fn handle_routed_message(&mut self, route: &Route, content: RoutedContent) {
         let context = &mut self.context;
         let result = match content {
-            RoutedContent::Invite(message) => context.handle_invite_message(route, message),
+            RoutedContent::Invite(message) => self
+                .authority
+                .handle_invite_message(context, route, message),
             RoutedContent::Endorsement(message) => {
                 context.handle_endorsement_message(route, message)
             }
-            RoutedContent::Moderation(message) => context.handle_moderation_message(route, message),
+            RoutedContent::Moderation(message) => self
+                .moderation
+                .handle_moderation_message(context, route, message),
             RoutedContent::Archive(message) => context.handle_archive_message(route, message),
             RoutedContent::Found(_) | RoutedContent::Check(_) => Ok(()),
         };

@@ -3,6 +3,7 @@
 use crate::Peer;
 use crate::events::PeerEvent;
 use crate::overlay::Probe;
+use crate::sync::{HistoryQuery, HistoryScope};
 
 impl Peer {
     /// Routes the queued events in order, and the consequences of each before the next one.
@@ -21,22 +22,34 @@ impl Peer {
             PeerEvent::LinkOpened(link) => {
                 self.names.add_names_link(context, link);
                 self.transfers.add_transfers_link(context, link);
+                self.authority.add_authority_link(context, link);
+                self.moderation.offer_rejections(context, link);
             }
             PeerEvent::LinkClosed(link) => {
                 self.names.remove_names_link(link);
                 self.transfers.remove_transfers_link(context, link);
                 self.routing.remove_routing_link(context, link);
+                self.authority.remove_authority_link(context, link);
+                self.moderation.remove_rejection_link(link);
+                self.custody.remove_custody_link(context, link);
             }
             PeerEvent::RolesChanged => {
                 self.names.apply_roles_to_names(context);
                 self.transfers.apply_roles_to_transfers(context);
+                self.moderation.offer_rejections_to_all(context);
+                self.custody.apply_roles_to_custody(context);
+                self.authoring.apply_roles_to_authoring(context);
             }
             PeerEvent::ViolationDetected(link, violation) => context.ban_neighbor(link, &violation),
             PeerEvent::LinkChanged(link) => {
                 self.transfers.update_transfers_link(context, link);
+                self.custody.update_custody_link(context, link);
             }
             PeerEvent::Ready => {
                 self.transfers.resume_transfers(context);
+                self.authority.upgrade_next_target(context);
+                self.custody.resume_custody(context);
+                self.authoring.resume_authoring(context);
             }
             PeerEvent::CreditSpent => self.transfers.schedule_publication(context, true),
             PeerEvent::DialNeeded(address) => context.dial(address),
@@ -52,10 +65,10 @@ impl Peer {
                 .transfers
                 .handle_connection_probe(context, address, key, probe),
             PeerEvent::PeerReachable(ref peer) => {
-                context.redeem_invite_at(peer);
+                self.authority.redeem_invite_at(context, peer);
                 context.send_endorsement_requests();
                 context.link_payable_member();
-                context.send_moderation_backlog(peer);
+                self.moderation.send_moderation_backlog(context, peer);
                 context.send_archive_requests(peer);
             }
             PeerEvent::SearchNeeded(target, failure_count) => {
@@ -65,6 +78,67 @@ impl Peer {
             PeerEvent::RoutedContentReceived(route, content) => {
                 self.handle_routed_message(&route, *content)
             }
+            PeerEvent::RequestCompleted(continuation) => continuation(self),
+            PeerEvent::WinnerStaged(ref edit, position) => {
+                self.moderation.handle_winner_for_moderation(context, edit);
+                self.custody.handle_winner_for_custody(context, edit);
+                self.authoring
+                    .handle_winner_for_authoring(context, edit, position);
+            }
+            PeerEvent::WinnerRemoved(video) => {
+                self.authoring
+                    .handle_absence_for_authoring(context, video.compute_key());
+            }
+            PeerEvent::RemainingEditsNeeded(keys, exclusion, callback) => {
+                context
+                    .fetch_remaining_edits(keys, exclusion, |context| callback.invoke(context, ()));
+            }
+            PeerEvent::RevalidationFinished { has_restored } => {
+                context.resume_sync_after_restoration(has_restored)
+            }
+            PeerEvent::GrantRateExceeded(signer, reason) => self
+                .authority
+                .block_excessive_signer(context, signer, reason),
+            PeerEvent::ReviewNeeded(edit) => self.moderation.submit_for_review(context, &edit),
+            PeerEvent::OwnEditSigned(edit) => self.custody.submit_signed_edit(context, &edit),
+            PeerEvent::ReviewFixSigned(fix, parent) => {
+                self.authoring
+                    .track_own_edit(context, &fix, parent.as_ref());
+                self.custody.submit_signed_edit(context, &fix);
+            }
+            PeerEvent::OwnEditDecided(key, id) => {
+                context.cancel_admission(&id);
+                self.authoring.examine_own_edits(context, key);
+            }
+            PeerEvent::VersionNeeded(id, callback) => {
+                context.fetch_version(id, |context, edit| callback.invoke(context, edit));
+            }
+            PeerEvent::AncestorsNeeded {
+                key,
+                before,
+                limit,
+                required_id,
+                callback,
+            } => {
+                let query = HistoryQuery {
+                    key,
+                    before: Some(*before),
+                    limit,
+                };
+                context.fetch_history(
+                    query,
+                    HistoryScope::UntilFound(required_id),
+                    |context, page| {
+                        callback
+                            .invoke(context, page.map(|page| page.versions).unwrap_or_default());
+                    },
+                );
+            }
+            PeerEvent::RolesReconciled(link) => context.update_sync_link(link),
+            PeerEvent::RoleReconciliationNeeded(link) => {
+                self.authority.request_role_reconciliation(context, link)
+            }
+            PeerEvent::NeighborsChecked => self.custody.check_member_absence(context),
         }
     }
 }

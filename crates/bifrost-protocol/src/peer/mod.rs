@@ -7,9 +7,14 @@ mod events;
 use std::any::{Any, TypeId};
 use std::ops::{Deref, DerefMut};
 
+use crate::authoring::Authoring;
+use crate::authority::AuthorityComponent;
+use crate::custody::Custody;
+use crate::moderation::Moderation;
 use crate::names::Names;
+use crate::restoration::Restoration;
 use crate::routing::Routing;
-use crate::runtime::{ComponentHost, Timer};
+use crate::runtime::{ComponentHost, Timer, create_host_continuation};
 use crate::store::StoreError;
 use crate::transfers::Transfers;
 use crate::{Clock, Context, Input, Instant, JobResult, Output, PeerSetup};
@@ -20,6 +25,11 @@ pub struct Peer {
     names: Names,
     transfers: Transfers,
     routing: Routing,
+    restoration: Restoration,
+    authority: AuthorityComponent,
+    moderation: Moderation,
+    custody: Custody,
+    authoring: Authoring,
 }
 
 impl Peer {
@@ -30,6 +40,11 @@ impl Peer {
             names: Names::default(),
             transfers: Transfers::default(),
             routing: Routing::default(),
+            restoration: Restoration::default(),
+            authority: AuthorityComponent::default(),
+            moderation: Moderation::default(),
+            custody: Custody::default(),
+            authoring: Authoring::default(),
             context,
         };
         peer.start_components()?;
@@ -38,16 +53,16 @@ impl Peer {
 
     fn start_components(&mut self) -> Result<(), StoreError> {
         self.context.update_store_archive();
-        self.context.start_authoring()?;
-        self.context.start_repair();
-        self.context.start_restoration()?;
+        self.authoring.start_authoring(&mut self.context)?;
+        self.context.schedule_corruption_recovery();
+        self.restoration.start_restoration(&mut self.context)?;
         self.context.start_overlay()?;
         self.context.start_broadcast();
-        self.context.start_authority()?;
+        self.authority.start_authority(&mut self.context)?;
         self.names.start_names(&mut self.context);
         self.transfers.start_transfers(&mut self.context)?;
-        self.context.start_custody()?;
-        self.context.start_moderation()?;
+        self.custody.start_custody(&mut self.context)?;
+        self.moderation.start_moderation(&mut self.context)?;
         self.context.start_sync()?;
         self.route_events();
         Ok(())
@@ -102,17 +117,25 @@ impl Peer {
                 Timer::Overlay(timer) => self.context.handle_overlay_timer(timer),
                 Timer::Broadcast(timer) => self.context.handle_broadcast_timer(timer),
                 Timer::Sync(timer) => self.context.handle_sync_timer(timer),
-                Timer::Restoration => self.context.advance_revalidation(),
-                Timer::Custody(timer) => self.context.handle_custody_timer(timer),
-                Timer::Authority(timer) => self.context.handle_authority_timer(timer),
+                Timer::Restoration => self.restoration.advance_revalidation(&mut self.context),
+                Timer::Custody(timer) => {
+                    self.custody.handle_custody_timer(&mut self.context, timer)
+                }
+                Timer::Authority(timer) => self
+                    .authority
+                    .handle_authority_timer(&mut self.context, timer),
                 Timer::Admission(timer) => self.context.handle_admission_timer(timer),
                 Timer::Transfers(timer) => self
                     .transfers
                     .handle_transfers_timer(&mut self.context, timer),
                 Timer::Names(timer) => self.names.handle_names_timer(&mut self.context, timer),
-                Timer::Repair => self.context.handle_repair_timer(),
-                Timer::Moderation(timer) => self.context.handle_moderation_timer(timer),
-                Timer::Authoring(timer) => self.context.handle_authoring_timer(timer),
+                Timer::CorruptionRecovery => self.context.recover_corrupt_winners(),
+                Timer::Moderation(timer) => self
+                    .moderation
+                    .handle_moderation_timer(&mut self.context, timer),
+                Timer::Authoring(timer) => self
+                    .authoring
+                    .handle_authoring_timer(&mut self.context, timer),
             }
             self.route_events();
         }
@@ -143,13 +166,7 @@ impl Peer {
     pub fn run_when_durable(&mut self, continuation: impl FnOnce(&mut Self) + Send + 'static) {
         self.route_events();
         self.context
-            .push_durable_continuation(Box::new(move |host| {
-                let host: &mut dyn Any = host;
-                continuation(
-                    host.downcast_mut()
-                        .expect("a peer is the host of its own context"),
-                );
-            }));
+            .push_durable_continuation(create_host_continuation(continuation));
     }
 
     /// Routes the queued events, and runs the continuations whose writes are on disk.
@@ -168,8 +185,16 @@ impl ComponentHost for Peer {
     }
 
     fn find_component(&mut self, type_id: TypeId) -> Option<(&mut dyn Any, &mut Context)> {
-        let components: [&mut dyn Any; _] =
-            [&mut self.routing, &mut self.transfers, &mut self.names];
+        let components: [&mut dyn Any; _] = [
+            &mut self.authoring,
+            &mut self.custody,
+            &mut self.moderation,
+            &mut self.authority,
+            &mut self.restoration,
+            &mut self.routing,
+            &mut self.transfers,
+            &mut self.names,
+        ];
         let component = components
             .into_iter()
             .find(|component| (**component).type_id() == type_id)?;

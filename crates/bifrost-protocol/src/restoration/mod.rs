@@ -5,27 +5,29 @@
 //! task is stored before its role record, and deleted after its last restoration, so a restart
 //! repeats it. Until then the store withholds revoked winners from users.
 
-mod principal_scan;
-mod queue;
-mod remaining;
-mod voucher;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bifrost_record::{RoleChange, RoleTable, VideoKey, decode, encode};
+use bifrost_record::{RoleTable, VideoKey, decode};
 
-use crate::authority::visit_metadata;
 use crate::catalog::Replacement;
-use crate::runtime::Timer;
-use crate::store::{Principal, StoreError, StoreReader, Table, WinnerVersion};
+pub use crate::catalog::principal_scan::{
+    list_affected_videos, read_videos, visit_principal_edits,
+};
+use crate::catalog::remaining::search_versions;
+pub use crate::catalog::remaining::{
+    Exclusion, Remaining, find_remaining_edit, is_revoked, read_version,
+};
+use crate::catalog::revalidation::SUSPENSION_DURATION;
+use crate::catalog::revalidation_queue::{Examination, Scope};
+use crate::events::PeerEvent;
+pub use crate::message::voucher::{GenerationClaim, Voucher};
+use crate::runtime::{Callback, Timer};
+use crate::store::{StoreError, StoreReader, Table, WinnerVersion, visit_metadata};
 use crate::{Context, Instant};
-pub use principal_scan::{list_affected_videos, read_videos, visit_principal_edits};
-use queue::{Examination, RevalidationQueue, Scope, Task};
-pub(crate) use remaining::search_versions;
-pub use remaining::{Exclusion, Remaining, find_remaining_edit, is_revoked, read_version};
-pub use voucher::{GenerationClaim, Voucher};
-pub(crate) use voucher::{GenerationLimits, MAX_CLAIM_COUNT};
 
 /// Limit on the concurrent jobs. With four worker threads, another module's job waits for about two.
 const MAX_JOB_COUNT: usize = 8;
@@ -35,22 +37,15 @@ const VIDEOS_PER_JOB: usize = 128;
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The wait after a failed read.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// How long after its last restoration an unfinished revalidation suspends anti-entropy.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct RestorationState {
-    queue: RevalidationQueue,
+pub(crate) struct Restoration {
     job_count: usize,
     /// The lookups at neighbors that are in progress, and their videos.
     lookup_count: usize,
     lookup_keys: BTreeSet<VideoKey>,
-    /// Counts the role changes, to detect a job that used earlier roles.
-    role_change_count: u64,
     has_restored: bool,
-    suspends_sync_until: Instant,
     retry_at: Instant,
-    pub limits: GenerationLimits,
 }
 
 /// What an examination found to do.
@@ -65,132 +60,83 @@ enum Action {
     },
 }
 
-impl Context {
+impl Restoration {
     /// Resumes the tasks that the last run did not finish.
-    pub(crate) fn start_restoration(&mut self) -> Result<(), StoreError> {
-        let queue = &mut self.restoration.queue;
-        visit_metadata(&*self.reader, Table::Revalidation, &[], |(key, value)| {
-            if let (Ok(number), Ok(task)) = (key.try_into(), decode(&value)) {
-                queue.resume_task(u64::from_be_bytes(number), task);
-            }
-        })?;
-        if self.is_revalidating() {
-            self.begin_revalidation();
+    pub(crate) fn start_restoration(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        let queue = &mut context.revalidation.queue;
+        visit_metadata(
+            &*context.reader,
+            Table::Revalidation,
+            &[],
+            |(key, value)| {
+                if let (Ok(number), Ok(task)) = (key.try_into(), decode(&value)) {
+                    queue.resume_task(u64::from_be_bytes(number), task);
+                }
+            },
+        )?;
+        if context.is_revalidating() {
+            context.begin_revalidation();
         }
         Ok(())
     }
 
-    /// Applies `change` to the stored edits. Call it after the role table has changed, and before
-    /// the role record is written.
-    pub(crate) fn revalidate_catalog(&mut self, change: &RoleChange) {
-        let keys = change.keys.iter().copied().map(Principal::Key);
-        let allowance = change.affects_allowance.then_some(Principal::Allowance);
-        let task = Task {
-            principals: keys.chain(allowance).collect(),
-            may_validate: change.may_validate,
-        };
-        if task.principals.is_empty()
-            || !(change.may_invalidate || change.may_validate)
-            || self.reader.get_last_position() == 0
-        {
-            return;
-        }
-        let value = encode(&task);
-        let number = self.restoration.queue.add_task(task);
-        self.write_metadata(Table::Revalidation, &number.to_be_bytes(), Some(value));
-        self.begin_revalidation();
-    }
-
-    /// Returns whether a stored winner may be revoked.
-    pub fn is_revalidating(&self) -> bool {
-        self.restoration.queue.has_stored_tasks()
-    }
-
-    /// Returns whether winners are being restored. Neighbors derive the same restorations, so
-    /// comparing catalogs meanwhile would only list differences that are about to vanish.
-    pub(crate) fn is_restoring(&self) -> bool {
-        self.is_revalidating() && self.now < self.restoration.suspends_sync_until
-    }
-
-    /// Gives the store the current roles, if it needs any.
-    pub(crate) fn apply_roles_to_restoration(&mut self) {
-        if self.is_revalidating() {
-            self.store.set_read_filter(Some(self.roles.clone()));
-        }
-    }
-
-    /// Examines `key` ahead of the other videos.
-    pub(crate) fn prioritize_revalidation(&mut self, key: VideoKey) {
-        let scope = Scope::Winner;
-        (self.restoration.queue).push_front([Examination { key, scope }]);
-        self.advance_timer(Timer::Restoration, Duration::ZERO);
-    }
-
-    fn begin_revalidation(&mut self) {
-        self.restoration.role_change_count += 1;
-        self.restoration.limits.record_role_change(self.now);
-        self.restoration.suspends_sync_until = self.now + SUSPENSION_DURATION;
-        self.apply_roles_to_restoration();
-        self.advance_timer(Timer::Restoration, Duration::ZERO);
-    }
-
     /// Starts the jobs that can start, and ends the revalidation if no work remains.
-    pub(crate) fn advance_revalidation(&mut self) {
-        if !self.is_revalidating() {
+    pub(crate) fn advance_revalidation(&mut self, context: &mut Context) {
+        if !context.is_revalidating() {
             return;
-        } else if self.now < self.restoration.retry_at {
-            return self.set_timer(Timer::Restoration, self.restoration.retry_at - self.now);
+        } else if context.now < self.retry_at {
+            return context.set_timer(Timer::Restoration, self.retry_at - context.now);
         }
-        let awaited_keys = self.reader.take_awaited_winners().into_iter();
+        let awaited_keys = context.reader.take_awaited_winners().into_iter();
         let scope = Scope::Winner;
-        (self.restoration.queue).push_front(awaited_keys.map(|key| Examination { key, scope }));
-        if let Some(listing) = self.restoration.queue.take_listing() {
-            let reader = self.reader.clone();
-            self.run_job(
+        (context.revalidation.queue).push_front(awaited_keys.map(|key| Examination { key, scope }));
+        if let Some(listing) = context.revalidation.queue.take_listing() {
+            let reader = context.reader.clone();
+            context.spawn_job(
                 move || listing.read_page(&*reader),
-                |peer, (listing, result)| {
-                    let keys = result.unwrap_or_else(|error| peer.delay_revalidation(&error));
-                    peer.restoration.queue.finish_listing(listing, keys);
-                    peer.advance_revalidation();
+                |this: &mut Self, context, (listing, result)| {
+                    let keys =
+                        result.unwrap_or_else(|error| this.delay_revalidation(context, &error));
+                    context.revalidation.queue.finish_listing(listing, keys);
+                    this.advance_revalidation(context);
                 },
             );
         }
-        while self.restoration.job_count < MAX_JOB_COUNT
-            && self.restoration.lookup_count < crate::sync::MAX_REMAINING_LOOKUP_COUNT
-            && self.restoration.queue.has_examinations()
+        while self.job_count < MAX_JOB_COUNT
+            && self.lookup_count < crate::sync::MAX_REMAINING_LOOKUP_COUNT
+            && context.revalidation.queue.has_examinations()
         {
-            if !self.store.is_accepting_writes() {
-                return self.advance_timer(Timer::Restoration, STORE_RETRY_DELAY);
+            if !context.store.is_accepting_writes() {
+                return context.advance_timer(Timer::Restoration, STORE_RETRY_DELAY);
             }
-            self.start_examinations();
+            self.start_examinations(context);
         }
-        let state = &self.restoration;
-        if state.job_count + state.lookup_count == 0 && state.queue.is_drained() {
-            self.finish_revalidation();
+        if self.job_count + self.lookup_count == 0 && context.revalidation.queue.is_drained() {
+            self.finish_revalidation(context);
         }
     }
 
-    fn start_examinations(&mut self) {
-        let state = &mut self.restoration;
-        let examinations = state.queue.take_examinations(VIDEOS_PER_JOB);
-        state.job_count += 1;
-        let role_change_count = state.role_change_count;
-        let (reader, roles) = (self.reader.clone(), self.roles.clone());
+    fn start_examinations(&mut self, context: &mut Context) {
+        let examinations = context.revalidation.queue.take_examinations(VIDEOS_PER_JOB);
+        self.job_count += 1;
+        let role_change_count = context.revalidation.role_change_count;
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
         let examine =
             move |examination| (examination, examine_video(&*reader, &roles, examination));
-        self.run_job(
+        context.spawn_job(
             move || Vec::from_iter(examinations.into_iter().map(examine)),
-            move |peer, results| {
-                peer.restoration.job_count -= 1;
-                let is_outdated = peer.restoration.role_change_count != role_change_count;
-                peer.apply_examinations(results, is_outdated);
-                peer.advance_revalidation();
+            move |this: &mut Self, context, results| {
+                this.job_count -= 1;
+                let is_outdated = context.revalidation.role_change_count != role_change_count;
+                this.apply_examinations(context, results, is_outdated);
+                this.advance_revalidation(context);
             },
         );
     }
 
     fn apply_examinations(
         &mut self,
+        context: &mut Context,
         results: Vec<(Examination, Result<Action, StoreError>)>,
         is_outdated: bool,
     ) {
@@ -204,58 +150,62 @@ impl Context {
                 Ok(Action::Replace {
                     previous,
                     replacement,
-                }) if !is_outdated && self.reader.get_winner_version(key) == Ok(*previous) => {
-                    self.replace_winner(*previous, replacement, 0);
-                    self.restoration.has_restored = true;
-                    self.restoration.suspends_sync_until = self.now + SUSPENSION_DURATION;
+                }) if !is_outdated && context.reader.get_winner_version(key) == Ok(*previous) => {
+                    context.replace_winner(*previous, replacement, 0);
+                    self.has_restored = true;
+                    context.revalidation.suspends_sync_until = context.now + SUSPENSION_DURATION;
                 }
                 Ok(Action::Replace { .. }) => repeated.push(examination),
                 Err(error) => {
-                    self.delay_revalidation::<()>(&error);
+                    self.delay_revalidation::<()>(context, &error);
                     repeated.push(examination);
                 }
             }
         }
-        self.restoration.queue.push_front(repeated);
-        uncertain_keys.retain(|key| self.restoration.lookup_keys.insert(*key));
+        context.revalidation.queue.push_front(repeated);
+        uncertain_keys.retain(|key| self.lookup_keys.insert(*key));
         if !uncertain_keys.is_empty() {
-            self.restoration.lookup_count += 1;
-            self.fetch_remaining_edits(uncertain_keys.clone(), None, |peer| {
-                for key in &uncertain_keys {
-                    peer.restoration.lookup_keys.remove(key);
-                }
-                let scope = Scope::AfterLookup;
-                let examinations = uncertain_keys
-                    .into_iter()
-                    .map(|key| Examination { key, scope });
-                peer.restoration.lookup_count -= 1;
-                peer.restoration.queue.push_front(examinations);
-                peer.advance_timer(Timer::Restoration, Duration::ZERO);
-            });
+            self.lookup_count += 1;
+            context.push_event(PeerEvent::RemainingEditsNeeded(
+                uncertain_keys.clone(),
+                None,
+                Callback::new(|this: &mut Self, context, ()| {
+                    for key in &uncertain_keys {
+                        this.lookup_keys.remove(key);
+                    }
+                    let scope = Scope::AfterLookup;
+                    let examinations = uncertain_keys
+                        .into_iter()
+                        .map(|key| Examination { key, scope });
+                    this.lookup_count -= 1;
+                    context.revalidation.queue.push_front(examinations);
+                    context.advance_timer(Timer::Restoration, Duration::ZERO);
+                }),
+            ));
         }
     }
 
-    fn delay_revalidation<T: Default>(&mut self, error: &StoreError) -> T {
-        if self.restoration.retry_at <= self.now {
+    fn delay_revalidation<T: Default>(&mut self, context: &Context, error: &StoreError) -> T {
+        if self.retry_at <= context.now {
             tracing::warn!(%error, "cannot apply a role change to the catalog; retrying");
-            self.restoration.retry_at = self.now + READ_RETRY_DELAY;
+            self.retry_at = context.now + READ_RETRY_DELAY;
         }
         T::default()
     }
 
-    fn finish_revalidation(&mut self) {
-        for number in self.restoration.queue.take_finished_tasks() {
-            self.write_metadata(Table::Revalidation, &number.to_be_bytes(), None);
+    fn finish_revalidation(&mut self, context: &mut Context) {
+        for number in context.revalidation.queue.take_finished_tasks() {
+            context.write_metadata(Table::Revalidation, &number.to_be_bytes(), None);
         }
-        let role_change_count = self.restoration.role_change_count;
-        self.run_when_durable(move |peer| {
-            if peer.restoration.role_change_count == role_change_count {
-                peer.store.set_read_filter(None);
-                peer.metrics.add("revalidations", "finished", 1);
+        let role_change_count = context.revalidation.role_change_count;
+        context.defer_until_durable(move |_: &mut Self, context| {
+            if context.revalidation.role_change_count == role_change_count {
+                context.store.set_read_filter(None);
+                context.metrics.add("revalidations", "finished", 1);
             }
         });
-        let has_restored = std::mem::take(&mut self.restoration.has_restored);
-        self.resume_sync_after_restoration(has_restored);
+        let has_restored = std::mem::take(&mut self.has_restored);
+        context.push_event(PeerEvent::RevalidationFinished { has_restored });
     }
 }
 

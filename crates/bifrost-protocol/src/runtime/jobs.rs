@@ -4,6 +4,7 @@
 
 use std::any::{Any, TypeId};
 
+use crate::events::PeerEvent;
 use crate::{Context, Output};
 
 /// A computation that may read the store and take milliseconds.
@@ -93,4 +94,37 @@ impl Context {
             .pop_front_if(|(sequence, _)| *sequence <= self.durable_sequence)
             .map(|(_, continuation)| continuation)
     }
+}
+
+/// Carries the result of a request that an event made back to the requester.
+pub(crate) struct Callback<T>(Box<dyn FnOnce(T) -> Continuation + Send>);
+
+impl<T: Send + 'static> Callback<T> {
+    /// Returns a callback that runs `finish` on the component `C`.
+    pub fn new<C: Any>(finish: impl FnOnce(&mut C, &mut Context, T) + Send + 'static) -> Self {
+        Self(Box::new(|result| {
+            create_continuation(|component, context| finish(component, context, result))
+        }))
+    }
+
+    /// Returns a callback that runs an application's `finish` on the host `H`.
+    pub fn for_host<H: Any>(finish: impl FnOnce(&mut H, T) + Send + 'static) -> Self {
+        Self(Box::new(|result| {
+            create_host_continuation(|host| finish(host, result))
+        }))
+    }
+
+    /// Runs the callback after the events that are already queued.
+    pub fn invoke(self, context: &mut Context, result: T) {
+        context.push_event(PeerEvent::RequestCompleted(self.0(result)));
+    }
+}
+
+pub(crate) fn create_host_continuation<H: Any>(
+    finish: impl FnOnce(&mut H) + Send + 'static,
+) -> Continuation {
+    Box::new(move |host| {
+        let host: &mut dyn Any = host;
+        finish(host.downcast_mut().expect("a context has one host"));
+    })
 }

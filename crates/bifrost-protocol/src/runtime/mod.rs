@@ -6,6 +6,9 @@ mod timers;
 mod writes;
 
 pub use self::io::{Channel, CloseReason, Event, Input, LinkId, Output};
-pub(crate) use self::jobs::{ComponentHost, Continuation};
+pub(crate) use self::jobs::{Callback, ComponentHost, Continuation, create_host_continuation};
 pub use self::jobs::{Job, JobResult};
-pub(crate) use self::timers::{NamesTimer, Timer, TransfersTimer};
+pub(crate) use self::timers::{
+    AuthoringTimer, AuthorityTimer, CustodyTimer, ModerationTimer, NamesTimer, Timer,
+    TransfersTimer,
+};

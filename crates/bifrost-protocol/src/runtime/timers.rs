@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use crate::message::transfers::ReporterKey;
-use crate::{
-    Context, admission, authoring, authority, broadcast, custody, moderation, overlay, sync,
-};
+use crate::{Context, admission, broadcast, overlay, sync};
 
 /// A timer of one of the components.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,14 +13,14 @@ pub(crate) enum Timer {
     Broadcast(broadcast::BroadcastTimer),
     Sync(sync::SyncTimer),
     Restoration,
-    Custody(custody::CustodyTimer),
-    Authority(authority::AuthorityTimer),
+    Custody(CustodyTimer),
+    Authority(AuthorityTimer),
     Admission(admission::AdmissionTimer),
     Transfers(TransfersTimer),
     Names(NamesTimer),
-    Repair,
-    Moderation(moderation::ModerationTimer),
-    Authoring(authoring::AuthoringTimer),
+    CorruptionRecovery,
+    Moderation(ModerationTimer),
+    Authoring(AuthoringTimer),
 }
 
 impl Context {
@@ -69,4 +67,38 @@ pub(crate) enum TransfersTimer {
     Fetch(ReporterKey),
     /// Removes expired state, and schedules background lookups.
     Refresh,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum AuthorityTimer {
+    Announce,
+    RequestTimeout,
+    StartPull,
+    PeriodicSummary,
+    Redeem,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ModerationTimer {
+    OfferRound,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CustodyTimer {
+    /// Sends the requests that are due.
+    Dispatch,
+    /// Examines the next retained edits that are not in the catalog.
+    Review,
+    /// Checks that the push has delivered the winners that came with custody requests.
+    PushCheck,
+    /// Checks the next pending edits and proposals.
+    Waiting,
+    /// Offers recently retained edits to neighboring archive peers.
+    ArchiveOffer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum AuthoringTimer {
+    Examine,
+    ScanIndexes,
 }

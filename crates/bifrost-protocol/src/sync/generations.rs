@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 
 use super::message::Request;
 use super::{SyncTimer, Timer};
-use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
+use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
 use crate::token_bucket::TokenBucket;
 use crate::{Acceptance, Context, Instant, LinkId};
 
@@ -215,7 +215,7 @@ impl Context {
         let (generation, member_count) = (self.roles.get_epoch(), self.roles.get_grant_count() + 1);
         for claim in claims {
             if self.lacks_generation(*claim)
-                && (self.restoration.limits).try_serve_guest(self.now, member_count, has_credit)
+                && (self.generation_limits).try_serve_guest(self.now, member_count, has_credit)
             {
                 self.raise_generation(GenerationClaim {
                     generation,

@@ -10,8 +10,7 @@ use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use super::message::{compress_page, decompress_page};
-use crate::authority::{ShortId, shorten_id};
-use crate::message::Violation;
+use crate::message::{ShortId, Violation, shorten_id};
 use crate::store::{StoreError, StoreReader, VersionKind};
 
 /// Limit on the versions that one request covers.

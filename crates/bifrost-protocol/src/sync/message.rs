@@ -10,11 +10,11 @@ use super::greeting::Greeting;
 use super::load::Load;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
 use super::remaining::RemainingRequest;
+use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT};
 pub(crate) use crate::packing::page::{
     MAX_PAGE_BYTES, RESPONSE_TARGET_BYTES, compress_page, decompress_page,
 };
 use crate::packing::{BatchedEdit, BlockHashes};
-use crate::restoration::{GenerationClaim, MAX_CLAIM_COUNT};
 
 /// Limit on the prefixes in one request.
 pub(super) const MAX_PREFIXES_PER_REQUEST: usize = 128;

@@ -20,8 +20,8 @@ use super::prefix::{Salt, ShortKey};
 use super::pull::check_response;
 use super::requests::RequestError;
 use super::{REQUIRED_PARTNER_COUNT, SyncTimer, Timer};
+use crate::catalog::remaining::{Exclusion, read_version, search_versions};
 use crate::message::Violation;
-use crate::restoration::{Exclusion, read_version, search_versions};
 use crate::store::{Principal, StoreError, StoreReader};
 use crate::{Context, LinkId};
 

@@ -13,7 +13,7 @@ use super::message::{
     ReferenceLists, Request, Served,
 };
 use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
-use crate::restoration::is_revoked;
+use crate::catalog::remaining::is_revoked;
 use crate::store::{StoreError, StoreReader};
 
 /// What a job needs in order to answer one request.

@@ -1,10 +1,12 @@
 //! Decides which keys this peer trusts.
 
 mod credit;
+mod grant_rate;
 
 use bifrost_record::{PeerId, Role};
 
 pub(crate) use self::credit::UNPUBLISHED_KEY;
+pub(crate) use self::grant_rate::GrantRates;
 use crate::Context;
 
 impl Context {

@@ -1,6 +1,7 @@
 //! The users' edits in a random scenario. Each new word is unique, so that a checker can follow it.
 
-use bifrost_protocol::custody::{Change, EditRequest, ImportOptions, ImportRow};
+use bifrost_protocol::authoring::{Change, EditRequest};
+use bifrost_protocol::custody::{ImportOptions, ImportRow};
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Body, VideoId};
 use rand::RngExt;

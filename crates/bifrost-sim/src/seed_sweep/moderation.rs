@@ -3,7 +3,8 @@
 use std::fmt::{Arguments, Debug};
 
 use bifrost_protocol::Peer;
-use bifrost_protocol::moderation::{ReviewFilter, RollbackRequest};
+use bifrost_protocol::authority::RollbackRequest;
+use bifrost_protocol::moderation::ReviewFilter;
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{AuthorityRecord, PolicyFields, Rate, Role, Target};
 use rand::RngExt;

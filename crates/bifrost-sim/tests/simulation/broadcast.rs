@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bifrost_protocol::Channel;
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::broadcast::BroadcastMessage;
-use bifrost_protocol::custody::{Change, EditRequest};
 use bifrost_protocol::message::Message;
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Edit, VerifiedEdit};

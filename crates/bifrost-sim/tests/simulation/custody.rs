@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bifrost_protocol::Channel;
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::custody::{
-    BatchContent, Change, CustodyMessage, EditRequest, EditStatus, ImportOutcome, ImportRow,
-    SaveState, SubmitError, Visibility,
+    BatchContent, CustodyMessage, EditStatus, ImportOutcome, ImportRow, SaveState, SubmitError,
+    Visibility,
 };
 use bifrost_protocol::message::Message;
 use bifrost_record::{Edit, EditKind, Rate, Role, Signature, VerifiedEdit};

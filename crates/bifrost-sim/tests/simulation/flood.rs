@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bifrost_protocol::Event;
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::broadcast::{BroadcastMessage, RouteEntry, RouteUpdate, STRIPE_COUNT, Tag};
-use bifrost_protocol::custody::{Change, EditRequest};
 use bifrost_protocol::message::Message;
 use bifrost_record::VerifiedEdit;
 use bifrost_sim::{Blueprint, Simulation, make_video};

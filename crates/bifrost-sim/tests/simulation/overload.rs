@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::broadcast::BroadcastMessage;
-use bifrost_protocol::custody::{Change, EditRequest, SaveState};
+use bifrost_protocol::custody::SaveState;
 use bifrost_protocol::message::Message;
 use bifrost_record::VerifiedEdit;
 use bifrost_sim::{Blueprint, Simulation, make_video};

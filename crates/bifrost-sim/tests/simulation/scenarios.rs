@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bifrost_protocol::Event;
-use bifrost_protocol::custody::{Change, EditRequest, EditStatus, SaveState, Visibility};
+use bifrost_protocol::authoring::{Change, EditRequest};
+use bifrost_protocol::custody::{EditStatus, SaveState, Visibility};
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Role, VerifiedEdit};
 use bifrost_sim::{Blueprint, Simulation, make_video};

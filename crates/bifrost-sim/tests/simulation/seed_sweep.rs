@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::store::{Store, Write};
 use bifrost_record::VerifiedEdit;
 use bifrost_sim::seed_sweep::{Checker, Coverage, Promise, run_seed};

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use bifrost_record::{Charter, PeerId, RoleTable, Verified};
+use bifrost_record::{Charter, EditId, PeerId, RoleTable, SigningContext, Verified};
 use bifrost_reputation::Reputation;
 
+use crate::errors::CommandError;
 use crate::links::Link;
+use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, Table};
 use crate::{Metrics, NeighborInfo, Peer};
 
@@ -86,5 +88,25 @@ impl Peer {
     /// Returns this peer's view of the others, staged transfers included.
     pub fn get_reputation(&self) -> &Reputation {
         &self.context.reputation
+    }
+
+    /// Returns whether a stored winner may be revoked.
+    pub fn is_revalidating(&self) -> bool {
+        self.context.is_revalidating()
+    }
+
+    /// Returns the decision on the edit `id` or its original, if this peer knows one.
+    pub fn get_review_decision(&self, id: &EditId) -> Result<Option<ReviewDecision>, StoreError> {
+        self.context.get_review_decision(id)
+    }
+
+    /// Returns the authority and the date for an edit that this peer signs now.
+    pub fn get_signing_context(&self) -> SigningContext {
+        self.context.get_signing_context()
+    }
+
+    /// Checks that this peer is a moderator with a writable store. It may be `syncing`.
+    pub fn check_moderator(&self) -> Result<(), CommandError> {
+        self.context.check_moderator()
     }
 }

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_protocol::Event;
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Basis, Edit, EditHeader, Role, VerifiedEdit};
 use bifrost_sim::{Blueprint, ObservationKind, Simulation, make_body, make_video};

@@ -1,6 +1,6 @@
 //! The review queue.
 
-use bifrost_protocol::custody::{Change, EditRequest};
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::moderation::{ReviewFilter, ReviewItem};
 use bifrost_record::Target;
 use bifrost_sim::{Blueprint, Simulation};

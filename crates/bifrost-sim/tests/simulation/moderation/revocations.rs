@@ -1,8 +1,9 @@
 //! Undoing revocations, their limits of authority, and their effect across partitions.
 
 use bifrost_protocol::authority::{AuthorityMessage, CommandError, InviteRefusal};
+use bifrost_protocol::authority::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
 use bifrost_protocol::message::Message;
-use bifrost_protocol::moderation::{MAX_UNCONFIRMED_VIDEO_COUNT, ReviewFilter, RollbackRequest};
+use bifrost_protocol::moderation::ReviewFilter;
 use bifrost_record::{AuthorityRecord, MAX_IDS_PER_PAGE, PolicyFields, RecordId, Target};
 
 use super::invites::{create_invite, join_with_ticket, start_without_newcomers};

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use bifrost_protocol::authority::CommandError;
-use bifrost_protocol::moderation::{RollbackPreview, RollbackRequest};
+use bifrost_protocol::authority::{RollbackPreview, RollbackRequest};
 use bifrost_record::{RecordId, Role, Target};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
 use rand::{RngExt, SeedableRng};

@@ -1,7 +1,8 @@
 //! When a peer leaves the `syncing` state.
 
 use bifrost_protocol::Channel;
-use bifrost_protocol::custody::{Change, EditRequest, SaveState};
+use bifrost_protocol::authoring::{Change, EditRequest};
+use bifrost_protocol::custody::SaveState;
 
 use super::*;
 

@@ -1,6 +1,7 @@
 //! The `syncing` state after a known disk loss and after a pause, and single videos during it.
 
-use bifrost_protocol::custody::{Change, EditRequest, SubmitError};
+use bifrost_protocol::authoring::{Change, EditRequest};
+use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::sync::SyncingCause;
 
 use super::*;

@@ -4,6 +4,7 @@
 use bifrost_record::{AuthorityRecord, RevocationCommand, VideoKey};
 
 use crate::Context;
+use crate::events::PeerEvent;
 
 /// Limit on the winners that this peer offers after one block or demotion.
 const MAX_OFFERED_COUNT: usize = 200;
@@ -14,17 +15,17 @@ impl Context {
         if let Some(RevocationCommand::Block | RevocationCommand::Demotion) =
             record.as_revocation().map(|revocation| revocation.command)
         {
-            self.moderation.in_flight_limit = MAX_OFFERED_COUNT;
+            self.revalidation.in_flight_limit = MAX_OFFERED_COUNT;
         }
     }
 
     /// Offers the revoked winner of `key`, which is about to be replaced.
     pub(crate) fn offer_in_flight_winner(&mut self, key: VideoKey) {
-        if let Some(limit) = self.moderation.in_flight_limit.checked_sub(1)
+        if let Some(limit) = self.revalidation.in_flight_limit.checked_sub(1)
             && let Ok(Some(winner)) = self.reader.get_winner(key)
         {
-            self.moderation.in_flight_limit = limit;
-            self.run_when_durable(move |peer| peer.submit_for_review(&winner));
+            self.revalidation.in_flight_limit = limit;
+            self.run_when_durable(move |peer| peer.push_event(PeerEvent::ReviewNeeded(winner)));
         }
     }
 }

@@ -15,21 +15,21 @@ use crate::store::StoreError;
 use crate::{Acceptance, Context};
 
 /// How often the store is asked for corruption that any reader found, a user's included.
-const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Context {
-    pub(crate) fn start_repair(&mut self) {
-        self.set_timer(Timer::Repair, REPAIR_INTERVAL);
+    pub(crate) fn schedule_corruption_recovery(&mut self) {
+        self.set_timer(Timer::CorruptionRecovery, RECOVERY_INTERVAL);
     }
 
-    pub(crate) fn handle_repair_timer(&mut self) {
+    pub(crate) fn recover_corrupt_winners(&mut self) {
         let mut keys = self.reader.list_corrupt_winners();
         // Only the first keys get a lookup, and some may never be repaired.
         keys.shuffle(&mut self.rng);
         for key in keys {
             self.refetch_corrupt_winner(key);
         }
-        self.set_timer(Timer::Repair, REPAIR_INTERVAL);
+        self.set_timer(Timer::CorruptionRecovery, RECOVERY_INTERVAL);
     }
 
     /// Offers the valid `edit` in place of a winner whose read failed with `error`. A lower rank

@@ -1,18 +1,13 @@
-//! Vouchers, and the rates at which other peers can raise this peer's generations.
+//! The rates at which other peers can raise this peer's generations.
 //!
 //! A generation changes no text, so the only abuse is traffic. A peer takes one from a member
 //! alone: directly, since links are authenticated, or as a voucher that guests relay.
 
 use std::time::Duration;
 
-use bifrost_record::{Payload, PeerId, RecordError, RecordKind, VideoKey};
-use serde::{Deserialize, Serialize};
-
 use crate::Instant;
 use crate::token_bucket::TokenBucket;
 
-/// Limit on the claims in one voucher or request.
-pub(crate) const MAX_CLAIM_COUNT: usize = 256;
 /// The generations that a current peer takes from members without a new edit. After a partition,
 /// that covers a rollback of 200,000 descriptions within 10 minutes.
 const RAISE_BURST: f64 = 100_000.0;
@@ -24,20 +19,6 @@ const GUEST_BUDGET_SECONDS: f64 = 600.0;
 /// Taking the epoch meanwhile would give every peer a second new version.
 const SETTLING_DURATION: Duration = Duration::from_secs(30);
 
-/// A video, and a generation that some peer has for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GenerationClaim {
-    pub key: VideoKey,
-    pub generation: u64,
-}
-
-/// A member's statement of its generations. It counts while `signer` is a member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Voucher {
-    pub signer: PeerId,
-    pub claims: Vec<GenerationClaim>,
-}
-
 /// The budgets for changes of generations.
 pub(crate) struct GenerationLimits {
     raises: TokenBucket,
@@ -45,22 +26,6 @@ pub(crate) struct GenerationLimits {
     guest_requests: TokenBucket,
     /// The end of the last period in which no guest was served.
     settles_at: Option<Instant>,
-}
-
-impl Payload for Voucher {
-    const KIND: RecordKind = RecordKind::Voucher;
-    const NAME: &'static str = "voucher";
-
-    fn get_signer(&self) -> PeerId {
-        self.signer
-    }
-
-    fn check_structure(&self) -> Result<(), RecordError> {
-        match self.claims.len() {
-            0..=MAX_CLAIM_COUNT => Ok(()),
-            _ => Err(RecordError::Inconsistent("the voucher has too many claims")),
-        }
-    }
 }
 
 impl Default for GenerationLimits {

@@ -3,9 +3,18 @@
 //! A version is a generation and the rank of the highest valid edit. When two versions meet, the
 //! result has the higher of each, so a generation can bury no edit.
 
+pub(crate) mod absence;
+mod corruption_recovery;
+pub(crate) mod generation_limits;
+mod in_flight;
+pub(crate) mod principal_scan;
+pub(crate) mod remaining;
+pub(crate) mod revalidation;
+pub(crate) mod revalidation_queue;
+
 use bifrost_record::{Validity, VerifiedEdit, VideoId, VideoKey};
 
-use crate::restoration::{is_revoked, read_version, search_versions};
+use self::remaining::{is_revoked, read_version, search_versions};
 use crate::store::{StoreError, WinnerVersion, Write};
 use crate::{Context, Event};
 
@@ -165,7 +174,7 @@ impl Context {
         };
         let mut generation = previous.generation.max(self.get_usable_generation(edit));
         if vouched_generation > generation
-            && (!self.is_ready() || self.restoration.limits.try_raise(self.now))
+            && (!self.is_ready() || self.generation_limits.try_raise(self.now))
         {
             generation = vouched_generation;
         }

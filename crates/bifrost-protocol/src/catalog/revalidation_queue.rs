@@ -16,7 +16,7 @@ const MAX_LISTED_COUNT: usize = 1 << 16;
 
 /// One role change that is not yet applied. Its encoding is part of the disk format.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Task {
+pub(crate) struct Task {
     pub principals: Vec<Principal>,
     /// Whether an edit can have become valid.
     pub may_validate: bool,
@@ -24,7 +24,7 @@ pub(super) struct Task {
 
 /// What is read of a video.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Scope {
+pub(crate) enum Scope {
     /// The other edits are read only if the winner is revoked.
     Winner,
     AllEdits,
@@ -34,20 +34,20 @@ pub(super) enum Scope {
 
 /// A video whose winner is to be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Examination {
+pub(crate) struct Examination {
     pub key: VideoKey,
     pub scope: Scope,
 }
 
 /// A task, without the principals whose videos are all listed.
-pub(super) struct Listing {
+pub(crate) struct Listing {
     task: Task,
     /// The first unlisted video of the last principal.
     next_key: VideoKey,
 }
 
 #[derive(Default)]
-pub(super) struct RevalidationQueue {
+pub(crate) struct RevalidationQueue {
     /// The keys of the stored tasks, in ascending order.
     task_numbers: Vec<u64>,
     /// In round-robin order, so that a large task does not delay a small one.

@@ -5,13 +5,13 @@
 
 use bifrost_record::{decode, encode};
 
-use super::{ABSENCE_PREFIX, make_key};
 use crate::Context;
+use crate::decisions::make_review_key;
 use crate::store::{StoreError, Table};
 
 /// A period in Unix milliseconds. What arrived by its end can be as old as its start.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Absence {
+pub(crate) struct Absence {
     pub start_ms: u64,
     pub end_ms: u64,
 }
@@ -20,13 +20,13 @@ impl Context {
     /// Ends the open absence, if there is one. Call it before the sync checkpoint advances.
     pub(crate) fn end_absence(&mut self) {
         if let Ok(Some(start_ms)) = self.find_open_absence() {
-            let key = make_key(ABSENCE_PREFIX, &self.unix_ms.to_be_bytes());
+            let key = make_review_key(ABSENCE_PREFIX, &self.unix_ms.to_be_bytes());
             self.write_metadata(Table::Review, &key, Some(encode(&start_ms)));
         }
     }
 
     /// Returns the absence that contains `unix_ms`. An open one ends at `u64::MAX`.
-    pub(super) fn find_absence(&self, unix_ms: u64) -> Result<Option<Absence>, StoreError> {
+    pub(crate) fn find_absence(&self, unix_ms: u64) -> Result<Option<Absence>, StoreError> {
         let absence = match self.find_next_absence(unix_ms)? {
             None => self.find_open_absence()?.map(|start_ms| Absence {
                 start_ms,
@@ -48,7 +48,7 @@ impl Context {
 
     /// Returns the first recorded absence that ends at or after `unix_ms`.
     fn find_next_absence(&self, unix_ms: u64) -> Result<Option<Absence>, StoreError> {
-        let first_key = make_key(ABSENCE_PREFIX, &unix_ms.to_be_bytes());
+        let first_key = make_review_key(ABSENCE_PREFIX, &unix_ms.to_be_bytes());
         let row = (self.reader.list_metadata(Table::Review, &first_key, 1)?).pop();
         Ok(row.and_then(|(key, value)| {
             let end = key.strip_prefix(&[ABSENCE_PREFIX])?.try_into().ok()?;
@@ -59,3 +59,5 @@ impl Context {
         }))
     }
 }
+
+pub(crate) const ABSENCE_PREFIX: u8 = 6;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bifrost_record::{EditHeaders, RoleTable, VideoKey};
 
-use super::is_revoked;
+use super::remaining::is_revoked;
 use crate::store::{
     Principal, StoreError, StoreReader, VersionKind, VersionSummary, list_dated_principals,
 };

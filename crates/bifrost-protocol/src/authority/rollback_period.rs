@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use bifrost_record::{Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
 
-use super::absence::Absence;
 use crate::authority::{RevocationScope, visit_target_parts};
+use crate::catalog::absence::Absence;
 use crate::store::{StoreError, StoreReader};
 
 /// A record of the period that is dated further before it than this counts as backdated.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{PeerId, Rate, Target, VerifiedEdit};
+use bifrost_record::{PeerId, Rate, VerifiedEdit};
 
-use crate::authority::RoleCommand;
+use crate::events::PeerEvent;
 use crate::{Context, Instant};
 
 /// A moderator's peer blocks a signer whose backlog exceeds this multiple of its burst. An honest
@@ -18,7 +18,7 @@ const MIN_PRUNE_COUNT: usize = 16;
 
 /// For each signer, the time at which its rate has paid for all that it sent.
 #[derive(Default)]
-pub(super) struct RateState {
+pub(crate) struct GrantRates {
     paid_until: BTreeMap<PeerId, Instant>,
     prune_count: usize,
 }
@@ -52,11 +52,8 @@ impl Context {
                 "exceeded its rate of {} a minute by over {overrun_count} records",
                 rate.per_minute
             );
-            self.moderation.rates.paid_until.remove(&signer);
-            let command = RoleCommand::Block(Target::Key(signer));
-            self.start_role_command(command, reason, move |_, result| {
-        if let Err(error) = result { tracing::warn!(%error, key = %signer, "cannot block a key that exceeds its rate"); }
-    });
+            self.grant_rates.paid_until.remove(&signer);
+            self.push_event(PeerEvent::GrantRateExceeded(signer, reason));
         }
         backlog <= compute_cost(rate, rate.burst)
     }
@@ -64,7 +61,7 @@ impl Context {
     /// Adds one record to the backlog of `signer`, and returns its rate and that backlog.
     fn charge_rate(&mut self, signer: PeerId) -> Option<(Rate, Duration)> {
         let (rate, now) = (self.get_rate(&signer)?, self.now);
-        let state = &mut self.moderation.rates;
+        let state = &mut self.grant_rates;
         if state.paid_until.len() >= state.prune_count {
             state.paid_until.retain(|_, time| *time > now);
             state.prune_count = (2 * state.paid_until.len()).max(MIN_PRUNE_COUNT);

@@ -1,0 +1,183 @@
+//! Signing and publishing one edit of this peer's user, and taking a record from that user.
+
+use bifrost_record::{Body, Edit, EditId, EditKind, Role, VerifiedEdit, VideoId};
+
+use super::Authoring;
+use crate::errors::SubmitError;
+use crate::events::PeerEvent;
+use crate::{Acceptance, Context};
+
+/// An edit that a user asks for.
+#[derive(Clone, Debug)]
+pub struct EditRequest {
+    pub video: VideoId,
+    pub change: Change,
+    /// The author's reason. May be empty.
+    pub summary: String,
+    /// If set, the request fails unless this edit is the winner.
+    pub parent: Option<EditId>,
+    /// For moderators. `None` protects an existing description, and leaves a new one open.
+    pub protect: Option<bool>,
+    /// Permits an edit of the local copy while the peer is `syncing`.
+    pub allow_while_syncing: bool,
+}
+
+/// What an [`EditRequest`] does to a description.
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// Creates or replaces the description.
+    Replace {
+        title: String,
+        tags: Vec<String>,
+        synopsis: String,
+    },
+    /// Replaces the given fields of an existing description.
+    Patch {
+        title: Option<String>,
+        tags: Option<Vec<String>>,
+        synopsis: Option<String>,
+    },
+    Delete,
+}
+
+impl EditRequest {
+    /// Returns a request with no summary, no explicit parent and the default protection.
+    pub fn new(video: VideoId, change: Change) -> Self {
+        Self {
+            video,
+            change,
+            summary: String::new(),
+            parent: None,
+            protect: None,
+            allow_while_syncing: false,
+        }
+    }
+}
+
+impl From<Body> for Change {
+    fn from(body: Body) -> Self {
+        match body.deleted {
+            true => Self::Delete,
+            false => Self::Replace {
+                title: body.title,
+                tags: body.tags,
+                synopsis: body.synopsis,
+            },
+        }
+    }
+}
+
+impl Change {
+    /// Returns the changed body, or `None` if this change needs a `current` one and there is none.
+    fn apply(self, current: Option<&Body>, summary: String) -> Option<Body> {
+        let current = current.filter(|body| !body.deleted);
+        let deleted = matches!(self, Self::Delete);
+        let (title, tags, synopsis) = match self {
+            Self::Replace {
+                title,
+                tags,
+                synopsis,
+            } => (title, tags, synopsis),
+            Self::Patch {
+                title,
+                tags,
+                synopsis,
+            } => {
+                let current = current?;
+                (
+                    title.unwrap_or_else(|| current.title.clone()),
+                    tags.unwrap_or_else(|| current.tags.clone()),
+                    synopsis.unwrap_or_else(|| current.synopsis.clone()),
+                )
+            }
+            Self::Delete => current.map(|_| Default::default())?,
+        };
+        Some(Body {
+            title,
+            tags,
+            synopsis,
+            summary,
+            deleted,
+        })
+    }
+}
+
+impl Authoring {
+    pub(crate) fn submit_edit(
+        &mut self,
+        context: &mut Context,
+        request: EditRequest,
+    ) -> Result<VerifiedEdit, SubmitError> {
+        if !(context.can_edit_video(request.video.compute_key()) || request.allow_while_syncing) {
+            return Err(SubmitError::Syncing);
+        }
+        let role = context.roles.get_role(&context.peer_id());
+        if role == Role::Blocked {
+            return Err(SubmitError::Blocked);
+        }
+        let winner = context.read_valid_winner(request.video.compute_key())?;
+        let winner_id = winner.as_ref().map(VerifiedEdit::version_id);
+        if let Some(parent) = request.parent.filter(|parent| Some(*parent) != winner_id) {
+            return Err(SubmitError::ParentConflict {
+                parent,
+                winner: winner_id,
+            });
+        }
+        let kind = match (role >= Role::Moderator, request.protect, winner.is_some()) {
+            (false, Some(true), _) => return Err(SubmitError::NotModerator),
+            (false, ..) | (true, None | Some(false), false) => EditKind::Ordinary,
+            (true, protect, _) => EditKind::Fix {
+                protected: protect.unwrap_or(true),
+            },
+        };
+        if kind == EditKind::Ordinary && context.is_own_key_blocked() {
+            return Err(SubmitError::Blocked);
+        }
+        let body = request
+            .change
+            .apply(winner.as_ref().map(|edit| &edit.body), request.summary)
+            .ok_or(SubmitError::NotFound(request.video))?;
+        if !context.store.is_accepting_writes() {
+            return Err(SubmitError::StoreBusy);
+        }
+        let must_wait = !context.roles.is_member(&context.peer_id())
+            || kind == EditKind::Ordinary
+                && winner.as_ref().is_some_and(VerifiedEdit::is_protected);
+        let parent_rank = winner.as_ref().map(VerifiedEdit::rank);
+        let min_timestamp_ms = match must_wait {
+            true => self.get_min_edit_timestamp(context, request.video.compute_key(), parent_rank),
+            false => 0,
+        };
+        let edit = context.sign_own_edit(
+            request.video,
+            winner.as_ref(),
+            kind,
+            body,
+            None,
+            min_timestamp_ms,
+        )?;
+        context
+            .take_signing_tokens(1)
+            .map_err(SubmitError::RateLimited)?;
+        self.track_own_edit(context, &edit, winner.as_ref());
+        context.push_event(PeerEvent::OwnEditSigned(edit.clone()));
+        Ok(edit)
+    }
+
+    pub(crate) fn submit_foreign_edit(
+        &mut self,
+        context: &mut Context,
+        edit: Edit,
+    ) -> Result<VerifiedEdit, SubmitError> {
+        let edit = edit.verify(&context.community)?;
+        if !context.is_ready() {
+            return Err(SubmitError::Syncing);
+        }
+        match context.publish_edit(&edit) {
+            Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. } => Ok(edit),
+            Acceptance::Refused(validity) => Err(SubmitError::Invalid(validity)),
+            Acceptance::StoreBusy => Err(SubmitError::StoreBusy),
+            Acceptance::StoreFailed(error) => Err(error.into()),
+        }
+    }
+}

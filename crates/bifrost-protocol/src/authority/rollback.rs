@@ -1,0 +1,275 @@
+//! Rollback: one revocation for each target, which every peer applies by itself.
+//!
+//! The moderator's peer lists the target's records of the period (`rollback_period`), computes the
+//! effect (`rollback_preview`), fetches the versions that will be restored, and signs.
+
+use std::sync::Arc;
+
+use bifrost_record::{RecordId, RevocationCommand, RoleTable, Target, VerifiedAuthority};
+
+use super::AuthorityComponent;
+use super::rollback_period::{Period, PeriodRecords};
+use super::rollback_preview::{RollbackEffect, RollbackPreview};
+use crate::Context;
+use crate::authority::list_target_principals;
+use crate::catalog::absence::Absence;
+use crate::catalog::remaining::{Exclusion, is_revoked};
+use crate::errors::CommandError;
+use crate::events::PeerEvent;
+use crate::runtime::Callback;
+use crate::store::StoreError;
+
+/// Limit on the targets of one rollback.
+const MAX_TARGET_COUNT: usize = 1000;
+/// A rollback that changes more descriptions than this needs a confirmation.
+pub const MAX_UNCONFIRMED_VIDEO_COUNT: usize = 1000;
+
+/// What a moderator asks to roll back.
+#[derive(Clone, Debug)]
+pub struct RollbackRequest {
+    pub targets: Vec<Target>,
+    /// Covers the records that are dated, or reached this peer, at or after this Unix time.
+    pub since_ms: u64,
+    pub reason: String,
+    /// Whether the revocation also covers all later records.
+    pub is_blocking: bool,
+    /// Whether the authors' timestamps may decide where this peer cannot confirm them.
+    pub trusts_timestamps: bool,
+    /// Whether it may change more than [`MAX_UNCONFIRMED_VIDEO_COUNT`] descriptions.
+    pub is_confirmed: bool,
+}
+
+pub(crate) type CommandResult<T> = Result<T, CommandError>;
+
+impl AuthorityComponent {
+    pub(crate) fn preview_rollback(
+        &mut self,
+        context: &mut Context,
+        request: RollbackRequest,
+        limit: usize,
+        finish: impl FnOnce(CommandResult<RollbackPreview>) + Send + 'static,
+    ) {
+        self.compute_rollback_effect(context, request, limit, |_, _, result| {
+            finish(result.map(|(_, effect)| effect.preview));
+        });
+    }
+
+    pub(crate) fn start_rollback(
+        &mut self,
+        context: &mut Context,
+        request: RollbackRequest,
+        finish: impl FnOnce(CommandResult<RecordId>) + Send + 'static,
+    ) {
+        self.compute_rollback_effect(
+            context,
+            request.clone(),
+            0,
+            |_: &mut Self, context, result| {
+                let (period, effect) = match result {
+                    Ok(result) => result,
+                    Err(error) => return finish(Err(error)),
+                };
+                let video_count = effect.preview.total_count;
+                if video_count > MAX_UNCONFIRMED_VIDEO_COUNT && !request.is_confirmed {
+                    return finish(Err(CommandError::ConfirmationRequired {
+                        video_count,
+                        removed_count: effect.preview.removed_count,
+                    }));
+                }
+                let exclusion = Exclusion {
+                    principals: (request.targets.iter())
+                        .flat_map(|target| list_target_principals(&context.roles, *target))
+                        .collect(),
+                    from_ms: effect.from_ms,
+                    is_excluded: Arc::new(move |headers| is_revoked(&effect.roles, headers)),
+                };
+                context.push_event(PeerEvent::RemainingEditsNeeded(
+                    effect.uncertain_keys,
+                    Some(exclusion),
+                    Callback::new(move |this: &mut Self, context, ()| {
+                        // The second listing adds the fetched edits, and those that arrived meanwhile.
+                        this.list_period_records(
+                            context,
+                            request.targets.clone(),
+                            period,
+                            move |this: &mut Self, context, lists| {
+                                finish(lists.and_then(|lists| {
+                                    check_timestamps(&request, period, &lists)?;
+                                    this.publish_rollback(context, &request, lists, video_count)
+                                }));
+                            },
+                        );
+                    }),
+                ));
+            },
+        );
+    }
+
+    fn compute_rollback_effect(
+        &mut self,
+        context: &mut Context,
+        request: RollbackRequest,
+        limit: usize,
+        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<(Period, RollbackEffect)>)
+        + Send
+        + 'static,
+    ) {
+        let absence = (self.check_rollback(context, &request))
+            .and_then(|()| Ok(context.find_absence(request.since_ms)?));
+        let period = match absence {
+            Ok(absence) => Period {
+                since_ms: request.since_ms,
+                requested_at_ms: context.unix_ms,
+                absence,
+            },
+            Err(error) => return finish(self, context, Err(error)),
+        };
+        self.list_period_records(
+            context,
+            request.targets.clone(),
+            period,
+            move |this: &mut Self, context, lists| {
+                let records = lists.and_then(|lists| {
+                    check_timestamps(&request, period, &lists)?;
+                    // After an absence, this peer must fetch the target's earlier edits, which a block
+                    // would cover. Stored edits fare the same with and without one.
+                    let is_blocking = request.is_blocking && period.absence.is_none();
+                    this.sign_rollback(context, &request, lists, is_blocking, 0)
+                });
+                let records = match records {
+                    Ok(records) => records,
+                    Err(error) => return finish(this, context, Err(error)),
+                };
+                let (reader, roles) = (context.reader.clone(), context.roles.clone());
+                context.spawn_job(
+                    move || RollbackEffect::compute(&*reader, &roles, records, limit),
+                    move |this: &mut Self, context, effect| {
+                        finish(
+                            this,
+                            context,
+                            effect.map(|effect| (period, effect)).map_err(Into::into),
+                        );
+                    },
+                );
+            },
+        );
+    }
+
+    fn list_period_records(
+        &mut self,
+        context: &mut Context,
+        targets: Vec<Target>,
+        period: Period,
+        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<Vec<PeriodRecords>>) + Send + 'static,
+    ) {
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let list_records = move || -> Result<Vec<_>, StoreError> {
+            (std::collections::BTreeSet::from_iter(targets).into_iter())
+                .map(|target| period.list_records(&*reader, &roles, target))
+                .collect()
+        };
+        context.spawn_job(list_records, |this: &mut Self, context, lists| {
+            finish(this, context, lists.map_err(Into::into))
+        });
+    }
+
+    fn sign_rollback(
+        &self,
+        context: &Context,
+        request: &RollbackRequest,
+        lists: Vec<PeriodRecords>,
+        is_blocking: bool,
+        video_count: usize,
+    ) -> CommandResult<Vec<VerifiedAuthority>> {
+        let mut signer = self.create_record_signer(context, &request.reason);
+        let command = RevocationCommand::Rollback {
+            since_ms: request.since_ms,
+            video_count: video_count as u64,
+        };
+        for list in lists {
+            let scope = list.into_scope(request.since_ms..context.unix_ms, is_blocking);
+            signer.sign_revocation(scope, command)?;
+        }
+        Ok(signer.records)
+    }
+
+    fn publish_rollback(
+        &mut self,
+        context: &mut Context,
+        request: &RollbackRequest,
+        lists: Vec<PeriodRecords>,
+        video_count: usize,
+    ) -> CommandResult<RecordId> {
+        self.check_rollback(context, request)?;
+        let records =
+            self.sign_rollback(context, request, lists, request.is_blocking, video_count)?;
+        let id = records[0].id();
+        self.publish_authority_records(context, records);
+        Ok(id)
+    }
+
+    fn check_rollback(&self, context: &Context, request: &RollbackRequest) -> CommandResult<()> {
+        context.check_moderator()?;
+        let target_count = request.targets.len();
+        if !(1..=MAX_TARGET_COUNT).contains(&target_count) {
+            return Err(CommandError::InvalidArgument(format!(
+                "a rollback has {target_count} targets; expected 1 to {MAX_TARGET_COUNT}"
+            )));
+        }
+        for target in &request.targets {
+            self.check_target_type(context, *target)?;
+            check_rollback_target(
+                &context.roles,
+                context.peer_id(),
+                *target,
+                request.is_blocking,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn check_rollback_target(
+    roles: &RoleTable,
+    issuer: bifrost_record::PeerId,
+    target: Target,
+    is_blocking: bool,
+) -> CommandResult<()> {
+    let is_owner = issuer == roles.get_owner();
+    match target {
+        Target::Key(key) if key == issuer && is_blocking => Err(CommandError::InvalidArgument(
+            "a rollback of this peer's own key cannot also block it".into(),
+        )),
+        Target::Key(key) if key != issuer && roles.is_moderator(&key) && !is_owner => {
+            Err(CommandError::Conflict(format!(
+                "{key} is a moderator; only the owner can roll back another moderator's edits"
+            )))
+        }
+        Target::Appointment(_) if !is_owner => Err(CommandError::NotOwner),
+        _ => Ok(()),
+    }
+}
+
+fn check_timestamps(
+    request: &RollbackRequest,
+    period: Period,
+    lists: &[PeriodRecords],
+) -> CommandResult<()> {
+    let count: usize = lists.iter().map(PeriodRecords::count_unconfirmed).sum();
+    let (cause, safe_period) = match period.absence {
+        _ if count == 0 || request.trusts_timestamps => return Ok(()),
+        None | Some(Absence { start_ms: 0, .. }) => {
+            ("had not yet downloaded the catalog", "all".to_owned())
+        }
+        Some(Absence { start_ms, .. }) => {
+            let minutes = period.requested_at_ms.saturating_sub(start_ms) / 60_000 + 2;
+            ("was offline or behind", format!("{minutes}m"))
+        }
+    };
+    Err(CommandError::Conflict(format!(
+        "this peer {cause} when the period began, so for {count} of the targets' records only \
+         their own timestamps tell that they are older, and those can be false; pass \
+         --trust-timestamps (API: trust_timestamps) to keep the records that are dated earlier, \
+         or --since {safe_period} to revoke them too"
+    )))
+}

@@ -1,0 +1,69 @@
+//! Reads the review decisions that the `moderation` component stores. All holders and endorsers obey them.
+
+use bifrost_record::{EditId, Signed, VerifiedEdit, decode};
+
+use crate::Context;
+use crate::message::ShortId;
+use crate::message::moderation::{ModerationMessage, ReviewDecision};
+use crate::message::routing::RoutedContent;
+use crate::routes::Route;
+use crate::store::{StoreError, StoreReader, Table};
+
+pub(crate) const DECISION_PREFIX: u8 = 1;
+
+pub(crate) fn make_review_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
+    [&[prefix], suffix].concat()
+}
+
+/// Returns the decision on the edit `change_id` and its reapplications.
+pub(crate) fn read_review_decision(
+    reader: &dyn StoreReader,
+    change_id: &EditId,
+) -> Result<Option<ReviewDecision>, StoreError> {
+    let value = reader.get_metadata(
+        Table::Review,
+        &make_review_key(DECISION_PREFIX, &change_id.0),
+    )?;
+    let signed = value.and_then(|value| decode::<Signed<ReviewDecision>>(&value).ok());
+    Ok(signed.map(|signed| signed.payload))
+}
+
+/// Returns the decision on the edit whose id starts with `id_prefix`.
+pub(crate) fn read_signed_decision(
+    reader: &dyn StoreReader,
+    id_prefix: &[u8],
+) -> Result<Option<Signed<ReviewDecision>>, StoreError> {
+    let prefix = make_review_key(DECISION_PREFIX, id_prefix);
+    let entry = reader.list_metadata(Table::Review, &prefix, 1)?.pop();
+    Ok(entry
+        .filter(|(key, _)| key.starts_with(&prefix))
+        .and_then(|(_, value)| decode(&value).ok()))
+}
+
+impl Context {
+    pub(crate) fn get_review_decision(
+        &self,
+        id: &EditId,
+    ) -> Result<Option<ReviewDecision>, StoreError> {
+        let change_id = (self.reader.get_edit(id)?).map_or(*id, |edit| edit.get_change_id());
+        read_review_decision(&*self.reader, &change_id)
+    }
+
+    /// Returns whether a moderator rejected `edit` or its original.
+    pub(crate) fn is_rejected(&self, edit: &VerifiedEdit) -> bool {
+        let decision = read_review_decision(&*self.reader, &edit.get_change_id());
+        matches!(decision, Ok(Some(decision)) if decision.accepted_as.is_none())
+    }
+
+    /// Sends the decision on `id`, and returns whether there is one.
+    pub(crate) fn answer_with_decision(&mut self, route: &Route, id: &ShortId) -> bool {
+        let Ok(Some(decision)) = read_signed_decision(&*self.reader, id) else {
+            return false;
+        };
+        self.send_routed(
+            route,
+            RoutedContent::Moderation(ModerationMessage::Decision(Box::new(decision))),
+        );
+        true
+    }
+}

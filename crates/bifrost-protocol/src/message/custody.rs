@@ -1,0 +1,60 @@
+//! The messages of the `custody` component.
+
+use bifrost_record::{Edit, EditId, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::packing::AddressedEdit;
+
+/// The number that an author gives to a batch. It has no meaning to other peers.
+pub type BatchNumber = u64;
+
+/// The messages of this module.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CustodyMessage {
+    /// Asks the receiver to keep edits of the sender for good.
+    Request {
+        batch: BatchNumber,
+        content: BatchContent,
+    },
+    /// The batch is on the sender's disk. `signature` covers an [`Acknowledgement`].
+    Acknowledge {
+        batch: BatchNumber,
+        signature: Signature,
+    },
+    /// The sender cannot resolve an abbreviated [`BatchContent`], and needs the next fuller form.
+    Resend { batch: BatchNumber },
+    /// The sender takes no batch from the receiver for `retry_after_ms`.
+    Refuse {
+        batch: BatchNumber,
+        retry_after_ms: u32,
+    },
+    /// Asks an archive peer which of these retained edits it lacks.
+    Offer { ids: Vec<EditId> },
+    /// The indexes, in the last `Offer`, of the edits that are not on the sender's disk.
+    Missing { indexes: Vec<u16> },
+    /// The edits that an archive peer reported as `Missing`.
+    Deposit { edits: Vec<Edit> },
+    /// The sender expects to get the batch's edits by anti-entropy, and needs the ids again later.
+    Defer { batch: BatchNumber },
+    /// The batch exceeds the sender's totals, so the receiver should ask another peer.
+    Full { batch: BatchNumber },
+    /// Asks the receiver to keep a pending edit or a proposal of any author, which has waited for
+    /// `age_ms`, and whose endorsement the sender has requested `request_count` times.
+    Renew {
+        edit: Box<Edit>,
+        age_ms: u64,
+        request_count: u8,
+    },
+    /// The edit of a `Renew` is on the sender's disk.
+    Renewed { id: EditId },
+}
+
+/// The edits of a batch.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BatchContent {
+    Whole(Vec<Edit>),
+    /// Imported edits, which the receiver gets by anti-entropy, compressed and only once.
+    Ids(Vec<EditId>),
+    /// One edit, as a delta against its parent.
+    Packed(Box<AddressedEdit>),
+}

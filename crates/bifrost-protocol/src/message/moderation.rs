@@ -1,0 +1,83 @@
+//! The messages of the `moderation` component.
+
+use bifrost_record::{
+    Edit, EditId, MAX_REASON_BYTES, Payload, PeerId, RecordError, RecordKind, Signed,
+};
+use serde::{Deserialize, Serialize};
+
+use super::ShortId;
+
+/// The messages of this module. All travel along routes, and their senders repeat them.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ModerationMessage {
+    /// The change ids of edits that await review, each with whether its author is a member.
+    Offer(Vec<(ShortId, bool)>),
+    /// A moderator asks for offered edits.
+    Request(Vec<ShortId>),
+    Submit(Box<Edit>),
+    Decision(Box<Signed<ReviewDecision>>),
+    /// Sent only to a neighbor, and reliably.
+    Rejections(RejectionMessage),
+}
+
+/// The messages between two neighbors.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RejectionMessage {
+    /// For each day, the sum of the fingerprints of its decisions. Sent once on a link.
+    Digests(Vec<(u64, u32)>),
+    /// Asks for the decisions of an offered day, except those with these fingerprints.
+    Request {
+        day: u64,
+        fingerprints: Vec<u32>,
+    },
+    Decisions(Vec<Signed<ReviewDecision>>),
+}
+
+/// A moderator's verdict on a pending edit or a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReviewDecision {
+    pub moderator: PeerId,
+    /// The decision also covers the reapplications of this edit.
+    pub edit: EditId,
+    /// The version that carries the accepted text: the edit itself, or the moderator's edit that
+    /// applies it. `None` means rejected.
+    pub accepted_as: Option<EditId>,
+    pub reason: String,
+    pub timestamp_ms: u64,
+}
+
+impl Payload for ReviewDecision {
+    const KIND: RecordKind = RecordKind::ReviewDecision;
+    const NAME: &'static str = "review decision";
+
+    fn get_signer(&self) -> PeerId {
+        self.moderator
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        check_reason(&self.reason)
+    }
+}
+
+impl ReviewDecision {
+    /// Of two decisions on one edit, the higher stands. An acceptance has published the text, so
+    /// it replaces a rejection.
+    pub(crate) fn get_precedence(&self) -> (bool, u64, PeerId) {
+        (
+            self.accepted_as.is_some(),
+            self.timestamp_ms,
+            self.moderator,
+        )
+    }
+}
+
+pub(crate) fn check_reason(reason: &str) -> Result<(), RecordError> {
+    match reason.len() {
+        ..=MAX_REASON_BYTES => Ok(()),
+        size => Err(RecordError::TooLarge {
+            field: "reason",
+            size,
+            limit: MAX_REASON_BYTES,
+        }),
+    }
+}

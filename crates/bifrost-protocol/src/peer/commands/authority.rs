@@ -1,0 +1,134 @@
+//! The commands and queries of the `authority` component.
+
+use bifrost_record::{
+    AuthorityRecord, Invite, PeerId, PolicyFields, Rate, RecordId, Role, Target, Ticket,
+};
+
+use crate::Peer;
+use crate::authority::{CommandResult, InviteInfo, RoleCommand, RollbackPreview, RollbackRequest};
+use crate::errors::CommandError;
+use crate::message::authority::InviteRefusal;
+use crate::runtime::Callback;
+use crate::store::StoreError;
+
+impl Peer {
+    /// Runs `command`, and lists the records to keep in a job. `finish` runs once the change is
+    /// staged, possibly within this call.
+    pub fn start_role_command(
+        &mut self,
+        command: RoleCommand,
+        reason: String,
+        finish: impl FnOnce(&mut Self, Result<(), CommandError>) + Send + 'static,
+    ) {
+        let callback = Callback::for_host(finish);
+        self.authority.start_role_command(
+            &mut self.context,
+            command,
+            reason,
+            |_, context, result| callback.invoke(context, result),
+        );
+        self.route_events();
+    }
+
+    /// Runs [`RoleCommand::SetRole`], and reads the records to keep within this call.
+    pub fn set_role(&mut self, key: PeerId, role: Role) -> Result<(), CommandError> {
+        let result = self.authority.set_role(&mut self.context, key, role);
+        self.finish_command(result)
+    }
+
+    /// Makes `key` a member with its own `rate` of edits and endorsements, as for a bot.
+    pub fn set_member_rate(&mut self, key: PeerId, rate: Rate) -> Result<(), CommandError> {
+        let result = self.authority.set_member_rate(&mut self.context, key, rate);
+        self.finish_command(result)
+    }
+
+    /// Runs [`RoleCommand::Block`], and reads the records to keep within this call.
+    pub fn block_target(&mut self, target: Target, reason: &str) -> Result<(), CommandError> {
+        let result = self
+            .authority
+            .block_target(&mut self.context, target, reason);
+        self.finish_command(result)
+    }
+
+    /// Lifts every block of `target` from now on. What it signed while blocked stays revoked.
+    pub fn unblock_target(&mut self, target: Target, reason: &str) -> Result<(), CommandError> {
+        let result = self
+            .authority
+            .unblock_target(&mut self.context, target, reason);
+        self.finish_command(result)
+    }
+
+    /// Cancels the revocation `id` and the others of its command, as if they had never been signed.
+    pub fn undo_revocation(&mut self, id: &RecordId, reason: &str) -> Result<(), CommandError> {
+        let result = self
+            .authority
+            .undo_revocation(&mut self.context, id, reason);
+        self.finish_command(result)
+    }
+
+    /// Changes the given `fields` of the policy.
+    pub fn set_policy(&mut self, fields: PolicyFields, reason: &str) -> Result<(), CommandError> {
+        let result = self.authority.set_policy(&mut self.context, fields, reason);
+        self.finish_command(result)
+    }
+
+    /// Verifies `record` as gossip does, and adds it. Returns its id.
+    pub fn submit_authority_record(
+        &mut self,
+        record: AuthorityRecord,
+    ) -> Result<RecordId, CommandError> {
+        let result = self
+            .authority
+            .submit_authority_record(&mut self.context, record);
+        self.finish_command(result)
+    }
+
+    /// Returns a ticket for `role`. A member ticket needs a moderator, and admits `uses` keys; it
+    /// may be handed out once [`Self::run_when_durable`] confirms it. A guest ticket is the
+    /// community's public ticket, and has no limit.
+    pub fn create_invite(&mut self, role: Role, uses: u32) -> Result<Ticket, CommandError> {
+        let result = self.authority.create_invite(&mut self.context, role, uses);
+        self.finish_command(result)
+    }
+
+    /// Lists the member invites that this peer issued.
+    pub fn list_invites(&self) -> Result<Vec<InviteInfo>, StoreError> {
+        self.authority.list_invites(&self.context)
+    }
+
+    /// Returns the issuer's last refusal, while this peer's invite is not redeemed.
+    pub fn get_invite_refusal(&self) -> Option<InviteRefusal> {
+        self.authority.get_invite_refusal(&self.context)
+    }
+
+    /// Returns the invite in this peer's ticket, while this peer has never had a grant.
+    pub fn get_unredeemed_invite(&self) -> Option<&Invite> {
+        self.authority.get_unredeemed_invite(&self.context)
+    }
+
+    /// Gives `finish` what [`Self::start_rollback`] would change now, with details of the newest
+    /// `limit` descriptions. It fails if that depends on timestamps which `request` does not trust.
+    /// `finish` may run within this call.
+    pub fn preview_rollback(
+        &mut self,
+        request: RollbackRequest,
+        limit: usize,
+        finish: impl FnOnce(CommandResult<RollbackPreview>) + Send + 'static,
+    ) {
+        self.authority
+            .preview_rollback(&mut self.context, request, limit, finish);
+        self.route_events();
+    }
+
+    /// Signs and stages a rollback, and gives `finish` the id of its first revocation. Confirm it
+    /// with [`Self::run_when_durable`]. `finish` may run within this call.
+    pub fn start_rollback(
+        &mut self,
+        request: RollbackRequest,
+        finish: impl FnOnce(CommandResult<RecordId>) + Send + 'static,
+    ) {
+        self.authority
+            .start_rollback(&mut self.context, request, finish);
+        self.route_events();
+    }
+}

@@ -1,0 +1,71 @@
+use std::sync::Arc;
+
+use bifrost_record::{Authority, Insertion, Revocation, RevocationCommand, Target, UNBOUNDED_MS};
+
+use super::*;
+use crate::fixture::{Fixture, MEMBER, OWNER, create_identity};
+
+fn revoke_member_edits(context: &mut Context) {
+    let revocation = Revocation {
+        issuer: context.peer_id(),
+        authority: Authority::Charter,
+        target: Target::Key(create_identity(MEMBER).peer_id()),
+        from_ms: 0,
+        until_ms: UNBOUNDED_MS,
+        kept_pages: Vec::new(),
+        revoked_pages: Vec::new(),
+        command: RevocationCommand::Block,
+        reason: String::new(),
+        timestamp_ms: context.unix_ms,
+    };
+    let record = context
+        .identity
+        .sign(&context.community, revocation)
+        .unwrap();
+    let Insertion::Added(change) = Arc::make_mut(&mut context.roles).insert(record.into()) else {
+        panic!("the revocation was not added");
+    };
+    context.revalidate_catalog(&change);
+}
+
+#[test]
+fn revoked_winner_is_replaced_by_its_parent_even_after_a_restart() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let parent = fixture.add_winner(OWNER, None, "original");
+    fixture.add_winner(MEMBER, Some(&parent), "revoked");
+    revoke_member_edits(&mut fixture.context);
+
+    fixture.context.revalidation = Default::default();
+    fixture
+        .component
+        .start_restoration(&mut fixture.context)
+        .unwrap();
+    fixture.component.advance_revalidation(&mut fixture.context);
+    fixture.run_until_idle();
+
+    let winner = fixture
+        .context
+        .reader
+        .get_winner(parent.key())
+        .unwrap()
+        .unwrap();
+    assert_eq!((winner.id(), winner.generation()), (parent.id(), 1));
+    assert!(!fixture.context.is_revalidating());
+}
+
+#[test]
+fn missing_parent_of_a_revoked_winner_is_requested() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let parent = fixture.sign_edit(OWNER, None, "original");
+    fixture.add_winner(MEMBER, Some(&parent), "revoked");
+    revoke_member_edits(&mut fixture.context);
+
+    fixture.component.advance_revalidation(&mut fixture.context);
+    fixture.run_until_idle();
+
+    let Some(PeerEvent::RemainingEditsNeeded(keys, ..)) = fixture.context.events.pop_back() else {
+        panic!("no lookup was requested");
+    };
+    assert_eq!(keys, [parent.key()]);
+    assert!(fixture.context.is_revalidating());
+}

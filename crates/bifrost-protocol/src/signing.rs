@@ -1,0 +1,99 @@
+//! Signs this peer's edits, within the rate of its grant.
+
+use std::time::Duration;
+
+use bifrost_record::{
+    Body, EditDraft, EditKind, Rate, RecordError, SigningContext, Target, VerifiedEdit, VideoId,
+};
+
+use crate::Context;
+use crate::errors::CommandError;
+use crate::token_bucket::{TokenBucket, get_rate_bucket};
+
+/// Timestamps of own edits increase strictly, unless the clock steps back by more than this.
+pub(crate) const MAX_TIMESTAMP_LEAD_MS: u64 = 10_000;
+
+#[derive(Default)]
+pub(crate) struct SigningState {
+    signing_limit: Option<(Rate, TokenBucket)>,
+    last_timestamp_ms: u64,
+}
+
+impl Context {
+    /// Signs `body` as the successor of `winner`. A reapplication has an `original`.
+    pub(crate) fn sign_own_edit(
+        &mut self,
+        video: VideoId,
+        winner: Option<&VerifiedEdit>,
+        kind: EditKind,
+        body: Body,
+        original: Option<&VerifiedEdit>,
+        min_timestamp_ms: u64,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let timestamp_ms = self.take_edit_timestamp().max(min_timestamp_ms);
+        let context = (self.roles).get_signing_context(&self.peer_id(), timestamp_ms);
+        let mut draft = EditDraft::new(video, winner, kind, body, context.timestamp_ms)?;
+        // A video without a winner can have a generation too. A lower one loses nothing.
+        draft.generation = (self.get_generation(video.compute_key())).unwrap_or(draft.generation);
+        draft.basis = draft.basis.skip_edit_numbers(self.get_counter_step() - 1);
+        draft.original = original;
+        self.identity.sign_draft(&self.community, draft, context)
+    }
+
+    /// Takes `count` tokens from the rate of this peer's grant, which edits and endorsements
+    /// share, or returns the time until that many are available. Moderators have no rate.
+    pub(crate) fn take_signing_tokens(&mut self, count: usize) -> Result<(), Duration> {
+        let now = self.now;
+        let Some(bucket) = self.get_signing_bucket() else {
+            return Ok(());
+        };
+        if bucket.try_take(now, count as f64) {
+            Ok(())
+        } else {
+            Err(bucket.get_wait(now, count as f64))
+        }
+    }
+
+    pub(crate) fn get_signing_bucket(&mut self) -> Option<&mut TokenBucket> {
+        let peer_id = self.peer_id();
+        if self.roles.is_moderator(&peer_id) {
+            return None;
+        }
+        let rate = self.roles.get_grant(&peer_id)?.rate;
+        Some(get_rate_bucket(&mut self.signing.signing_limit, rate))
+    }
+
+    /// Makes the later of two own edits on the same parent win.
+    pub(crate) fn take_edit_timestamp(&mut self) -> u64 {
+        let last_ms = &mut self.signing.last_timestamp_ms;
+        let is_behind = (last_ms.checked_sub(self.unix_ms))
+            .is_some_and(|lead_ms| lead_ms < MAX_TIMESTAMP_LEAD_MS);
+        *last_ms = if is_behind {
+            last_ms.saturating_add(1)
+        } else {
+            self.unix_ms
+        };
+        *last_ms
+    }
+
+    pub(crate) fn get_signing_context(&self) -> SigningContext {
+        self.roles
+            .get_signing_context(&self.peer_id(), self.unix_ms)
+    }
+
+    pub(crate) fn check_moderator(&self) -> Result<(), CommandError> {
+        if !self.roles.is_moderator(&self.peer_id()) {
+            Err(CommandError::NotModerator)
+        } else if !self.store.is_accepting_writes() {
+            Err(CommandError::StoreBusy)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns whether a block revokes this peer's new ordinary edits and endorsements. That also
+    /// holds for a moderator whom another one blocked concurrently with the appointment.
+    pub(crate) fn is_own_key_blocked(&self) -> bool {
+        self.roles.is_blocked(Target::Key(self.peer_id()))
+    }
+}
