@@ -20,7 +20,9 @@ use crate::signing::SigningState;
 use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
 use crate::time::TimerTable;
 use crate::trust::GrantRates;
-use crate::{Clock, Config, Instant, LinkId, Metrics, Output, admission, broadcast, overlay, sync};
+use crate::trust::allowance::AllowanceMeter;
+use crate::trust::refusals::OwnRefusals;
+use crate::{Clock, Config, Instant, LinkId, Metrics, Output, broadcast, overlay, sync};
 
 /// All that a [`crate::Peer`] needs in order to start.
 pub struct PeerSetup {
@@ -47,6 +49,10 @@ pub(crate) struct LocalStatus {
     pub has_been_ready: bool,
     /// Whether no report includes any byte of the stored transfer log.
     pub is_log_unpublished: bool,
+    /// The time at which a member's last report of an attack expires.
+    pub attack_reported_until: Instant,
+    /// The refusals of this peer's requests for endorsement.
+    pub refusals: OwnRefusals,
 }
 
 /// All that a component can use besides its own state.
@@ -85,11 +91,11 @@ pub struct Context {
     pub(crate) generation_limits: GenerationLimits,
     pub(crate) grant_rates: GrantRates,
     pub(crate) signing: SigningState,
+    pub(crate) allowance: AllowanceMeter,
 
     pub(crate) overlay: overlay::OverlayState,
     pub(crate) broadcast: broadcast::BroadcastState,
     pub(crate) sync: sync::SyncState,
-    pub(crate) admission: admission::AdmissionState,
 }
 
 impl Context {
@@ -115,7 +121,6 @@ impl Context {
             overlay: overlay::OverlayState::default(),
             broadcast: broadcast::BroadcastState::new(&config.broadcast),
             sync: sync::SyncState::default(),
-            admission: admission::AdmissionState::default(),
             config,
             identity,
             ticket,
@@ -132,6 +137,7 @@ impl Context {
             metrics: Metrics::default(),
             scheduler: Scheduler::new(),
             status: LocalStatus::default(),
+            allowance: AllowanceMeter::default(),
             signing: SigningState::default(),
             grant_rates: GrantRates::default(),
             generation_limits: GenerationLimits::default(),

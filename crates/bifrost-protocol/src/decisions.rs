@@ -1,6 +1,6 @@
 //! Reads the review decisions that the `moderation` component stores. All holders and endorsers obey them.
 
-use bifrost_record::{EditId, Signed, VerifiedEdit, decode};
+use bifrost_record::{EditId, Rank, Signed, VerifiedEdit, decode};
 
 use crate::Context;
 use crate::message::ShortId;
@@ -66,4 +66,16 @@ impl Context {
         );
         true
     }
+}
+
+/// How far an edit's `edit_number` may exceed the winner's. It is above 1 because the guest can
+/// have seen versions that are still on their way to the member.
+pub(crate) const MAX_COUNTER_STEP: u64 = 4;
+
+/// Returns whether `version` outranks `winner` without a jump in `edit_number`.
+pub(crate) fn is_plausible_successor(version: &Rank, winner: Option<&Rank>) -> bool {
+    let same_anchor_winner =
+        winner.filter(|winner| winner.get_last_fix_id() == version.get_last_fix_id());
+    let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
+    Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)
 }

@@ -86,4 +86,12 @@ pub(crate) enum PeerEvent {
     RoleReconciliationNeeded(LinkId),
     /// A periodic check of the neighbors has run.
     NeighborsChecked,
+    /// The own edit is not valid, and needs an endorsement or a review.
+    AdmissionNeeded(VerifiedEdit),
+    /// A retained edit is still outside the catalog after a role change.
+    RetainedEditWaiting(VerifiedEdit),
+    /// A neighbor has pushed this new winner, for which another key answers.
+    PushedEditCharged(VerifiedEdit),
+    /// The edit is about to be forwarded in this many bytes.
+    EditPacked(VerifiedEdit, usize),
 }

@@ -1,6 +1,6 @@
 //! Direct notifications of the modules whose state is still part of the context.
 
-use bifrost_record::{PeerId, VerifiedEdit, VideoId};
+use bifrost_record::{VerifiedEdit, VideoId};
 
 use crate::events::PeerEvent;
 use crate::message::routing::SearchTarget;
@@ -18,7 +18,6 @@ impl Context {
     pub(crate) fn on_link_changed(&mut self, link: LinkId) {
         self.update_broadcast_link(link);
         self.update_sync_link(link);
-        self.update_admission_link(link);
         self.push_event(PeerEvent::LinkChanged(link));
     }
 
@@ -27,7 +26,6 @@ impl Context {
         self.scheduler.remove_link(link);
         self.remove_broadcast_link(link);
         self.remove_sync_link(link);
-        self.remove_admission_link(link);
         // No component may handle another event while it still knows the link.
         self.events.push_front(PeerEvent::LinkClosed(link));
     }
@@ -37,7 +35,6 @@ impl Context {
         self.emit(Event::Ready);
         self.send_status_to_all();
         self.refresh_broadcast();
-        self.resume_admission();
         self.push_event(PeerEvent::Ready);
     }
 
@@ -49,7 +46,6 @@ impl Context {
         self.update_read_filter();
         self.apply_roles_to_sync();
         self.push_event(PeerEvent::RolesChanged);
-        self.apply_roles_to_admission();
         self.apply_roles_to_broadcast();
     }
 
@@ -61,21 +57,12 @@ impl Context {
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
         self.handle_winner_for_broadcast(edit);
-        self.handle_winner_for_admission(edit);
         let position = self.reader.get_last_position();
         self.push_event(PeerEvent::WinnerStaged(edit.clone(), position));
     }
 
     pub(crate) fn start_search(&mut self, target: SearchTarget, failure_count: u32) {
         self.push_event(PeerEvent::SearchNeeded(target, failure_count));
-    }
-
-    pub(crate) fn check_route(&mut self, peer: &PeerId) {
-        self.push_event(PeerEvent::RouteCheckNeeded(*peer));
-    }
-
-    pub(crate) fn submit_for_review(&mut self, edit: &VerifiedEdit) {
-        self.push_event(PeerEvent::ReviewNeeded(edit.clone()));
     }
 
     pub(crate) fn request_role_reconciliation(&mut self, link: LinkId) {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bifrost_record::{
-    Body, EditDraft, EditKind, Rate, RecordError, SigningContext, Target, VerifiedEdit, VideoId,
+    Body, EditDraft, EditKind, EndorsementKind, Rate, RecordError, SigningContext, Target,
+    VerifiedEdit, VideoId,
 };
 
 use crate::Context;
@@ -95,5 +96,18 @@ impl Context {
     /// holds for a moderator whom another one blocked concurrently with the appointment.
     pub(crate) fn is_own_key_blocked(&self) -> bool {
         self.roles.is_blocked(Target::Key(self.peer_id()))
+    }
+
+    /// Returns `edit` with this peer's endorsement.
+    pub(crate) fn sign_endorsement(
+        &self,
+        edit: &VerifiedEdit,
+        kind: EndorsementKind,
+    ) -> Result<VerifiedEdit, RecordError> {
+        let context = self
+            .roles
+            .get_endorsing_context(&self.peer_id(), self.unix_ms, kind);
+        self.identity
+            .endorse_edit(&self.community, edit, kind, context)
     }
 }

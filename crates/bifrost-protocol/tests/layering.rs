@@ -14,8 +14,7 @@ enum Layer {
 }
 
 /// Modules whose state is still part of the context. Services may import them.
-const UNCONVERTED_MODULES: &[&str] =
-    &["admission", "broadcast", "notifications", "overlay", "sync"];
+const UNCONVERTED_MODULES: &[&str] = &["broadcast", "notifications", "overlay", "sync"];
 
 fn get_layer(module: &str) -> Layer {
     match module {

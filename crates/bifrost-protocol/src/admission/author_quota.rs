@@ -12,6 +12,7 @@ use bifrost_record::PeerId;
 
 use crate::Instant;
 use crate::collections::push_bounded;
+use crate::message::admission::QuotaEntry;
 
 /// What one endorsement outside an attack earns.
 const QUOTA_PER_ENDORSEMENT: u16 = 10;
@@ -23,8 +24,6 @@ const MAX_AUTHOR_COUNT: usize = 4096;
 /// Limit on the entries of one message, of about 9 bytes each.
 const MAX_LISTED_COUNT: usize = 2048;
 
-/// The first bytes of an author's key, and its quota.
-pub type QuotaEntry = (KeyPrefix, u16);
 type KeyPrefix = [u8; 8];
 
 #[derive(Default)]

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use bifrost_record::{PeerId, VerifiedEdit};
 
-use super::AdmissionMessage;
+use super::Admission;
+use crate::message::admission::AdmissionMessage;
 use crate::{Channel, Context, LinkId};
 
 /// The members per token of the burst that are designated: 40% of them are online.
@@ -31,65 +32,73 @@ pub(super) struct DelegationState {
     links: BTreeMap<LinkId, (Option<u8>, Option<u8>)>,
 }
 
-impl Context {
+impl Admission {
     /// Returns the neighbor on the way to the nearest designated member, unless this peer should
     /// decide by itself.
-    pub(super) fn find_delegate(&self) -> Option<LinkId> {
-        let is_designated = self.is_designated(&self.peer_id());
-        self.find_nearest_designated()
+    pub(super) fn find_delegate(&self, context: &Context) -> Option<LinkId> {
+        let is_designated = self.is_designated(context, &context.peer_id());
+        self.find_nearest_designated(context)
             .filter(|_| !is_designated)
             .map(|(_, link)| link)
     }
 
     /// Returns the range of this member's lottery value. Designated members have the smallest
     /// reserves, so they are willing whenever a member that passes an edit to them is.
-    pub(super) fn get_lottery_range(&self) -> Range<f64> {
-        match self.get_designated_share() {
-            share if self.is_designated(&self.peer_id()) => 0.0..share,
+    pub(super) fn get_lottery_range(&self, context: &Context) -> Range<f64> {
+        match self.get_designated_share(context) {
+            share if self.is_designated(context, &context.peer_id()) => 0.0..share,
             share => share..1.0,
         }
     }
 
-    pub(super) fn delegate_edit(&mut self, link: LinkId, edit: &VerifiedEdit, hop_count: u8) {
-        self.metrics.add("endorsements", "delegated", 1);
-        let edit = Box::new(self.pack_edit(edit));
-        self.send(
+    pub(super) fn delegate_edit(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        edit: &VerifiedEdit,
+        hop_count: u8,
+    ) {
+        context.metrics.add("endorsements", "delegated", 1);
+        let edit = Box::new(context.pack_edit(edit));
+        context.send(
             link,
             Channel::Datagram,
             AdmissionMessage::Delegated { edit, hop_count },
         );
     }
 
-    pub(super) fn handle_designated_distance(&mut self, link: LinkId, distance: Option<u8>) {
-        self.admission.delegation.links.entry(link).or_default().0 = distance;
-        self.send_designated_distance();
+    pub(super) fn handle_designated_distance(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        distance: Option<u8>,
+    ) {
+        self.delegation.links.entry(link).or_default().0 = distance;
+        self.send_designated_distance(context);
     }
 
-    pub(super) fn remove_delegation_link(&mut self, link: LinkId) {
-        self.admission.delegation.links.remove(&link);
-        self.send_designated_distance();
+    pub(super) fn remove_delegation_link(&mut self, context: &mut Context, link: LinkId) {
+        self.delegation.links.remove(&link);
+        self.send_designated_distance(context);
     }
 
     /// Tells each member neighbor this peer's distance, if it has changed.
-    pub(super) fn send_designated_distance(&mut self) {
-        if self.get_designated_share() >= 1.0 {
+    pub(super) fn send_designated_distance(&mut self, context: &mut Context) {
+        if self.get_designated_share(context) >= 1.0 {
             return;
         }
-        let distance = match self.is_ready() && self.roles.is_member(&self.peer_id()) {
+        let distance = match context.is_ready() && context.roles.is_member(&context.peer_id()) {
             false => None,
-            true if self.is_designated(&self.peer_id()) => Some(0),
-            true => self.find_nearest_designated().map(|(distance, _)| distance),
+            true if self.is_designated(context, &context.peer_id()) => Some(0),
+            true => self
+                .find_nearest_designated(context)
+                .map(|(distance, _)| distance),
         };
-        for link in self.links.keys().copied().collect::<Vec<_>>() {
-            let sent_distance = self
-                .admission
-                .delegation
-                .links
-                .get(&link)
-                .and_then(|(_, sent)| *sent);
-            if sent_distance != distance && self.is_member_link(link) {
-                self.admission.delegation.links.entry(link).or_default().1 = distance;
-                self.send(
+        for link in context.links.keys().copied().collect::<Vec<_>>() {
+            let sent_distance = self.delegation.links.get(&link).and_then(|(_, sent)| *sent);
+            if sent_distance != distance && context.is_member_link(link) {
+                self.delegation.links.entry(link).or_default().1 = distance;
+                context.send(
                     link,
                     Channel::Control,
                     AdmissionMessage::DesignatedDistance(distance),
@@ -98,34 +107,28 @@ impl Context {
         }
     }
 
-    fn find_nearest_designated(&self) -> Option<(u8, LinkId)> {
+    fn find_nearest_designated(&self, context: &Context) -> Option<(u8, LinkId)> {
         let get_distance = |(id, (distance, _)): (&LinkId, &(Option<u8>, Option<u8>))| {
-            let link = self
+            let link = context
                 .links
                 .get(id)
-                .filter(|link| link.is_responsive && self.roles.is_member(&link.peer))?;
+                .filter(|link| link.is_responsive && context.roles.is_member(&link.peer))?;
             let length = (link.round_trip.div_duration_f64(DISTANCE_UNIT) as u8).min(3) + 1;
             Some(((*distance)?.saturating_add(length), *id))
         };
-        let nearest = self
-            .admission
-            .delegation
-            .links
-            .iter()
-            .filter_map(get_distance)
-            .min();
+        let nearest = self.delegation.links.iter().filter_map(get_distance).min();
         nearest.filter(|(distance, _)| *distance < MAX_DISTANCE)
     }
 
-    fn is_designated(&self, key: &PeerId) -> bool {
-        let hash = blake3::keyed_hash(&self.community.0, &key.0);
+    fn is_designated(&self, context: &Context, key: &PeerId) -> bool {
+        let hash = blake3::keyed_hash(&context.community.0, &key.0);
         let value = u32::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
-        f64::from(value) <= self.get_designated_share() * f64::from(u32::MAX)
+        f64::from(value) <= self.get_designated_share(context) * f64::from(u32::MAX)
     }
 
-    fn get_designated_share(&self) -> f64 {
-        let burst = f64::from(self.roles.get_policy().guest_allowance.burst.max(1));
-        match self.roles.get_grant_count() as f64 / burst {
+    fn get_designated_share(&self, context: &Context) -> f64 {
+        let burst = f64::from(context.roles.get_policy().guest_allowance.burst.max(1));
+        match context.roles.get_grant_count() as f64 / burst {
             ..=MAX_UNDELEGATED_PER_TOKEN => 1.0,
             members_per_token => DESIGNATED_PER_TOKEN / members_per_token,
         }

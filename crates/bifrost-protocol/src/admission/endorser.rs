@@ -5,30 +5,26 @@ use std::net::IpAddr;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::{
-    EndorsementKind, PeerId, Rank, RecordError, Role, Target, Validity, VerifiedEdit,
-};
+use bifrost_record::{EndorsementKind, PeerId, Role, Target, Validity, VerifiedEdit};
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 
-use super::allowance::{AllowanceMeter, Applicant};
 use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
-use super::{
-    AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, GUEST_REQUEST_BURST,
-    GUEST_REQUESTS_PER_SECOND, MAX_ATTACK_EDIT_BYTES, Wait, exceeds_attack_limit,
-};
+use super::{Admission, GUEST_REQUEST_BURST, GUEST_REQUESTS_PER_SECOND};
 use crate::collections::push_bounded;
+use crate::decisions::is_plausible_successor;
+use crate::message::admission::{
+    AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, MAX_ATTACK_EDIT_BYTES, Wait,
+    exceeds_attack_limit,
+};
+use crate::message::overlay::RequestKind;
 use crate::message::{ShortId, Violation, shorten_id};
-use crate::overlay::RequestKind;
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::Route;
 use crate::token_bucket::TokenBucket;
+use crate::trust::allowance::Applicant;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
-/// How far an edit's `edit_number` may exceed the winner's. It is above 1 because the guest can
-/// have seen versions that are still on their way to the member.
-const MAX_COUNTER_STEP: u64 = 4;
 /// What an endorsement adds to a packed edit: a signature, a key prefix and tags.
 const ENDORSEMENT_BYTES: usize = 70;
 /// The refused requests after which a neighbor that ignores its waits is disconnected.
@@ -46,22 +42,11 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 const LOTTERY_INTERVAL: Duration = Duration::from_secs(10);
 /// The recent samples, authors and source addresses that a peer remembers.
 const HISTORY_LENGTH: usize = 64;
-/// Gossip among members travels on announcement links, and on this many others in case guests separate those.
-const RANDOM_GOSSIP_LINK_COUNT: usize = 2;
 /// The time after a start in which a peer adopts its neighbors' estimates, even if it is ready.
 const USAGE_ADOPTION_PERIOD: Duration = Duration::from_secs(10);
 
-/// The guest allowance as this peer sees it.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct AllowanceStatus {
-    pub is_closed: bool,
-    pub is_under_attack: bool,
-    pub available_tokens: u32,
-}
-
 #[derive(Default)]
 pub(super) struct EndorserState {
-    meter: AllowanceMeter,
     /// This member's uniform value, and the time at which it is drawn again.
     lottery: (f64, Instant),
     /// The time from which this member's own burst is whole again.
@@ -82,39 +67,22 @@ struct GuestLink {
     next_poll_at: Instant,
 }
 
-impl Context {
-    /// Returns this peer's estimate of the guest allowance.
-    pub fn get_allowance_status(&mut self) -> AllowanceStatus {
-        let is_closed = self.roles.is_blocked(Target::GuestAllowance);
-        let meter = self.get_allowance_meter();
-        AllowanceStatus {
-            is_closed,
-            is_under_attack: meter.is_under_attack(),
-            available_tokens: meter.get_available_tokens() as u32,
-        }
-    }
-
-    /// Returns whether the limits of an attack apply to the neighbor on `link`. They outlast the
-    /// attack for a suspect, because a ring that has lost its links causes no demand.
-    pub(crate) fn is_attack_assumed(&mut self, link: LinkId) -> bool {
-        self.get_allowance_meter().is_under_attack() || self.is_suspect_link(link)
-    }
-
+impl Admission {
     /// Accounts for `edit`, which was just published here or pushed to here. Pulled edits can be
     /// hours old, so they do not count.
-    pub(crate) fn record_allowance_use(&mut self, edit: &VerifiedEdit) {
-        if self.is_paid_by_allowance(edit) {
-            let is_under_attack = self.get_allowance_meter().is_under_attack();
-            let quotas = &mut self.admission.priority.quotas;
+    pub(crate) fn record_allowance_use(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        if self.is_paid_by_allowance(context, edit) {
+            let is_under_attack = context.get_allowance_meter().is_under_attack();
+            let quotas = &mut self.priority.quotas;
             if !is_under_attack {
-                quotas.earn_quota(self.now, &edit.author());
+                quotas.earn_quota(context.now, &edit.author());
             }
             match is_under_attack && quotas.spend_quota(&edit.author()) {
-                true => self.get_allowance_meter().record_quota_endorsement(),
-                false => self.get_allowance_meter().record_endorsement(),
+                true => context.get_allowance_meter().record_quota_endorsement(),
+                false => context.get_allowance_meter().record_endorsement(),
             }
             push_bounded(
-                &mut self.admission.endorser.recent_authors,
+                &mut self.endorser.recent_authors,
                 edit.author(),
                 HISTORY_LENGTH,
             );
@@ -122,28 +90,34 @@ impl Context {
     }
 
     /// Accounts for the `packed_bytes` of `edit`, which this peer is about to forward.
-    pub(crate) fn record_allowance_size(&mut self, edit: &VerifiedEdit, packed_bytes: usize) {
-        if self.is_paid_by_allowance(edit)
+    pub(crate) fn record_allowance_size(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        packed_bytes: usize,
+    ) {
+        if self.is_paid_by_allowance(context, edit)
             && packed_bytes > MAX_ATTACK_EDIT_BYTES + ENDORSEMENT_BYTES
         {
-            self.get_allowance_meter().record_large_edit();
+            context.get_allowance_meter().record_large_edit();
         }
     }
 
     pub(super) fn handle_endorsement_request(
         &mut self,
+        context: &mut Context,
         route: &Route,
         id: ShortId,
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<(), Violation> {
-        let answer = self.decide_endorsement(route, edit, is_from_attack)?;
+        let answer = self.decide_endorsement(context, route, edit, is_from_attack)?;
         if route.is_direct()
             && let Answer::Wait(wait) = answer
         {
-            self.metrics.add("endorsement_refusals", "allowance", 1);
-            self.record_refused_demand(route.link);
-            let now = self.now;
+            context.metrics.add("endorsement_refusals", "allowance", 1);
+            self.record_refused_demand(context, route.link);
+            let now = context.now;
             if !self.get_guest_link(route.link).refusals.try_take(now, 1.0) {
                 return Err(Violation(
                     "endorsement requests continue during the stated wait".into(),
@@ -152,67 +126,75 @@ impl Context {
             // Outside an attack, a guest may ask again as soon as any member has served it.
             if wait.is_under_attack {
                 let pause = Duration::from_millis(wait.wait_ms.into());
-                self.demand_pause(route.link, RequestKind::Endorsement, pause);
+                context.demand_pause(route.link, RequestKind::Endorsement, pause);
             }
         }
-        self.send_endorsement_message(route, EndorsementMessage::Answer(id, answer));
+        self.send_endorsement_message(context, route, EndorsementMessage::Answer(id, answer));
         Ok(())
     }
 
     /// Runs the checks that need no signature first.
     fn decide_endorsement(
         &mut self,
+        context: &mut Context,
         route: &Route,
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<Answer, Violation> {
-        if !self.can_endorse() {
+        if !self.can_endorse(context) {
             return Ok(Answer::Declined);
         }
-        let neighbor = self
+        let neighbor = context
             .links
             .get(&route.link)
             .filter(|_| route.is_direct())
             .map(|link| link.peer);
         let mut refusal = None;
-        if let Some(neighbor) = neighbor.filter(|neighbor| !self.roles.is_member(neighbor)) {
-            refusal = self.find_allowance_refusal(route.link, neighbor, edit, is_from_attack);
-            if let Some(answer) = refusal.take_if(|_| self.get_credit(&neighbor) == 0) {
+        if let Some(neighbor) = neighbor.filter(|neighbor| !context.roles.is_member(neighbor)) {
+            refusal =
+                self.find_allowance_refusal(context, route.link, neighbor, edit, is_from_attack);
+            if let Some(answer) = refusal.take_if(|_| context.get_credit(&neighbor) == 0) {
                 return Ok(answer);
             }
         }
         let packed_edit = edit;
-        let edit = match self.unpack_edit(route.link, packed_edit) {
+        let edit = match context.unpack_edit(route.link, packed_edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(Answer::Unresolved),
             Err(UnpackError::Violation(violation)) => return Err(violation),
         };
         if neighbor.is_none() {
             refusal = Some(Answer::Unpaid);
-        } else if neighbor != Some(edit.author()) && self.is_member_link(route.link) {
+        } else if neighbor != Some(edit.author()) && context.is_member_link(route.link) {
             // A member that holds the edit of an absent guest has the same limits as a guest.
-            refusal =
-                self.find_allowance_refusal(route.link, edit.author(), packed_edit, is_from_attack);
+            refusal = self.find_allowance_refusal(
+                context,
+                route.link,
+                edit.author(),
+                packed_edit,
+                is_from_attack,
+            );
         }
-        if self.is_rejected(&edit) {
-            self.answer_with_decision(route, &shorten_id(&edit.get_change_id()));
+        if context.is_rejected(&edit) {
+            context.answer_with_decision(route, &shorten_id(&edit.get_change_id()));
         }
-        Ok(self.endorse_verified_edit(route.link, &edit, refusal, 0))
+        Ok(self.endorse_verified_edit(context, route.link, &edit, refusal, 0))
     }
 
     /// Returns the answer if the allowance does not pay for `edit` from the neighbor on `link`.
     fn find_allowance_refusal(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         author: PeerId,
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Option<Answer> {
-        let is_under_attack = self.is_attack_assumed(link);
-        let has_quota = self.admission.priority.quotas.has_quota(&author);
+        let is_under_attack = context.is_attack_assumed(link);
+        let has_quota = self.priority.quotas.has_quota(&author);
         let large_wait = match exceeds_attack_limit(edit) {
             true if is_under_attack && !has_quota || is_from_attack => Some(MIN_ATTACK_WAIT),
-            true => self.get_allowance_meter().extend_large_pause(),
+            true => context.get_allowance_meter().extend_large_pause(),
             false => None,
         };
         match large_wait {
@@ -220,7 +202,9 @@ impl Context {
                 wait_ms: wait.as_millis() as u32,
                 is_under_attack,
             })),
-            None => self.check_allowance(link, author, is_from_attack).err(),
+            None => self
+                .check_allowance(context, link, author, is_from_attack)
+                .err(),
         }
     }
 
@@ -228,57 +212,45 @@ impl Context {
     /// guest sees the broadcast, or asks again.
     pub(super) fn handle_delegated_edit(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         edit: &AddressedEdit,
         hop_count: u8,
     ) -> Result<(), Violation> {
-        if !self.can_endorse()
-            || !self.is_member_link(link)
+        if !self.can_endorse(context)
+            || !context.is_member_link(link)
             || !(1..=MAX_HOP_COUNT).contains(&hop_count)
         {
             return Ok(());
         }
-        let edit = match self.unpack_edit(link, edit) {
+        let edit = match context.unpack_edit(link, edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(()),
             Err(UnpackError::Violation(violation)) => return Err(violation),
         };
-        match self.check_allowance(link, edit.author(), false) {
-            Ok(()) => drop(self.endorse_verified_edit(link, &edit, None, hop_count)),
-            Err(Answer::Wait(_)) => self.record_refused_demand(link),
+        match self.check_allowance(context, link, edit.author(), false) {
+            Ok(()) => drop(self.endorse_verified_edit(context, link, &edit, None, hop_count)),
+            Err(Answer::Wait(_)) => self.record_refused_demand(context, link),
             _ => {}
         }
         Ok(())
     }
 
-    fn is_paid_by_allowance(&self, edit: &VerifiedEdit) -> bool {
+    fn is_paid_by_allowance(&self, context: &Context, edit: &VerifiedEdit) -> bool {
         edit.endorsement.is_some()
-            && self.roles.get_provenance(edit).endorsement == Some(EndorsementKind::Allowance)
-    }
-
-    /// Returns `edit` with this peer's endorsement.
-    pub(crate) fn sign_endorsement(
-        &self,
-        edit: &VerifiedEdit,
-        kind: EndorsementKind,
-    ) -> Result<VerifiedEdit, RecordError> {
-        let context = self
-            .roles
-            .get_endorsing_context(&self.peer_id(), self.unix_ms, kind);
-        self.identity
-            .endorse_edit(&self.community, edit, kind, context)
+            && context.roles.get_provenance(edit).endorsement == Some(EndorsementKind::Allowance)
     }
 
     /// Returns whether the store has `edit` with a revoked endorsement, which only a moderator's
     /// review may replace.
-    pub(super) fn has_revoked_copy(&self, edit: &VerifiedEdit) -> bool {
-        if self.reader.get_edit(&edit.id()) == Ok(None) {
+    pub(super) fn has_revoked_copy(&self, context: &Context, edit: &VerifiedEdit) -> bool {
+        if context.reader.get_edit(&edit.id()) == Ok(None) {
             return false;
         }
         let mut is_revoked = false;
-        let result = self.reader.visit_versions(edit.key(), &mut |version| {
+        let result = context.reader.visit_versions(edit.key(), &mut |version| {
             is_revoked = version.rank.id == edit.id()
-                && self.roles.check_headers(version.get_headers()) == Validity::Revoked;
+                && context.roles.check_headers(version.get_headers()) == Validity::Revoked;
             match is_revoked {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),
@@ -287,25 +259,27 @@ impl Context {
         is_revoked || result.is_err()
     }
 
-    fn can_endorse(&mut self) -> bool {
-        let now = self.now;
-        self.get_signing_bucket()
+    fn can_endorse(&mut self, context: &mut Context) -> bool {
+        let now = context.now;
+        context
+            .get_signing_bucket()
             .is_none_or(|bucket| bucket.get_tokens(now) >= 1.0)
-            && self.is_ready()
-            && self.store.is_accepting_writes()
-            && self.roles.is_member(&self.peer_id())
-            && !self.is_own_key_blocked()
+            && context.is_ready()
+            && context.store.is_accepting_writes()
+            && context.roles.is_member(&context.peer_id())
+            && !context.is_own_key_blocked()
     }
 
     /// `refusal` is the answer if the author cannot pay; with `None` the allowance does.
     fn endorse_verified_edit(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         edit: &VerifiedEdit,
         refusal: Option<Answer>,
         hop_count: u8,
     ) -> Answer {
-        let Ok(winner) = self.reader.get_winner(edit.key()) else {
+        let Ok(winner) = context.reader.get_winner(edit.key()) else {
             return Answer::Declined;
         };
         if let Some(winner) = winner.as_ref().filter(|winner| winner.id() == edit.id()) {
@@ -316,55 +290,55 @@ impl Context {
                     Answer::AlreadyEndorsed(Box::new(signed))
                 });
         }
-        if self.is_rejected(edit) {
-            self.metrics.add("endorsement_refusals", "rejected", 1);
+        if context.is_rejected(edit) {
+            context.metrics.add("endorsement_refusals", "rejected", 1);
             return Answer::Declined;
         }
         if !is_plausible_successor(edit.rank(), winner.as_ref().map(VerifiedEdit::rank)) {
-            self.metrics.add("endorsement_refusals", "counter", 1);
+            context.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;
         }
         // An author that has become a member endorses its own edit once it learns of its grant.
-        if self.roles.check_edit(edit) != Validity::Pending
-            || self.roles.get_role(&edit.author()) != Role::Guest
-            || self.has_revoked_copy(edit)
+        if context.roles.check_edit(edit) != Validity::Pending
+            || context.roles.get_role(&edit.author()) != Role::Guest
+            || self.has_revoked_copy(context, edit)
         {
             return Answer::Declined;
         }
-        let price_bytes = self.roles.get_policy().endorsement_price_bytes;
+        let price_bytes = context.roles.get_policy().endorsement_price_bytes;
         let (kind, label) = match refusal {
-            _ if self.try_spend_received_bytes(&edit.author(), price_bytes) => {
+            _ if context.try_spend_received_bytes(&edit.author(), price_bytes) => {
                 (EndorsementKind::Paid, "paid")
             }
             Some(answer) => return answer,
             None => (EndorsementKind::Allowance, "allowance"),
         };
         if kind == EndorsementKind::Allowance {
-            self.charge_own_burst(link);
-            if let Some(delegate) = self.find_delegate() {
-                self.delegate_edit(delegate, edit, hop_count + 1);
+            self.charge_own_burst(context, link);
+            if let Some(delegate) = self.find_delegate(context) {
+                self.delegate_edit(context, delegate, edit, hop_count + 1);
                 return Answer::Published;
             }
         }
         // `can_endorse` saw a token at this same instant, so a payment is never spent in vain.
-        if self.take_signing_tokens(1).is_err() {
+        if context.take_signing_tokens(1).is_err() {
             return Answer::Declined;
         }
-        self.metrics.add("endorsements", label, 1);
-        let Ok(edit) = self.sign_endorsement(edit, kind) else {
+        context.metrics.add("endorsements", label, 1);
+        let Ok(edit) = context.sign_endorsement(edit, kind) else {
             return Answer::Declined;
         };
         if kind == EndorsementKind::Paid {
             // A crash must not forget the payment for an endorsement that has left this peer.
-            self.run_when_durable(move |peer| {
-                if !peer.has_revoked_copy(&edit) {
-                    peer.publish_edit(&edit);
+            context.defer_until_durable(move |this: &mut Self, context| {
+                if !this.has_revoked_copy(context, &edit) {
+                    context.publish_edit(&edit);
                 }
             });
             return Answer::Published;
         }
-        self.record_allowance_use(&edit);
-        match self.publish_edit(&edit) {
+        self.record_allowance_use(context, &edit);
+        match context.publish_edit(&edit) {
             Acceptance::Won => Answer::Published,
             _ => Answer::Declined,
         }
@@ -373,41 +347,42 @@ impl Context {
     /// Checks that the allowance has a token for an edit of `author` on `link`. Takes nothing.
     fn check_allowance(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         author: PeerId,
         is_from_attack: bool,
     ) -> Result<(), Answer> {
-        let wait = self.compute_allowance_wait(link, author, is_from_attack);
+        let wait = self.compute_allowance_wait(context, link, author, is_from_attack);
         if wait.wait_ms > 0 {
             return Err(Answer::Wait(wait));
         }
         // All members together must not endorse much more than the burst before they hear of
         // each other's endorsements.
-        if (self.admission.endorser.own_burst_restored_at - self.now).as_secs_f64()
-            > BROADCAST_SECONDS - self.get_own_burst_cost().as_secs_f64() + 1e-6
+        if (self.endorser.own_burst_restored_at - context.now).as_secs_f64()
+            > BROADCAST_SECONDS - self.get_own_burst_cost(context).as_secs_f64() + 1e-6
         {
-            self.record_refused_demand(link);
+            self.record_refused_demand(context, link);
             return Err(Answer::Declined);
         }
         Ok(())
     }
 
     /// Returns the part of `BROADCAST_SECONDS` that one endorsement by this member uses up.
-    fn get_own_burst_cost(&self) -> Duration {
-        let burst = f64::from(self.roles.get_policy().guest_allowance.burst);
+    fn get_own_burst_cost(&self, context: &Context) -> Duration {
+        let burst = f64::from(context.roles.get_policy().guest_allowance.burst);
         let own_burst =
-            (burst / (self.roles.get_grant_count() + 1) as f64).clamp(1.0, MAX_OWN_BURST);
+            (burst / (context.roles.get_grant_count() + 1) as f64).clamp(1.0, MAX_OWN_BURST);
         Duration::from_secs_f64(BROADCAST_SECONDS / own_burst)
     }
 
     /// Accounts for serving the neighbor on `link` from the allowance.
-    fn charge_own_burst(&mut self, link: LinkId) {
-        let (now, cost) = (self.now, self.get_own_burst_cost());
+    fn charge_own_burst(&mut self, context: &Context, link: LinkId) {
+        let (now, cost) = (context.now, self.get_own_burst_cost(context));
         self.get_guest_link(link).requests.try_take(now, 1.0);
-        let state = &mut self.admission.endorser;
+        let state = &mut self.endorser;
         state.own_burst_restored_at = state.own_burst_restored_at.max(now) + cost;
         state.lottery.1 = now;
-        if let Some(link) = self.links.get(&link) {
+        if let Some(link) = context.links.get(&link) {
             push_bounded(
                 &mut state.recent_addresses,
                 link.address.ip(),
@@ -418,23 +393,23 @@ impl Context {
 
     fn compute_allowance_wait(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         author: PeerId,
         is_from_attack: bool,
     ) -> Wait {
-        let now = self.now;
-        if self.admission.endorser.lottery.1 <= now {
-            let range = self.get_lottery_range();
-            self.admission.endorser.lottery =
-                (self.rng.random_range(range), now + LOTTERY_INTERVAL);
+        let now = context.now;
+        if self.endorser.lottery.1 <= now {
+            let range = self.get_lottery_range(context);
+            self.endorser.lottery = (context.rng.random_range(range), now + LOTTERY_INTERVAL);
         }
-        let is_under_attack = self.is_attack_assumed(link);
-        let applicant = self.describe_applicant(link, author, is_from_attack);
-        let lottery_value = self.admission.endorser.lottery.0;
-        let mut wait = self
+        let is_under_attack = context.is_attack_assumed(link);
+        let applicant = self.describe_applicant(context, link, author, is_from_attack);
+        let lottery_value = self.endorser.lottery.0;
+        let mut wait = context
             .get_allowance_meter()
             .compute_wait(applicant, lottery_value);
-        if self.roles.is_blocked(Target::GuestAllowance) || self.is_suspect_link(link) {
+        if context.roles.is_blocked(Target::GuestAllowance) || context.is_suspect_link(link) {
             wait = MAX_WAIT;
         }
         let requests = &self.get_guest_link(link).requests;
@@ -455,15 +430,21 @@ impl Context {
         }
     }
 
-    fn describe_applicant(&self, link: LinkId, author: PeerId, is_from_attack: bool) -> Applicant {
-        let has_quota = self.admission.priority.quotas.has_quota(&author);
-        let is_limited = self.admission.endorser.meter.is_under_attack()
+    fn describe_applicant(
+        &self,
+        context: &Context,
+        link: LinkId,
+        author: PeerId,
+        is_from_attack: bool,
+    ) -> Applicant {
+        let has_quota = self.priority.quotas.has_quota(&author);
+        let is_limited = context.allowance.is_under_attack()
             && !has_quota
-            && self.is_heavy_requester(link, author);
-        let Some(link) = self.links.get(&link) else {
+            && self.is_heavy_requester(context, link, author);
+        let Some(link) = context.links.get(&link) else {
             return Applicant::default();
         };
-        let state = &self.admission.endorser;
+        let state = &self.endorser;
         let author_count = state
             .recent_authors
             .iter()
@@ -476,158 +457,148 @@ impl Context {
             .count();
         let use_count = (author_count + address_count) as f64;
         Applicant {
-            has_credit: self.get_credit(&link.peer)
-                >= self.roles.get_policy().endorsement_price_bytes,
+            has_credit: context.get_credit(&link.peer)
+                >= context.roles.get_policy().endorsement_price_bytes,
             usage_share: use_count / (use_count + 2.0),
             is_from_attack: is_from_attack || is_limited,
             has_quota,
         }
     }
 
-    pub(super) fn answer_allowance_poll(&mut self, link: LinkId, is_from_attack: bool) {
+    pub(super) fn answer_allowance_poll(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        is_from_attack: bool,
+    ) {
         let next_poll_at = self.get_guest_link(link).next_poll_at;
-        if self.now < next_poll_at {
-            return self.record_refused_demand(link);
+        if context.now < next_poll_at {
+            return self.record_refused_demand(context, link);
         }
-        let Some(author) = self.links.get(&link).map(|link| link.peer) else {
+        let Some(author) = context.links.get(&link).map(|link| link.peer) else {
             return;
         };
-        let wait = self.compute_allowance_wait(link, author, is_from_attack);
+        let wait = self.compute_allowance_wait(context, link, author, is_from_attack);
         if wait.wait_ms == 0
-            && let Some(state) = self.links.get_mut(&link)
+            && let Some(state) = context.links.get_mut(&link)
         {
             state.pauses.end_pause(RequestKind::Endorsement);
         }
-        self.send(link, Channel::Datagram, AdmissionMessage::PollAnswer(wait));
+        context.send(link, Channel::Datagram, AdmissionMessage::PollAnswer(wait));
     }
 
     /// Counts one request of the neighbor on `link` that the allowance did not serve.
-    pub(super) fn record_refused_demand(&mut self, link: LinkId) {
-        let now = self.now;
-        if let Some(guest) = self.links.get(&link).filter(|_| !self.is_member_link(link)) {
-            (self.admission.priority.refusals).record_refusal(now, guest.peer, guest.address.ip());
+    pub(super) fn record_refused_demand(&mut self, context: &mut Context, link: LinkId) {
+        let now = context.now;
+        if let Some(guest) = context
+            .links
+            .get(&link)
+            .filter(|_| !context.is_member_link(link))
+        {
+            (self.priority.refusals).record_refusal(now, guest.peer, guest.address.ip());
         }
-        let meter = self.get_allowance_meter();
+        let meter = context.get_allowance_meter();
         let (probability, is_under_attack) =
             (meter.get_sample_probability(), meter.is_under_attack());
-        if self.roles.is_member(&self.peer_id())
+        if context.roles.is_member(&context.peer_id())
             && self.get_guest_link(link).requests.try_take(now, 1.0)
-            && self.rng.random_bool(probability.min(1.0))
+            && context.rng.random_bool(probability.min(1.0))
         {
-            let nonce = self.rng.random();
-            self.handle_demand_sample(None, nonce, is_under_attack);
+            let nonce = context.rng.random();
+            self.handle_demand_sample(context, None, nonce, is_under_attack);
         }
     }
 
     pub(super) fn handle_demand_sample(
         &mut self,
+        context: &mut Context,
         source: Option<LinkId>,
         nonce: [u8; 4],
         is_under_attack: bool,
     ) {
-        let nonces = &self.admission.endorser.sample_nonces;
-        if nonces.contains(&nonce) || source.is_some_and(|link| !self.is_member_link(link)) {
+        let nonces = &self.endorser.sample_nonces;
+        if nonces.contains(&nonce) || source.is_some_and(|link| !context.is_member_link(link)) {
             return;
         }
-        push_bounded(
-            &mut self.admission.endorser.sample_nonces,
-            nonce,
-            4 * HISTORY_LENGTH,
-        );
-        let is_informative = self.get_allowance_meter().record_sample(is_under_attack);
-        self.send_attack_notices();
-        self.prepare_quotas();
+        push_bounded(&mut self.endorser.sample_nonces, nonce, 4 * HISTORY_LENGTH);
+        let is_informative = context.get_allowance_meter().record_sample(is_under_attack);
+        self.send_attack_notices(context);
+        self.prepare_quotas(context);
         if !is_informative {
             return;
         }
-        for link in self.choose_member_gossip_links(source) {
+        for link in context.choose_member_gossip_links(source) {
             let message = AdmissionMessage::DemandSample {
                 nonce,
                 is_under_attack,
             };
             // Detecting an attack is urgent. Confirming that it continues is not.
             if is_under_attack {
-                self.send_deferred(link, message);
+                context.send_deferred(link, message);
             } else {
-                self.send(link, Channel::Datagram, message);
+                context.send(link, Channel::Datagram, message);
             }
         }
     }
 
-    /// Returns the members to which a message from `source` goes on, so that it reaches all members.
-    pub(crate) fn choose_member_gossip_links(&mut self, source: Option<LinkId>) -> Vec<LinkId> {
-        let (mut links, other_links): (Vec<_>, Vec<_>) = (self.links.keys().copied())
-            .filter(|link| Some(*link) != source && self.is_member_link(*link))
-            .partition(|link| self.is_announcement_link(*link));
-        links.extend((other_links.into_iter()).sample(&mut self.rng, RANDOM_GOSSIP_LINK_COUNT));
-        links
-    }
-
-    fn send_attack_notices(&mut self) {
-        let state = &mut self.admission.endorser;
-        if !state.meter.is_under_attack() || self.now < state.next_notice_at {
+    fn send_attack_notices(&mut self, context: &mut Context) {
+        let state = &mut self.endorser;
+        if !context.allowance.is_under_attack() || context.now < state.next_notice_at {
             return;
         }
         // The first notice is urgent: it makes guests prepare their payment.
-        let is_first =
-            state.next_notice_at == Instant(0) || self.now - state.next_notice_at > NOTICE_INTERVAL;
-        state.next_notice_at = self.now + NOTICE_INTERVAL;
-        for link in self.links.keys().copied().collect::<Vec<_>>() {
-            match self.is_member_link(link) {
+        let is_first = state.next_notice_at == Instant(0)
+            || context.now - state.next_notice_at > NOTICE_INTERVAL;
+        state.next_notice_at = context.now + NOTICE_INTERVAL;
+        for link in context.links.keys().copied().collect::<Vec<_>>() {
+            match context.is_member_link(link) {
                 true => {}
                 false if is_first => {
-                    self.send(link, Channel::Datagram, AdmissionMessage::AttackNotice)
+                    context.send(link, Channel::Datagram, AdmissionMessage::AttackNotice)
                 }
-                false => self.send_deferred(link, AdmissionMessage::AttackNotice),
+                false => context.send_deferred(link, AdmissionMessage::AttackNotice),
             }
         }
     }
 
-    pub(super) fn send_allowance_usage(&mut self, link: LinkId) {
-        let is_new_link = self
+    pub(super) fn send_allowance_usage(&mut self, context: &mut Context, link: LinkId) {
+        let is_new_link = context
             .links
             .get(&link)
-            .is_some_and(|link| self.now - link.opened_at < Duration::from_secs(1));
-        if !is_new_link || !self.roles.is_member(&self.peer_id()) {
+            .is_some_and(|link| context.now - link.opened_at < Duration::from_secs(1));
+        if !is_new_link || !context.roles.is_member(&context.peer_id()) {
             return;
         }
-        if !self.is_member_link(link) {
-            if self.get_allowance_meter().is_under_attack() {
-                self.send(link, Channel::Datagram, AdmissionMessage::AttackNotice);
+        if !context.is_member_link(link) {
+            if context.get_allowance_meter().is_under_attack() {
+                context.send(link, Channel::Datagram, AdmissionMessage::AttackNotice);
             }
-        } else if self.get_allowance_meter().is_usage_significant() {
-            let usage = self.admission.endorser.meter.get_usage();
-            self.send(link, Channel::Datagram, AdmissionMessage::Usage(usage));
+        } else if context.get_allowance_meter().is_usage_significant() {
+            let usage = context.allowance.get_usage();
+            context.send(link, Channel::Datagram, AdmissionMessage::Usage(usage));
         }
     }
 
-    pub(super) fn handle_allowance_usage(&mut self, link: LinkId, usage: AllowanceUsage) {
-        let is_starting = !self.is_ready() || self.now - self.started_at < USAGE_ADOPTION_PERIOD;
-        if is_starting && self.is_member_link(link) {
-            self.get_allowance_meter().merge_usage(usage);
-            self.prepare_quotas();
+    pub(super) fn handle_allowance_usage(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        usage: AllowanceUsage,
+    ) {
+        let is_starting =
+            !context.is_ready() || context.now - context.started_at < USAGE_ADOPTION_PERIOD;
+        if is_starting && context.is_member_link(link) {
+            context.get_allowance_meter().merge_usage(usage);
+            self.prepare_quotas(context);
         }
     }
 
     pub(super) fn remove_endorser_link(&mut self, link: LinkId) {
-        self.admission.endorser.links.remove(&link);
-    }
-
-    pub(crate) fn is_member_link(&self, link: LinkId) -> bool {
-        self.links
-            .get(&link)
-            .is_some_and(|link| self.roles.is_member(&link.peer))
-    }
-
-    fn get_allowance_meter(&mut self) -> &mut AllowanceMeter {
-        let meter = &mut self.admission.endorser.meter;
-        meter.advance_clock(self.now, self.roles.get_policy().guest_allowance);
-        meter
+        self.endorser.links.remove(&link);
     }
 
     fn get_guest_link(&mut self, link: LinkId) -> &mut GuestLink {
-        self.admission
-            .endorser
+        self.endorser
             .links
             .entry(link)
             .or_insert_with(|| GuestLink {
@@ -636,12 +607,4 @@ impl Context {
                 next_poll_at: Instant(0),
             })
     }
-}
-
-/// Returns whether `version` outranks `winner` without a jump in `edit_number`.
-pub(crate) fn is_plausible_successor(version: &Rank, winner: Option<&Rank>) -> bool {
-    let same_anchor_winner =
-        winner.filter(|winner| winner.get_last_fix_id() == version.get_last_fix_id());
-    let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
-    Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)
 }

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 
-use super::AdmissionTimer;
+use super::{Admission, AdmissionTimer};
+use crate::events::PeerEvent;
+use crate::message::overlay::RequestKind;
 use crate::message::routing::{MAX_SEARCH_KEYS, SearchTarget};
-use crate::overlay::RequestKind;
 use crate::routes::Route;
 use crate::runtime::Timer;
 use crate::{Context, Instant, LinkId};
@@ -42,101 +43,99 @@ pub(super) struct PaymentState {
     next_dial_at: Instant,
     /// The searches since a member was last reachable.
     search_count: u32,
-    /// Until this time, edits go to a member that can be paid before they go to a neighbor.
-    attack_until: Instant,
 }
 
-impl Context {
-    pub(super) fn handle_attack_notice(&mut self, link: LinkId) {
-        if !self.is_member_link(link) || self.roles.is_member(&self.peer_id()) {
+impl Admission {
+    pub(super) fn handle_attack_notice(&mut self, context: &mut Context, link: LinkId) {
+        if !context.is_member_link(link) || context.roles.is_member(&context.peer_id()) {
             return;
         }
-        self.admission.payment.attack_until = self.now + 2 * NOTICE_INTERVAL;
-        if !self.is_timer_set(Timer::Admission(AdmissionTimer::PreparePayment)) {
-            self.prepare_payment();
+        context.status.attack_reported_until = context.now + 2 * NOTICE_INTERVAL;
+        if !context.is_timer_set(Timer::Admission(AdmissionTimer::PreparePayment)) {
+            self.prepare_payment(context);
         }
     }
 
     /// Keeps routes to payable members ready, for as long as an attack is reported.
-    pub(super) fn prepare_payment(&mut self) {
-        if !self.is_attack_reported() {
+    pub(super) fn prepare_payment(&mut self, context: &mut Context) {
+        if !context.is_attack_reported() {
             return;
         }
-        let routes = self.list_payment_routes();
+        let routes = self.list_payment_routes(context);
         for (member, route) in routes.iter().take(READY_ROUTE_COUNT) {
             match route.is_direct() {
-                true => self.pin_link(route.link, 2 * CHECK_INTERVAL),
-                false => self.check_route(member),
+                true => context.pin_link(route.link, 2 * CHECK_INTERVAL),
+                false => context.push_event(PeerEvent::RouteCheckNeeded(*member)),
             }
         }
-        let state = &mut self.admission.payment;
+        let state = &mut self.payment;
         if !routes.is_empty() {
             state.search_count = 0;
-        } else if state.next_idle_search_at <= self.now {
-            self.find_payable_member();
+        } else if state.next_idle_search_at <= context.now {
+            self.find_payable_member(context);
         }
-        self.link_payable_member();
-        let state = &self.admission.payment;
-        let delay = match routes.is_empty() && self.now < state.next_idle_search_at {
-            true => (state.next_idle_search_at - self.now).min(CHECK_INTERVAL),
+        self.link_payable_member(context);
+        let state = &self.payment;
+        let delay = match routes.is_empty() && context.now < state.next_idle_search_at {
+            true => (state.next_idle_search_at - context.now).min(CHECK_INTERVAL),
             false => CHECK_INTERVAL,
         };
-        self.set_timer(Timer::Admission(AdmissionTimer::PreparePayment), delay);
+        context.set_timer(Timer::Admission(AdmissionTimer::PreparePayment), delay);
     }
 
     /// During an attack, pins the link to the nearest payable member, or dials one if none is a
     /// neighbor. A link is about twice as fast as a route, and no third peer can break it.
-    pub(crate) fn link_payable_member(&mut self) {
-        if !self.is_attack_reported() {
+    pub(crate) fn link_payable_member(&mut self, context: &mut Context) {
+        if !context.is_attack_reported() {
             return;
         }
-        let routes = self.list_payment_routes();
+        let routes = self.list_payment_routes(context);
         if let Some((_, route)) = routes.iter().find(|(_, route)| route.is_direct()) {
-            self.pin_link(route.link, 2 * CHECK_INTERVAL);
-        } else if self.admission.payment.next_dial_at <= self.now
+            context.pin_link(route.link, 2 * CHECK_INTERVAL);
+        } else if self.payment.next_dial_at <= context.now
             && let Some(address) =
-                (routes.iter()).find_map(|(member, _)| self.find_stated_address(member))
+                (routes.iter()).find_map(|(member, _)| context.find_stated_address(member))
         {
-            self.admission.payment.next_dial_at = self.now + DIAL_INTERVAL;
-            self.dial(address);
+            self.payment.next_dial_at = context.now + DIAL_INTERVAL;
+            context.push_event(PeerEvent::DialNeeded(address));
         }
     }
 
     /// Counts what `winner` has cost, so that no request goes to a member with nothing left.
-    pub(super) fn record_payment(&mut self, winner: &VerifiedEdit) {
+    pub(super) fn record_payment(&mut self, context: &mut Context, winner: &VerifiedEdit) {
         if let Some(endorsement) = winner.endorsement.as_ref().map(|signed| &signed.payload)
             && endorsement.kind == EndorsementKind::Paid
-            && winner.author() == self.peer_id()
-            && self.get_uploaded_bytes(&endorsement.endorser) > 0
+            && winner.author() == context.peer_id()
+            && self.get_uploaded_bytes(context, &endorsement.endorser) > 0
         {
-            let counts = &mut self.admission.payment.endorsement_counts;
+            let counts = &mut self.payment.endorsement_counts;
             *counts.entry(endorsement.endorser).or_default() += 1;
-            self.advance_timer(
+            context.advance_timer(
                 Timer::Admission(AdmissionTimer::PreparePayment),
                 Duration::ZERO,
             );
         }
     }
 
-    /// Returns whether a member has recently reported an attack.
-    pub(crate) fn is_attack_reported(&self) -> bool {
-        self.now < self.admission.payment.attack_until
-    }
-
     /// Skips `member`, which refused or did not answer, for `duration`.
-    pub(super) fn suspend_payable_member(&mut self, member: PeerId, duration: Duration) {
-        let members = &mut self.admission.payment.suspended_members;
-        members.retain(|_, end| self.now < *end);
-        members.insert(member, self.now + duration);
+    pub(super) fn suspend_payable_member(
+        &mut self,
+        context: &Context,
+        member: PeerId,
+        duration: Duration,
+    ) {
+        let members = &mut self.payment.suspended_members;
+        members.retain(|_, end| context.now < *end);
+        members.insert(member, context.now + duration);
     }
 
     /// Returns the nearest reachable member that may hold unspent bytes from this peer. Searches
     /// for one if none is reachable.
-    pub(super) fn find_payable_member(&mut self) -> Option<(PeerId, Route)> {
-        let now = self.now;
-        let mut members = self.list_payable_members();
-        let nearest = self.list_payment_routes().into_iter().next();
-        let state = &mut self.admission.payment;
+    pub(super) fn find_payable_member(&mut self, context: &mut Context) -> Option<(PeerId, Route)> {
+        let now = context.now;
+        let mut members = self.list_payable_members(context);
+        let nearest = self.list_payment_routes(context).into_iter().next();
+        let state = &mut self.payment;
         if nearest.is_some() {
             state.search_count = 0;
             state.next_idle_search_at = now;
@@ -151,44 +150,48 @@ impl Context {
             // Successive searches cover all members, those with the largest amounts first.
             let offset = search_count as usize * MAX_SEARCH_KEYS % members.len();
             members.rotate_left(offset);
-            self.start_search(SearchTarget::from_keys(&members), search_count);
+            context.push_event(PeerEvent::SearchNeeded(
+                SearchTarget::from_keys(&members),
+                search_count,
+            ));
         }
         nearest
     }
 
     /// Lists the reachable payable members, the nearest first.
-    fn list_payment_routes(&self) -> Vec<(PeerId, Route)> {
-        let members = self.list_payable_members().into_iter();
+    fn list_payment_routes(&self, context: &Context) -> Vec<(PeerId, Route)> {
+        let members = self.list_payable_members(context).into_iter();
         let mut routes: Vec<_> = members
-            .filter_map(|member| Some((member, self.find_route(&member)?)))
+            .filter_map(|member| Some((member, context.find_route(&member)?)))
             .filter(|(_, route)| {
-                !(route.is_direct() && self.is_link_paused(route.link, RequestKind::Endorsement))
+                !(route.is_direct() && context.is_link_paused(route.link, RequestKind::Endorsement))
             })
             .collect();
-        routes.sort_by_key(|(_, route)| self.estimate_round_trip(route));
+        routes.sort_by_key(|(_, route)| context.estimate_round_trip(route));
         routes
     }
 
-    fn get_uploaded_bytes(&self, partner: &PeerId) -> u64 {
-        self.reputation
+    fn get_uploaded_bytes(&self, context: &Context, partner: &PeerId) -> u64 {
+        context
+            .reputation
             .get_log()
             .get_counters(partner)
             .uploaded_bytes
     }
 
-    fn list_payable_members(&self) -> Vec<PeerId> {
-        let now = self.now;
-        let price_bytes = self.roles.get_policy().endorsement_price_bytes;
-        let mut members = self.list_upload_recipients(MAX_RECIPIENT_COUNT, price_bytes);
-        let state = &self.admission.payment;
+    fn list_payable_members(&self, context: &Context) -> Vec<PeerId> {
+        let now = context.now;
+        let price_bytes = context.roles.get_policy().endorsement_price_bytes;
+        let mut members = context.list_upload_recipients(MAX_RECIPIENT_COUNT, price_bytes);
+        let state = &self.payment;
         members.retain(|peer| {
             let endorsement_count = state.endorsement_counts.get(peer).copied().unwrap_or(0);
-            self.roles.is_member(peer)
+            context.roles.is_member(peer)
                 && state
                     .suspended_members
                     .get(peer)
                     .is_none_or(|end| *end <= now)
-                && self.get_uploaded_bytes(peer)
+                && self.get_uploaded_bytes(context, peer)
                     >= price_bytes.saturating_mul(endorsement_count + 1)
         });
         members

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AuthorityComponent, AuthorityTimer};
 use crate::errors::CommandError;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::authority::{
     AuthorityMessage, InviteMessage, InviteProof, InviteRefusal, Redemption,
@@ -124,10 +125,10 @@ impl AuthorityComponent {
         if context.find_route(&issuer).is_some() {
             self.redeem_invite_at(context, &issuer);
         } else if !context.links.is_empty() {
-            context.start_search(
+            context.push_event(PeerEvent::SearchNeeded(
                 SearchTarget::from_keys(&[issuer]),
                 self.redemption.attempt_count,
-            );
+            ));
             self.redemption.attempt_count += 1;
         }
         match self.redemption.refusal {

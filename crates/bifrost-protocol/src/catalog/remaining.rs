@@ -148,6 +148,9 @@ fn has_complete_ancestry(ancestors: &BTreeMap<EditId, Ancestor>, winner_id: Edit
     true
 }
 
+/// Limit on the lookups of a revalidation that are in progress.
+pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;
+
 #[cfg(test)]
 mod tests {
     use bifrost_record::RecordId;

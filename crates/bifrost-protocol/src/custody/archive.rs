@@ -10,6 +10,7 @@ use bifrost_record::{Edit, EditId, Validity, decode, encode, verify_edits};
 
 use super::retained::UNARCHIVED_PREFIX;
 use super::{Custody, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS, check_batch_length};
+use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::custody::CustodyMessage;
 use crate::runtime::Timer;
@@ -191,7 +192,10 @@ impl Custody {
                 for result in results {
                     match result {
                         Ok(edit) => drop(context.accept_edit(&edit)),
-                        Err(error) => return context.ban_neighbor(link, &error.into()),
+                        Err(error) => {
+                            return context
+                                .push_event(PeerEvent::ViolationDetected(link, error.into()));
+                        }
                     }
                 }
             },

@@ -12,10 +12,11 @@ use super::throttle::ATTACK_PAUSE;
 use super::{
     Acknowledgement, Custody, CustodyTimer, check_batch_length, compute_batch_digest, list_ids,
 };
-use crate::admission::exceeds_attack_limit;
+use crate::events::PeerEvent;
 use crate::message::Violation;
+use crate::message::admission::exceeds_attack_limit;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
-use crate::overlay::RequestKind;
+use crate::message::overlay::RequestKind;
 use crate::packing::UnpackError;
 use crate::runtime::Timer;
 use crate::store::StoreReader;
@@ -135,7 +136,7 @@ impl Custody {
                 context.send(link, Channel::Control, CustodyMessage::Defer { batch });
             } else if let Err(violation) = this.take_custody(context, link, batch, resolved, false)
             {
-                context.ban_neighbor(link, &violation);
+                context.push_event(PeerEvent::ViolationDetected(link, violation));
             }
         });
         Ok(())

@@ -4,11 +4,12 @@
 //! rate of its own, which a ring at other addresses cannot take.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 
 use bifrost_record::Rate;
 
 use crate::Instant;
+use crate::links::get_subscriber_address;
 use crate::token_bucket::{TokenBucket, get_rate_bucket};
 
 /// The one rate for all guests without credit. It equals the default guest allowance, so that in a
@@ -32,8 +33,6 @@ pub(super) const LARGE_EDIT_COST: f64 = 4.0;
 const ENDORSEMENT_REFUND: f64 = 2.0;
 /// Limit on the sources that have used their rate, and so on the sum of the rates.
 const MAX_SOURCE_COUNT: usize = 256;
-/// One IPv6 subscriber has at least the addresses of a /64.
-const IPV6_PREFIX_BITS: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct GuestLimit {
@@ -77,19 +76,6 @@ impl GuestLimit {
         bucket
             .filter(|bucket| bucket.get_tokens(now) >= edit_count as f64)
             .unwrap_or_else(|| get_rate_bucket(&mut self.attack_shared, ATTACK_GUEST_RATE))
-    }
-}
-
-/// Returns the part of `ip` that identifies one subscriber.
-pub(crate) fn get_subscriber_address(ip: IpAddr) -> IpAddr {
-    truncate_ipv6(ip, IPV6_PREFIX_BITS)
-}
-
-/// Returns the first `prefix_bits` of an IPv6 address, and an IPv4 address unchanged.
-pub(super) fn truncate_ipv6(ip: IpAddr, prefix_bits: u32) -> IpAddr {
-    match ip.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & !(u128::MAX >> prefix_bits)).into(),
-        ip => ip,
     }
 }
 

@@ -34,7 +34,6 @@ pub use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
 use crate::runtime::CustodyTimer;
 use crate::store::StoreError;
 use crate::{Context, LinkId};
-pub(crate) use guest_limit::get_subscriber_address;
 pub use import_plan::{ImportOptions, ImportOutcome, ImportRow};
 pub use status::{CustodyStatus, EditStatus, SaveState, Visibility};
 pub use text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};

@@ -23,6 +23,7 @@ use super::{
     Acknowledgement, Custody, CustodyStatus, CustodyTimer, REQUIRED_ACKNOWLEDGEMENTS, SaveState,
     compute_batch_digest, list_ids,
 };
+use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
 use crate::packing::AddressedEdit;
@@ -664,7 +665,7 @@ impl Custody {
         self.retain_edits(context, std::slice::from_ref(edit), &[is_in_catalog]);
         self.enqueue_batch(context, std::slice::from_ref(edit));
         if !is_valid {
-            context.request_admission(edit);
+            context.push_event(PeerEvent::AdmissionNeeded(edit.clone()));
         }
     }
 }

@@ -11,7 +11,7 @@ use bifrost_record::{InviteId, PeerId, Role, VerifiedEdit, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::Custody;
-use super::guest_limit::truncate_ipv6;
+use crate::links::truncate_ipv6;
 use crate::store::Table;
 use crate::{Context, LinkId};
 

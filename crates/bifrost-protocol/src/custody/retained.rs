@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::quota::Payer;
 use super::{Custody, CustodyTimer, compute_batch_digest};
+use crate::events::PeerEvent;
 use crate::runtime::Timer;
 use crate::store::{StoreError, StoreReader, Table, Write};
 use crate::{Acceptance, Context};
@@ -246,10 +247,10 @@ impl Custody {
         for edit in self.settle_edits(context, edits.collect()) {
             if !self.review.has_finished_pass && context.roles.check_edit(&edit) != Validity::Valid
             {
-                context.request_admission(&edit);
+                context.push_event(PeerEvent::AdmissionNeeded(edit.clone()));
                 self.schedule_waiting_edit(context, &edit);
             } else {
-                context.endorse_own_edit(&edit);
+                context.push_event(PeerEvent::RetainedEditWaiting(edit));
             }
         }
         if !context.store.is_accepting_writes() {

@@ -14,10 +14,12 @@ use rand::{Rng, RngExt};
 use super::quota::{Payer, compute_charged_bytes};
 use super::retained::Holding;
 use super::{Custody, CustodyTimer};
-use crate::admission::RETRY_PERIOD;
 use crate::events::PeerEvent;
-use crate::message::Violation;
+use crate::message::admission::{AdmissionMessage, EndorsementMessage, RETRY_PERIOD};
 use crate::message::custody::CustodyMessage;
+use crate::message::overlay::RequestKind;
+use crate::message::{Violation, shorten_id};
+use crate::packing::AddressedEdit;
 use crate::runtime::Timer;
 use crate::{Channel, Context, Instant, LinkId};
 
@@ -215,7 +217,9 @@ impl Custody {
             edit.author() == context.peer_id() || context.find_link(&edit.author()).is_some();
         if !is_author_present {
             context.push_event(PeerEvent::ReviewNeeded(edit.clone()));
-            if holding.request_count < MAX_REQUEST_COUNT && context.request_held_endorsement(edit) {
+            if holding.request_count < MAX_REQUEST_COUNT
+                && self.request_held_endorsement(context, edit)
+            {
                 holding.request_count += 1;
             }
         } else if Duration::from_millis(age_ms) > RETRY_PERIOD
@@ -316,7 +320,7 @@ impl Custody {
             self.hold_edits(context, std::slice::from_ref(&edit), &[false], holding);
             context.metrics.add("custody_edits", "renewed", 1);
             if edit.author() == context.peer_id() {
-                context.request_admission(&edit);
+                context.push_event(PeerEvent::AdmissionNeeded(edit.clone()));
             }
         }
         context.defer_until_durable(move |_: &mut Self, context| {
@@ -339,6 +343,27 @@ impl Custody {
             holding.renewal_count = count_due_renewals(age_ms);
             self.write_holding(context, &id, Some(holding));
         }
+    }
+
+    /// Asks one member to endorse `edit`, which this peer holds for an absent author, from the guest
+    /// allowance. Returns whether it did. The caller sees the broadcast, so the answer is ignored.
+    fn request_held_endorsement(&self, context: &mut Context, edit: &VerifiedEdit) -> bool {
+        let link = context.choose_random_endorser_link().filter(|link| {
+            context.roles.check_edit(edit) == Validity::Pending
+                && !context.is_link_paused(*link, RequestKind::Endorsement)
+        });
+        let Some(link) = link else { return false };
+        let message = EndorsementMessage::Request {
+            id: shorten_id(&edit.id()),
+            edit: Box::new(AddressedEdit::pack_whole(edit)),
+            is_from_attack: false,
+        };
+        context.send(
+            link,
+            Channel::Datagram,
+            AdmissionMessage::Endorsement(message),
+        );
+        true
     }
 }
 

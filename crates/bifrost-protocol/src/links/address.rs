@@ -1,6 +1,6 @@
 //! Which addresses a neighbor may name.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 /// Returns whether a neighbor at `source` may direct this peer to `address`. A peer on the
 /// internet must not be able to aim probes at this host or its local network.
@@ -15,6 +15,22 @@ pub(crate) fn is_plausible_address(address: SocketAddr, source: SocketAddr) -> b
     let is_broadcast = matches!(ip, IpAddr::V4(ip) if ip.is_broadcast());
     let is_unicast = !(ip.is_unspecified() || ip.is_multicast() || is_broadcast);
     is_unicast && address.port() != 0 && get_scope(ip) >= get_scope(source.ip())
+}
+
+/// Returns the part of `ip` that identifies one subscriber.
+pub(crate) fn get_subscriber_address(ip: IpAddr) -> IpAddr {
+    truncate_ipv6(ip, IPV6_PREFIX_BITS)
+}
+
+/// One IPv6 subscriber has at least the addresses of a /64.
+pub(crate) const IPV6_PREFIX_BITS: u32 = 64;
+
+/// Returns the first `prefix_bits` of an IPv6 address, and an IPv4 address unchanged.
+pub(crate) fn truncate_ipv6(ip: IpAddr, prefix_bits: u32) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() & !(u128::MAX >> prefix_bits)).into(),
+        ip => ip,
+    }
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bifrost_record::{PeerId, Role, encode};
 
-pub(crate) use self::address::is_plausible_address;
+pub(crate) use self::address::{get_subscriber_address, is_plausible_address, truncate_ipv6};
 use crate::message::Message;
 use crate::overlay::{
     HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest,

@@ -2,10 +2,12 @@
 //!
 //! The order of variants and fields, here and in each module's message type, is the format.
 
+pub mod admission;
 pub mod authority;
 pub mod custody;
 pub mod moderation;
 pub mod names;
+pub mod overlay;
 pub mod routing;
 pub mod transfers;
 pub mod voucher;
@@ -13,12 +15,12 @@ pub mod voucher;
 use bifrost_record::RecordId;
 use serde::{Deserialize, Serialize};
 
+use self::admission::AdmissionMessage;
 use self::authority::AuthorityMessage;
 use self::custody::CustodyMessage;
 use self::names::NamesMessage;
 use self::routing::RoutingMessage;
 use self::transfers::TransfersMessage;
-use crate::admission::AdmissionMessage;
 use crate::broadcast::BroadcastMessage;
 use crate::overlay::OverlayMessage;
 use crate::sync::SyncMessage;

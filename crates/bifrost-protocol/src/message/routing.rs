@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use bifrost_record::{Payload, PeerId, RecordKind, Signed};
 use serde::{Deserialize, Serialize};
 
+use super::admission::EndorsementMessage;
 use super::authority::InviteMessage;
 use super::moderation::ModerationMessage;
 use crate::SourceRoute;
-use crate::admission::EndorsementMessage;
 use crate::sync::ArchiveMessage;
 
 /// Limit on the keys that one search looks for.

@@ -9,9 +9,10 @@ use bifrost_record::{
 };
 
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
-use crate::admission::is_plausible_successor;
 use crate::collections::push_bounded;
-use crate::decisions::{DECISION_PREFIX, make_review_key, read_review_decision};
+use crate::decisions::{
+    DECISION_PREFIX, is_plausible_successor, make_review_key, read_review_decision,
+};
 use crate::errors::{CommandError, ConflictCause};
 use crate::events::PeerEvent;
 use crate::message::moderation::{ModerationMessage, ReviewDecision, check_reason};
@@ -135,7 +136,10 @@ impl Moderation {
             context.remove_route(&author);
             this.send_recent_decisions(context, &author);
             if context.find_route(&author).is_none() {
-                context.start_search(SearchTarget::from_keys(&[author]), 2);
+                context.push_event(PeerEvent::SearchNeeded(
+                    SearchTarget::from_keys(&[author]),
+                    2,
+                ));
             }
             this.contact_moderators(context, 0);
         });

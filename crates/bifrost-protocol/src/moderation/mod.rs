@@ -24,9 +24,10 @@ mod tests;
 use bifrost_record::VerifiedEdit;
 
 use crate::Context;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
-use crate::message::routing::RoutedContent;
+use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::routes::Route;
 use crate::runtime::ModerationTimer;
 use crate::store::StoreError;
@@ -137,6 +138,9 @@ impl Moderation {
                 self.send_moderation_backlog(context, &moderator);
             }
         }
-        context.start_search(crate::routing::SearchTarget::Moderators, failure_count);
+        context.push_event(PeerEvent::SearchNeeded(
+            SearchTarget::Moderators,
+            failure_count,
+        ));
     }
 }

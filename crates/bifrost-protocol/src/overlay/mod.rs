@@ -34,6 +34,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::suspects::compute_address_digest;
 use crate::message::Violation;
+pub use crate::message::overlay::RequestKind;
 use crate::runtime::Timer;
 use crate::store::StoreError;
 use crate::{Channel, Context, Instant, LinkId};
@@ -43,7 +44,6 @@ pub use discovery::{PeerLoad, Probe};
 pub(crate) use liveness::{HeartbeatModes, PendingPing};
 pub(crate) use loss::LossEstimator;
 pub(crate) use pauses::Pauses;
-pub use pauses::RequestKind;
 pub use puzzle::{Puzzle, Solution};
 pub(crate) use round_trip::RoundTripTest;
 pub(crate) use selection::LinkPurpose;

@@ -6,9 +6,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::OverlayMessage;
+use crate::message::overlay::RequestKind;
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Datagrams that were sent before a confirmation arrive at most this long after it.
@@ -20,16 +19,6 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 const IGNORED_PAUSE_INTERVAL: Duration = Duration::from_secs(120);
 /// Limit on a pause, so that one demand cannot silence a guest.
 const MAX_PAUSE: Duration = Duration::from_secs(60);
-
-/// The kinds of request that have separate pauses.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum RequestKind {
-    /// Any custody request.
-    Custody,
-    /// A custody request for an edit without an endorsement.
-    UnendorsedCustody,
-    Endorsement,
-}
 
 /// The pauses on one link, in both directions.
 #[derive(Default)]

@@ -152,7 +152,10 @@ impl Peer {
                 self.authority
                     .handle_authority_message(&mut self.context, link, message)
             }
-            Message::Admission(message) => self.context.handle_admission_message(link, message),
+            Message::Admission(message) => {
+                self.admission
+                    .handle_admission_message(&mut self.context, link, message)
+            }
             Message::Transfers(message) => {
                 self.transfers
                     .handle_transfers_message(&mut self.context, link, message)
@@ -174,9 +177,9 @@ impl Peer {
             RoutedContent::Invite(message) => self
                 .authority
                 .handle_invite_message(context, route, message),
-            RoutedContent::Endorsement(message) => {
-                context.handle_endorsement_message(route, message)
-            }
+            RoutedContent::Endorsement(message) => self
+                .admission
+                .handle_endorsement_message(context, route, message),
             RoutedContent::Moderation(message) => self
                 .moderation
                 .handle_moderation_message(context, route, message),

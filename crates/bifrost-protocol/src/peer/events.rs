@@ -32,6 +32,7 @@ impl Peer {
                 self.authority.remove_authority_link(context, link);
                 self.moderation.remove_rejection_link(link);
                 self.custody.remove_custody_link(context, link);
+                self.admission.remove_admission_link(context, link);
             }
             PeerEvent::RolesChanged => {
                 self.names.apply_roles_to_names(context);
@@ -39,17 +40,20 @@ impl Peer {
                 self.moderation.offer_rejections_to_all(context);
                 self.custody.apply_roles_to_custody(context);
                 self.authoring.apply_roles_to_authoring(context);
+                self.admission.apply_roles_to_admission(context);
             }
             PeerEvent::ViolationDetected(link, violation) => context.ban_neighbor(link, &violation),
             PeerEvent::LinkChanged(link) => {
                 self.transfers.update_transfers_link(context, link);
                 self.custody.update_custody_link(context, link);
+                self.admission.update_admission_link(context, link);
             }
             PeerEvent::Ready => {
                 self.transfers.resume_transfers(context);
                 self.authority.upgrade_next_target(context);
                 self.custody.resume_custody(context);
                 self.authoring.resume_authoring(context);
+                self.admission.resume_admission(context);
             }
             PeerEvent::CreditSpent => self.transfers.schedule_publication(context, true),
             PeerEvent::DialNeeded(address) => context.dial(address),
@@ -66,8 +70,8 @@ impl Peer {
                 .handle_connection_probe(context, address, key, probe),
             PeerEvent::PeerReachable(ref peer) => {
                 self.authority.redeem_invite_at(context, peer);
-                context.send_endorsement_requests();
-                context.link_payable_member();
+                self.admission.send_endorsement_requests(context);
+                self.admission.link_payable_member(context);
                 self.moderation.send_moderation_backlog(context, peer);
                 context.send_archive_requests(peer);
             }
@@ -82,6 +86,7 @@ impl Peer {
             PeerEvent::WinnerStaged(ref edit, position) => {
                 self.moderation.handle_winner_for_moderation(context, edit);
                 self.custody.handle_winner_for_custody(context, edit);
+                self.admission.handle_winner_for_admission(context, edit);
                 self.authoring
                     .handle_winner_for_authoring(context, edit, position);
             }
@@ -107,7 +112,7 @@ impl Peer {
                 self.custody.submit_signed_edit(context, &fix);
             }
             PeerEvent::OwnEditDecided(key, id) => {
-                context.cancel_admission(&id);
+                self.admission.cancel_admission(&id);
                 self.authoring.examine_own_edits(context, key);
             }
             PeerEvent::VersionNeeded(id, callback) => {
@@ -139,6 +144,17 @@ impl Peer {
                 self.authority.request_role_reconciliation(context, link)
             }
             PeerEvent::NeighborsChecked => self.custody.check_member_absence(context),
+            PeerEvent::AdmissionNeeded(edit) => self.admission.request_admission(context, &edit),
+            PeerEvent::RetainedEditWaiting(edit) => {
+                self.admission.endorse_own_edit(context, &edit);
+            }
+            PeerEvent::PushedEditCharged(edit) => {
+                self.admission.record_allowance_use(context, &edit)
+            }
+            PeerEvent::EditPacked(edit, packed_bytes) => {
+                self.admission
+                    .record_allowance_size(context, &edit, packed_bytes)
+            }
         }
     }
 }

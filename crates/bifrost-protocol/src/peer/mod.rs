@@ -7,6 +7,7 @@ mod events;
 use std::any::{Any, TypeId};
 use std::ops::{Deref, DerefMut};
 
+use crate::admission::Admission;
 use crate::authoring::Authoring;
 use crate::authority::AuthorityComponent;
 use crate::custody::Custody;
@@ -30,6 +31,7 @@ pub struct Peer {
     moderation: Moderation,
     custody: Custody,
     authoring: Authoring,
+    admission: Admission,
 }
 
 impl Peer {
@@ -45,6 +47,7 @@ impl Peer {
             moderation: Moderation::default(),
             custody: Custody::default(),
             authoring: Authoring::default(),
+            admission: Admission::default(),
             context,
         };
         peer.start_components()?;
@@ -124,7 +127,9 @@ impl Peer {
                 Timer::Authority(timer) => self
                     .authority
                     .handle_authority_timer(&mut self.context, timer),
-                Timer::Admission(timer) => self.context.handle_admission_timer(timer),
+                Timer::Admission(timer) => self
+                    .admission
+                    .handle_admission_timer(&mut self.context, timer),
                 Timer::Transfers(timer) => self
                     .transfers
                     .handle_transfers_timer(&mut self.context, timer),
@@ -186,6 +191,7 @@ impl ComponentHost for Peer {
 
     fn find_component(&mut self, type_id: TypeId) -> Option<(&mut dyn Any, &mut Context)> {
         let components: [&mut dyn Any; _] = [
+            &mut self.admission,
             &mut self.authoring,
             &mut self.custody,
             &mut self.moderation,

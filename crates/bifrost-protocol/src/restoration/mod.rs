@@ -17,10 +17,10 @@ use crate::catalog::Replacement;
 pub use crate::catalog::principal_scan::{
     list_affected_videos, read_videos, visit_principal_edits,
 };
-use crate::catalog::remaining::search_versions;
 pub use crate::catalog::remaining::{
     Exclusion, Remaining, find_remaining_edit, is_revoked, read_version,
 };
+use crate::catalog::remaining::{MAX_REMAINING_LOOKUP_COUNT, search_versions};
 use crate::catalog::revalidation::SUSPENSION_DURATION;
 use crate::catalog::revalidation_queue::{Examination, Scope};
 use crate::events::PeerEvent;
@@ -103,7 +103,7 @@ impl Restoration {
             );
         }
         while self.job_count < MAX_JOB_COUNT
-            && self.lookup_count < crate::sync::MAX_REMAINING_LOOKUP_COUNT
+            && self.lookup_count < MAX_REMAINING_LOOKUP_COUNT
             && context.revalidation.queue.has_examinations()
         {
             if !context.store.is_accepting_writes() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::message::transfers::ReporterKey;
-use crate::{Context, admission, broadcast, overlay, sync};
+use crate::{Context, broadcast, overlay, sync};
 
 /// A timer of one of the components.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,7 +15,7 @@ pub(crate) enum Timer {
     Restoration,
     Custody(CustodyTimer),
     Authority(AuthorityTimer),
-    Admission(admission::AdmissionTimer),
+    Admission(AdmissionTimer),
     Transfers(TransfersTimer),
     Names(NamesTimer),
     CorruptionRecovery,
@@ -101,4 +101,10 @@ pub(crate) enum CustodyTimer {
 pub(crate) enum AuthoringTimer {
     Examine,
     ScanIndexes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum AdmissionTimer {
+    SendRequests,
+    PreparePayment,
 }

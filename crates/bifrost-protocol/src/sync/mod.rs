@@ -57,7 +57,6 @@ pub use history_page::{HistoryPage, HistoryQuery, VersionsRequest};
 pub use message::SyncMessage;
 pub use quorum::SyncingCause;
 pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
-pub(crate) use remaining::MAX_REMAINING_LOOKUP_COUNT;
 pub use revert_text::format_revert_summary;
 
 /// Settings of the catch-up. `journal/catch-up.md` has the gain of each.

@@ -25,8 +25,6 @@ use crate::message::Violation;
 use crate::store::{Principal, StoreError, StoreReader};
 use crate::{Context, LinkId};
 
-/// Limit on the lookups of a revalidation that are in progress.
-pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;
 /// A long list of videos is fetched in this many parts at once, each with one request in flight.
 const MAX_PARALLEL_PART_COUNT: usize = 4;
 /// Limit on the principals in one request. With more, neighbors answer without excluding the rest.

@@ -36,7 +36,7 @@ impl Context {
         if signer == self.peer_id() {
             return true;
         }
-        self.record_allowance_use(edit);
+        self.push_event(PeerEvent::PushedEditCharged(edit.clone()));
         let Some((rate, backlog)) = self.charge_rate(signer) else {
             return true;
         };

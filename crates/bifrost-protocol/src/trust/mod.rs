@@ -1,7 +1,10 @@
 //! Decides which keys this peer trusts.
 
+pub(crate) mod allowance;
 mod credit;
 mod grant_rate;
+mod members;
+pub(crate) mod refusals;
 
 use bifrost_record::{PeerId, Role};
 

@@ -9,6 +9,7 @@ use crate::errors::CommandError;
 use crate::links::Link;
 use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, Table};
+use crate::trust::allowance::AllowanceStatus;
 use crate::{Metrics, NeighborInfo, Peer};
 
 impl Peer {
@@ -108,5 +109,10 @@ impl Peer {
     /// Checks that this peer is a moderator with a writable store. It may be `syncing`.
     pub fn check_moderator(&self) -> Result<(), CommandError> {
         self.context.check_moderator()
+    }
+
+    /// Returns this peer's estimate of the guest allowance.
+    pub fn get_allowance_status(&mut self) -> AllowanceStatus {
+        self.context.get_allowance_status()
     }
 }

@@ -7,9 +7,9 @@ use std::net::IpAddr;
 
 use bifrost_record::PeerId;
 
-use crate::Instant;
-use crate::custody::get_subscriber_address;
+use crate::links::get_subscriber_address;
 use crate::token_bucket::TokenBucket;
+use crate::{Context, Instant};
 
 const REFUSAL_BURST: f64 = 3.0;
 /// One member sees about a tenth of the requests that a ring's identity spreads over its links.
@@ -27,12 +27,12 @@ enum Requester {
 
 /// A member's count of the requests that it refused. A new link resets nothing.
 #[derive(Default)]
-pub(super) struct RefusalTable {
+pub(crate) struct RefusalTable {
     buckets: BTreeMap<Requester, TokenBucket>,
 }
 
 /// A guest's count of its own refused edits.
-pub(super) struct OwnRefusals {
+pub(crate) struct OwnRefusals {
     bucket: TokenBucket,
     offset_count: u32,
 }
@@ -96,6 +96,13 @@ impl OwnRefusals {
 
     pub fn is_heavy_requester(&self, now: Instant) -> bool {
         self.offset_count == 0 && self.bucket.get_tokens(now) < 1.0
+    }
+}
+
+impl Context {
+    /// Returns whether members keep refusing this peer's own edits.
+    pub(crate) fn is_repeatedly_refused(&self) -> bool {
+        self.status.refusals.is_heavy_requester(self.now)
     }
 }
 

@@ -13,10 +13,10 @@
 
 use std::time::Duration;
 
-use bifrost_record::Rate;
-use serde::{Deserialize, Serialize};
+use bifrost_record::{Rate, Target};
 
-use crate::Instant;
+use crate::message::admission::AllowanceUsage;
+use crate::{Context, Instant, LinkId};
 
 /// Demand above this multiple of the allowance is an attack. A tenfold burst of the expected
 /// workload is 4.75 times the default allowance.
@@ -63,22 +63,9 @@ const RESERVE_SHARE: f64 = 0.1;
 /// The number of members for which the reserves are spread.
 const MAX_MEMBER_COUNT: f64 = 65_536.0;
 
-/// The amounts that decay with time. All zero means an unused allowance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AllowanceUsage {
-    /// The tokens missing from the full bucket.
-    pub spent_tokens: f64,
-    /// The tokens missing from the smaller bucket that also applies during an attack.
-    pub spent_attack_tokens: f64,
-    /// The same for the bucket of all authors without a quota.
-    pub spent_newcomer_tokens: f64,
-    /// The demand above the attack threshold, in seconds at that threshold.
-    pub excess_demand_seconds: f64,
-}
-
 /// What decides an author's turn when tokens are scarce.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Applicant {
+pub(crate) struct Applicant {
     /// Whether the author has second-hand credit of at least the price of an endorsement.
     pub has_credit: bool,
     /// From 0 to 1: how much the author or its source address has recently received.
@@ -90,7 +77,7 @@ pub(super) struct Applicant {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct AllowanceMeter {
+pub(crate) struct AllowanceMeter {
     usage: AllowanceUsage,
     /// Whether `excess_demand_seconds` has exceeded `ATTACK_EXCESS_SECONDS` since it was last 0.
     is_attack_latched: bool,
@@ -307,6 +294,43 @@ impl AllowanceMeter {
 
     fn get_attack_capacity(&self) -> f64 {
         (self.capacity * ATTACK_SHARE * RESERVE_SHARE).max(1.0)
+    }
+}
+
+/// The guest allowance as this peer sees it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AllowanceStatus {
+    pub is_closed: bool,
+    pub is_under_attack: bool,
+    pub available_tokens: u32,
+}
+
+impl Context {
+    pub(crate) fn get_allowance_status(&mut self) -> AllowanceStatus {
+        let is_closed = self.roles.is_blocked(Target::GuestAllowance);
+        let meter = self.get_allowance_meter();
+        AllowanceStatus {
+            is_closed,
+            is_under_attack: meter.is_under_attack(),
+            available_tokens: meter.get_available_tokens() as u32,
+        }
+    }
+
+    pub(crate) fn get_allowance_meter(&mut self) -> &mut AllowanceMeter {
+        let meter = &mut self.allowance;
+        meter.advance_clock(self.now, self.roles.get_policy().guest_allowance);
+        meter
+    }
+
+    /// Returns whether the limits of an attack apply to the neighbor on `link`. They outlast the
+    /// attack for a suspect, because a ring that has lost its links causes no demand.
+    pub(crate) fn is_attack_assumed(&mut self, link: LinkId) -> bool {
+        self.get_allowance_meter().is_under_attack() || self.is_suspect_link(link)
+    }
+
+    /// Returns whether a member has recently reported an attack.
+    pub(crate) fn is_attack_reported(&self) -> bool {
+        self.now < self.status.attack_reported_until
     }
 }
 
