@@ -20,7 +20,7 @@ use crate::signing::SigningState;
 use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
 use crate::time::TimerTable;
 use crate::trust::GrantRates;
-use crate::trust::allowance::AllowanceMeter;
+use crate::trust::allowance_meter::AllowanceMeter;
 use crate::trust::refusals::OwnRefusals;
 use crate::{Clock, Config, Instant, LinkId, Metrics, Output, broadcast, overlay, sync};
 

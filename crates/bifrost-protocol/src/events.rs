@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
+use bifrost_catalog::remaining::Exclusion;
 use bifrost_record::{EditId, PeerId, Rank, VerifiedEdit, VideoId, VideoKey};
 
 use crate::LinkId;
-use crate::catalog::remaining::Exclusion;
 use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::transfers::{ConnectionProbe, ReporterKey};

@@ -18,10 +18,10 @@ const UNCONVERTED_MODULES: &[&str] = &["broadcast", "notifications", "overlay", 
 
 fn get_layer(module: &str) -> Layer {
     match module {
-        "checksum" | "collections" | "config" | "errors" | "message" | "metrics"
-        | "source_route" | "store" | "time" | "token_bucket" => Layer::Base,
-        "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "packing"
-        | "routes" | "runtime" | "scheduler" | "signing" | "trust" => Layer::Service,
+        "collections" | "config" | "errors" | "message" | "metrics" | "source_route" | "time"
+        | "token_bucket" => Layer::Base,
+        "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "routes"
+        | "runtime" | "scheduler" | "signing" | "trust" => Layer::Service,
         "peer" => Layer::Peer,
         _ => Layer::Component,
     }

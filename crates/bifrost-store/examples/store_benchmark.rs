@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use bifrost_protocol::store::{Store, Write, WriteSequence};
+use bifrost_catalog::store::{Store, Write, WriteSequence};
 use bifrost_record::{
     Authority, Body, CommunityId, EditKind, Identity, RecordId, SigningContext, VerifiedEdit,
     VideoId, VideoKey, encode,

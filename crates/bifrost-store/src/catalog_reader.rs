@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bifrost_protocol::store::{MetadataEntry, StoreError, Table};
+use bifrost_catalog::store::{MetadataEntry, StoreError, Table};
 use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
 
 use crate::disk_limit::{DiskUsage, measure_disk_usage};

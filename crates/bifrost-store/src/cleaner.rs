@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{CommunityId, VideoKey};
 
 use crate::codec::Effort;

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::OnceLock;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{MAX_ENCODED_BODY_BYTES, VideoKey, encode};
 use zstd::zstd_safe::{self, CCtx, CDict, DCtx, DDict};
 

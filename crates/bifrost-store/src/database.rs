@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::store::{Change, MetadataEntry, StoreError, Table, WinnerSummary};
+use bifrost_catalog::store::{Change, MetadataEntry, StoreError, Table, WinnerSummary};
 use bifrost_record::{CommunityId, EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Mutex, RwLock};
 

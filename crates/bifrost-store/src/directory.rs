@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{CommunityId, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

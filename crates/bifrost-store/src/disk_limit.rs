@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::store::DiskLimitState;
+use bifrost_catalog::store::DiskLimitState;
 
 use crate::SearchError;
 use crate::search::get_index_path;

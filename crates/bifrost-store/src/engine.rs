@@ -1,6 +1,6 @@
 //! Commits and checkpoints. One thread at a time holds the [`Engine`].
 
-use bifrost_protocol::store::{CatalogChecksum, StoreError};
+use bifrost_catalog::store::{CatalogChecksum, StoreError};
 use bifrost_record::VerifiedEdit;
 use serde::{Deserialize, Serialize};
 

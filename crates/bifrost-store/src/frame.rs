@@ -2,7 +2,7 @@
 //!
 //! A frame names the index entry that it replaces, so replaying it reads nothing.
 
-use bifrost_protocol::store::{StoreError, VersionKind, VersionSummary, Write};
+use bifrost_catalog::store::{StoreError, VersionKind, VersionSummary, Write};
 use bifrost_record::{
     CarriedHeader, CommunityId, Edit, EditHeader, EditHeaders, EditId, Endorsement, Payload,
     Signed, VerifiedEdit, VideoKey, compute_restoration_id, encode,

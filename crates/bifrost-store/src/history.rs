@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 
-use bifrost_protocol::store::{StoreError, VersionKind, VersionSummary};
+use bifrost_catalog::store::{StoreError, VersionKind, VersionSummary};
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 
 use crate::StoredEdit;

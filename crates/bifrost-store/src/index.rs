@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::VideoKey;
 use lsm_tree::compaction::PullDown;
 use lsm_tree::config::PinningPolicy;

@@ -40,7 +40,7 @@ mod writer;
 use std::path::Path;
 use std::sync::Arc;
 
-use bifrost_protocol::store::WriteSequence;
+use bifrost_catalog::store::WriteSequence;
 use bifrost_record::CommunityId;
 
 pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};

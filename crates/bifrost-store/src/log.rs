@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 
 use crate::cleaner::{Cleaner, select_victim};
 use crate::codec::train_dictionary;

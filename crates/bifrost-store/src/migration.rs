@@ -1,7 +1,7 @@
 //! Upgrades a store of format 2 or 3. Its frames and index entries are valid in format 4, which
 //! adds index entries for principals and for the retained edits of each video.
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use lsm_tree::Slice;
 
 use crate::database::Database;

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{
     Body, BodyHash, CarriedHeader, CommunityId, Edit, EditHeader, Endorsement, Payload, RecordId,
     Signed, VideoKey, encode,

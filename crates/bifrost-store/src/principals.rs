@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bifrost_protocol::store::{Principal, StoreError, list_dated_principals};
+use bifrost_catalog::store::{Principal, StoreError, list_dated_principals};
 use bifrost_record::{CommunityId, VideoKey};
 
 use crate::StoredEdit;

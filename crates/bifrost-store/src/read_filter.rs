@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::restoration::is_revoked;
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::remaining::is_revoked;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{RoleTable, VideoKey};
 use parking_lot::{Mutex, RwLock};
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use bifrost_protocol::store::{CatalogChecksum, StoreError};
+use bifrost_catalog::store::{CatalogChecksum, StoreError};
 use bifrost_record::{CommunityId, VideoKey};
 
 use crate::StoreOptions;

@@ -1,6 +1,6 @@
 //! The version of a video as the index holds it. The order of variants and fields is the disk format.
 
-use bifrost_protocol::store::WinnerVersion;
+use bifrost_catalog::store::WinnerVersion;
 use bifrost_record::{AnchorRank, FixRank, Rank, RecordId};
 use serde::{Deserialize, Serialize};
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::thread;
 
-use bifrost_protocol::store::{
+use bifrost_catalog::store::{
     CatalogChecksum, Change, Fingerprint, MetadataEntry, Principal, StoreError, StoreReader, Table,
     VersionKind, VersionSummary, WinnerSummary, WinnerVersion, Write, list_dated_principals,
 };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use bifrost_protocol::store::{CatalogChecksum, Table, WinnerSummary, Write, WriteSequence};
+use bifrost_catalog::store::{CatalogChecksum, Table, WinnerSummary, Write, WriteSequence};
 use bifrost_record::{EditId, VerifiedEdit, VideoKey};
 use parking_lot::{Condvar, Mutex};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_protocol::store::{CatalogChecksum, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS};
+use bifrost_catalog::store::{CatalogChecksum, Fingerprint, MAX_FINGERPRINT_PREFIX_BITS};
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{CommunityId, VideoKey, encode};
 use lsm_tree::Slice;
 use serde::Serialize;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use bifrost_protocol::store::{Store, StoreError, StoreReader, Write, WriteSequence};
+use bifrost_catalog::store::{Store, StoreError, StoreReader, Write, WriteSequence};
 use bifrost_record::RoleTable;
 use parking_lot::MutexGuard;
 
@@ -101,7 +101,7 @@ impl Store for DiskStore {
         sequence
     }
 
-    fn get_disk_limit(&self) -> Option<bifrost_protocol::store::DiskLimitState> {
+    fn get_disk_limit(&self) -> Option<bifrost_catalog::store::DiskLimitState> {
         crate::disk_limit::get_limit_state(&self.shared)
     }
 

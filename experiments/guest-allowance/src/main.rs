@@ -4,13 +4,13 @@
 //! are no retries. `cargo run --release` prints the admitted edits, lowest to highest of 3 seeds.
 
 #[allow(dead_code)]
-#[path = "../../../crates/bifrost-protocol/src/admission/allowance.rs"]
+#[path = "../../../crates/bifrost-protocol/src/trust/allowance_meter.rs"]
 mod allowance;
 
 use std::collections::VecDeque;
 
 use allowance::{AllowanceMeter, Applicant};
-use bifrost_protocol::Instant;
+use bifrost_protocol::{Instant, message};
 use bifrost_record::Policy;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

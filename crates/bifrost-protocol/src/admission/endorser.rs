@@ -22,7 +22,7 @@ use crate::message::{ShortId, Violation, shorten_id};
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::Route;
 use crate::token_bucket::TokenBucket;
-use crate::trust::allowance::Applicant;
+use crate::trust::allowance_meter::Applicant;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// What an endorsement adds to a packed edit: a signature, a key prefix and tags.
@@ -161,7 +161,7 @@ impl Admission {
         let edit = match context.unpack_edit(route.link, packed_edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(Answer::Unresolved),
-            Err(UnpackError::Violation(violation)) => return Err(violation),
+            Err(UnpackError::Invalid(reason)) => return Err(Violation(reason)),
         };
         if neighbor.is_none() {
             refusal = Some(Answer::Unpaid);
@@ -226,7 +226,7 @@ impl Admission {
         let edit = match context.unpack_edit(link, edit) {
             Ok(edit) => edit,
             Err(UnpackError::Unresolved) => return Ok(()),
-            Err(UnpackError::Violation(violation)) => return Err(violation),
+            Err(UnpackError::Invalid(reason)) => return Err(Violation(reason)),
         };
         match self.check_allowance(context, link, edit.author(), false) {
             Ok(()) => drop(self.endorse_verified_edit(context, link, &edit, None, hop_count)),

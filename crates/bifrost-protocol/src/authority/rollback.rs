@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bifrost_catalog::remaining::{Exclusion, is_revoked};
 use bifrost_record::{RecordId, RevocationCommand, RoleTable, Target, VerifiedAuthority};
 
 use super::AuthorityComponent;
@@ -13,7 +14,6 @@ use super::rollback_preview::{RollbackEffect, RollbackPreview};
 use crate::Context;
 use crate::authority::list_target_principals;
 use crate::catalog::absence::Absence;
-use crate::catalog::remaining::{Exclusion, is_revoked};
 use crate::errors::CommandError;
 use crate::events::PeerEvent;
 use crate::runtime::Callback;

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use bifrost_catalog::principal_scan::{list_affected_videos, read_videos};
+use bifrost_catalog::remaining::{find_remaining_edit, is_revoked, read_version};
 use bifrost_record::{Body, Insertion, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey};
 
-use crate::catalog::principal_scan::{list_affected_videos, read_videos};
-use crate::catalog::remaining::{find_remaining_edit, is_revoked, read_version};
 use crate::store::{Principal, StoreError, StoreReader, VersionSummary};
 
 /// Limit on the ancestors of a remaining edit that are searched for revoked text.

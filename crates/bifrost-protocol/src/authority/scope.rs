@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
+use bifrost_catalog::principal_scan::visit_principal_edits;
 use bifrost_record::{IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
 
-use crate::catalog::principal_scan::visit_principal_edits;
 use crate::store::{Principal, StoreError, StoreReader};
 
 /// The records that a new revocation covers.

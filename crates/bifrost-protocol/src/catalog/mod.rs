@@ -7,14 +7,13 @@ pub(crate) mod absence;
 mod corruption_recovery;
 pub(crate) mod generation_limits;
 mod in_flight;
-pub(crate) mod principal_scan;
-pub(crate) mod remaining;
+mod packing;
 pub(crate) mod revalidation;
 pub(crate) mod revalidation_queue;
 
+use bifrost_catalog::remaining::{is_revoked, read_version, search_versions};
 use bifrost_record::{Validity, VerifiedEdit, VideoId, VideoKey};
 
-use self::remaining::{is_revoked, read_version, search_versions};
 use crate::store::{StoreError, WinnerVersion, Write};
 use crate::{Context, Event};
 

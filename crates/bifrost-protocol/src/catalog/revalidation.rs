@@ -76,3 +76,6 @@ impl Context {
         self.advance_timer(Timer::Restoration, Duration::ZERO);
     }
 }
+
+/// Limit on the lookups of a revalidation that are in progress.
+pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;

@@ -120,7 +120,7 @@ impl Custody {
                 let resolved = match context.unpack_edit(link, &addressed) {
                     Ok(edit) => Some(vec![edit]),
                     Err(UnpackError::Unresolved) => None,
-                    Err(UnpackError::Violation(violation)) => return Err(violation),
+                    Err(UnpackError::Invalid(reason)) => return Err(Violation(reason)),
                 };
                 let is_small = !exceeds_attack_limit(&addressed);
                 return self.take_custody(context, link, batch, Ok(resolved), is_small);

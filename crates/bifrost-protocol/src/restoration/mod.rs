@@ -11,17 +11,17 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+pub use bifrost_catalog::principal_scan::{
+    list_affected_videos, read_videos, visit_principal_edits,
+};
+use bifrost_catalog::remaining::search_versions;
+pub use bifrost_catalog::remaining::{
+    Exclusion, Remaining, find_remaining_edit, is_revoked, read_version,
+};
 use bifrost_record::{RoleTable, VideoKey, decode};
 
 use crate::catalog::Replacement;
-pub use crate::catalog::principal_scan::{
-    list_affected_videos, read_videos, visit_principal_edits,
-};
-pub use crate::catalog::remaining::{
-    Exclusion, Remaining, find_remaining_edit, is_revoked, read_version,
-};
-use crate::catalog::remaining::{MAX_REMAINING_LOOKUP_COUNT, search_versions};
-use crate::catalog::revalidation::SUSPENSION_DURATION;
+use crate::catalog::revalidation::{MAX_REMAINING_LOOKUP_COUNT, SUSPENSION_DURATION};
 use crate::catalog::revalidation_queue::{Examination, Scope};
 use crate::events::PeerEvent;
 pub use crate::message::voucher::{GenerationClaim, Voucher};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bifrost_catalog::remaining::{Exclusion, read_version, search_versions};
 use bifrost_record::{
     CommunityId, Edit, EditHeaders, RoleTable, Validity, VerifiedEdit, VideoKey, verify_edits,
 };
@@ -20,7 +21,6 @@ use super::prefix::{Salt, ShortKey};
 use super::pull::check_response;
 use super::requests::RequestError;
 use super::{REQUIRED_PARTNER_COUNT, SyncTimer, Timer};
-use crate::catalog::remaining::{Exclusion, read_version, search_versions};
 use crate::message::Violation;
 use crate::store::{Principal, StoreError, StoreReader};
 use crate::{Context, LinkId};

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bifrost_catalog::remaining::is_revoked;
 use bifrost_record::{Edit, RoleTable, VerifiedEdit, VideoKey, encode};
 use postcard::experimental::serialized_size;
 
@@ -13,7 +14,6 @@ use super::message::{
     ReferenceLists, Request, Served,
 };
 use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
-use crate::catalog::remaining::is_revoked;
 use crate::store::{StoreError, StoreReader};
 
 /// What a job needs in order to answer one request.

@@ -1,6 +1,7 @@
 //! Decides which keys this peer trusts.
 
 pub(crate) mod allowance;
+pub(crate) mod allowance_meter;
 mod credit;
 mod grant_rate;
 mod members;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use bifrost_protocol::store::Change;
+use bifrost_catalog::store::Change;
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
 use tantivy::directory::MmapDirectory;

@@ -6,7 +6,7 @@
 use std::iter::Empty;
 use std::sync::{Arc, OnceLock};
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::{Body, VideoKey};
 use tantivy::schema::document::{ReferenceValue, ReferenceValueLeaf};
 use tantivy::schema::{Field, Value};

@@ -19,7 +19,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use bifrost_protocol::store::{Change, StoreError};
+use bifrost_catalog::store::{Change, StoreError};
 use bifrost_record::VideoKey;
 use parking_lot::{Condvar, Mutex};
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use bifrost_protocol::store::StoreError;
+use bifrost_catalog::store::StoreError;
 use bifrost_record::VideoKey;
 use tantivy::fieldnorm::FieldNormReader;
 use tantivy::query::{Bm25Weight, DfaWrapper};

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use bifrost_protocol::store::{Principal, Store, StoreError, WinnerVersion, Write};
+use bifrost_catalog::store::{Principal, Store, StoreError, WinnerVersion, Write};
 use bifrost_record::VerifiedEdit;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use bifrost_protocol::store::{Store, Write, WriteSequence};
+use bifrost_catalog::store::{Store, Write, WriteSequence};
 use bifrost_store::OpenedStore;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

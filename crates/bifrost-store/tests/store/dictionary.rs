@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use bifrost_protocol::store::{Store, Write};
+use bifrost_catalog::store::{Store, Write};
 use bifrost_record::{Body, EditKind, Identity, VideoId};
 use bifrost_store::{OpenedStore, StoreOptions};
 use rand::{RngExt, SeedableRng};

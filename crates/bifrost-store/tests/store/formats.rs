@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use bifrost_protocol::store::{Principal, Store, Write};
+use bifrost_catalog::store::{Principal, Store, Write};
 use bifrost_record::{
     Authority, Body, EditKind, Identity, SigningContext, VerifiedEdit, VideoId, VideoKey,
 };

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use bifrost_protocol::store::Store;
+use bifrost_catalog::store::Store;
 use bifrost_store::StoreOptions;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use bifrost_protocol::store::{Store, Table, VersionSummary, Write};
+use bifrost_catalog::store::{Store, Table, VersionSummary, Write};
 use bifrost_record::{Body, Edit, EditKind, Identity, VerifiedEdit, VideoId, encode};
 use bifrost_store::StoreOptions;
 use rand::{RngExt, SeedableRng};

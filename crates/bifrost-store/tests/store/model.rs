@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use bifrost_protocol::store::{
+use bifrost_catalog::store::{
     CatalogChecksum, Fingerprint, Principal, Store, StoreReader, Table, WinnerSummary,
     WinnerVersion, Write,
 };

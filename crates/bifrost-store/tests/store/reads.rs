@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 
-use bifrost_protocol::store::{Store, VersionKind, VersionSummary, Write};
+use bifrost_catalog::store::{Store, VersionKind, VersionSummary, Write};
 use bifrost_record::CommunityId;
 use bifrost_store::{CatalogReader, OpenError, StoreOptions};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bifrost_protocol::store::{Store, StoreError, Write};
+use bifrost_catalog::store::{Store, StoreError, Write};
 use bifrost_record::{Body, EditKind, Identity, RoleTable, VerifiedEdit, VideoId};
 
 use crate::{COMMUNITY, TIMEOUT, make_context, open_store, wait_until};

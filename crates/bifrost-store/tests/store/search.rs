@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use bifrost_protocol::store::{Store, Write};
+use bifrost_catalog::store::{Store, Write};
 use bifrost_record::{Body, EditKind, Identity, VideoId};
 use bifrost_store::{OpenedStore, SearchError, StoreOptions};
 

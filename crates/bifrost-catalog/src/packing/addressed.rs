@@ -117,3 +117,11 @@ impl<'de> Deserialize<'de> for AddressedEdit {
         deserializer.deserialize_tuple(MAX_FIELD_COUNT, FieldVisitor)
     }
 }
+
+impl AddressedEdit {
+    /// Returns the size of the packed body, if its receiver runs the text model on it.
+    pub fn count_modeled_bytes(&self) -> Option<usize> {
+        // A whole edit is packed again before it is forwarded.
+        (!self.edit.body.is_zstd || self.is_whole()).then_some(self.edit.body.data.len())
+    }
+}

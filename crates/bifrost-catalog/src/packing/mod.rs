@@ -12,7 +12,7 @@ mod blocks;
 mod body;
 mod delta_cache;
 mod header;
-pub(crate) mod page;
+pub mod page;
 mod references;
 mod script;
 
@@ -22,13 +22,13 @@ use bifrost_record::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::message::Violation;
 pub use batch::{BatchReader, BatchWriter, BatchedEdit, DeltaBase, compute_check_byte};
 pub use blocks::BlockHashes;
 use body::PackedBody;
 pub use delta_cache::enable_delta_cache;
 pub use header::Ancestry;
 use header::{Lineage, SignerReference};
+pub use references::References;
 
 /// An edit, less what the receiver can derive from a base and its role table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,8 +68,9 @@ pub enum UnpackError {
     /// The sender may be honest. Ask for the whole edit.
     #[error("the base or a key of a packed edit is unknown, or resolves to the wrong one")]
     Unresolved,
-    #[error(transparent)]
-    Violation(#[from] Violation),
+    /// No honest peer sends this edit.
+    #[error("{0}")]
+    Invalid(String),
 }
 
 impl<B> PackedEdit<B> {

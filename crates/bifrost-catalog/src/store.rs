@@ -1,7 +1,7 @@
 //! What the protocol needs from durable storage.
 //!
 //! A write is *staged* when [`Store::write`] returns: [`Store::get_reader`] sees it from then on.
-//! It is *durable* once the driver reports [`crate::Input::Durable`]. Writes become durable in
+//! It is *durable* once the driver reports its [`WriteSequence`]. Writes become durable in
 //! order, so a crash loses a suffix of them. A write never fails: on a full disk it stays staged
 //! until there is space, and [`Store::is_accepting_writes`] bounds the backlog.
 //! Users read durable state only, through an interface that the protocol does not use.
@@ -271,7 +271,7 @@ pub trait StoreReader: Send + Sync {
     ) -> Result<Vec<MetadataEntry>, StoreError>;
 }
 
-/// The write side, which one [`crate::Peer`] owns.
+/// The write side, which one peer owns.
 pub trait Store: Send {
     /// Returns the view that includes staged writes.
     fn get_reader(&self) -> Arc<dyn StoreReader>;
@@ -384,7 +384,7 @@ impl Fingerprint {
 }
 
 /// The entries that one read of a metadata table returns.
-pub(crate) const PAGE_ENTRY_COUNT: usize = 1024;
+const PAGE_ENTRY_COUNT: usize = 1024;
 
 /// Builds the role table from the stored authority records.
 pub fn load_role_table(
@@ -403,7 +403,7 @@ pub fn load_role_table(
 }
 
 /// Calls `visit` with each entry of `table` whose key starts with `prefix`, in key order.
-pub(crate) fn visit_metadata(
+pub fn visit_metadata(
     reader: &dyn StoreReader,
     table: Table,
     prefix: &[u8],

@@ -1,14 +1,12 @@
 //! Chooses and resolves the stored versions that a pushed edit refers to: its base, the version
 //! that a revert restores, and the original of a reapplication.
 
-use bifrost_record::{CarriedHeader, MAX_ENCODED_BODY_BYTES, VerifiedEdit, VideoKey};
-use bifrost_text::MAX_EXPANSION;
+use bifrost_record::{CarriedHeader, CommunityId, RoleTable, VerifiedEdit, VideoKey};
 
 use super::body::{PackedBody, flatten};
 use super::header::{Lineage, Step};
 use super::{AddressedEdit, UnpackError, get_base_timestamp};
-use crate::message::Violation;
-use crate::{Context, LinkId};
+use crate::store::StoreReader;
 
 /// How many versions of a video are searched for a base. Concurrent edits share a parent.
 const MAX_BASE_DEPTH: usize = 8;
@@ -18,20 +16,28 @@ const MAX_PREFIX_MATCH_COUNT: usize = 4;
 const MIN_REVERT_BYTES: usize = 64;
 /// For this long after a version was superseded, nearly every online peer still stores it.
 const MAX_REVERT_AGE_MS: u64 = 120_000;
-/// The text model's time for each byte of a packed body, in microseconds, at `MAX_EXPANSION`.
-const COST_PER_BODY_BYTE: usize = 2;
 /// An older original probably lost across a partition, so many peers never received it.
 const MAX_ORIGINAL_AGE_MS: u64 = 10_000;
 
-impl Context {
-    /// Packs `edit` against its parent, if a current neighbor holds that.
-    pub(crate) fn pack_edit(&self, edit: &VerifiedEdit) -> AddressedEdit {
-        let base = self
-            .read_parent(edit)
-            .filter(|parent| !self.is_edit_spreading(parent));
-        let mut addressed = AddressedEdit::pack(edit, base.as_ref(), Some(&self.roles));
+/// The stored edits and the roles that a packed edit can refer to.
+pub struct References<'a> {
+    pub reader: &'a dyn StoreReader,
+    pub roles: &'a RoleTable,
+    pub community: CommunityId,
+}
+
+impl References<'_> {
+    /// Packs `edit` against its parent, if `is_base_shared` says that the receivers hold that.
+    pub fn pack_edit(
+        &self,
+        edit: &VerifiedEdit,
+        unix_ms: u64,
+        is_base_shared: impl FnOnce(&VerifiedEdit) -> bool,
+    ) -> AddressedEdit {
+        let base = self.read_parent(edit).filter(is_base_shared);
+        let mut addressed = AddressedEdit::pack(edit, base.as_ref(), Some(self.roles));
         if addressed.edit.body.data.len() > MIN_REVERT_BYTES
-            && self.unix_ms.abs_diff(get_base_timestamp(base.as_ref())) <= MAX_REVERT_AGE_MS
+            && unix_ms.abs_diff(get_base_timestamp(base.as_ref())) <= MAX_REVERT_AGE_MS
             && let Some(restored) = base.and_then(|base| self.read_parent(&base))
             && flatten(&restored.body) == flatten(&edit.body)
         {
@@ -40,7 +46,7 @@ impl Context {
         }
         if let Lineage::Relative(step, _) = &mut addressed.edit.lineage
             && let Step::Reapplication(kind, carried) = step
-            && self.unix_ms.abs_diff(carried.header.payload.timestamp_ms) <= MAX_ORIGINAL_AGE_MS
+            && unix_ms.abs_diff(carried.header.payload.timestamp_ms) <= MAX_ORIGINAL_AGE_MS
             && let Ok(Some(original)) = self.reader.get_edit(&edit.get_change_id())
             && make_carried_header(&original) == **carried
         {
@@ -56,23 +62,8 @@ impl Context {
     }
 
     /// Finds the base of `addressed` in the store, rebuilds the edit, and verifies it.
-    /// Charges the text model's time to `link`.
-    pub(crate) fn unpack_edit(
-        &mut self,
-        link: LinkId,
-        addressed: &AddressedEdit,
-    ) -> Result<VerifiedEdit, UnpackError> {
+    pub fn unpack_edit(&self, addressed: &AddressedEdit) -> Result<VerifiedEdit, UnpackError> {
         let packed = &addressed.edit;
-        // A whole edit is packed again before it is forwarded.
-        if !packed.body.is_zstd || addressed.is_whole() {
-            let byte_count = packed
-                .body
-                .data
-                .len()
-                .min(MAX_ENCODED_BODY_BYTES / MAX_EXPANSION);
-            self.scheduler
-                .charge_cost(link, byte_count * COST_PER_BODY_BYTE, self.now);
-        }
         let base = match addressed.base {
             Some((key_prefix, id_prefix)) => Some(
                 self.find_base(key_prefix, id_prefix)
@@ -99,13 +90,13 @@ impl Context {
             .or(base.as_ref())
             .map(|version| &version.body);
         let edit = (packed.body.unpack(base_body)).and_then(|body| {
-            packed.unpack_header(&self.community, base.as_ref(), &self.roles, body)
+            packed.unpack_header(&self.community, base.as_ref(), self.roles, body)
         });
         match edit.map(|edit| edit.verify(&self.community)) {
             Some(Ok(edit)) => Ok(edit),
             _ if !addressed.is_whole() => Err(UnpackError::Unresolved),
-            Some(Err(error)) => Err(Violation::from(error).into()),
-            None => Err(Violation("a packed edit is malformed".into()).into()),
+            Some(Err(error)) => Err(UnpackError::Invalid(error.to_string())),
+            None => Err(UnpackError::Invalid("a packed edit is malformed".into())),
         }
     }
 

@@ -53,7 +53,7 @@ pub fn find_remaining_edit(
 }
 
 /// Reads up to `limit` versions. Without `needs_history`, a valid winner ends the search.
-pub(crate) fn search_versions(
+pub fn search_versions(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     key: VideoKey,
@@ -147,9 +147,6 @@ fn has_complete_ancestry(ancestors: &BTreeMap<EditId, Ancestor>, winner_id: Edit
     }
     true
 }
-
-/// Limit on the lookups of a revalidation that are in progress.
-pub(crate) const MAX_REMAINING_LOOKUP_COUNT: usize = 8;
 
 #[cfg(test)]
 mod tests {

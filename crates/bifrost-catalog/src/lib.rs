@@ -1,0 +1,8 @@
+//! What the protocol and the stores have in common: the storage interface, the queries on it, the
+//! catalog's checksum, and the compact form of edits.
+
+mod checksum;
+pub mod packing;
+pub mod principal_scan;
+pub mod remaining;
+pub mod store;
