@@ -81,7 +81,10 @@ fn measure_catch_up(arguments: &Arguments, seed: u64) -> (Duration, u64) {
     let (started_at, initial_bytes) = get_totals(&simulation);
     simulation.start(RETURNING_PEER);
     while !simulation.is_ready(RETURNING_PEER) && simulation.get_time() - started_at < TIMEOUT {
-        submit_edit(&mut simulation, 400);
+        match (simulation.get_time() - started_at).as_millis() % 400 {
+            0 => submit_edit(&mut simulation, 10),
+            _ => simulation.run_for(Duration::from_millis(10)),
+        }
     }
     let (ended_at, final_bytes) = get_totals(&simulation);
     (ended_at - started_at, final_bytes - initial_bytes)

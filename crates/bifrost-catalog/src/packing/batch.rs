@@ -129,8 +129,8 @@ impl BatchWriter {
     }
 
     /// Returns the frame. `page` contains the results of [`Self::pack_edit`].
-    pub fn into_frame(self, page: &impl Serialize) -> Vec<u8> {
-        let text = compress_text(&self.text, self.signatures.len());
+    pub fn into_frame(self, page: &impl Serialize, may_use_model: bool) -> Vec<u8> {
+        let text = compress_text(&self.text, self.signatures.len(), may_use_model);
         bifrost_record::encode(&Columns {
             signatures: self.signatures,
             page: compress_page(page).into(),
@@ -198,10 +198,12 @@ pub fn compute_check_byte(edit: &Edit, community: &CommunityId) -> u8 {
     edit.header.payload.compute_id(community).0[0]
 }
 
-fn compress_text(text: &[u8], signature_count: usize) -> CompressedText {
+fn compress_text(text: &[u8], signature_count: usize, may_use_model: bool) -> CompressedText {
     let frame = zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
         .expect("compression into a buffer of the bound's size cannot fail");
-    if text.len() <= MIN_MODEL_BUDGET_BYTES.max(signature_count * MODEL_BUDGET_BYTES_PER_SIGNATURE)
+    if may_use_model
+        && text.len()
+            <= MIN_MODEL_BUDGET_BYTES.max(signature_count * MODEL_BUDGET_BYTES_PER_SIGNATURE)
         && let Some(delta) = encode_delta(&[], text, frame.len())
     {
         return CompressedText::Model(delta.into());
@@ -229,7 +231,7 @@ mod tests {
     fn text_uses_the_model_only_within_its_budget() {
         let text = &include_bytes!("../../../../LICENSE").repeat(4)[..];
         for (signature_count, uses_model) in [(1, false), (20, true)] {
-            let compressed = compress_text(text, signature_count);
+            let compressed = compress_text(text, signature_count, true);
             assert_eq!(matches!(compressed, CompressedText::Model(_)), uses_model);
             assert_eq!(decompress_text(&compressed, text.len()).unwrap(), text);
             assert!(decompress_text(&compressed, text.len() - 1).is_err());

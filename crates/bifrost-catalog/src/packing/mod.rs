@@ -343,7 +343,7 @@ mod tests {
                     batched_pairs.push((edit, base));
                 }
             }
-            let (mut reader, page) = BatchReader::from_frame::<Vec<_>>(&writer.into_frame(&page), 1 << 20).unwrap();
+            let (mut reader, page) = BatchReader::from_frame::<Vec<_>>(&writer.into_frame(&page, true), 1 << 20).unwrap();
             for (batched, (edit, base)) in page.into_iter().zip(batched_pairs) {
                 prop_assert_eq!(reader.unpack_edit(batched, &COMMUNITY, base, &roles), Some(Edit::clone(edit)));
             }

@@ -75,7 +75,7 @@ impl Context {
             || self.sync.backfill.page.is_some()
             || !self.is_ready()
             || self.is_flood_spreading()
-            || self.now < self.sync.download_ends_at
+            || !self.sync.downloader.pacer.get_delay(self.now).is_zero()
             || !self.store.is_accepting_writes()
             || self.list_backfill_sources().is_empty()
         {

@@ -1,13 +1,12 @@
 //! The change stream: the partner lists its winners in the order in which it received them.
 //!
 //! A stream that starts at the checkpoint finds nearly all that a returning peer lacks, at 9 bytes
-//! a video. It is only a shortcut: a wrong clock or checkpoint leaves more for the descent.
+//! a video. It is only a shortcut: a wrong clock or checkpoint leaves more for the reconciliation.
 
 use std::time::Duration;
 
 use bifrost_record::{decode, encode};
 
-use super::fetch::BaseMode;
 use super::message::{ChangePage, ChangeStart, MAX_CHANGES_PER_PAGE, Request};
 use super::prefix::Prefix;
 use super::pull::{PullId, Scope, check_response};
@@ -28,7 +27,7 @@ const PREFETCH_COUNT: usize = 2 * MAX_CHANGES_PER_PAGE;
 /// A stream is abandoned after listing this many versions without a winner (600 KB), as when the
 /// partner itself downloaded the catalog since the checkpoint.
 const MAX_UNPRODUCTIVE_COUNT: usize = 64 * 1024;
-/// The descent spends as much on one winner as the stream does on this many references.
+/// The reconciliation spends as much on one winner as the stream does on this many references.
 const REFERENCES_PER_WINNER: usize = 32;
 /// A stream whose last page is older than this when its edits have arrived asks for one more.
 const MAX_TAIL_AGE: Duration = Duration::from_secs(3);
@@ -53,7 +52,7 @@ pub(super) struct ChangeStream {
 }
 
 /// Returns the write that records that a catalog was current at `unix_ms`. Tools that build a store
-/// use it; without one, the first catch-up relies on the descent alone.
+/// use it; without one, the first catch-up relies on the reconciliation alone.
 pub fn make_checkpoint(unix_ms: u64) -> Write {
     Write::Metadata {
         table: Table::Sync,
@@ -156,6 +155,8 @@ impl Context {
             return true;
         }
         stream.is_requested = true;
+        // Edits after so early a page may precede the subscription to the push, so one more follows.
+        let is_early = pull.provisional.is_some();
         let request = Request::Changes {
             salt: pull.salt,
             start: stream.next,
@@ -169,19 +170,15 @@ impl Context {
             }
             // In key order, successive lookups share index blocks, here and at the source.
             page.references.sort_by_key(|reference| reference.key);
-            if let Some(pull) = peer.sync.pulls.get_mut(&id)
+            if let Some((pull, download)) = peer.sync.get_pull(id)
                 && let Some(stream) = &mut pull.stream
             {
                 stream.is_requested = false;
                 stream.next = ChangeStart::AfterPosition(page.position);
                 stream.listed_count += page.references.len();
-                stream.ended_at =
-                    (page.references.len() < MAX_CHANGES_PER_PAGE).then_some(peer.now);
-                pull.references.extend(
-                    page.references
-                        .into_iter()
-                        .map(|reference| (reference, BaseMode::Named)),
-                );
+                let min_continued_count = if is_early { 1 } else { MAX_CHANGES_PER_PAGE };
+                stream.ended_at = (page.references.len() < min_continued_count).then_some(peer.now);
+                download.add_references(page.references);
                 if matches!(pull.scope, Scope::SinceCursor(_)) {
                     pull.cursor = Some(page.position);
                 }
@@ -205,7 +202,7 @@ impl Context {
             *stream = ChangeStream::new(stream.next);
         } else {
             pull.stream = None;
-            self.release_turn(id);
+            self.release_lease(id);
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::{Context, Instant};
 
 const MARKER_KEY: &[u8] = b"disk_marker";
 /// Limit on the time that pulls from further neighbors add to `syncing`.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const EXTENDED_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a peer that lost its disk follows ready neighbors before it shows anything. Just after
 /// a partition all of them can lack a version, and most have it by then. See `journal/disk-loss.md`.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
@@ -54,11 +54,11 @@ impl Context {
 
     /// Returns whether a peer with a replaced disk, which has enough partners, still awaits a pull
     /// from another ready neighbor. Just after a partition, few of them may be current.
-    pub(super) fn is_surveying_neighbors(&mut self) -> bool {
+    pub(super) fn is_extended_sync_running(&mut self) -> bool {
         if self.sync.disk == DiskState::Intact {
             return false;
         }
-        let started_at = *self.sync.survey_started_at.get_or_insert(self.now);
+        let started_at = *self.sync.extended_sync_started_at.get_or_insert(self.now);
         // Without any ready neighbor, the period begins now.
         self.sync.observing_since.get_or_insert(self.now);
         let partners = self.list_sync_partners();
@@ -67,7 +67,7 @@ impl Context {
             .any(|(id, link)| !partners.contains(&link.peer) || self.is_pull_pending(*id));
         let observed_at = self.get_observation_end().unwrap_or(started_at);
         self.now < observed_at
-            || (self.now < started_at.max(observed_at) + SURVEY_TIMEOUT
+            || (self.now < started_at.max(observed_at) + EXTENDED_SYNC_TIMEOUT
                 && (is_any_awaited || !self.has_tried_all_addresses()))
     }
 

@@ -16,7 +16,9 @@ const BASE_DEPTH_MARGIN: u64 = 4;
 /// A shorter synopsis costs less than a second request with the hashes of its blocks.
 const MIN_DESCRIBED_SYNOPSIS_BYTES: usize = 200;
 /// This much text with unknown bases is sent whole, if a second request would cost a round trip.
-const MAX_WHOLE_SYNOPSIS_BYTES: usize = 32 * 1024;
+/// Each delta adds to it: where most bases are unknown, a second request follows anyway.
+const INITIAL_WHOLE_BUDGET_BYTES: usize = 8 * 1024;
+const WHOLE_BUDGET_BYTES_PER_DELTA: usize = 128;
 
 /// Builds one [`EditPage`].
 pub(super) struct EditPageWriter<'a> {
@@ -24,7 +26,7 @@ pub(super) struct EditPageWriter<'a> {
     roles: &'a RoleTable,
     salt: Salt,
     use_deltas: bool,
-    /// What remains of `MAX_WHOLE_SYNOPSIS_BYTES`.
+    has_backlog: bool,
     whole_budget_bytes: usize,
     batch: BatchWriter,
     page: EditPage,
@@ -44,7 +46,8 @@ impl<'a> EditPageWriter<'a> {
             roles,
             salt,
             use_deltas,
-            whole_budget_bytes: usize::from(!has_backlog) * MAX_WHOLE_SYNOPSIS_BYTES,
+            whole_budget_bytes: INITIAL_WHOLE_BUDGET_BYTES,
+            has_backlog,
             batch: BatchWriter::default(),
             page: EditPage::default(),
             page_bytes: 0,
@@ -69,8 +72,8 @@ impl<'a> EditPageWriter<'a> {
         self.page_bytes + self.batch.count_bytes() >= RESPONSE_TARGET_BYTES
     }
 
-    pub fn into_frame(self) -> Vec<u8> {
-        self.batch.into_frame(&self.page)
+    pub fn into_frame(self, may_use_model: bool) -> Vec<u8> {
+        self.batch.into_frame(&self.page, may_use_model)
     }
 
     fn pack_winner(&mut self, item: &FetchItem, winner: &VerifiedEdit) -> Served {
@@ -94,6 +97,7 @@ impl<'a> EditPageWriter<'a> {
             };
         }
         if let Some(base) = &base {
+            self.whole_budget_bytes += WHOLE_BUDGET_BYTES_PER_DELTA;
             return Served::Delta(pack_edit(winner, DeltaBase::Known(base)));
         }
         if let Some(blocks) = &item.blocks {
@@ -118,7 +122,8 @@ impl<'a> EditPageWriter<'a> {
             };
         }
         let synopsis_bytes = winner.body.synopsis.len();
-        if synopsis_bytes > self.whole_budget_bytes.max(MIN_DESCRIBED_SYNOPSIS_BYTES) {
+        let budget_bytes = usize::from(!self.has_backlog) * self.whole_budget_bytes;
+        if synopsis_bytes > budget_bytes.max(MIN_DESCRIBED_SYNOPSIS_BYTES) {
             return Served::UnknownBase;
         }
         self.whole_budget_bytes = self.whole_budget_bytes.saturating_sub(synopsis_bytes);

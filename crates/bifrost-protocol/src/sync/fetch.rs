@@ -4,40 +4,24 @@ use std::ops::RangeInclusive;
 
 use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey};
 
+use super::downloader::{BaseMode, BatchId, QueuedVersion, compute_key_spacing};
 use super::message::{
     EditPage, FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, MAX_PAGE_BYTES, RangePage, Request,
     Served, find_generation,
 };
 use super::prefix::{Reference, Salt};
-use super::pull::{PullId, Scope, check_response};
+use super::pull::{Scope, check_response};
 use super::revert_text::restore_text;
-use super::sources::Work;
 use super::verification::{Delivery, UnpackedResponse};
 use crate::Context;
 use crate::message::Violation;
 use crate::packing::{BatchReader, BlockHashes, compute_check_byte};
 use crate::store::{StoreError, StoreReader, WinnerSummary};
 
-/// The expected number of winners in one range request. They usually fit one response.
-const WINNERS_PER_RANGE_REQUEST: usize = 112;
+/// This many queued versions keep the link busy until a repeated request has been answered.
+const MIN_BACKLOG_COUNT: usize = 3000;
 /// How many local winners with one short key are compared with a reference.
 const MAX_COMPARED_WINNERS: usize = 4;
-/// The edits in one request. At 200 bytes each, it holds a 20 Mbit/s link for 10 ms.
-const EDITS_PER_REQUEST: usize = 192;
-/// A request for at least this many edits is worth a further round with the partner.
-const MIN_BULK_COUNT: usize = 64;
-
-/// What a request says about the local winner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum BaseMode {
-    Named,
-    /// Named, and with the hashes of its blocks.
-    Described,
-    Omitted,
-}
-
-/// A version to be fetched unless it is the local winner. Each repetition has a later mode.
-pub(super) type QueuedVersion = (Reference, BaseMode);
 
 /// A version to be fetched, and the local winner that it would replace.
 struct MissingVersion {
@@ -47,84 +31,81 @@ struct MissingVersion {
 }
 
 impl Context {
-    /// Starts to fetch some of the queued work.
-    pub(super) fn start_transfer(&mut self, id: PullId) {
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
-            return;
-        };
-        let Some((first, end)) = pull.ranges.pop_front().map(RangeInclusive::into_inner) else {
-            return self.find_bases(id);
-        };
-        let keys_per_winner = u128::MAX / u128::from(pull.remote_video_count.max(1));
-        let key_count = keys_per_winner
-            .saturating_mul(pull.sources.scale_request(WINNERS_PER_RANGE_REQUEST) as u128);
-        let last = end.min(VideoKey(first.0.saturating_add(key_count)));
-        if last < end {
-            pull.ranges.push_front(VideoKey(last.0 + 1)..=end);
-        }
-        let expected_count = ((last.0 - first.0) / keys_per_winner) as usize;
-        let source = self.choose_source(id, expected_count >= MIN_BULK_COUNT);
-        let (request, work) = (Request::Range(first..=last), Work::Range(first..=last));
-        self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            peer.enqueue_verification(id, source, move |_| {
-                unpack_range(&payload, first..=last, expected_count)
-            });
-        });
+    /// Requests `keys` from a catalog of `video_count` videos.
+    pub(super) fn request_range(
+        &mut self,
+        batch: BatchId,
+        keys: RangeInclusive<VideoKey>,
+        video_count: u64,
+    ) {
+        let expected_count =
+            ((keys.end().0 - keys.start().0) / compute_key_spacing(video_count)) as usize;
+        let request = Request::Range(keys.clone());
+        self.send_transfer_request(
+            batch,
+            request,
+            expected_count,
+            move |peer, source, payload| {
+                peer.enqueue_verification(batch, source, move |_| {
+                    unpack_range(&payload, keys, expected_count)
+                });
+            },
+        );
     }
 
-    /// Reads the local winners for the next references, then requests those that differ. Reading
+    /// Reads the local winners for `versions`, then requests those that differ. Reading
     /// this late skips what the push or another pull has delivered since the listing.
-    fn find_bases(&mut self, id: PullId) {
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+    pub(super) fn find_bases(&mut self, batch: BatchId, versions: Vec<QueuedVersion>) {
+        let Some(pull) = self.sync.pulls.get(&batch.pull) else {
             return;
         };
         let salt = pull.salt;
         // A comparison of the catalogs follows the stream.
         let is_exact = pull.scope != Scope::Catalog || pull.stream.is_none();
-        let count = pull
-            .references
-            .len()
-            .min(pull.sources.scale_request(EDITS_PER_REQUEST));
-        let min_mode = pull.get_min_base_mode();
-        let versions = pull.references.drain(..count);
-        let versions =
-            Vec::from_iter(versions.map(|(reference, mode)| (reference, mode.max(min_mode))));
         self.run_pull_job(
-            id,
+            batch.pull,
             move |reader| list_missing_versions(reader, salt, &versions, is_exact),
             move |peer, result| {
                 let (missing, items) = result?;
-                peer.request_edits(id, missing, items);
+                peer.request_edits(batch, missing, items);
                 Ok(())
             },
         );
     }
 
-    fn request_edits(&mut self, id: PullId, missing: Vec<MissingVersion>, items: Vec<FetchItem>) {
-        let Some(pull) = self.sync.pulls.get(&id).filter(|_| !missing.is_empty()) else {
+    fn request_edits(
+        &mut self,
+        batch: BatchId,
+        missing: Vec<MissingVersion>,
+        items: Vec<FetchItem>,
+    ) {
+        let queued_count = self.sync.downloader.count_queued_versions(batch.pull);
+        let Some((pull, download)) = self.sync.get_pull(batch.pull) else {
             return;
         };
+        if missing.is_empty() {
+            return download.finish_batch(batch);
+        }
         let request = Request::Edits {
             salt: pull.salt,
             items,
-            has_backlog: pull.has_backlog(),
+            has_backlog: queued_count >= MIN_BACKLOG_COUNT,
+            accepts_model: !pull.verification.is_saturated(),
         };
-        let work = Work::References(
-            missing
-                .iter()
-                .map(|version| (version.reference, version.mode))
-                .collect(),
-        );
-        let source = self.choose_source(id, missing.len() >= MIN_BULK_COUNT);
         let (community, reader) = (self.community, self.reader.clone());
-        self.send_transfer_request(id, source, request, work, move |peer, payload| {
-            if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                pull.bytes_per_edit = payload.len() / missing.len();
-            }
-            peer.enqueue_verification(id, source, move |roles| {
-                unpack_answers(&community, &*reader, roles, &payload, &missing)
-            });
-        });
+        self.send_transfer_request(
+            batch,
+            request,
+            missing.len(),
+            move |peer, source, payload| {
+                if let Some(pull) = peer.sync.pulls.get_mut(&batch.pull) {
+                    pull.bytes_per_edit = payload.len() / missing.len();
+                }
+                peer.enqueue_verification(batch, source, move |roles| {
+                    unpack_answers(&community, &*reader, roles, &payload, &missing)
+                });
+            },
+        );
     }
 }
 

@@ -71,6 +71,8 @@ pub enum Request {
         items: Vec<FetchItem>,
         /// Whether further requests follow, so that repeating an item costs no time.
         has_backlog: bool,
+        /// Whether the requester has time to decode the text model, which saves a sixth of the bytes.
+        accepts_model: bool,
     },
     /// Answered by [`RangePage`].
     Range(RangeInclusive<VideoKey>),

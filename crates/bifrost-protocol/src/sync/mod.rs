@@ -8,8 +8,8 @@ mod advertisement;
 mod archive;
 mod backfill;
 mod changes;
-mod descent;
 mod disk_marker;
+mod downloader;
 mod edit_page;
 mod fetch;
 mod flood;
@@ -20,10 +20,11 @@ mod history_page;
 mod load;
 mod lookup;
 pub mod message;
-mod pacing;
 pub mod prefix;
+mod provisional;
 mod pull;
 mod quorum;
+mod range_reconciliation;
 mod readiness;
 mod remaining;
 mod requests;
@@ -33,8 +34,7 @@ mod schedule;
 mod serve;
 mod slow_link;
 mod source_distance;
-mod sources;
-mod turn;
+mod transfer;
 mod verification;
 mod video_fetch;
 
@@ -101,7 +101,7 @@ pub(crate) enum SyncTimer {
     RemainingLookups,
     /// Requests a voucher for the next queued claims.
     Vouchers,
-    /// Continues the pulls that wait for the store, the turn or a slow source.
+    /// Continues the pulls that wait for the store, the lease or a slow source.
     Resume,
     /// The oldest request on this link has timed out.
     Response(LinkId),
@@ -123,7 +123,7 @@ pub(crate) struct SyncState {
     fetched_count: u64,
     /// The earliest time for the next pull from former neighbors that wasted many bytes.
     backoffs: BTreeMap<PeerId, Instant>,
-    turn: Option<turn::Turn>,
+    downloader: downloader::Downloader,
     checkpoint: Option<changes::Checkpoint>,
     /// The position for the advertisement that is about to be sent.
     advertisement: Option<Option<u64>>,
@@ -134,7 +134,7 @@ pub(crate) struct SyncState {
     disk: DiskState,
     greetings: greeting::GreetingState,
     /// When a peer whose disk is not intact first had enough partners.
-    survey_started_at: Option<Instant>,
+    extended_sync_started_at: Option<Instant>,
     /// When the peer first had a ready neighbor, or else enough partners.
     observing_since: Option<Instant>,
     serving: serve::ServeQueue,
@@ -147,8 +147,17 @@ pub(crate) struct SyncState {
     backfill: backfill::Backfill,
     load: load::LoadMeter,
     flood: flood::FloodState,
-    /// When the responses so far would have arrived at the download limit.
-    download_ends_at: Instant,
+}
+
+impl SyncState {
+    fn get_pull(
+        &mut self,
+        id: pull::PullId,
+    ) -> Option<(&mut pull::Pull, &mut downloader::Download)> {
+        self.pulls
+            .get_mut(&id)
+            .zip(self.downloader.get_download(id))
+    }
 }
 
 /// The sync module's state for one link.
@@ -256,15 +265,17 @@ impl Context {
             let load = self.measure_load();
             self.send(link, Channel::Control, SyncMessage::Load(load));
         }
+        self.start_provisional_pull(link);
     }
 
     pub(crate) fn update_sync_link(&mut self, link: LinkId) {
+        let has_early_pull = self.update_provisional_pull(link);
         let (Some(neighbor), Some(state)) = (self.links.get(&link), self.sync.links.get_mut(&link))
         else {
             return;
         };
         if !std::mem::replace(&mut state.was_ready, neighbor.is_ready()) && neighbor.is_ready() {
-            state.schedule.is_pull_due = true;
+            state.schedule.is_pull_due |= !has_early_pull;
         }
         self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
@@ -279,6 +290,7 @@ impl Context {
         if was_needed && state.was_ready && self.is_trusted(&state.peer) {
             self.sync.readiness.resume_search(self.now);
         }
+        self.update_provisional_pull(link);
         self.save_backoff(&state);
         self.fail_sync_requests(link, state.requests);
     }

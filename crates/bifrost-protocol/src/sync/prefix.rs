@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::{Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, StoreReader, WinnerSummary};
 
-/// Bits that one level of the descent adds to a prefix.
+/// Bits that one level of the reconciliation adds to a prefix.
 const LEVEL_BITS: u8 = 4;
 /// The number of children of a [`Prefix`].
 pub(super) const CHILD_COUNT: usize = 1 << LEVEL_BITS;
@@ -50,7 +50,7 @@ impl Prefix {
     /// All keys.
     pub const ROOT: Self = Self { bits: 0, value: 0 };
 
-    /// Returns whether the descent can reach this prefix. Check it on any received value.
+    /// Returns whether the reconciliation can reach this prefix. Check it on any received value.
     pub fn is_well_formed(self) -> bool {
         self.bits <= SHORT_KEY_BITS
             && self.bits.is_multiple_of(LEVEL_BITS)

@@ -1,26 +1,24 @@
 //! One pull: fetches the winners of one neighbor, the *partner*, that beat this peer's.
 //!
-//! The change stream and the descent find what is missing, and the fetch transfers it. This file
+//! The change stream and the reconciliation find what is missing, and the fetch transfers it. This file
 //! holds their shared state, and decides which of them acts next.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use bifrost_record::{RecordError, VerifiedEdit, VideoKey};
+use bifrost_record::{RecordError, VerifiedEdit};
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
 use rand::RngExt;
 
 use super::changes::ChangeStream;
-use super::descent::Descent;
-use super::fetch::{BaseMode, QueuedVersion};
-use super::message::{ChangeStart, MAX_EDITS_PER_REQUEST, Request};
+use super::downloader::Download;
+use super::message::{ChangeStart, Request};
 use super::prefix::Salt;
+use super::provisional::Provisional;
+use super::range_reconciliation::RangeReconciliation;
 use super::requests::RequestError;
-use super::sources::Sources;
 use super::verification::VerificationQueue;
-use super::{SyncTimer, Timer};
 use crate::broadcast::Tag;
 use crate::message::Violation;
 use crate::store::{StoreError, StoreReader};
@@ -31,7 +29,9 @@ const JUSTIFIED_BYTES_PER_WINNER: usize = 1024;
 /// What one request and its response cost besides the payload, in headers and acknowledgements.
 const EXCHANGE_OVERHEAD_BYTES: usize = 256;
 /// A pull fails beyond this many unjustified bytes: more than the listing of 2 million winners.
-const MAX_WASTED_BYTES: usize = 64 << 20;
+const MAX_UNPRODUCTIVE_BYTES: usize = 64 << 20;
+/// A pull that has wasted more than this earns no extension of its lease.
+const MAX_LEASED_UNPRODUCTIVE_BYTES: usize = 1 << 20;
 /// The wait before writing again to a store that has too many staged writes.
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(5);
 
@@ -59,7 +59,7 @@ pub(super) enum PullError {
     Request(RequestError),
     Violation(Violation),
     Store(StoreError),
-    TooWasteful,
+    Unproductive,
     /// The difference is probably the partner's to fetch.
     Deferred,
 }
@@ -77,15 +77,8 @@ pub(super) struct Pull {
     /// The position up to which the partner's changes are covered once the pull completes.
     pub cursor: Option<u64>,
     pub stream: Option<ChangeStream>,
-    pub descent: Descent,
-    pub sources: Sources,
-    /// Versions to be fetched unless they are the local winners.
-    pub references: VecDeque<QueuedVersion>,
-    /// Answers for which the source had, and did not have, the local winner.
-    pub known_base_count: usize,
-    pub unknown_base_count: usize,
-    /// Keys to be downloaded.
-    pub ranges: VecDeque<RangeInclusive<VideoKey>>,
+    pub reconciliation: RangeReconciliation,
+    pub provisional: Option<Provisional>,
     pub verification: VerificationQueue,
     /// Verified edits that wait for the store, and their sources.
     pub fetched: VecDeque<(LinkId, VerifiedEdit)>,
@@ -106,7 +99,7 @@ pub(super) struct Pull {
 
 impl Pull {
     /// Returns the bytes from the partner that led to no new winner.
-    pub fn get_wasted_bytes(&self) -> usize {
+    pub fn get_unproductive_bytes(&self) -> usize {
         self.received_bytes.saturating_sub(self.justified_bytes)
     }
 
@@ -115,47 +108,32 @@ impl Pull {
         !self.fetched.is_empty() || self.is_paced
     }
 
-    /// Returns how many versions are listed and not yet requested.
-    pub fn get_queued_count(&self) -> usize {
-        self.references.len()
+    pub fn can_extend_lease(&self) -> bool {
+        self.get_unproductive_bytes() <= MAX_LEASED_UNPRODUCTIVE_BYTES
     }
 
-    /// Bases are described in the first request once the sources have lacked most of them.
-    pub fn get_min_base_mode(&self) -> BaseMode {
-        match self.unknown_base_count > 4 * self.known_base_count {
-            true => BaseMode::Described,
-            false => BaseMode::Named,
-        }
-    }
-
-    /// Returns whether the queued work fills at least one request.
-    pub fn has_backlog(&self) -> bool {
-        self.references.len() >= MAX_EDITS_PER_REQUEST || !self.ranges.is_empty()
+    /// Counts a response of the partner.
+    pub fn record_response(&mut self, byte_count: usize) {
+        self.received_bytes += byte_count + EXCHANGE_OVERHEAD_BYTES;
     }
 
     /// Returns whether no further step may start. Pages that await verification are compressed,
     /// so some of them leave their share of the window to further requests.
-    fn is_window_full(&self) -> bool {
-        let is_downloading = !self.ranges.is_empty();
-        let window = self.sources.get_window(is_downloading);
-        let received_count = usize::from(is_downloading) * self.verification.count_responses();
+    fn is_window_full(&self, download: &Download) -> bool {
+        let window = download.window.get_size(download.has_ranges());
+        let received_count =
+            usize::from(download.has_ranges()) * self.verification.count_responses();
         self.step_count >= window + received_count.min(window / 2)
-    }
-
-    /// Drops the queued ranges, which another pull may now download; the next round finds the rest.
-    /// Returns whether there were any.
-    pub fn discard_ranges(&mut self) -> bool {
-        let is_discarded = self.scope == Scope::Catalog && !self.ranges.is_empty();
-        if is_discarded {
-            self.ranges.clear();
-            self.descent.needs_another_round = true;
-        }
-        is_discarded
     }
 }
 
 impl Context {
-    pub(super) fn start_pull(&mut self, link: LinkId, scope: Scope) {
+    pub(super) fn start_pull(
+        &mut self,
+        link: LinkId,
+        scope: Scope,
+        provisional: Option<Provisional>,
+    ) {
         self.sync.pull_count += 1;
         let id = PullId {
             link,
@@ -178,13 +156,9 @@ impl Context {
             is_catch_up: !self.is_ready() || self.is_stale(),
             remote_video_count: 0,
             cursor: None,
-            descent: Descent::new(scope == Scope::Catalog, stream.is_some()),
+            reconciliation: RangeReconciliation::new(scope == Scope::Catalog, stream.is_some()),
             stream,
-            sources: Sources::default(),
-            references: VecDeque::new(),
-            known_base_count: 0,
-            unknown_base_count: 0,
-            ranges: VecDeque::new(),
+            provisional,
             verification: VerificationQueue::default(),
             fetched: VecDeque::new(),
             step_count: 0,
@@ -197,7 +171,16 @@ impl Context {
             refused_bytes: 0,
         };
         self.sync.pulls.insert(id, pull);
+        self.sync
+            .downloader
+            .add_download(id, scope == Scope::Catalog);
         self.advance_pull(id);
+    }
+
+    pub(super) fn remove_pull(&mut self, id: PullId) -> Option<Pull> {
+        self.release_lease(id);
+        self.sync.downloader.remove_download(id);
+        self.sync.pulls.remove(&id)
     }
 
     /// Stores what has been fetched, starts all steps that can start, and ends the pull if no work
@@ -208,9 +191,10 @@ impl Context {
         }
         self.start_verifications(id);
         if (self.sync.pulls.get(&id)).is_some_and(|pull| !pull.fetched.is_empty()) {
-            self.renew_turn(id);
-            self.advance_timer(Timer::Sync(SyncTimer::Resume), STORE_RETRY_DELAY);
+            self.sync.downloader.renew_lease(id, self.now);
+            self.resume_pulls_after(STORE_RETRY_DELAY);
         }
+        self.update_source_count(id);
         while self.start_next_step(id) {}
     }
 
@@ -219,41 +203,41 @@ impl Context {
         if self.pace_pull(id) {
             return false;
         }
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+        let queued_count = self.sync.downloader.count_queued_versions(id);
+        let Some((pull, download)) = self.sync.get_pull(id) else {
             return false;
         };
-        let has_transfers = !pull.ranges.is_empty() || !pull.references.is_empty();
         let is_page_due =
-            (pull.stream.as_ref()).is_some_and(|stream| stream.is_page_due(pull.references.len()));
-        if pull.get_wasted_bytes() > MAX_WASTED_BYTES {
-            self.end_pull(id, Err(PullError::TooWasteful));
+            (pull.stream.as_ref()).is_some_and(|stream| stream.is_page_due(queued_count));
+        if pull.get_unproductive_bytes() > MAX_UNPRODUCTIVE_BYTES {
+            self.end_pull(id, Err(PullError::Unproductive));
             false
-        } else if !pull.fetched.is_empty() && pull.ranges.is_empty() {
+        } else if !pull.fetched.is_empty() && !download.has_ranges() {
             // Only a download can continue: other steps read winners that are about to change.
             false
         } else if is_page_due {
-            self.take_turn(id) && self.request_changes(id)
-        } else if pull.is_window_full() {
+            self.take_lease(id) && self.request_changes(id)
+        } else if pull.is_window_full(download) {
             false
-        } else if has_transfers {
-            if self.take_turn(id) {
-                self.start_transfer(id);
-                return true;
+        } else if download.has_queued_work() {
+            let video_count = pull.remote_video_count;
+            match self.take_lease(id) {
+                true => self.start_transfer(id, video_count),
+                false => {
+                    (self.sync.downloader.get_download(id)).is_some_and(Download::discard_ranges)
+                }
             }
-            self.sync
-                .pulls
-                .get_mut(&id)
-                .is_some_and(Pull::discard_ranges)
-        } else if pull.stream.is_none() && pull.descent.has_work() {
-            self.continue_descent(id)
+        } else if pull.stream.is_none() && pull.reconciliation.has_work() {
+            self.continue_reconciliation(id)
         } else if pull.step_count > 0 {
             self.abandon_slow_sources(id)
         } else if pull.stream.is_some() {
             self.drain_stream(id);
             true
-        } else if pull.descent.start_next_round() {
-            pull.sources.end_round();
-            self.release_turn(id);
+        } else if std::mem::take(&mut download.needs_another_round) {
+            pull.reconciliation.start_next_round();
+            download.sources.end_round();
+            self.release_lease(id);
             true
         } else {
             self.end_pull(id, Ok(()));
@@ -271,14 +255,27 @@ impl Context {
         self.begin_step(id);
         let sent_at = self.now;
         self.send_sync_request(id.link, request, move |peer, response| {
-            peer.finish_step(id, |peer| {
-                let payload = response.map_err(PullError::Request)?;
-                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.received_bytes += payload.len() + EXCHANGE_OVERHEAD_BYTES;
-                    pull.sources.raise_latency(peer.now - sent_at);
-                }
-                handler(peer, payload)
-            });
+            let Some((pull, download)) = peer.sync.get_pull(id) else {
+                return;
+            };
+            if let Ok(payload) = &response {
+                download
+                    .window
+                    .record_listing(payload.len(), peer.now - sent_at);
+            }
+            let continuation = move |peer: &mut Self| {
+                peer.finish_step(id, |peer| {
+                    let payload = response.map_err(PullError::Request)?;
+                    if let Some(pull) = peer.sync.pulls.get_mut(&id) {
+                        pull.record_response(payload.len());
+                    }
+                    handler(peer, payload)
+                });
+            };
+            match &mut pull.provisional {
+                Some(provisional) => provisional.continuation = Some(Box::new(continuation)),
+                None => continuation(peer),
+            }
         });
     }
 
@@ -319,6 +316,16 @@ impl Context {
         }
     }
 
+    fn record_fetched_winner(&mut self, id: PullId) {
+        self.sync.fetched_count += 1;
+        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+            pull.won_count += 1;
+            if pull.can_extend_lease() {
+                self.sync.downloader.extend_lease(id, self.now);
+            }
+        }
+    }
+
     fn store_fetched_edits(&mut self, id: PullId) -> Result<(), PullError> {
         while self.store.is_accepting_writes() {
             let pull = self.sync.pulls.get_mut(&id);
@@ -332,7 +339,6 @@ impl Context {
             };
             let outcome = match acceptance {
                 Acceptance::Won => {
-                    pull.won_count += 1;
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER + edit.body.synopsis.len();
                     let bytes_per_edit = pull.bytes_per_edit;
                     if !pull.is_catch_up {
@@ -342,17 +348,14 @@ impl Context {
                         );
                     }
                     self.meter_pulled_edit(&edit, bytes_per_edit);
-                    self.sync.fetched_count += 1;
-                    self.extend_turn(id);
+                    self.record_fetched_winner(id);
                     "won"
                 }
                 Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
                     if self.reader.get_last_position() > previous_position =>
                 {
-                    pull.won_count += 1;
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER;
-                    self.sync.fetched_count += 1;
-                    self.extend_turn(id);
+                    self.record_fetched_winner(id);
                     "generation"
                 }
                 Acceptance::AlreadyWinner => "duplicate",

@@ -30,11 +30,11 @@ pub(super) const SOLE_SOURCE_TIMEOUT: Duration = Duration::from_secs(300);
 const PARTNER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a further ready, trusted neighbor whose catalog differs widely can delay readiness
 /// without supplying winners.
-const DISSENT_TIMEOUT: Duration = Duration::from_secs(3);
+const DIVERGENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same for one whose first response has yet to show whether its catalog differs.
 const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Each winner that it supplies adds this, so it is awaited while it yields 50 a second.
-const DISSENT_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
+const DIVERGENCE_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
 /// A longer time between two evaluations means that the process was suspended.
 const MAX_POLL_GAP: Duration = Duration::from_secs(2);
 /// A timer that is this late means that the process was paused, and may have missed edits.
@@ -149,9 +149,9 @@ impl Context {
     /// Returns the state of the catch-up.
     pub fn get_sync_progress(&self) -> SyncProgress {
         let video_count = self.reader.get_fingerprint(0, 0).count;
-        let remaining_counts = self.sync.pulls.values().map(|pull| {
+        let remaining_counts = self.sync.pulls.iter().map(|(id, pull)| {
             let absent_count = pull.remote_video_count.saturating_sub(video_count);
-            absent_count.max(pull.get_queued_count() as u64)
+            absent_count.max(self.sync.downloader.count_queued_versions(*id) as u64)
         });
         let readiness = &self.sync.readiness;
         let partner_count = readiness.partners.len() + readiness.final_partners.len();
@@ -243,7 +243,7 @@ impl Context {
             self.enter_ready_state();
         } else if self.has_reconciled_enough()
             && self.has_quorum(&self.sync.readiness.list_partners())
-            && !self.is_surveying_neighbors()
+            && !self.is_extended_sync_running()
             && (!self.is_awaiting_voucher() || self.has_ready_member_partner())
         {
             if !self.has_ready_member_partner() {
@@ -309,11 +309,11 @@ impl Context {
     }
 
     /// Returns whether a ready, trusted neighbor has shown that the partners so far may be stale.
-    fn has_dissenting_neighbor(&self, quorum_at: Instant) -> bool {
+    fn has_divergent_neighbor(&self, quorum_at: Instant) -> bool {
         self.sync.pulls.iter().any(|(id, pull)| {
             let timeout =
-                DISSENT_TIMEOUT + DISSENT_TIMEOUT_PER_WINNER.mul_f64(pull.won_count as f64);
-            let is_awaited = (pull.descent.is_difference_large || pull.won_count > 0)
+                DIVERGENCE_TIMEOUT + DIVERGENCE_TIMEOUT_PER_WINNER.mul_f64(pull.won_count as f64);
+            let is_awaited = (pull.reconciliation.is_difference_large || pull.won_count > 0)
                 && (self.now - quorum_at < timeout || pull.is_delayed_locally());
             let is_unanswered = pull.received_bytes == 0
                 && pull.started_at < quorum_at
@@ -329,7 +329,7 @@ impl Context {
         let (readiness, preferred_count) = (&self.sync.readiness, self.count_preferred_partners());
         if preferred_count >= REQUIRED_PARTNER_COUNT {
             let quorum_at = *self.sync.readiness.quorum_at.get_or_insert(self.now);
-            return !self.has_dissenting_neighbor(quorum_at);
+            return !self.has_divergent_neighbor(quorum_at);
         }
         let Some(grace_ended_at) = readiness.grace_ended_at else {
             return false;

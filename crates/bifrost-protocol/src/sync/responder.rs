@@ -42,7 +42,8 @@ impl Responder {
                 salt,
                 items,
                 has_backlog,
-            } => self.pack_edits(*salt, items, *has_backlog)?,
+                accepts_model,
+            } => self.pack_edits(*salt, items, *has_backlog, *accepts_model)?,
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
             Request::Versions(request) => {
                 request.compute_response(&*self.reader, &self.roles, RESPONSE_TARGET_BYTES)?
@@ -119,6 +120,7 @@ impl Responder {
         salt: Salt,
         items: &[FetchItem],
         has_backlog: bool,
+        accepts_model: bool,
     ) -> Result<Vec<u8>, StoreError> {
         if has_backlog {
             self.reader.prefetch_winner_index();
@@ -144,7 +146,7 @@ impl Responder {
                 break;
             }
         }
-        Ok(writer.into_frame())
+        Ok(writer.into_frame(accepts_model))
     }
 
     fn list_range(&mut self, keys: RangeInclusive<VideoKey>) -> Result<RangePage, StoreError> {

@@ -17,8 +17,8 @@ use crate::{Context, Instant, LinkId};
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
 /// Limit on the pulls that run without a stall: one more than readiness needs.
 const MAX_ACTIVE_PULLS: usize = REQUIRED_PARTNER_COUNT + 1;
-/// Limit on all pulls.
-const MAX_PULLS: usize = 12;
+/// Limit on the confirmed pulls, and on the provisional ones.
+pub(super) const MAX_PULLS: usize = 12;
 /// A pull that has waited this long for a response makes room for another.
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// Minimum time between two pulls from one neighbor. Each failure doubles it.
@@ -26,13 +26,13 @@ const MIN_PULL_INTERVAL: Duration = Duration::from_millis(250);
 /// The wait after a first deferral, in which the partner usually catches up.
 const DEFERRAL_DELAY: Duration = Duration::from_secs(1);
 /// A pull of the catalog that wastes more than this counts as a failure.
-const TOLERATED_DESCENT_BYTES: usize = 32 * 1024;
+const TOLERATED_RECONCILIATION_BYTES: usize = 32 * 1024;
 /// The same for a pull of changes. Several neighbors list the same ones after a partition.
 const TOLERATED_STREAM_BYTES: usize = 256 * 1024;
 /// Limit on the backoff. It leaves time for a pull within the 10 minutes promised for convergence.
 const MAX_BACKOFF: Duration = Duration::from_secs(256);
 /// The backoff after a pull that was ended for its waste, which no honest neighbor causes.
-const WASTE_BACKOFF: Duration = Duration::from_secs(86_400);
+const UNPRODUCTIVE_BACKOFF: Duration = Duration::from_secs(86_400);
 /// The long-term rate at which one neighbor may supply edits that this peer refuses.
 const REFUSED_BYTES_PER_SECOND: u64 = 100;
 /// The burst and the long-term rate of one link's pulls that yield no winner.
@@ -53,9 +53,9 @@ pub(super) struct LinkSchedule {
     cursor: Option<u64>,
     /// The earliest time for the next pull.
     not_before: Instant,
-    /// The earliest time for the next descent. The catalogs are known to differ in edits that this
+    /// The earliest time for the next range reconciliation. The catalogs are known to differ in edits that this
     /// peer does not take, so pulls follow `cursor` until then.
-    descent_not_before: Instant,
+    reconciliation_not_before: Instant,
     /// The end of the last pull that was to cover the neighbor's catalog.
     last_pull_at: Instant,
     /// Consecutive pulls that failed or were wasteful.
@@ -67,13 +67,13 @@ pub(super) struct LinkSchedule {
 }
 
 impl LinkSchedule {
-    pub fn new(descent_not_before: Instant) -> Self {
+    pub fn new(reconciliation_not_before: Instant) -> Self {
         Self {
             is_pull_due: true,
             advertised_position: None,
             cursor: None,
             not_before: Instant::default(),
-            descent_not_before,
+            reconciliation_not_before,
             last_pull_at: Instant::default(),
             failure_count: 0,
             deferral_count: 0,
@@ -89,8 +89,11 @@ impl LinkSchedule {
             Some(cursor) if self.is_pull_due => Some(Scope::SinceCursor(cursor)),
             _ => advertised,
         };
-        if self.is_pull_due && (self.descent_not_before <= now || cheap_scope.is_none()) {
-            return Some((Scope::Catalog, self.not_before.max(self.descent_not_before)));
+        if self.is_pull_due && (self.reconciliation_not_before <= now || cheap_scope.is_none()) {
+            return Some((
+                Scope::Catalog,
+                self.not_before.max(self.reconciliation_not_before),
+            ));
         }
         Some((cheap_scope?, self.not_before))
     }
@@ -106,13 +109,13 @@ impl LinkSchedule {
             self.last_pull_at = now;
         }
         let tolerated_bytes = match pull.scope {
-            Scope::Catalog => TOLERATED_DESCENT_BYTES,
+            Scope::Catalog => TOLERATED_RECONCILIATION_BYTES,
             _ => TOLERATED_STREAM_BYTES,
         };
-        let is_wasteful = pull.get_wasted_bytes() > tolerated_bytes;
+        let is_unproductive = pull.get_unproductive_bytes() > tolerated_bytes;
         let mut delay = MIN_PULL_INTERVAL;
         match result {
-            Ok(()) if !is_wasteful => {
+            Ok(()) if !is_unproductive => {
                 self.failure_count = 0;
             }
             Err(PullError::Deferred) => {
@@ -132,7 +135,7 @@ impl LinkSchedule {
             delay = delay.max(self.empty_pulls.get_wait(now, 1.0));
         }
         self.not_before = match result {
-            Err(PullError::TooWasteful) => now + WASTE_BACKOFF,
+            Err(PullError::Unproductive) => now + UNPRODUCTIVE_BACKOFF,
             _ => now + delay.min(MAX_BACKOFF),
         };
 
@@ -140,12 +143,12 @@ impl LinkSchedule {
             Duration::from_secs(pull.refused_bytes as u64 / REFUSED_BYTES_PER_SECOND);
         if pull.scope == Scope::Catalog && result.is_ok() {
             self.deferral_count = 0;
-            let waste_delay = if is_wasteful {
+            let unproductive_delay = if is_unproductive {
                 MAX_BACKOFF
             } else {
                 Duration::ZERO
             };
-            self.descent_not_before = now + refusal_delay.max(waste_delay);
+            self.reconciliation_not_before = now + refusal_delay.max(unproductive_delay);
         } else {
             self.not_before = self.not_before.max(now + refusal_delay);
         }
@@ -174,9 +177,10 @@ impl Context {
             let stall_duration = STALL_DURATION * self.get_timeout_factor();
             let is_active =
                 |pull: &&Pull| pull.step_count == 0 || self.now - pull.progress_at < stall_duration;
-            let active_count = self.sync.pulls.values().filter(is_active).count();
+            let pulls = (self.sync.pulls.values()).filter(|pull| pull.provisional.is_none());
+            let active_count = pulls.clone().filter(is_active).count();
             let timer = Timer::Sync(SyncTimer::Schedule);
-            if active_count >= MAX_ACTIVE_PULLS || self.sync.pulls.len() >= MAX_PULLS {
+            if active_count >= MAX_ACTIVE_PULLS || pulls.count() >= MAX_PULLS {
                 return self.advance_timer(timer, STALL_DURATION / 2);
             }
             let due = candidates
@@ -197,7 +201,7 @@ impl Context {
                 state.schedule.advertised_position = None;
             }
             self.record_pull_start();
-            self.start_pull(link, scope);
+            self.start_pull(link, scope, None);
         }
     }
 
@@ -235,7 +239,7 @@ impl Context {
         let is_eligible = |link: LinkId| match self.rank_partner(link) {
             (is_partner_ready, _) if self.is_ready() => is_partner_ready,
             (true, true) => true,
-            (true, false) if self.sync.survey_started_at.is_some() => true,
+            (true, false) if self.sync.extended_sync_started_at.is_some() => true,
             _ => self.is_grace_period_over(),
         };
         let get_candidate = |(link, state): (&LinkId, &SyncLink)| {
@@ -247,10 +251,9 @@ impl Context {
     }
 
     pub(super) fn end_pull(&mut self, id: PullId, result: Result<(), PullError>) {
-        let Some(pull) = self.sync.pulls.remove(&id) else {
+        let Some(pull) = self.remove_pull(id) else {
             return;
         };
-        self.release_turn(id);
         let outcome = match (&result, pull.scope) {
             (Ok(()), Scope::Catalog) => "catalog",
             (Ok(()), _) => "changes",
@@ -293,7 +296,7 @@ impl Context {
         }
     }
 
-    /// Makes a descent on `link` due if edits that it supplied were refused and are now valid.
+    /// Makes a reconciliation on `link` due if edits that it supplied were refused and are now valid.
     pub(super) fn retry_refused_edits(&mut self, link: LinkId) {
         let is_pulling = self.is_pulling_from(link);
         let Some(state) = self.sync.links.get_mut(&link).filter(|_| !is_pulling) else {
@@ -305,7 +308,7 @@ impl Context {
         if schedule.refused_samples.len() < sample_count {
             schedule.is_pull_due = true;
             schedule.not_before = self.now;
-            schedule.descent_not_before = self.now;
+            schedule.reconciliation_not_before = self.now;
             self.sync.readiness.remove_partner(&state.peer);
         }
     }
@@ -314,7 +317,7 @@ impl Context {
     pub(super) fn save_backoff(&mut self, state: &SyncLink) {
         let backoffs = &mut self.sync.backoffs;
         backoffs.retain(|_, not_before| *not_before > self.now);
-        let not_before = (state.schedule.descent_not_before).max(state.schedule.not_before);
+        let not_before = (state.schedule.reconciliation_not_before).max(state.schedule.not_before);
         if not_before > self.now + MAX_BACKOFF && backoffs.len() < MAX_SAVED_BACKOFF_COUNT {
             backoffs.insert(state.peer, not_before);
         }

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::requests::PIN_DURATION;
-use super::{SyncTimer, Timer};
 use crate::{Context, Instant, LinkId};
 
 const MAX_TIMEOUT_FACTOR: u32 = 8;
@@ -82,7 +81,7 @@ impl Context {
         self.suspect_congestion();
         let is_deferred = self.is_congestion_test_open();
         if is_deferred {
-            self.advance_timer(Timer::Sync(SyncTimer::Resume), TEST_POLL_INTERVAL);
+            self.resume_pulls_after(TEST_POLL_INTERVAL);
         }
         is_deferred
     }

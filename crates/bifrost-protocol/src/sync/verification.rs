@@ -11,7 +11,7 @@ use bifrost_record::{
     verify_edits_with_cache,
 };
 
-use super::fetch::{BaseMode, QueuedVersion};
+use super::downloader::{BaseMode, BatchId, QueuedVersion, Work};
 use super::message::{Generations, apply_generation};
 use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
@@ -42,7 +42,7 @@ pub(super) struct UnpackedResponse {
 /// The responses that are received and not yet verified. Each is a step of its pull.
 #[derive(Default)]
 pub(super) struct VerificationQueue {
-    waiting: VecDeque<(LinkId, Unpacker)>,
+    waiting: VecDeque<((BatchId, LinkId), Unpacker)>,
     job_count: usize,
     keys: Arc<KeyCache>,
 }
@@ -73,6 +73,11 @@ impl Delivery {
 }
 
 impl VerificationQueue {
+    /// Returns whether responses arrive faster than they are verified and stored.
+    pub fn is_saturated(&self) -> bool {
+        self.count_responses() >= MAX_JOB_COUNT
+    }
+
     pub fn count_responses(&self) -> usize {
         self.waiting.len() + self.job_count
     }
@@ -82,13 +87,13 @@ impl Context {
     /// Queues a response from `source`, which `unpack` decodes.
     pub(super) fn enqueue_verification(
         &mut self,
-        id: PullId,
+        batch: BatchId,
         source: LinkId,
         unpack: impl FnOnce(&RoleTable) -> Result<UnpackedResponse, Violation> + Send + 'static,
     ) {
-        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+        if let Some(pull) = self.sync.pulls.get_mut(&batch.pull) {
             pull.step_count += 1;
-            (pull.verification.waiting).push_back((source, Box::new(unpack)));
+            (pull.verification.waiting).push_back(((batch, source), Box::new(unpack)));
         }
     }
 
@@ -110,7 +115,7 @@ impl Context {
             let compute = move |_: &dyn StoreReader| {
                 let responses = unpackers.into_iter().map(|unpack| unpack(&roles));
                 let mut results = verify_responses(&community, &keys, responses.collect());
-                for (source, result) in sources.iter().zip(&mut results) {
+                for ((_, source), result) in sources.iter().zip(&mut results) {
                     // Refusals count against the partner, which the next round asks for these videos.
                     if *source != id.link
                         && let Ok(delivery) = result
@@ -125,7 +130,9 @@ impl Context {
                     pull.verification.job_count -= 1;
                     pull.step_count -= response_count - 1;
                 }
-                results.try_for_each(|(source, result)| peer.add_delivery(id, source, result))
+                results.try_for_each(|((batch, source), result)| {
+                    peer.add_delivery(batch, source, result)
+                })
             });
         }
     }
@@ -133,10 +140,11 @@ impl Context {
     /// Adds the result of verifying a response from `source` to the pull.
     fn add_delivery(
         &mut self,
-        id: PullId,
+        batch: BatchId,
         source: LinkId,
         result: Result<Delivery, Violation>,
     ) -> Result<(), PullError> {
+        let id = batch.pull;
         let delivery = match result {
             Ok(delivery) => delivery,
             Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
@@ -153,16 +161,17 @@ impl Context {
         ] {
             self.metrics.add("pulled_deltas", kind, count);
         }
-        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+        if let Some((pull, download)) = self.sync.get_pull(id) {
+            download.finish_batch(batch);
             if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
-                pull.sources.exclude_source(source);
+                download.sources.exclude_source(source);
             }
             (pull.fetched).extend(delivery.edits.into_iter().map(|edit| (source, edit)));
-            pull.references.extend(delivery.references);
-            pull.known_base_count += delivery.delta_count;
-            pull.unknown_base_count += delivery.unknown_base_count + delivery.block_delta_count;
+            download.repeat_work(Work::Versions(delivery.references));
+            download.known_base_count += delivery.delta_count;
+            download.unknown_base_count += delivery.unknown_base_count + delivery.block_delta_count;
             for keys in delivery.ranges {
-                pull.ranges.push_front(keys);
+                download.repeat_work(Work::Range(keys));
             }
         }
         Ok(())

@@ -155,6 +155,10 @@ impl Model {
         for (key, (_, edit)) in &self.winners {
             assert_eq!(reader.get_winner(*key).unwrap().as_ref(), Some(edit));
             assert_eq!(
+                reader.find_winner(*key..=*key),
+                Ok(Some(WinnerSummary::from_edit(edit)))
+            );
+            assert_eq!(
                 reader.get_winner_version(*key),
                 Ok(WinnerVersion::from_edit(edit))
             );

@@ -84,7 +84,7 @@ fn list_pairs(node: &Node, (_, left, right): Candidate) -> Vec<(VerifiedEdit, Ve
 #[test]
 fn catalogs_with_equal_fingerprints_converge() {
     let mut simulation = start_community(Blueprint::with_members(1, 2));
-    // The descent compares the children of the root, so all videos are in the first child.
+    // Reconciliation compares the children of the root, so all videos are in the first child.
     let videos = (0..)
         .map(make_video)
         .filter(|video| video.compute_key().0 >> 124 == 0);

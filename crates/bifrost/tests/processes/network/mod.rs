@@ -1,5 +1,6 @@
 //! Communities of real processes, driven through the testbed.
 
+mod deltas;
 mod durability;
 mod merging;
 mod moderation;

@@ -1,19 +1,19 @@
-//! The descent into the key prefixes whose fingerprints differ. It finds every difference.
+//! Range reconciliation finds every difference, by comparing the fingerprints of ever longer key prefixes.
 //!
 //! A small prefix is listed, and one in which this peer has almost nothing is downloaded. A
-//! difference that an edit in flight causes is gone one round trip later, so it ends the descent
+//! difference that an edit in flight causes is gone one round trip later, so it ends the reconciliation
 //! after a level or two. If chosen edits cancel out in the fingerprints, the catalog's checksum
 //! still differs, and all winners are listed.
 
 use bifrost_record::decode;
 
-use super::fetch::BaseMode;
 use super::message::{
     FingerprintPage, MAX_PREFIXES_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, ReferenceLists, Request,
 };
-use super::prefix::{CatalogHashes, Prefix, Reference, Salt};
+use super::prefix::{CatalogHashes, Prefix, Reference, Salt, ShortHash};
 use super::pull::{PullError, PullId, check_response};
 use crate::Context;
+use crate::store::StoreReader;
 
 /// A prefix with at most this many expected winners is listed, which costs less than descending.
 const MAX_LISTED_COUNT: u64 = 16;
@@ -25,35 +25,33 @@ const LARGE_DIFFERENCE_CHILD_COUNT: usize = 14;
 /// How often in a row a pull on one link is deferred because the partner is catching up.
 const MAX_DEFERRAL_COUNT: u32 = 4;
 
-/// The state of a pull's descent.
-pub(super) struct Descent {
+/// The state of a pull's reconciliation.
+pub(super) struct RangeReconciliation {
     /// Prefixes whose children are to be compared.
     parents: Vec<Prefix>,
     /// Prefixes to be listed.
     listings: Vec<Prefix>,
-
-    /// Whether work of this round was dropped, or given to another neighbor than the partner.
-    pub needs_another_round: bool,
+    /// The partner's hashes of the root's children, from the last comparison.
+    root_hashes: Vec<ShortHash>,
     /// Whether the last comparison of the root showed a large difference.
     pub is_difference_large: bool,
     /// Whether the change stream has had its chance in this round.
     has_streamed: bool,
-    /// Whether the root is compared again only once the turn is available.
-    awaits_turn: bool,
+    /// Whether the root is compared again only once the lease is available.
+    awaits_lease: bool,
     /// Whether a collision has made this pull list the whole catalog.
     has_listed_catalog: bool,
 }
 
-impl Descent {
+impl RangeReconciliation {
     pub fn new(starts_at_root: bool, has_streamed: bool) -> Self {
         Self {
             parents: starts_at_root.then_some(Prefix::ROOT).into_iter().collect(),
             listings: Vec::new(),
-
-            needs_another_round: false,
+            root_hashes: Vec::new(),
             is_difference_large: false,
             has_streamed,
-            awaits_turn: false,
+            awaits_lease: false,
             has_listed_catalog: false,
         }
     }
@@ -63,42 +61,45 @@ impl Descent {
         !self.parents.is_empty() || !self.listings.is_empty()
     }
 
-    /// Returns to the root if this round does not prove that the partner is covered.
-    pub fn start_next_round(&mut self) -> bool {
-        let is_needed = self.needs_another_round;
-        if is_needed {
-            *self = Self {
-                awaits_turn: true,
-                has_listed_catalog: self.has_listed_catalog,
-                is_difference_large: self.is_difference_large,
-                ..Self::new(true, false)
-            };
-        }
-        is_needed
+    /// Returns to the root, because this round does not prove that the partner is covered.
+    pub fn start_next_round(&mut self) {
+        self.parents.push(Prefix::ROOT);
+        self.awaits_lease = true;
+        self.has_streamed = false;
     }
 }
 
 impl Context {
-    /// Sends the next request of the descent, and returns false if it has to wait.
-    pub(super) fn continue_descent(&mut self, id: PullId) -> bool {
-        let awaits_turn = (self.sync.pulls.get(&id)).is_some_and(|pull| pull.descent.awaits_turn);
-        if awaits_turn && !self.is_turn_available(id) {
+    /// Sends the next request of the reconciliation, and returns false if it has to wait.
+    pub(super) fn continue_reconciliation(&mut self, id: PullId) -> bool {
+        let awaits_lease =
+            (self.sync.pulls.get(&id)).is_some_and(|pull| pull.reconciliation.awaits_lease);
+        if awaits_lease && !self.is_lease_available(id) {
             return false;
         }
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+        let Some((pull, download)) = self.sync.get_pull(id) else {
             return false;
         };
-        let (descent, salt) = (&mut pull.descent, pull.salt);
-        descent.awaits_turn = false;
-        if descent.listings.is_empty() {
-            let parents = take_prefixes(&mut descent.parents);
+        let (reconciliation, salt) = (&mut pull.reconciliation, pull.salt);
+        if std::mem::take(&mut reconciliation.awaits_lease) {
+            // If another pull has fetched the difference, readiness need not wait for this partner.
+            let differing = list_differing_children(
+                &*self.reader,
+                salt,
+                &[Prefix::ROOT],
+                &reconciliation.root_hashes,
+            );
+            reconciliation.is_difference_large &= differing.len() >= LARGE_DIFFERENCE_CHILD_COUNT;
+        }
+        if reconciliation.listings.is_empty() {
+            let parents = take_prefixes(&mut reconciliation.parents);
             if parents == [Prefix::ROOT] && pull.step_count == 0 {
                 // Nothing is in progress, so this comparison covers all earlier work.
-                descent.needs_another_round = false;
+                download.needs_another_round = false;
             }
             self.request_fingerprints(id, salt, parents);
         } else {
-            let prefixes = take_prefixes(&mut descent.listings);
+            let prefixes = take_prefixes(&mut reconciliation.listings);
             self.request_references(id, salt, prefixes);
         }
         true
@@ -112,36 +113,38 @@ impl Context {
         self.send_pull_request(id, request, move |peer, payload| {
             let page: FingerprintPage = decode(&payload)?;
             check_response(page.children.len() == parents.len(), "fingerprints")?;
-            let children = parents.iter().flat_map(|parent| parent.list_children());
-            let differing: Vec<_> = (children.zip(page.children.as_flattened()))
-                .map(|(child, hash)| (child, child.get_fingerprint(&*peer.reader), hash))
-                .filter(|(_, local, hash)| salt.hash_fingerprint(*local) != **hash)
-                .map(|(child, local, _)| (child, local.count))
-                .collect();
-            if parents == [Prefix::ROOT] && !peer.should_descend(id, &page, differing.len())? {
+            let differing = list_differing_children(
+                &*peer.reader,
+                salt,
+                &parents,
+                page.children.as_flattened(),
+            );
+            if parents == [Prefix::ROOT]
+                && !peer.should_compare_children(id, &page, differing.len())?
+            {
                 return Ok(());
             }
-            let Some(pull) = peer.sync.pulls.get_mut(&id) else {
+            let Some((pull, download)) = peer.sync.get_pull(id) else {
                 return Ok(());
             };
             pull.cursor.get_or_insert(page.position);
             if parents == [Prefix::ROOT]
                 && CatalogHashes::from_store(salt, &*peer.reader).is_collision(page.catalog)
-                && !std::mem::replace(&mut pull.descent.has_listed_catalog, true)
+                && !std::mem::replace(&mut pull.reconciliation.has_listed_catalog, true)
             {
                 peer.metrics
                     .add("sync_fingerprint_collisions", "catalog", 1);
-                pull.descent.listings.push(Prefix::ROOT);
+                pull.reconciliation.listings.push(Prefix::ROOT);
                 return Ok(());
             }
             for (child, local_count) in differing {
                 let expected_count = child.estimate_count(page.video_count);
                 if local_count <= expected_count / DOWNLOAD_RATIO {
-                    pull.ranges.push_back(child.get_keys());
+                    download.add_range(child.get_keys());
                 } else if expected_count > MAX_LISTED_COUNT && child.has_child_fingerprints() {
-                    pull.descent.parents.push(child);
+                    pull.reconciliation.parents.push(child);
                 } else {
-                    pull.descent.listings.push(child);
+                    pull.reconciliation.listings.push(child);
                 }
             }
             Ok(())
@@ -150,14 +153,14 @@ impl Context {
 
     /// Decides how to proceed from the root, of which `differing_count` children differ. A large
     /// difference is first left to another running pull, the change stream or the partner.
-    fn should_descend(
+    fn should_compare_children(
         &mut self,
         id: PullId,
         page: &FingerprintPage,
         differing_count: usize,
     ) -> Result<bool, PullError> {
         let is_large = differing_count >= LARGE_DIFFERENCE_CHILD_COUNT;
-        let has_turn = is_large && self.take_turn(id);
+        let has_lease = is_large && self.take_lease(id);
         let local_count = Prefix::ROOT.get_fingerprint(&*self.reader).count;
         let stream = self.make_recent_stream();
         let (is_ready, is_stale) = (self.is_ready(), self.is_stale());
@@ -167,14 +170,15 @@ impl Context {
             return Ok(false);
         };
         pull.remote_video_count = page.video_count;
-        pull.descent.is_difference_large = is_large;
+        pull.reconciliation.is_difference_large = is_large;
+        pull.reconciliation.root_hashes = page.children.concat();
         let can_stream =
-            !pull.descent.has_streamed && local_count > page.video_count / DOWNLOAD_RATIO;
-        if is_large && (!has_turn || (can_stream && stream.is_some())) {
-            pull.descent.parents.push(Prefix::ROOT);
-            pull.descent.awaits_turn = !has_turn;
-            pull.descent.has_streamed |= has_turn;
-            pull.stream = stream.filter(|_| has_turn);
+            !pull.reconciliation.has_streamed && local_count > page.video_count / DOWNLOAD_RATIO;
+        if is_large && (!has_lease || (can_stream && stream.is_some())) {
+            pull.reconciliation.parents.push(Prefix::ROOT);
+            pull.reconciliation.awaits_lease = !has_lease;
+            pull.reconciliation.has_streamed |= has_lease;
+            pull.stream = stream.filter(|_| has_lease);
             return Ok(false);
         }
         let is_partner_behind = page.is_behind && deferral_count < MAX_DEFERRAL_COUNT;
@@ -201,7 +205,7 @@ impl Context {
                 lists.len() == prefixes.len() && lists.iter().flatten().all(is_bounded),
                 "references",
             )?;
-            let Some(pull) = peer.sync.pulls.get_mut(&id) else {
+            let Some((pull, download)) = peer.sync.get_pull(id) else {
                 return Ok(());
             };
             let mut listed = Vec::new();
@@ -209,9 +213,9 @@ impl Context {
                 match list {
                     Some(list) => listed.push((prefix, list)),
                     None if prefix.has_children() => {
-                        pull.descent.listings.extend(prefix.list_children());
+                        pull.reconciliation.listings.extend(prefix.list_children());
                     }
-                    None => pull.ranges.push_back(prefix.get_keys()),
+                    None => download.add_range(prefix.get_keys()),
                 }
             }
             peer.enqueue_unknown_references(id, salt, listed);
@@ -240,12 +244,8 @@ impl Context {
                 Ok::<_, PullError>(unknown)
             },
             move |peer, unknown| {
-                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.references.extend(
-                        unknown?
-                            .into_iter()
-                            .map(|reference| (reference, BaseMode::Named)),
-                    );
+                if let Some(download) = peer.sync.downloader.get_download(id) {
+                    download.add_references(unknown?);
                 }
                 Ok(())
             },
@@ -253,7 +253,22 @@ impl Context {
     }
 }
 
-/// Takes from the end, so that the descent is depth-first and its queues stay short.
+/// Lists the children of `parents` that differ from the partner's `hashes`, each with its local count.
+fn list_differing_children(
+    reader: &dyn StoreReader,
+    salt: Salt,
+    parents: &[Prefix],
+    hashes: &[ShortHash],
+) -> Vec<(Prefix, u64)> {
+    let children = parents.iter().flat_map(|parent| parent.list_children());
+    (children.zip(hashes))
+        .map(|(child, hash)| (child, child.get_fingerprint(reader), hash))
+        .filter(|(_, local, hash)| salt.hash_fingerprint(*local) != **hash)
+        .map(|(child, local, _)| (child, local.count))
+        .collect()
+}
+
+/// Takes from the end, so that the reconciliation is depth-first and its queues stay short.
 fn take_prefixes(prefixes: &mut Vec<Prefix>) -> Vec<Prefix> {
     prefixes.split_off(prefixes.len().saturating_sub(MAX_PREFIXES_PER_REQUEST))
 }
