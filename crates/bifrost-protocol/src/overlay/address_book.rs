@@ -14,7 +14,7 @@ use super::discovery::PeerLoad;
 use crate::store::Table;
 use crate::{Context, Instant};
 
-/// Addresses at which this peer has had a neighbor. Unverified cannot displace them.
+/// Addresses at which this peer has had a neighbor. Unverified ones cannot displace them.
 const MAX_VERIFIED_COUNT: usize = 128;
 /// Addresses that are known only from samples.
 const MAX_UNVERIFIED_COUNT: usize = 96;
