@@ -42,7 +42,9 @@ pub(super) struct AnnouncementQueue {
 #[derive(Default)]
 pub(super) struct AnnouncerRecord {
     unannounced_count: u16,
-    announced_at: Instant,
+    /// When the first unannounced edit arrived.
+    silent_since: Instant,
+    is_overdue: bool,
     avoided_until: Instant,
 }
 
@@ -97,13 +99,28 @@ impl AnnouncementQueue {
     }
 }
 
+impl AnnouncerRecord {
+    /// Counts a new edit, and returns true once if the silence exceeds `timeout`.
+    fn record_edit(&mut self, now: Instant, timeout: Duration) -> bool {
+        if self.unannounced_count == 0 {
+            (self.silent_since, self.is_overdue) = (now, false);
+        }
+        self.unannounced_count = self.unannounced_count.saturating_add(1);
+        let is_overdue = now - self.silent_since > timeout;
+        if is_overdue && self.unannounced_count > MAX_UNANNOUNCED_COUNT {
+            (self.unannounced_count, self.avoided_until) = (0, now + SILENCE_PENALTY);
+        }
+        is_overdue && !std::mem::replace(&mut self.is_overdue, true)
+    }
+}
+
 impl Announcers {
     pub fn add_temporary_link(&mut self, link: LinkId, now: Instant) {
         self.temporary_links.retain(|_, expiry| now < *expiry);
         (self.temporary_links).insert(link, now + FORMER_ANNOUNCER_DURATION);
     }
 
-    pub fn list_links(&self) -> impl Iterator<Item = LinkId> + use<> {
+    fn list_links(&self) -> impl Iterator<Item = LinkId> + use<> {
         self.links.into_iter().flatten()
     }
 
@@ -115,11 +132,7 @@ impl Announcers {
 
 impl Context {
     pub(super) fn select_announcers(&mut self) {
-        let config = &self.config.broadcast;
-        let intervals_ms = [
-            config.announcement_interval_ms,
-            config.second_announcement_interval_ms,
-        ];
+        let intervals_ms = self.get_announcement_intervals_ms();
         let previous = self.broadcast.announcers.links;
         let first = self.choose_announcer(previous[0], None);
         let announcers = [
@@ -136,6 +149,7 @@ impl Context {
                 && let Some(link) = link.or(first)
             {
                 self.request_pull(link);
+                self.check_relay_links();
             }
         }
         for link in previous.into_iter().flatten() {
@@ -207,19 +221,32 @@ impl Context {
         links
             .into_iter()
             .for_each(|link| self.schedule_announcement(link));
-        for link in self.broadcast.announcers.list_links() {
-            if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
-                let record = &mut neighbor.announcer_record;
-                if record.unannounced_count == 0 {
-                    record.announced_at = self.now;
-                }
-                record.unannounced_count = record.unannounced_count.saturating_add(1);
-                if record.unannounced_count > MAX_UNANNOUNCED_COUNT
-                    && self.now - record.announced_at > FORMER_ANNOUNCER_DURATION
-                {
-                    record.unannounced_count = 0;
-                    record.avoided_until = self.now + SILENCE_PENALTY;
-                }
+        self.check_announcers();
+    }
+
+    fn get_announcement_intervals_ms(&self) -> [u16; 2] {
+        let config = &self.config.broadcast;
+        [
+            config.announcement_interval_ms,
+            config.second_announcement_interval_ms,
+        ]
+    }
+
+    /// A new edit has arrived. Pings an announcer that has been silent about the previous ones: a
+    /// peer that has lost both would otherwise notice nothing until their heartbeats are due.
+    fn check_announcers(&mut self) {
+        let announcers = self.broadcast.announcers.list_links();
+        for (link, interval_ms) in announcers.zip(self.get_announcement_intervals_ms()) {
+            let Some(state) = self.links.get(&link) else {
+                continue;
+            };
+            let timeout = Duration::from_millis(interval_ms.into())
+                + self.get_reply_timeout(state)
+                + self.get_pull_delay();
+            if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link)
+                && neighbor.announcer_record.record_edit(self.now, timeout)
+            {
+                self.check_link(link);
             }
         }
     }
