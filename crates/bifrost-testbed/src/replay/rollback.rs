@@ -61,7 +61,7 @@ impl Replay {
         .await;
         self.record(Record::RollbackStart);
         self.cluster
-            .run_subcommand(0, "rollback", &[invite_id, "--block"])
+            .run_subcommand(0, "rollback", &[invite_id, "--block", "--yes"])
             .await?;
         poll_until(
             deadline - Instant::now(),
