@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds bifrost, gossipsub and iroh-gossip, replays the same traces on them in turn, and prints
-# one JSON line per run. See docs/comparison.md.
+# one JSON line per run. See docs/benchmarks.md.
 set -euo pipefail
 
 print_usage() {

@@ -1,63 +1,86 @@
 #!/usr/bin/env python3
-"""Plots p99 staleness against received bytes, from the result lines of compare.sh."""
+"""Plots staleness and received bytes from result lines, with one marker per run."""
 
 import argparse
 import json
-from collections import defaultdict
 from pathlib import Path
-from statistics import median
+from typing import Any
 
+from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import NullFormatter, StrMethodFormatter
 
 COLORS = {"bifrost": "#0072b2", "gossipsub": "#d55e00", "iroh-gossip": "#009e73"}
-# The longest one-way delay between two sites.
-LATENCY_LIMIT_MS = 60
+DEFAULT_COLOR = "#666666"
+FIELD_LABELS = {
+    "p99_ms": "p99 staleness (ms)",
+    "p999_ms": "p99.9 staleness (ms)",
+    "bytes_per_edit": "IP bytes per edit (log scale)",
+}
 
-Points = dict[tuple[str, str], list[tuple[float, float]]]
+Run = dict[str, Any]
+RunsBySystem = dict[str, list[Run]]
 
 
-def read_points(paths: list[Path]) -> Points:
-    """Returns (bytes_per_edit, p99_ms) of each run, by system and payload."""
-    points: Points = defaultdict(list)
+def read_runs(paths: list[Path]) -> dict[tuple[int, ...], RunsBySystem]:
+    """Groups the runs by `period_s` in ascending order, then by system and payload."""
+    periods: dict[tuple[int, ...], RunsBySystem] = {}
     for path in paths:
         for line in filter(str.strip, path.read_text().splitlines()):
             run = json.loads(line)
-            if run["p99_ms"] is None:
-                raise SystemExit(f"{path}: p99_ms of {run['system']} is infinite")
-            point = (run["bytes_per_edit"], run["p99_ms"])
-            points[run["system"], run["payload"]].append(point)
-    return points
+            label = run["system"]
+            if run["payload"].isdigit():
+                label += f", {run['payload']} B"
+            systems = periods.setdefault(tuple(run.get("period_s", ())), {})
+            systems.setdefault(label, []).append(run)
+    return dict(sorted(periods.items()))
 
 
-def draw_figure(points: Points) -> Figure:
-    """Draws one marker per run; those of fixed-size payloads are hollow."""
-    figure = Figure(figsize=(8, 4.5), layout="constrained")
-    axes = figure.subplots()
-    for (system, payload), runs in points.items():
-        byte_counts, latencies_ms = zip(*runs, strict=True)
-        color = COLORS.get(system, "#666666")
-        is_fixed_size = payload.isdigit()
-        fill_color = "none" if is_fixed_size else color
-        axes.scatter(byte_counts, latencies_ms, edgecolors=color, facecolors=fill_color)
-        axes.annotate(
-            f"{system}, {payload} B" if is_fixed_size else system,
-            (median(byte_counts), max(latencies_ms)),
-            xytext=(0, 8),
-            textcoords="offset points",
-            horizontalalignment="center",
-            color=color,
-        )
-    axes.axhline(LATENCY_LIMIT_MS, color="gray", linestyle=":", label="direct path")
-    axes.set(xscale="log", yscale="log", ylabel="p99 staleness (ms)")
-    axes.set_xlabel("IP bytes received per peer and edit")
-    axes.set_xticks([300, 1000, 3000, 10_000, 30_000])
-    axes.set_yticks([50, 100, 200, 500, 1000])
-    for axis in (axes.xaxis, axes.yaxis):
-        axis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
-        axis.set_minor_formatter(NullFormatter())
+def draw_panel(axes: Axes, systems: RunsBySystem, field: str) -> None:
+    """Draws `field` of each run, in one row per system.
+
+    A null percentile falls on a missed delivery, and is an arrow at the right edge.
+    """
+    for row_index, runs in enumerate(systems.values()):
+        color = COLORS.get(runs[0]["system"], DEFAULT_COLOR)
+        for value in (run[field] for run in runs if field in run):
+            if value is None:
+                transform = axes.get_yaxis_transform()
+                axes.plot(0.98, row_index, ">", color=color, transform=transform)
+            else:
+                axes.plot(value, row_index, "o", color=color, alpha=0.6)
+    axes.set_yticks(range(len(systems)), list(systems))
+    axes.set_ylim(len(systems) - 0.5, -0.5)
     axes.grid(alpha=0.3)
-    axes.legend(loc="upper left")
+
+
+def format_x_axis(axes: Axes, field: str) -> None:
+    """Sets the label and the scale that all panels of `field` share."""
+    axes.set_xlabel(FIELD_LABELS[field])
+    if field == "bytes_per_edit":
+        axes.set_xscale("log")
+        axes.set_xlim(left=min(100, axes.get_xlim()[0]))
+    else:
+        axes.set_xlim(left=0)
+    axes.xaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
+    axes.xaxis.set_minor_formatter(NullFormatter())
+
+
+def draw_figure(periods: list[RunsBySystem], titles: list[str]) -> Figure:
+    """Draws one row of panels per period, and one column per field that any run has."""
+    runs = [run for systems in periods for group in systems.values() for run in group]
+    fields = [field for field in FIELD_LABELS if any(field in run for run in runs)]
+    height_inches = 0.6 + sum(0.5 + 0.3 * len(systems) for systems in periods)
+    figure = Figure(figsize=(9, height_inches), layout="constrained")
+    grid = figure.subplots(
+        len(periods), len(fields), sharex="col", sharey="row", squeeze=False
+    )
+    for row, systems, title in zip(grid, periods, titles, strict=True):
+        row[0].set_title(title, loc="left", fontsize="medium", fontweight="bold")
+        for axes, field in zip(row, fields, strict=True):
+            draw_panel(axes, systems, field)
+    for axes, field in zip(grid[-1], fields, strict=True):
+        format_x_axis(axes, field)
     return figure
 
 
@@ -65,8 +88,22 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("results", type=Path, nargs="+", help="JSON Lines files")
     parser.add_argument("--output", type=Path, required=True, help="PNG or SVG file")
+    parser.add_argument(
+        "--title",
+        action="append",
+        dest="titles",
+        help="repeat once for each period, in ascending order; default: its seconds",
+    )
     arguments = parser.parse_args()
-    draw_figure(read_points(arguments.results)).savefig(arguments.output, dpi=130)
+    periods = read_runs(arguments.results)
+    if not periods:
+        parser.error("the files in `results` have no result line")
+    titles = arguments.titles or [
+        f"{period[0]} to {period[1]} s" if period else "" for period in periods
+    ]
+    if len(titles) != len(periods):
+        parser.error(f"expected {len(periods)} --title options, got {len(titles)}")
+    draw_figure(list(periods.values()), titles).savefig(arguments.output, dpi=130)
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 The goal: with 500 fake identities sending 5,000 edits a minute, an honest peer receives at most 1.2 times its
 quiet bytes, and fixes and members' edits keep their staleness. Simulated figures are single runs of
 `bifrost-sim run --peers 1000 --corpus FILE [--sybils 500] --duration-s N`, with real text. The simulator's ring
-runs honest code: it spams, but obeys refusals. Real-process figures are in `docs/threat-model.md`.
+runs honest code: it spams, but obeys refusals. Real-process figures are in the threat model at commit 4cf826f.
 
 ## Where the bytes went
 

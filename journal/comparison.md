@@ -1,7 +1,7 @@
 # A fair comparison with gossipsub and iroh-gossip
 
 **Problem.** Figures from separate harnesses differ in workload, byte counting and CPU contention, and
-bifrost's small payloads hide how much its routing gains. The results are in [the manual](../docs/comparison.md).
+bifrost's small payloads hide how much its routing gains. The results are in [the manual](../docs/benchmarks.md).
 
 ## Keeping iroh inside the emulator
 

@@ -41,14 +41,6 @@ neighbor is now exempt, which gives a liar no more than a guest key does. In one
 ready after 4.3, 8.5 and 15.1 s; the other peers took up to 36.5 s. My first test of this passed without the change too, because its
 flood touched only 50 videos.
 
-## Why the remaining limits of promises 1 and 2 stay
+## Remaining limits
 
-| Limit | Reason |
-|---|---|
-| A custodian can acknowledge and discard | A proof of storage shows possession only at its moment. Nothing forces a peer to keep or serve bytes |
-| An edit stays `queued` without 3 peers that have room | The promise defines `saved` by 3 acknowledgements, and disks are finite |
-| Saved is not shown | Otherwise three free keys could publish anything, and override a protected fix |
-| A peer can go back after a disk loss | What it showed is gone with the disk. Only asking every peer would find it, and 60% are offline. A restored block device is identical to a restart |
-| `?local=true` and `assume-current` | The user asks for an answer that the peer cannot confirm. Without them, the last copy of a community would be unreadable |
-| The links must carry the difference | 2.1 GB take 14 minutes at 20 Mbit/s |
-| Ids are compared by 128 bits | Any hash has such a bound. Whole ids would raise it, at twice the size of index entries and fingerprints |
+[promise-limits.md](promise-limits.md) explains why the other exceptions to promises 1 and 2 stay.

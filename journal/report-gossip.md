@@ -6,7 +6,7 @@ A viewer needs the reports of its uploaders, which are rarely its neighbors and 
 time. Reports should cost about 15 bytes per edit, which is 75 bytes a second. Flooding is out: one 4 kB
 report from each of 16,000 online peers an hour would be 18 kB a second. That is arithmetic; it was not built.
 
-Figures are simulated unless stated, one run each (`report_gossip` example; docs/reputation.md has the method).
+Figures are simulated unless stated, one run each (`report_gossip` example; the manual's page on reputation at commit 4cf826f has the method).
 
 ## Options
 

@@ -83,7 +83,7 @@ AUC on seed 1 (`limit` and `poll`), always among the peers with a two-hop path:
 | **Whom 9 neighbors credit** | 0.939 | 0.938 | see docs | two small datagrams a neighbor, on request only |
 
 The last needs no relation between the neighbor and the viewer's trade: any honest two-hop view is another sample.
-Its formula was chosen from the runs above, and not tuned on polls; docs/reputation.md reports seeds 2 and 3. Nine is the link count
+Its formula was chosen from the runs above, and not tuned on polls; the manual of release 0.3.0 reports seeds 2 and 3. Nine is the link count
 of a peer that accepts no inbound link; 24 neighbors give 0.961 with exactly 100 uploaders.
 
 The gain is in the ranking alone. Counting peers without a path as 0, the AUC goes only from 0.656 to 0.679, since

@@ -20,6 +20,8 @@ contents=$work_directory/staging/$name
 mkdir -p "$contents/completions"
 cp "$binary" "$repository"/{LICENSE,packaging/bifrost.service,crates/bifrost-api/openapi.yaml} "$contents"
 cp -R "$repository/docs" "$contents"
+# Credits the sources of the text model, whose weights are part of the binary.
+cp "$repository/crates/bifrost-text/model/README.md" "$contents/TEXT-MODEL.md"
 find "$repository" -maxdepth 1 -name '*.md' -exec cp {} "$contents" \;
 strip "$contents/bifrost"
 "$binary" completions bash >"$contents/completions/bifrost.bash"

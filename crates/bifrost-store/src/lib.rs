@@ -5,7 +5,7 @@
 //! [`StoreHandle`] flushes and closes.
 //!
 //! Every record is a frame in an append-only log, which is the only source of truth. An LSM tree
-//! indexes the log, and can be rebuilt from it. `docs/storage.md` describes the files.
+//! indexes the log, and can be rebuilt from it. `docs/internals/storage.md` describes the files.
 
 mod appender;
 mod catalog_reader;

@@ -2,7 +2,7 @@
 //!
 //! A link is a QUIC connection that both ends authenticate with raw Ed25519 keys. It has three
 //! [`Channel`]s: two reliable streams inside QUIC, and unacknowledged datagrams beside it. Probes
-//! need no link. `docs/network.md` has the packet formats.
+//! need no link. `docs/internals/transport.md` has the packet formats.
 //!
 //! [`Transport`] starts no thread and never blocks. Its owner runs this loop, and can drive any
 //! number of transports from one [`mio::Poll`]:

@@ -2,7 +2,7 @@
 //!
 //! The stores of stopped peers get a catalog, and a flood of rewrites under a leaked invite with
 //! honest edits in between. Peer 0 then runs the command while new edits arrive. The run prints one
-//! JSON line. `docs/moderation.md` has the commands and their results.
+//! JSON line. `docs/benchmarks.md` has the commands and their results.
 
 #[expect(dead_code, reason = "the module belongs to another benchmark")]
 #[path = "catch_up/catalog.rs"]

@@ -2,7 +2,7 @@
 //!
 //! A peer only ever pulls: it asks, and the neighbor answers without keeping state. A pull is due
 //! on each new link, when a neighbor becomes ready or advertises winners that it did not push, and
-//! periodically with each neighbor in turn. `docs/catch-up.md` describes the protocol.
+//! periodically with each neighbor in turn. `docs/internals/catch-up.md` describes the protocol.
 
 mod advertisement;
 mod archive;

@@ -1,4 +1,4 @@
-//! Checks an audit's log against the promises. `docs/promises.md` lists the rules.
+//! Checks an audit's log against the promises. `docs/development/testing.md` lists the rules.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 

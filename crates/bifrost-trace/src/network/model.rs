@@ -16,7 +16,7 @@ const SIX_REGION_TABLE: &str = include_str!("../../data/six_region_round_trips.c
 const RNG_STREAM: u64 = 1 << 32;
 const PROVIDERS_PER_REGION: usize = 4;
 
-/// A family of networks. `docs/simulator.md` lists the parameters of each.
+/// A family of networks. `docs/development/simulator.md` lists the parameters of each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum NetworkKind {

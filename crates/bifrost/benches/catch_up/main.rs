@@ -2,7 +2,7 @@
 //!
 //! Several peers hold the catalog and receive the edits of the absence. Others then start behind
 //! the testbed's link emulator while new edits arrive, and are timed until they are ready. Each run
-//! prints one JSON line. `docs/catch-up.md` has the command and its results.
+//! prints one JSON line. `docs/benchmarks.md` has the command and its results.
 
 mod catalog;
 

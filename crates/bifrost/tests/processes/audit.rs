@@ -1,4 +1,4 @@
-//! A short audit of the five promises on real processes; see `docs/promises.md`.
+//! A short audit of the five promises on real processes; see `docs/development/testing.md`.
 
 use bifrost_testbed::audit::{AuditOptions, run_audit};
 use bifrost_testbed::cluster::ClusterOptions;

@@ -1,4 +1,4 @@
-//! Small runs of the stress scenarios on real processes; see `docs/testing.md`.
+//! Small runs of the stress scenarios on real processes; see `docs/development/testing.md`.
 
 use anyhow::Result;
 use bifrost_testbed::cluster::ClusterOptions;

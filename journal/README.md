@@ -1,0 +1,62 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the code
+and the figures of its time. The [manual](../README.md#documentation) describes today's product.
+
+| Area | Entry | Decision |
+|---|---|---|
+| Foundations | [prior-art](prior-art.md) | What the design takes from earlier gossip systems |
+| | [baseline](baseline.md) | The first version, against which speed is measured |
+| | [promise-limits](promise-limits.md) | Why each exception to the promises remains |
+| | [runtime](runtime.md) | The time per hop, and memory |
+| Records and editing | [records](records.md) | The encoding and the signatures |
+| | [concurrent-edits](concurrent-edits.md) | Merging an edit that lost |
+| | [custody](custody.md) | Collecting three acknowledgements |
+| | [custody-totals](custody-totals.md) | Bounding what a custodian keeps |
+| Moderation | [revocations](revocations.md) | Record format 2: revocations in place of reverts |
+| | [restorations](restorations.md) | Applying a revocation at every peer |
+| | [rollback-period](rollback-period.md) | Which versions a rollback covers |
+| | [role-replication](role-replication.md) | Replicating roles, and redeeming invites |
+| | [review-bursts](review-bursts.md) | Filling the review queue |
+| Attacks | [attack](attack.md) | The cost of a ring |
+| | [guest-allowance](guest-allowance.md) | Admitting guests' edits without a server |
+| | [leaked-invite](leaked-invite.md) | Staleness during a flood of valid edits |
+| | [suspects](suspects.md) | A ring that ignores refusals |
+| | [suspect-puzzles](suspect-puzzles.md) | Links for a falsely reported guest |
+| | [work-bound](work-bound.md) | The work that a neighbor can cause |
+| Network | [transport](transport.md) | QUIC for streams, and datagrams beside it |
+| | [overlay](overlay.md) | How many links, and to whom |
+| | [broadcast](broadcast.md) | Shortest-path stripes |
+| | [bad-networks](bad-networks.md) | Lossy and slow links |
+| | [finding-a-peer](finding-a-peer.md) | Reaching a peer by its key |
+| | [caps](caps.md) | Download and disk caps |
+| Compression | [packing](packing.md) | The wire form of an edit |
+| | [text-model](text-model.md) | A trained model on the wire |
+| | [dictionary](dictionary.md) | A zstd dictionary on disk |
+| Catch-up | [catch-up](catch-up.md) | Finding and fetching missed edits |
+| | [slow-catch-up](slow-catch-up.md) | The same on slow links |
+| | [catalog-checksum](catalog-checksum.md) | Fingerprints that collide |
+| | [readiness](readiness.md) | When a peer may answer |
+| | [mass-return](mass-return.md) | Readiness when most peers are stale |
+| | [disk-loss](disk-loss.md) | Going back after a lost disk |
+| Storage | [storage-engine](storage-engine.md) | A log with an LSM index |
+| | [torn-writes](torn-writes.md) | Power loss on 4 KiB sectors |
+| | [history-packs](history-packs.md) | An archive's disk and memory |
+| Reputation | [reputation-flow](reputation-flow.md) | The flow formula |
+| | [reputation-pruning](reputation-pruning.md) | Fitting 3 million pairs in 16 MB |
+| | [verdicts](verdicts.md) | The rules for `fair` and `unfair` |
+| | [report-gossip](report-gossip.md) | Getting reports to the peers that need them |
+| | [attribution](attribution.md) | From a torrent connection to a key |
+| Interfaces | [web-pages](web-pages.md) | Login, live updates and conflicts |
+| | [names](names.md) | Nicknames, id prefixes and the list of changes |
+| | [search](search.md) | The index and the queries |
+| | [import](import.md) | Files as other programs write them |
+| | [api-limits](api-limits.md) | Connections, concurrent work and buffers |
+| Testing | [testbed](testbed.md) | Real processes and faults without root |
+| | [simulator](simulator.md) | 40,000 peers in one process |
+| | [seed-sweeps](seed-sweeps.md) | Marginal tests over many seeds |
+| | [sweep-oracle](sweep-oracle.md) | An independent oracle |
+| | [comparison](comparison.md) | A fair comparison with gossipsub and iroh-gossip |
+| Replaced by revocations | [blocks-and-rollback](blocks-and-rollback.md) | Converging after a block by signing again |
+| | [republished-text](republished-text.md) | Republished text in a rollback |
+| | [rollback-speed](rollback-speed.md) | The speed of machine-made reverts |
