@@ -17,7 +17,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     match record {
         Record::Edit(edit) => {
             let result = edit.clone().verify(&community);
-            assert_eq!(verify_edits(&community, vec![*edit]), [result.clone()]);
+            assert_eq!(
+                verify_edits(&community, vec![*edit]),
+                std::slice::from_ref(&result)
+            );
             if let Ok(edit) = result {
                 RoleTable::new(edit.author()).check_edit(&edit);
             }

@@ -96,9 +96,7 @@ fn count_admitted(rule: Rule, load: Load, member_count: usize, seed: u64) -> usi
         let has_token = match rule {
             Rule::LocalBuckets => true,
             Rule::SharedBucket => meter.get_available_tokens() >= 1.0,
-            _ => meter
-                .compute_wait(applicant, lotteries[member].0)
-                .is_zero(),
+            _ => meter.compute_wait(applicant, lotteries[member].0).is_zero(),
         };
         if has_token && next_endorsement_us[member] <= time_us {
             admitted_count += 1;

@@ -102,7 +102,7 @@ fn write_edits(
             parent.as_ref(),
             EditKind::Ordinary,
             body,
-            unix_ms,
+            simulation.get_signing_context(1, unix_ms),
         );
         let (parent, edit) = (parent.expect("a seeded video"), edit.expect("a valid body"));
         for index in 0..SOURCE_COUNT {

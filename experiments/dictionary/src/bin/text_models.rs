@@ -35,13 +35,16 @@ impl Write for ByteCounter {
 fn create_zstd(level: i32, dictionary: &[u8]) -> Result<SizeFunction> {
     let mut compressor = Compressor::with_dictionary(level, dictionary)?;
     compressor.include_dictid(false)?;
-    Ok(Box::new(move |text| Ok((compressor.compress(text)?.len() - MAGIC_BYTES).min(text.len()))))
+    Ok(Box::new(move |text| {
+        Ok((compressor.compress(text)?.len() - MAGIC_BYTES).min(text.len()))
+    }))
 }
 
 /// The sizes are optimistic: the library cannot restore its state, so it learns the measured text too.
 fn create_ppmd(order: u32, memory_bytes: u32, training: &[u8]) -> Result<SizeFunction> {
     let byte_count = Rc::new(Cell::new(0));
-    let mut encoder = ppmd_rust::Ppmd7Encoder::new(ByteCounter(byte_count.clone()), order, memory_bytes)?;
+    let mut encoder =
+        ppmd_rust::Ppmd7Encoder::new(ByteCounter(byte_count.clone()), order, memory_bytes)?;
     encoder.write_all(training)?;
     Ok(Box::new(move |text| {
         byte_count.set(0);
@@ -63,7 +66,10 @@ fn measure_deltas(pairs: &[(Vec<u8>, &[u8])]) -> Result<(f64, [u128; 2])> {
         let started_at = Instant::now();
         let decoded = decode_delta(base, &delta, text.len());
         times[1].push(started_at.elapsed().as_micros());
-        ensure!(decoded.as_deref() == Some(*text), "the round trip changed a text");
+        ensure!(
+            decoded.as_deref() == Some(*text),
+            "the round trip changed a text"
+        );
         byte_count += delta.len();
     }
     let medians = times.map(|mut times| *times.select_nth_unstable(pairs.len() / 2).1);
@@ -76,7 +82,12 @@ fn main() -> Result<()> {
         bail!("expected the arguments OPTION TRAINING MEASURED...");
     };
     let training = std::fs::read(training_path)?;
-    let sample_documents = |step| training.split(|byte| *byte == 0).step_by(step).collect::<Vec<_>>();
+    let sample_documents = |step| {
+        training
+            .split(|byte| *byte == 0)
+            .step_by(step)
+            .collect::<Vec<_>>()
+    };
     let dictionary = match option.as_str() {
         "dictionary" => zstd::dict::from_samples(&sample_documents(1), DICTIONARY_BYTES)?,
         _ => Vec::new(),
@@ -87,7 +98,11 @@ fn main() -> Result<()> {
         "dictionary" => create_zstd(19, &dictionary)?,
         "ppmd" => create_ppmd(6, 256 << 20, &training)?,
         "ppmd-small" => create_ppmd(4, 8 << 20, &sample_documents(32).concat())?,
-        "model" => Box::new(|text: &[u8]| Ok(encode_delta(&[], text, usize::MAX).unwrap_or_default().len())),
+        "model" => Box::new(|text: &[u8]| {
+            Ok(encode_delta(&[], text, usize::MAX)
+                .unwrap_or_default()
+                .len())
+        }),
         _ => bail!("unknown option {option}"),
     };
     compute_size(b"The first text.")?;
@@ -95,19 +110,37 @@ fn main() -> Result<()> {
     for path in measured_paths {
         let content = std::fs::read(path)?;
         let documents = content.split(|byte| *byte == 0);
-        let documents: Vec<_> = documents.filter(|text| text.len() > 2 * INSERTION_BYTES).collect();
+        let documents: Vec<_> = documents
+            .filter(|text| text.len() > 2 * INSERTION_BYTES)
+            .collect();
         let started_at = Instant::now();
-        let size = documents.iter().map(|text| compute_size(text)).sum::<Result<usize>>()?;
-        let (bits, time) = (8.0 * size as f64 / content.len() as f64, started_at.elapsed());
-        print!("{path}: {bits:.2} bits and {:?} per byte", time / content.len() as u32);
+        let size = documents
+            .iter()
+            .map(|text| compute_size(text))
+            .sum::<Result<usize>>()?;
+        let (bits, time) = (
+            8.0 * size as f64 / content.len() as f64,
+            started_at.elapsed(),
+        );
+        print!(
+            "{path}: {bits:.2} bits and {:?} per byte",
+            time / content.len() as u32
+        );
         if option == "model" {
             let remove_middle = |text: &[u8]| {
                 let (prefix, rest) = text.split_at(text.len() / 2);
                 [prefix, &rest[INSERTION_BYTES..]].concat()
             };
             let wholes: Vec<_> = documents.iter().map(|text| (Vec::new(), *text)).collect();
-            let insertions: Vec<_> = documents.iter().map(|text| (remove_middle(text), *text)).collect();
-            print!(", whole {:.1?}, insertion {:.1?}", measure_deltas(&wholes)?, measure_deltas(&insertions)?);
+            let insertions: Vec<_> = documents
+                .iter()
+                .map(|text| (remove_middle(text), *text))
+                .collect();
+            print!(
+                ", whole {:.1?}, insertion {:.1?}",
+                measure_deltas(&wholes)?,
+                measure_deltas(&insertions)?
+            );
         }
         println!();
     }
