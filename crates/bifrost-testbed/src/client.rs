@@ -257,6 +257,14 @@ impl ApiClient {
         Ok(send_request(request).await?.bytes().await?.into())
     }
 
+    /// `GET /v1/export`.
+    pub async fn export_winners(&self) -> Result<Vec<Winner>> {
+        let response = send_request(self.build_request(Method::GET, "/v1/export")).await?;
+        let bytes = response.bytes().await?;
+        let rows = serde_json::Deserializer::from_slice(&bytes).into_iter();
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+
     /// `POST /v1/records`; returns the status, whatever it is.
     pub async fn post_record(&self, record: Vec<u8>) -> Result<StatusCode> {
         let request = self.build_request(Method::POST, "/v1/records");

@@ -1,6 +1,6 @@
 //! Watches what honest peers show: their event streams, and reads.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +13,17 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::Replay;
-use crate::client::{ApiClient, StatusCode, VideoVersion, has_status};
+use crate::client::{ApiClient, StatusCode, VideoVersion, Winner, has_status};
 use crate::history::{
     ReadPurpose, ReadResult, Record, VersionKey, compute_fingerprint, compute_version_key,
 };
 
 /// Bounds the error of the time at which a peer is seen to be ready.
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(15);
+/// A long wait is polled at this fraction of its length, so that a mass return is not slowed down.
+const READY_POLL_DIVISOR: u32 = 50;
+/// A scan is one export if it covers this many videos, and at least a tenth of the catalog.
+const MIN_EXPORTED_SCAN_LENGTH: usize = 100;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_READ_ATTEMPT_COUNT: usize = 50;
 const SAMPLE_READ_INTERVAL: Duration = Duration::from_millis(25);
@@ -84,7 +88,7 @@ impl Observations {
     }
 
     /// Returns the videos whose highest version `peer` is not known to show.
-    fn list_unconfirmed_videos(&self, peer: usize) -> Vec<Arc<str>> {
+    fn list_unconfirmed_videos(&self, peer: usize) -> HashSet<Arc<str>> {
         let is_confirmed = |video: &str, highest: &Option<(String, VersionKey)>| matches!((self.versions_by_peer[peer].get(video), highest), (Some((seen, _)), Some((_, key))) if seen == key);
         let videos = self
             .videos
@@ -239,6 +243,7 @@ impl Replay {
 
     /// A peer shows what it received while syncing without events, so reads must find it.
     async fn scan_when_ready(&self, peer: usize, generation: u64, client: &ApiClient) {
+        let started_at = Instant::now();
         let status = loop {
             let status = client.get_status().await;
             if !self.is_current(peer, generation) || self.cluster.get_client(peer).is_err() {
@@ -246,7 +251,9 @@ impl Replay {
             }
             match status {
                 Ok(status) if status.is_ready() => break status,
-                _ => sleep(READY_POLL_INTERVAL).await,
+                _ => {
+                    sleep(READY_POLL_INTERVAL.max(started_at.elapsed() / READY_POLL_DIVISOR)).await
+                }
             }
         };
         if let Err(error) = self.cluster.set_peer_id(peer, &status.peer_id) {
@@ -261,7 +268,18 @@ impl Replay {
             .filter_map(|id| self.cluster.find_peer(id))
             .collect();
         self.record(Record::Ready { peer, partners });
-        let videos = self.observations.lock().list_unconfirmed_videos(peer);
+        let mut videos = self.observations.lock().list_unconfirmed_videos(peer);
+        let sent_us = self.get_time_us();
+        if videos.len() >= MIN_EXPORTED_SCAN_LENGTH.max(status.video_count as usize / 10)
+            && let Ok(winners) = client.export_winners().await
+        {
+            for winner in winners {
+                if let Some(video) = videos.take(winner.id.video_id.as_str()) {
+                    self.record_read(peer, &video, sent_us, ReadPurpose::Scan, Some(winner));
+                }
+            }
+        }
+        let videos = Vec::from_iter(videos);
         self.read_videos(peer, client, &videos, ReadPurpose::Scan)
             .await;
     }
@@ -274,13 +292,8 @@ impl Replay {
         purpose: ReadPurpose,
     ) -> Result<()> {
         let sent_us = self.get_time_us();
-        let result = client.get_video(video).await?.map(|winner| ReadResult {
-            key: self.record_version(peer, &winner.id),
-            fingerprint: compute_fingerprint(&winner.description),
-            author: self.cluster.find_peer(&winner.author),
-            original: winner.original,
-        });
-        if result.is_none()
+        let winner = client.get_video(video).await?;
+        if winner.is_none()
             && purpose == ReadPurpose::Audit
             && let Some(deletion) = client.get_deletion(video).await?
         {
@@ -292,6 +305,24 @@ impl Replay {
                 is_fix: deletion.fix,
             });
         }
+        self.record_read(peer, video, sent_us, purpose, winner);
+        Ok(())
+    }
+
+    fn record_read(
+        &self,
+        peer: usize,
+        video: &str,
+        sent_us: i64,
+        purpose: ReadPurpose,
+        winner: Option<Winner>,
+    ) {
+        let result = winner.map(|winner| ReadResult {
+            key: self.record_version(peer, &winner.id),
+            fingerprint: compute_fingerprint(&winner.description),
+            author: self.cluster.find_peer(&winner.author),
+            original: winner.original,
+        });
         self.record(Record::Read {
             peer,
             video: video.to_owned(),
@@ -299,7 +330,6 @@ impl Replay {
             purpose,
             result,
         });
-        Ok(())
     }
 
     fn record_version(&self, peer: usize, id: &VideoVersion) -> VersionKey {
