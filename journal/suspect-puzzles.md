@@ -49,3 +49,9 @@ received 963, 987 and 1,033 bytes per edit before, and 2,007, 991 and 948 after.
 the machine's load average to 200, and members' p99 staleness was 2.5 s against 0.1 to 0.2 s in the other five.
 
 I guessed 80 ms for a batch of 2^20 hashes and measured 155 ms of CPU time, so a batch has 2^19.
+
+## A steeper price
+
+With doubling, a ring of four cores bought several links at each member before the price stopped it. In the simulator test of that ring, 2 of 6
+seeds exceeded 100 links in 3 minutes (87 to 129), and 4 of 6 after the overlay began to prefer fast peers (95 to 133). The price now quadruples.
+Then 2 of 10 seeds exceed 100, with 101 and 103. The highest price is unchanged.

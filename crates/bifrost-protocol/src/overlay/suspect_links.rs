@@ -158,8 +158,8 @@ impl Context {
         let cookie = self.compute_cookie(address);
         let level = (self.make_puzzle(self.get_key_prefix(), cookie)).compute_level(solution);
         let budget = &mut self.overlay.suspect_links.budget;
-        // Each link sold beyond the rate doubles the work for the next.
-        let required_level = MIN_LEVEL + (-budget.get_tokens(self.now)).max(0.0) as u32;
+        // Each link sold beyond the rate quadruples the work for the next.
+        let required_level = MIN_LEVEL + (-2.0 * budget.get_tokens(self.now)).max(0.0) as u32;
         if level < required_level.min(MAX_LEVEL) {
             return;
         }
