@@ -16,6 +16,7 @@ use crate::links::Link;
 use crate::routes::KnownRoute;
 use crate::runtime::{Continuation, Timer};
 use crate::scheduler::Scheduler;
+use crate::scheduler::quotas::{Account, RateLimiter, Resource};
 use crate::signing::SigningState;
 use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
 use crate::time::TimerTable;
@@ -74,6 +75,7 @@ pub struct Context {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) metrics: Metrics,
     pub(crate) scheduler: Scheduler,
+    pub(crate) limiter: RateLimiter,
     pub(crate) status: LocalStatus,
     /// Events that the peer has yet to route.
     pub(crate) events: VecDeque<PeerEvent>,
@@ -136,6 +138,7 @@ impl Context {
             outputs: VecDeque::new(),
             metrics: Metrics::default(),
             scheduler: Scheduler::new(),
+            limiter: RateLimiter::default(),
             status: LocalStatus::default(),
             allowance: AllowanceMeter::default(),
             signing: SigningState::default(),
@@ -178,6 +181,11 @@ impl Context {
 
     pub(crate) fn has_been_ready(&self) -> bool {
         self.status.has_been_ready
+    }
+
+    /// Charges `cost` to `account` if its quota of `resource` covers it.
+    pub(crate) fn try_acquire(&mut self, resource: Resource, account: Account, cost: f64) -> bool {
+        self.limiter.try_acquire(resource, account, cost, self.now)
     }
 }
 

@@ -13,6 +13,7 @@
 pub mod admission;
 pub mod authoring;
 pub mod authority;
+mod backoff;
 pub mod broadcast;
 mod catalog;
 mod collections;

@@ -18,8 +18,8 @@ const UNCONVERTED_MODULES: &[&str] = &["broadcast", "notifications", "overlay", 
 
 fn get_layer(module: &str) -> Layer {
     match module {
-        "collections" | "config" | "errors" | "message" | "metrics" | "source_route" | "time"
-        | "token_bucket" => Layer::Base,
+        "backoff" | "collections" | "config" | "errors" | "message" | "metrics"
+        | "source_route" | "time" | "token_bucket" => Layer::Base,
         "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "routes"
         | "runtime" | "scheduler" | "signing" | "trust" => Layer::Service,
         "peer" => Layer::Peer,

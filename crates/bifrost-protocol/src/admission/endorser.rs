@@ -10,7 +10,7 @@ use rand::RngExt;
 
 use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
-use super::{Admission, GUEST_REQUEST_BURST, GUEST_REQUESTS_PER_SECOND};
+use super::{Admission, GUEST_QUOTA};
 use crate::collections::push_bounded;
 use crate::decisions::is_plausible_successor;
 use crate::message::admission::{
@@ -21,15 +21,12 @@ use crate::message::overlay::RequestKind;
 use crate::message::{ShortId, Violation, shorten_id};
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::Route;
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::trust::allowance_meter::Applicant;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// What an endorsement adds to a packed edit: a signature, a key prefix and tags.
 const ENDORSEMENT_BYTES: usize = 70;
-/// The refused requests after which a neighbor that ignores its waits is disconnected.
-const REFUSALS_PER_SECOND: f64 = 4.0;
-const REFUSAL_BURST: f64 = 40.0;
 /// The time in which an endorsement reaches nearly all members.
 const BROADCAST_SECONDS: f64 = 0.1;
 /// Limit on one member's unpaid endorsements within that time.
@@ -51,20 +48,14 @@ pub(super) struct EndorserState {
     lottery: (f64, Instant),
     /// The time from which this member's own burst is whole again.
     own_burst_restored_at: Instant,
-    links: BTreeMap<LinkId, GuestLink>,
+    /// For each guest, the time before which a poll counts as demand.
+    next_poll_times: BTreeMap<LinkId, Instant>,
     sample_nonces: VecDeque<[u8; 4]>,
     next_notice_at: Instant,
     /// The authors of the latest unpaid endorsements by any member.
     recent_authors: VecDeque<PeerId>,
     /// The source addresses of the latest unpaid endorsements by this member.
     recent_addresses: VecDeque<IpAddr>,
-}
-
-struct GuestLink {
-    requests: TokenBucket,
-    refusals: TokenBucket,
-    /// The time before which a poll counts as demand.
-    next_poll_at: Instant,
 }
 
 impl Admission {
@@ -117,8 +108,11 @@ impl Admission {
         {
             context.metrics.add("endorsement_refusals", "allowance", 1);
             self.record_refused_demand(context, route.link);
-            let now = context.now;
-            if !self.get_guest_link(route.link).refusals.try_take(now, 1.0) {
+            if !context.try_acquire(
+                Resource::EndorsementRefusals,
+                Account::Link(route.link),
+                1.0,
+            ) {
                 return Err(Violation(
                     "endorsement requests continue during the stated wait".into(),
                 ));
@@ -376,9 +370,9 @@ impl Admission {
     }
 
     /// Accounts for serving the neighbor on `link` from the allowance.
-    fn charge_own_burst(&mut self, context: &Context, link: LinkId) {
+    fn charge_own_burst(&mut self, context: &mut Context, link: LinkId) {
         let (now, cost) = (context.now, self.get_own_burst_cost(context));
-        self.get_guest_link(link).requests.try_take(now, 1.0);
+        context.try_acquire(Resource::EndorsementRequests, Account::Link(link), 1.0);
         let state = &mut self.endorser;
         state.own_burst_restored_at = state.own_burst_restored_at.max(now) + cost;
         state.lottery.1 = now;
@@ -412,7 +406,7 @@ impl Admission {
         if context.roles.is_blocked(Target::GuestAllowance) || context.is_suspect_link(link) {
             wait = MAX_WAIT;
         }
-        let requests = &self.get_guest_link(link).requests;
+        let (requests, account) = (Resource::EndorsementRequests, Account::Link(link));
         if !wait.is_zero() {
             let min_wait = if is_under_attack || is_from_attack {
                 MIN_ATTACK_WAIT
@@ -420,10 +414,12 @@ impl Admission {
                 MIN_SCARCITY_WAIT
             };
             wait = wait.clamp(min_wait, MAX_WAIT);
-        } else if requests.get_tokens(now) < 1.0 {
-            wait = requests.get_wait(now, GUEST_REQUEST_BURST);
+        } else if context.limiter.get_balance(requests, account, now) < 1.0 {
+            wait = context
+                .limiter
+                .get_wait(requests, account, GUEST_QUOTA.burst, now);
         }
-        self.get_guest_link(link).next_poll_at = now + wait / 2;
+        self.endorser.next_poll_times.insert(link, now + wait / 2);
         Wait {
             wait_ms: wait.as_millis() as u32,
             is_under_attack,
@@ -471,7 +467,7 @@ impl Admission {
         link: LinkId,
         is_from_attack: bool,
     ) {
-        let next_poll_at = self.get_guest_link(link).next_poll_at;
+        let next_poll_at = (self.endorser.next_poll_times.get(&link).copied()).unwrap_or_default();
         if context.now < next_poll_at {
             return self.record_refused_demand(context, link);
         }
@@ -501,7 +497,7 @@ impl Admission {
         let (probability, is_under_attack) =
             (meter.get_sample_probability(), meter.is_under_attack());
         if context.roles.is_member(&context.peer_id())
-            && self.get_guest_link(link).requests.try_take(now, 1.0)
+            && context.try_acquire(Resource::EndorsementRequests, Account::Link(link), 1.0)
             && context.rng.random_bool(probability.min(1.0))
         {
             let nonce = context.rng.random();
@@ -594,17 +590,6 @@ impl Admission {
     }
 
     pub(super) fn remove_endorser_link(&mut self, link: LinkId) {
-        self.endorser.links.remove(&link);
-    }
-
-    fn get_guest_link(&mut self, link: LinkId) -> &mut GuestLink {
-        self.endorser
-            .links
-            .entry(link)
-            .or_insert_with(|| GuestLink {
-                requests: TokenBucket::new(GUEST_REQUESTS_PER_SECOND, GUEST_REQUEST_BURST),
-                refusals: TokenBucket::new(REFUSALS_PER_SECOND, REFUSAL_BURST),
-                next_poll_at: Instant(0),
-            })
+        self.endorser.next_poll_times.remove(&link);
     }
 }

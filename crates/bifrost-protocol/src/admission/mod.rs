@@ -18,13 +18,12 @@ pub use crate::message::admission::{
 use crate::message::routing::RoutedContent;
 use crate::routes::Route;
 use crate::runtime::AdmissionTimer;
+use crate::scheduler::quotas::{Quota, Resource};
 pub use crate::trust::allowance::AllowanceStatus;
 use crate::{Channel, Context, LinkId};
 
-/// The requests per second of one guest that the allowance serves or counts as demand, so that one
-/// guest's import does not look like an attack. Guests keep to it, and members enforce it per link.
-const GUEST_REQUESTS_PER_SECOND: f64 = 8.0;
-const GUEST_REQUEST_BURST: f64 = 12.0;
+/// Guests keep to this, and members enforce it per link.
+const GUEST_QUOTA: Quota = Resource::EndorsementRequests.get_quota(false);
 
 #[derive(Default)]
 pub(crate) struct Admission {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 
 use super::{Admission, AdmissionTimer};
+use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::overlay::RequestKind;
 use crate::message::routing::{MAX_SEARCH_KEYS, SearchTarget};
@@ -17,15 +18,15 @@ use crate::runtime::Timer;
 use crate::{Context, Instant, LinkId};
 
 /// The time between searches doubles from the first value to the second.
-const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(400);
-const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+const SEARCH_BACKOFF: Backoff = Backoff::new(Duration::from_millis(400), Duration::from_secs(30));
 /// The upload recipients among which members are looked for.
 const MAX_RECIPIENT_COUNT: usize = 128;
 /// The time between a member's notices of an attack.
 pub(super) const NOTICE_INTERVAL: Duration = Duration::from_secs(30);
 /// The longest time between searches while no edit waits. All guests whose members are offline
 /// make them, whether or not they ever edit.
-const MAX_IDLE_SEARCH_INTERVAL: Duration = Duration::from_secs(240);
+const IDLE_SEARCH_BACKOFF: Backoff =
+    Backoff::new(SEARCH_BACKOFF.first_delay, Duration::from_secs(240)).with_factor(4);
 /// The time between checks of the routes that are kept ready.
 const CHECK_INTERVAL: Duration = Duration::from_secs(15);
 /// The routes that are kept ready: the second serves when the first breaks or its bytes are spent.
@@ -142,11 +143,8 @@ impl Admission {
         } else if !members.is_empty() && state.next_search_at <= now {
             let search_count = state.search_count;
             state.search_count = search_count.saturating_add(1);
-            state.next_search_at =
-                now + (MIN_SEARCH_INTERVAL * (1 << search_count.min(8))).min(MAX_SEARCH_INTERVAL);
-            state.next_idle_search_at = now
-                + (MIN_SEARCH_INTERVAL * 4u32.pow(search_count.min(8)))
-                    .min(MAX_IDLE_SEARCH_INTERVAL);
+            state.next_search_at = now + SEARCH_BACKOFF.compute_delay(search_count);
+            state.next_idle_search_at = now + IDLE_SEARCH_BACKOFF.compute_delay(search_count);
             // Successive searches cover all members, those with the largest amounts first.
             let offset = search_count as usize * MAX_SEARCH_KEYS % members.len();
             members.rotate_left(offset);

@@ -12,13 +12,14 @@ use super::rebase::Plan;
 use super::table::{State, make_examined_rank_write};
 use super::{Authoring, AuthoringTimer};
 use crate::Context;
+use crate::backoff::Backoff;
 use crate::errors::ConflictCause;
 use crate::events::PeerEvent;
 use crate::runtime::{Callback, Timer};
 
 /// The greatest delay before a first reapplication. Each further one doubles it, up to the limit.
-const FIRST_DELAY: Duration = Duration::from_millis(300);
-const MAX_DELAY: Duration = Duration::from_secs(10);
+const REAPPLICATION_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(300), Duration::from_secs(10));
 /// The pause during a flood, and while the store is busy or unreadable.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after each fruitless request for history. After the last, the edit is a conflict.
@@ -211,7 +212,7 @@ impl Authoring {
         key: VideoKey,
         plan: Plan,
     ) -> Result<(), Duration> {
-        let max_delay = (FIRST_DELAY * (1 << plan.attempt_count)).min(MAX_DELAY);
+        let max_delay = REAPPLICATION_BACKOFF.compute_delay(plan.attempt_count as u32);
         let signs_at = *(self.schedule.get_deferral(key).signs_at).get_or_insert_with(|| {
             context.now + max_delay.mul_f64(context.rng.random_range(0.2..1.0))
         });

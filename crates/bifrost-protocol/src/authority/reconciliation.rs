@@ -13,13 +13,14 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{AuthorityComponent, AuthorityTimer, MAX_BATCH_COUNT, check_batch_count};
+use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::authority::{
     AuthorityMessage, IdRange, PullRequest, PullSalt, RangeDigest, SPLIT_BITS, Summary,
 };
 use crate::runtime::Timer;
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Ranges with this prefix length are not split; that suffices for 30 million records.
@@ -32,9 +33,6 @@ const MAX_STEP_REQUEST_COUNT: usize = 128;
 const MAX_STEP_RECORD_COUNT: usize = 2048;
 /// The size above which an answer continues in another frame.
 const FRAME_BYTES: usize = 64 * 1024;
-/// The bytes that a neighbor may fetch: a table of 40,000 grants at once, and one more per minute.
-const SERVED_BYTES_PER_SECOND: f64 = 100_000.0;
-const SERVED_BURST_BYTES: f64 = 16_000_000.0;
 /// The cost of scanning one record for a digest, in served bytes.
 const SCAN_COST_BYTES: f64 = 2.0;
 /// A pull without progress for this long no longer keeps others from starting.
@@ -42,8 +40,7 @@ const PULL_STALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A step without any answer for this long is abandoned, and the pull starts again.
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time between pulls on one link. It doubles after each pull that added nothing.
-const MIN_PULL_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_PULL_INTERVAL: Duration = Duration::from_secs(16);
+const PULL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(16));
 /// The time that a neighbor with fewer records gets to catch up, which usually ends the difference.
 const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
 /// The mean time between summaries to a random neighbor, which repair any lost push.
@@ -54,9 +51,8 @@ pub(super) struct LinkState {
     differing_summary: Option<Summary>,
     pull: Option<Pull>,
     next_pull_at: Instant,
-    pull_interval: Duration,
+    empty_pull_count: u32,
     next_summary_request_at: Instant,
-    served_bytes: TokenBucket,
 }
 
 struct Pull {
@@ -76,9 +72,8 @@ impl Default for LinkState {
             differing_summary: None,
             pull: None,
             next_pull_at: Instant(0),
-            pull_interval: MIN_PULL_INTERVAL,
+            empty_pull_count: 0,
             next_summary_request_at: Instant(0),
-            served_bytes: TokenBucket::new(SERVED_BYTES_PER_SECOND, SERVED_BURST_BYTES),
         }
     }
 }
@@ -91,7 +86,8 @@ impl AuthorityComponent {
             return;
         };
         if state.next_summary_request_at <= context.now {
-            state.next_summary_request_at = context.now + state.pull_interval;
+            state.next_summary_request_at =
+                context.now + PULL_BACKOFF.compute_delay(state.empty_pull_count);
             context.send(link, Channel::Control, AuthorityMessage::SummaryRequest);
         }
     }
@@ -182,7 +178,7 @@ impl AuthorityComponent {
         if self.links.values().any(has_work) {
             context.advance_timer(
                 Timer::Authority(AuthorityTimer::StartPull),
-                MIN_PULL_INTERVAL,
+                PULL_BACKOFF.first_delay,
             );
         }
         for link in equal_links {
@@ -273,11 +269,11 @@ impl AuthorityComponent {
         }
         let added_count = pull.added_count;
         state.pull = None;
-        state.pull_interval = match added_count {
-            0 => (state.pull_interval * 2).min(MAX_PULL_INTERVAL),
-            _ => MIN_PULL_INTERVAL,
+        state.empty_pull_count = match added_count {
+            0 => state.empty_pull_count.saturating_add(1),
+            _ => 0,
         };
-        state.next_pull_at = context.now + state.pull_interval;
+        state.next_pull_at = context.now + PULL_BACKOFF.compute_delay(state.empty_pull_count);
         if added_count > MAX_LISTED_ID_COUNT || added_count > 0 && !context.is_ready() {
             self.announce_role_summary(context);
         }
@@ -356,9 +352,9 @@ impl AuthorityComponent {
                 .get_records()
                 .len()
                 .unbounded_shr(range.prefix_bits.into());
-            if !self.charge_served_bytes(
-                context,
-                link,
+            if !context.try_acquire(
+                Resource::ServedRoleBytes,
+                Account::Link(link),
                 (scanned_count + 100) as f64 * SCAN_COST_BYTES,
             ) {
                 return Ok(());
@@ -417,17 +413,16 @@ impl AuthorityComponent {
                 batch_bytes += encode(&*record).len();
                 batch.push(AuthorityRecord::clone(&record));
             }
-            if !self.charge_served_bytes(context, link, batch_bytes as f64) {
+            if !context.try_acquire(
+                Resource::ServedRoleBytes,
+                Account::Link(link),
+                batch_bytes as f64,
+            ) {
                 return false;
             }
             context.send(link, Channel::Control, make_message(batch));
         }
         true
-    }
-
-    fn charge_served_bytes(&mut self, context: &Context, link: LinkId, byte_count: f64) -> bool {
-        let state = self.links.get_mut(&link);
-        state.is_some_and(|state| state.served_bytes.try_take(context.now, byte_count))
     }
 
     fn mark_roles_reconciled(&mut self, context: &mut Context, link: LinkId) {

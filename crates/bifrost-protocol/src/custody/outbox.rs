@@ -23,6 +23,7 @@ use super::{
     Acknowledgement, Custody, CustodyStatus, CustodyTimer, REQUIRED_ACKNOWLEDGEMENTS, SaveState,
     compute_batch_digest, list_ids,
 };
+use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
@@ -537,8 +538,8 @@ impl Custody {
                 }
                 Priority::Bulk => BULK_TIMEOUT,
             };
-            let backoff_exponent = (batch.timeout_count / REQUIRED_ACKNOWLEDGEMENTS as u32).min(10);
-            let timeout = (first_timeout * (1 << backoff_exponent)).min(MAX_TIMEOUT);
+            let attempt_count = batch.timeout_count / REQUIRED_ACKNOWLEDGEMENTS as u32;
+            let timeout = Backoff::new(first_timeout, MAX_TIMEOUT).compute_delay(attempt_count);
             let link = candidate.link;
             batch.requests.retain(|request| request.link != link);
             batch.requests.push(Request {

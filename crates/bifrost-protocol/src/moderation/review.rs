@@ -14,16 +14,13 @@ use crate::errors::CommandError;
 use crate::message::moderation::ModerationMessage;
 use crate::message::{ShortId, Violation, shorten_id};
 use crate::routes::Route;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreError, Table, visit_metadata};
-use crate::token_bucket::TokenBucket;
 
 /// Limit on the edits in the queue: about 4 MB on disk.
 const MAX_QUEUE_LENGTH: usize = 2000;
 /// Limit on one author's edits in the queue, by [`AuthorClass`].
 const MAX_COUNT_PER_AUTHOR: [usize; 3] = [20, 100, 200];
-/// The edits per second that a moderator requests, from guests and from members.
-const REQUESTS_PER_SECOND: [f64; 2] = [0.5, 10.0];
-const REQUEST_BURST: f64 = 200.0;
 /// During an attack, a request for a guest's edit counts this many times: nearly all are spam.
 const ATTACK_REQUEST_COST: f64 = 10.0;
 /// The time before new edits are offered to the other moderators, by whether a member wrote them.
@@ -66,12 +63,10 @@ pub struct ReviewPage {
     pub total_count: usize,
 }
 
+#[derive(Default)]
 pub(super) struct ReviewQueue {
     /// By change id, so that an edit and its reapplications are reviewed once.
     entries: BTreeMap<ShortId, Entry>,
-    request_limits: [TokenBucket; 2],
-    /// The same limits on arriving edits, since a sender need not wait for a request.
-    intake_limits: [TokenBucket; 2],
 }
 
 struct Entry {
@@ -82,16 +77,6 @@ struct Entry {
     is_proposal: bool,
     author_class: AuthorClass,
     received_at_ms: u64,
-}
-
-impl Default for ReviewQueue {
-    fn default() -> Self {
-        Self {
-            entries: BTreeMap::new(),
-            intake_limits: REQUESTS_PER_SECOND.map(|rate| TokenBucket::new(rate, REQUEST_BURST)),
-            request_limits: REQUESTS_PER_SECOND.map(|rate| TokenBucket::new(rate, REQUEST_BURST)),
-        }
-    }
 }
 
 impl ReviewQueue {
@@ -226,8 +211,9 @@ impl Moderation {
             if self.queue.entries.contains_key(id) || context.answer_with_decision(route, id) {
                 continue;
             }
-            if self.queue.request_limits[usize::from(*has_member_author)].try_take(
-                context.now,
+            if context.try_acquire(
+                Resource::RequestedReviewEdits,
+                Account::TrustLevel(*has_member_author),
                 if *has_member_author { 1.0 } else { guest_cost },
             ) {
                 requested_ids.push(*id);
@@ -247,10 +233,11 @@ impl Moderation {
         let id =
             (edit.header.payload.reapplication).map_or(id, |reapplication| reapplication.original);
         let author = edit.header.payload.author;
-        let limit_index = usize::from(self.classify_author(context, &author) > AuthorClass::Guest);
+        let account =
+            Account::TrustLevel(self.classify_author(context, &author) > AuthorClass::Guest);
         if context.roles.is_moderator(&context.peer_id())
             && self.has_review_capacity(context, &id, &author)
-            && self.queue.intake_limits[limit_index].try_take(context.now, 1.0)
+            && context.try_acquire(Resource::ReceivedReviewEdits, account, 1.0)
         {
             let edit = edit.verify(&context.community)?;
             self.add_to_review_queue(context, &edit);

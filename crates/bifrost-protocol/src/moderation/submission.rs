@@ -14,14 +14,15 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{MAX_OFFER_COUNT, Moderation, ModerationTimer, PROPOSAL_PREFIX};
+use crate::backoff::Backoff;
 use crate::collections::push_bounded;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::message::moderation::ModerationMessage;
 use crate::message::{ShortId, shorten_id};
 use crate::routes::Route;
 use crate::runtime::Timer;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreError, Table, visit_metadata};
-use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant};
 
 /// Limit on the offered edits. Older ones stay saved, and are offered again after a restart.
@@ -32,8 +33,8 @@ const PROPOSAL_LIFETIME_MS: u64 = 30 * 86_400_000;
 const PENDING_DELAY: Duration = Duration::from_secs(10);
 const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
 /// The interval between rounds triples from the first value to the second.
-const MIN_ROUND_INTERVAL: Duration = Duration::from_secs(3);
-const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(600);
+const ROUND_BACKOFF: Backoff =
+    Backoff::new(Duration::from_secs(3), Duration::from_secs(600)).with_factor(3);
 /// The rounds after which the interval is at its maximum.
 const BACKOFF_ROUND_COUNT: u32 = 5;
 /// A holder of this many edits, after one by a member, is in a burst. A moderator that has used up
@@ -42,16 +43,14 @@ const MIN_BURST_COUNT: usize = 16;
 const BURST_DURATION: Duration = Duration::from_secs(600);
 /// Limits the interval in a burst to 27 s, while a moderator is reachable.
 const MAX_BURST_ROUND_COUNT: u32 = 2;
-/// The offered edits that this peer sends per second, whoever asks for them.
-const SENT_EDITS_PER_SECOND: f64 = 2.0;
 
+#[derive(Default)]
 pub(super) struct SubmissionState {
     submissions: VecDeque<Submission>,
     round_count: u32,
     /// The consecutive rounds that reached no moderator.
     failure_count: u32,
     burst_ends_at: Instant,
-    sent_edits: TokenBucket,
 }
 
 struct Submission {
@@ -62,18 +61,6 @@ struct Submission {
     /// A proposal is offered even once it is outranked, because accepting it merges.
     is_proposal: bool,
     was_requested: bool,
-}
-
-impl Default for SubmissionState {
-    fn default() -> Self {
-        Self {
-            submissions: VecDeque::new(),
-            round_count: 0,
-            failure_count: 0,
-            burst_ends_at: Instant(0),
-            sent_edits: TokenBucket::new(SENT_EDITS_PER_SECOND, MAX_SUBMISSION_COUNT as f64),
-        }
-    }
 }
 
 impl Moderation {
@@ -189,14 +176,13 @@ impl Moderation {
         // During an attack, hundreds of guests have pending edits. Their rounds are spread out.
         if is_throttled && state.round_count < BACKOFF_ROUND_COUNT {
             state.round_count = BACKOFF_ROUND_COUNT;
-            let delay = MAX_ROUND_INTERVAL.mul_f64(context.rng.random());
+            let delay = ROUND_BACKOFF.max_delay.mul_f64(context.rng.random());
             return context.set_timer(Timer::Moderation(ModerationTimer::OfferRound), delay);
         }
         if context.now < state.burst_ends_at && state.failure_count == 0 && !is_throttled {
             state.round_count = state.round_count.min(MAX_BURST_ROUND_COUNT);
         }
-        let interval = (MIN_ROUND_INTERVAL * 3u32.pow(state.round_count.min(BACKOFF_ROUND_COUNT)))
-            .min(MAX_ROUND_INTERVAL);
+        let interval = ROUND_BACKOFF.compute_delay(state.round_count);
         let failure_count = state.failure_count;
         state.round_count = state.round_count.saturating_add(1);
         state.failure_count = failure_count.saturating_add(1);
@@ -245,7 +231,7 @@ impl Moderation {
     ) {
         for id in ids {
             let state = &mut self.submissions;
-            if !state.sent_edits.try_take(context.now, 1.0) {
+            if !context.try_acquire(Resource::SentReviewEdits, Account::Everyone, 1.0) {
                 return;
             }
             let submission = state
@@ -262,7 +248,7 @@ impl Moderation {
                         && submission.has_member_author
                         && state.submissions.len() > 1
                     {
-                        self.restart_offer_rounds(context, MIN_ROUND_INTERVAL);
+                        self.restart_offer_rounds(context, ROUND_BACKOFF.first_delay);
                     }
                     edit
                 }

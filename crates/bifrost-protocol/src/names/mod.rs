@@ -23,6 +23,7 @@ pub use crate::message::names::{
     KeyRange, MAX_NICKNAME_BYTES, NamesMessage, Nickname, RangeContent,
 };
 use crate::runtime::{NamesTimer, Timer};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreReader, Table, visit_metadata};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, LinkId};
@@ -40,8 +41,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Limits on sent requests. They bound the traffic that members can cause by renaming themselves.
 const REQUESTS_PER_SECOND: f64 = 0.1;
 const REQUEST_BURST: f64 = 1024.0;
-/// Limit on the records served to trusted neighbors, and again to all others.
-const SERVED_RECORDS_PER_SECOND: f64 = 256.0;
 /// What a response costs besides its records, in records.
 const RESPONSE_COST: usize = 8;
 
@@ -52,20 +51,16 @@ pub(crate) struct Names {
     /// Whether a nickname was ignored since the last role change because its signer is no member.
     has_ignored_signer: bool,
     request_limit: TokenBucket,
-    /// Indexed by whether the requester is trusted.
-    response_limits: [TokenBucket; 2],
 }
 
 impl Default for Names {
     fn default() -> Self {
-        let rate = SERVED_RECORDS_PER_SECOND;
         Self {
             index: NicknameIndex::default(),
             is_loading: false,
             puller: Puller::default(),
             has_ignored_signer: false,
             request_limit: TokenBucket::new(REQUESTS_PER_SECOND, REQUEST_BURST),
-            response_limits: std::array::from_fn(|_| TokenBucket::new(rate, 4.0 * rate)),
         }
     }
 }
@@ -328,7 +323,11 @@ impl Names {
         let send_response = move |context: &mut Context, content| {
             context.send(link, Channel::Bulk, NamesMessage::Response(range, content));
         };
-        if !self.response_limits[usize::from(is_trusted)].try_take(context.now, cost as f64) {
+        if !context.try_acquire(
+            Resource::ServedNicknames,
+            Account::TrustLevel(is_trusted),
+            cost as f64,
+        ) {
             return send_response(context, RangeContent::Busy);
         }
         if let (None, Some(children)) = (&keys, range.split()) {

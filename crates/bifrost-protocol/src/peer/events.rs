@@ -26,6 +26,7 @@ impl Peer {
                 self.moderation.offer_rejections(context, link);
             }
             PeerEvent::LinkClosed(link) => {
+                context.limiter.remove_link(link);
                 self.names.remove_names_link(link);
                 self.transfers.remove_transfers_link(context, link);
                 self.routing.remove_routing_link(context, link);

@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use bifrost_record::{PeerId, Signed, encode};
 use rand::RngExt;
@@ -20,8 +20,8 @@ use crate::message::Violation;
 use crate::message::routing::MAX_SEARCH_KEYS;
 pub use crate::message::routing::{Presence, RoutedContent, RoutingMessage, SearchTarget};
 use crate::routes::{KnownRoute, Route};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::source_route::check_hop_count;
-use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Limit on the intermediate peers of a route.
@@ -34,9 +34,6 @@ const MIN_SEARCH_BUDGET: usize = 32;
 const MAX_SEARCH_BUDGET: usize = 1024;
 /// The IP bytes that a search costs for each peer that it visits.
 const SEARCH_BYTES_PER_PEER: f64 = 100.0;
-/// The bytes per second that a neighbor may cause in the network, without and with trust.
-const RELAY_BYTES_PER_SECOND: [f64; 2] = [200.0, 20_000.0];
-const RELAY_BURST_BYTES: f64 = 100_000.0;
 /// Limit on the searches, own or answered, and on the routes that a peer caches.
 const MAX_CACHED_COUNT: usize = 64;
 
@@ -45,8 +42,6 @@ pub(crate) struct Routing {
     /// The nonce, target and start time of each search or check.
     own_searches: VecDeque<([u8; 8], SearchTarget, Instant)>,
     answered_nonces: VecDeque<[u8; 8]>,
-
-    relay_limits: BTreeMap<(LinkId, bool), TokenBucket>,
 }
 
 impl Routing {
@@ -126,11 +121,8 @@ impl Routing {
                 route.advance_to(route.path.len() - 1, link.0);
                 let message = RoutingMessage::Forward { route, content };
                 let cost_bytes = encode(&message).len() as f64 + SEARCH_BYTES_PER_PEER;
-                let now = context.now;
-                if self
-                    .get_relay_limit(context, link)
-                    .try_take(now, cost_bytes)
-                {
+                let account = get_relay_account(context, link);
+                if context.try_acquire(Resource::RoutedBytes, account, cost_bytes) {
                     context.send(LinkId(next_link), Channel::Datagram, message);
                 }
                 Ok(())
@@ -139,7 +131,6 @@ impl Routing {
     }
 
     pub(crate) fn remove_routing_link(&mut self, context: &mut Context, link: LinkId) {
-        self.relay_limits.retain(|(id, _), _| *id != link);
         context.routes.retain(|known| known.route.link != link);
     }
 
@@ -152,9 +143,8 @@ impl Routing {
         match content {
             RoutedContent::Found(presence) => self.handle_presence(context, route, presence),
             RoutedContent::Check(nonce) => {
-                let now = context.now;
-                if (self.get_relay_limit(context, route.link)).try_take(now, SEARCH_BYTES_PER_PEER)
-                {
+                let account = get_relay_account(context, route.link);
+                if context.try_acquire(Resource::RoutedBytes, account, SEARCH_BYTES_PER_PEER) {
                     self.send_presence(context, route, nonce);
                 }
                 Ok(())
@@ -178,11 +168,17 @@ impl Routing {
         budget: usize,
         mut return_path: Vec<u64>,
     ) {
-        let now = context.now;
-        let limit = self.get_relay_limit(context, link);
-        let affordable_budget = (limit.get_tokens(now) / SEARCH_BYTES_PER_PEER / 2.0) as usize;
+        let account = get_relay_account(context, link);
+        let balance = context
+            .limiter
+            .get_balance(Resource::RoutedBytes, account, context.now);
+        let affordable_budget = (balance / SEARCH_BYTES_PER_PEER / 2.0) as usize;
         let budget = budget.min(affordable_budget);
-        if !limit.try_take(now, (budget + 1) as f64 * SEARCH_BYTES_PER_PEER) {
+        if !context.try_acquire(
+            Resource::RoutedBytes,
+            account,
+            (budget + 1) as f64 * SEARCH_BYTES_PER_PEER,
+        ) {
             return;
         }
         let peer = context.peer_id();
@@ -305,14 +301,12 @@ impl Routing {
             SearchTarget::Moderators => context.roles.is_moderator(peer),
         }
     }
+}
 
-    fn get_relay_limit(&mut self, context: &Context, link: LinkId) -> &mut TokenBucket {
-        let is_trusted = context
-            .links
-            .get(&link)
-            .is_some_and(|link| context.is_trusted(&link.peer));
-        let rate = RELAY_BYTES_PER_SECOND[usize::from(is_trusted)];
-        let limit = self.relay_limits.entry((link, is_trusted));
-        limit.or_insert_with(|| TokenBucket::new(rate, RELAY_BURST_BYTES))
-    }
+fn get_relay_account(context: &Context, link: LinkId) -> Account {
+    let is_trusted = context
+        .links
+        .get(&link)
+        .is_some_and(|link| context.is_trusted(&link.peer));
+    Account::LinkAtTrustLevel(link, is_trusted)
 }

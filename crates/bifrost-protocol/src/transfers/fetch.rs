@@ -18,6 +18,7 @@ use crate::message::transfers::{
     FetchAnswer, FetchRequest, KeyPrefix, ReportMessage, ReporterKey, Walk,
 };
 use crate::runtime::Timer;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::store::StoreReader;
 use crate::token_bucket::TokenBucket;
 use crate::{Context, LinkId};
@@ -251,7 +252,12 @@ impl Transfers {
         let (is_needed, now) = (self.is_report_needed(context, key), context.now);
         fetch.sources.retain(|source| {
             self.is_version_useful(context, key, source.version)
-                && (is_needed || (self.relay_budget).is_available(now, source.route.is_trusted))
+                && (is_needed
+                    || context.limiter.get_balance(
+                        Resource::RelayedReportBytes,
+                        Account::TrustLevel(source.route.is_trusted),
+                        now,
+                    ) > 0.0)
         });
         let timer = Timer::Transfers(TransfersTimer::Fetch(key));
         let stored_version = self.get_stored_version(key);
@@ -372,7 +378,7 @@ impl Transfers {
 
     fn charge_fetch(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         key: ReporterKey,
         source: &Source,
         size_bytes: usize,
@@ -381,7 +387,13 @@ impl Transfers {
         let link_bytes =
             size_bytes + FETCH_OVERHEAD_BYTES + usize::from(source.is_dialed) * DIAL_COST_BYTES;
         if !self.is_report_needed(context, key) {
-            (self.relay_budget).take_with_debt(context.now, source.route.is_trusted, link_bytes);
+            let account = Account::TrustLevel(source.route.is_trusted);
+            context.limiter.charge_cost(
+                Resource::RelayedReportBytes,
+                account,
+                link_bytes as f64,
+                context.now,
+            );
         } else if self.is_minor_update(context, key, source.version) {
             let budget = &mut self.fetch.update_budget;
             budget.take_with_debt(context.now, (link_bytes * hop_count) as f64);

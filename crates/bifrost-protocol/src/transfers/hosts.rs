@@ -15,6 +15,7 @@ use super::route::QUERY_COST_BYTES;
 use super::{TorrentConnection, Transfers};
 use crate::events::PeerEvent;
 use crate::message::transfers::TransfersMessage;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// How long an address stays bound after its last proof. Home addresses are reassigned.
@@ -146,7 +147,11 @@ impl Transfers {
     pub(super) fn answer_client_query(&mut self, context: &mut Context, link: LinkId) {
         let is_trusted = self.is_neighbor_trusted(context, link);
         if !self.hosts.is_watching_client
-            && (self.serve_budget).try_take(context.now, is_trusted, QUERY_COST_BYTES)
+            && context.try_acquire(
+                Resource::ServedReportBytes,
+                Account::TrustLevel(is_trusted),
+                QUERY_COST_BYTES as f64,
+            )
         {
             context.send(link, Channel::Control, TransfersMessage::ClientAbsent);
         }

@@ -46,7 +46,6 @@ use bifrost_record::PeerId;
 pub use self::connections::TorrentConnection;
 pub use self::hosts::HostIdentity;
 pub use self::log::{CreditedGuest, MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
-use self::route::TrustBudget;
 use crate::message::Violation;
 pub use crate::message::transfers::{
     ConnectionProbe, FetchAnswer, FetchRequest, Introduction, KeyPrefix, ReportMessage,
@@ -56,6 +55,7 @@ use crate::runtime::{Timer, TransfersTimer};
 use crate::store::StoreError;
 use crate::{Context, Instant, LinkId};
 
+#[derive(Default)]
 pub(crate) struct Transfers {
     /// The full ids of the peers that uploaded to this one.
     uploaders: BTreeMap<ReporterKey, PeerId>,
@@ -75,32 +75,6 @@ pub(crate) struct Transfers {
     unconfirmed_steps: walk::UnconfirmedSteps,
     fetch: fetch::FetchState,
     polls: poll::PollTable,
-    relay_budget: TrustBudget,
-    serve_budget: TrustBudget,
-}
-
-impl Default for Transfers {
-    fn default() -> Self {
-        Self {
-            uploaders: BTreeMap::new(),
-            requested_at: BTreeMap::new(),
-            recovery: recovery::RecoveryState::default(),
-            hosts: hosts::HostTable::default(),
-            connections: connections::ConnectionTable::default(),
-            rendezvous: rendezvous::RendezvousTable::default(),
-            storage: storage::StorageState::default(),
-            is_gossip_started: false,
-            publication: publication::PublicationState::default(),
-            lookup: lookup::LookupState::default(),
-            relays: relays::RelayState::default(),
-            subscriptions: walk::SubscriptionTable::default(),
-            unconfirmed_steps: walk::UnconfirmedSteps::default(),
-            fetch: fetch::FetchState::default(),
-            polls: poll::PollTable::default(),
-            relay_budget: TrustBudget::for_relaying(),
-            serve_budget: TrustBudget::for_serving(),
-        }
-    }
 }
 
 impl Transfers {

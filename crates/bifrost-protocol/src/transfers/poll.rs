@@ -13,6 +13,7 @@ use super::Transfers;
 use super::route::QUERY_COST_BYTES;
 use crate::collections::push_bounded;
 use crate::message::transfers::{ReporterKey, TransfersMessage};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// A poll's answers are reused for this long.
@@ -103,7 +104,11 @@ impl Transfers {
         subject: &PeerId,
     ) {
         let is_trusted = self.is_neighbor_trusted(context, link);
-        if (self.serve_budget).try_take(context.now, is_trusted, QUERY_COST_BYTES) {
+        if context.try_acquire(
+            Resource::ServedReportBytes,
+            Account::TrustLevel(is_trusted),
+            QUERY_COST_BYTES as f64,
+        ) {
             let answer = TransfersMessage::VoteAnswer {
                 key: subject.into(),
                 votes: context.reputation.count_votes(subject),

@@ -7,6 +7,7 @@ use bifrost_reputation::ReportVersion;
 
 use super::storage::PreparedReport;
 use super::{Transfers, TransfersTimer};
+use crate::backoff::Backoff;
 use crate::message::transfers::{Walk, WalkPurpose};
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
@@ -34,7 +35,7 @@ const FIRST_RENEWAL_DELAY: Duration = Duration::from_secs(30);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// An unconfirmed replication is repeated after this, which doubles with each attempt.
-const REPLICATION_TIMEOUT: Duration = Duration::from_secs(10);
+const REPLICATION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(10), Duration::MAX);
 
 /// The interval between two versions starts here, and doubles with each recent version.
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -175,7 +176,7 @@ impl Transfers {
         let mut delay = state.renewal_at - now;
         let replica_count = state.pending_replica_count;
         if replica_count > 0 {
-            delay = delay.min(REPLICATION_TIMEOUT * (1 << state.attempt_count.min(16)));
+            delay = delay.min(REPLICATION_BACKOFF.compute_delay(state.attempt_count));
             let is_retry = state.attempt_count > 0;
             state.attempt_count += 1;
             let purpose = WalkPurpose::Replication {

@@ -14,6 +14,7 @@ use super::route::Route;
 use crate::collections::push_bounded;
 use crate::context::DiskState;
 use crate::message::transfers::{ReportMessage, ReporterKey};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Context, Instant};
 
 /// The lead of the lookups of the own report over its first publication in a run: with a log on
@@ -91,7 +92,11 @@ impl Transfers {
         is_trusted: bool,
     ) {
         if report.payload.reporter != context.peer_id()
-            || !(self.relay_budget).try_take(context.now, is_trusted, VERIFICATION_COST_BYTES)
+            || !context.try_acquire(
+                Resource::RelayedReportBytes,
+                Account::TrustLevel(is_trusted),
+                VERIFICATION_COST_BYTES as f64,
+            )
         {
             return;
         }

@@ -11,9 +11,9 @@ use crate::message::transfers::{
     KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage,
 };
 use crate::message::{Message, Violation};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::source_route::{SourceRoute, check_hop_count};
-use crate::token_bucket::TokenBucket;
-use crate::{Channel, Context, Instant, LinkId};
+use crate::{Channel, Context, LinkId};
 
 /// Limit on the peers of a walk, and so of a route.
 pub(super) const MAX_ROUTE_LENGTH: usize = 120;
@@ -30,33 +30,6 @@ pub(super) struct Route {
     /// The destination first, and a neighbor last.
     pub peers: Vec<KeyPrefix>,
     pub is_trusted: bool,
-}
-
-/// A limit on bytes, with separate buckets for trusted and untrusted work.
-pub(super) struct TrustBudget([TokenBucket; 2]);
-
-impl TrustBudget {
-    /// Limits the walks and routed messages that this peer sends, and the replicas that it fetches.
-    pub fn for_relaying() -> Self {
-        Self([TokenBucket::new(60.0, 256e3), TokenBucket::new(500.0, 4e6)])
-    }
-
-    /// Limits the reports that this peer sends straight to the peer that asked.
-    pub fn for_serving() -> Self {
-        Self([TokenBucket::new(250.0, 2e6), TokenBucket::new(1000.0, 8e6)])
-    }
-
-    pub fn is_available(&self, now: Instant, is_trusted: bool) -> bool {
-        self.0[usize::from(is_trusted)].get_tokens(now) > 0.0
-    }
-
-    pub fn try_take(&mut self, now: Instant, is_trusted: bool, byte_count: usize) -> bool {
-        self.0[usize::from(is_trusted)].try_take(now, byte_count as f64)
-    }
-
-    pub fn take_with_debt(&mut self, now: Instant, is_trusted: bool, byte_count: usize) {
-        self.0[usize::from(is_trusted)].take_with_debt(now, byte_count as f64);
-    }
 }
 
 pub(super) fn check_route_length(peer_count: usize) -> Result<(), Violation> {
@@ -141,12 +114,13 @@ impl Transfers {
         };
         let bytes = encode(&Message::from(message));
         let relay_factor = self.get_relay_capacity_factor();
-        let (budget, factor) = match is_direct_answer {
-            true => (&mut self.serve_budget, 1),
-            false => (&mut self.relay_budget, relay_factor),
+        let (resource, factor) = match is_direct_answer {
+            true => (Resource::ServedReportBytes, 1),
+            false => (Resource::RelayedReportBytes, relay_factor),
         };
         let cost_bytes = bytes.len() + PACKET_OVERHEAD_BYTES;
-        if budget.try_take(context.now, is_trusted, cost_bytes.div_ceil(factor)) {
+        let cost = cost_bytes.div_ceil(factor) as f64;
+        if context.try_acquire(resource, Account::TrustLevel(is_trusted), cost) {
             context.metrics.add("report_bytes", kind, cost_bytes);
             context.send_encoded(link, channel, "transfers", &bytes);
         } else {

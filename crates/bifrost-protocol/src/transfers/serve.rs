@@ -8,6 +8,7 @@ use super::route::{PACKET_OVERHEAD_BYTES, Route};
 use super::storage::read_report;
 use crate::Context;
 use crate::message::transfers::{FetchAnswer, FetchRequest, ReportMessage, ReporterKey};
+use crate::scheduler::quotas::{Account, Resource};
 
 /// The handshake and the first messages of a link.
 pub(super) const DIAL_COST_BYTES: usize = 6000;
@@ -34,7 +35,11 @@ impl Transfers {
         let stored = self.storage.reports.get(&key).filter(|stored| {
             let cost_bytes = PACKET_OVERHEAD_BYTES + stored.size_bytes / READ_COST_DIVISOR;
             stored.version > held_version
-                && (self.serve_budget).try_take(context.now, route.is_trusted, cost_bytes)
+                && context.try_acquire(
+                    Resource::ServedReportBytes,
+                    Account::TrustLevel(route.is_trusted),
+                    cost_bytes as f64,
+                )
         });
         let send_answer = move |this: &mut Self, context: &mut Context, answer| {
             this.send_on_route(

@@ -12,6 +12,7 @@ use crate::message::Violation;
 use crate::message::transfers::{
     KeyPrefix, ReportMessage, ReporterKey, TransfersMessage, Walk, WalkPurpose,
 };
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// How long the target of a lookup offers new versions along its path.
@@ -258,7 +259,11 @@ impl Transfers {
 
     fn answer_lookup(&mut self, context: &mut Context, walk: &mut Walk) {
         let version = self.get_stored_version(walk.key);
-        let can_serve = (self.serve_budget).is_available(context.now, walk.is_trusted);
+        let can_serve = context.limiter.get_balance(
+            Resource::ServedReportBytes,
+            Account::TrustLevel(walk.is_trusted),
+            context.now,
+        ) > 0.0;
         if can_serve && version > walk.version {
             self.send_on_route(
                 context,

@@ -5,6 +5,8 @@
 //! links take turns by start-time fair queueing. Costs are estimates in microseconds,
 //! not measured times, so simulations stay deterministic.
 
+pub(crate) mod quotas;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
