@@ -16,7 +16,7 @@ takes 0.28 s of CPU in the dev profile on a loaded machine (600 seeds). The old 
 
 ## Faults that it found
 
-Each has a directed test, except for the last three.
+Each has a directed test.
 
 | Fault | Cause |
 |---|---|
@@ -42,6 +42,7 @@ lag behind staged role changes, and that a generation cannot return to a guest w
 `experiments/planted-defects/run.py` plants 34 rules that were rejected in the design. The first run, with 400 seeds for each, detected
 32, and 25 of them within 32 seeds. An edit that is wrongly refused never reaches a disk, so the sweep now also checks the verdict on
 each crafted edit. An unblock rarely followed a rollback of a future-dated edit, so half of the blocking rollbacks are now followed by one.
+The two are now detected by seeds 1 and 63.
 
 ## On real processes
 

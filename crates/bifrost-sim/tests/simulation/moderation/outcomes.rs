@@ -221,3 +221,19 @@ fn decision_on_a_later_edit_leaves_the_conflict_of_an_earlier_one() {
     simulation.run_for(seconds(10));
     assert_eq!(get_outcome(&simulation, &first), Outcome::Conflict);
 }
+
+#[test]
+fn guest_does_not_reapply_a_change_that_its_pending_successor_undid() {
+    let mut simulation = start_community(Blueprint::with_roles(10, 1, 1, 1).with_catalog(1));
+    simulation.partition(&[vec![0], vec![1, AUTHOR]]);
+    let first = set_title(&mut simulation, AUTHOR, "Mistake");
+    simulation.wait_until(seconds(60), "the endorsement", |simulation| {
+        simulation.is_showing(AUTHOR, &first)
+    });
+    simulation.stop(1);
+    set_title(&mut simulation, AUTHOR, "Video 0");
+    submit_fix(&mut simulation, 0, 0, "Mistake", false);
+    simulation.heal();
+    simulation.run_for(seconds(180));
+    assert_eq!(get_title(&simulation, 0, 0), "Video 0");
+}

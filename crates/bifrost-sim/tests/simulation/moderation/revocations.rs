@@ -451,3 +451,40 @@ fn crash_at_any_write_of_a_block_leaves_no_revocation_without_its_pages() {
         assert!(missing_pages.is_empty(), "kept_count is {kept_count}");
     }
 }
+
+#[test]
+fn paid_endorsement_that_awaited_the_disk_replaces_no_revoked_one() {
+    let mut simulation = start_community(Blueprint::with_roles(43, 1, 1, 1).with_catalog(1));
+    let transfers = [bifrost_reputation::Transfer {
+        partner: simulation.get_peer_id(2),
+        uploaded_bytes: 0,
+        downloaded_bytes: 50_000_000,
+    }];
+    (simulation.call(1, |peer| peer.record_transfers(&transfers))).unwrap();
+    simulation.partition(&[vec![0], vec![2]]);
+    simulation.run_for(seconds(60));
+    simulation.set_disk_full(1, true);
+    let edit = submit_edit(&mut simulation, 2, 0, "Spam");
+    simulation.run_for(seconds(1));
+    assert_eq!(simulation.get_counter(1, "endorsements", "paid"), 1);
+    let context = simulation.get_signing_context(0, bifrost_sim::START_UNIX_MS);
+    let kind = bifrost_record::EndorsementKind::Allowance;
+    let copy = (simulation.get_identity(0)).endorse_edit(
+        &simulation.get_community(),
+        &edit,
+        kind,
+        context,
+    );
+    let copy = Edit::clone(&copy.unwrap());
+    (simulation.call(0, |peer| peer.submit_foreign_edit(copy))).unwrap();
+    simulation.run_for(seconds(1));
+    start_rollback(
+        &mut simulation,
+        &make_rollback(Target::GuestAllowance, false),
+    )
+    .unwrap();
+    simulation.run_for(seconds(1));
+    simulation.set_disk_full(1, false);
+    simulation.run_for(seconds(10));
+    assert_eq!(get_title(&simulation, 1, 0), "Video 0");
+}

@@ -170,3 +170,25 @@ fn restored_backup_from_before_the_first_report_counts_no_transfer_twice() {
     let reputation = simulation.get_peer(4).get_reputation();
     assert_eq!(reputation.get_first_hand_bytes(&partner), 1000);
 }
+
+#[test]
+fn wiped_peer_dials_the_members_that_it_needs_beyond_its_link_targets() {
+    let mut blueprint = Blueprint::with_members(2, 4).with_catalog(20);
+    blueprint.config.sync.disk_marker = Some(10);
+    blueprint.peers[3].inbound = false;
+    let mut simulation = start_community(blueprint);
+    simulation.wipe(3);
+    simulation.configure(3, |config, _| {
+        (
+            config.overlay.outbound_only_near_link_count,
+            config.overlay.outbound_only_random_link_count,
+        ) = (1, 0);
+    });
+    simulation.stop(1);
+    simulation.start(3);
+    simulation.run_for(seconds(30));
+    simulation.start(1);
+    simulation.wait_until(seconds(120), "readiness", |simulation| {
+        simulation.is_ready(3)
+    });
+}
