@@ -16,7 +16,7 @@ takes 0.28 s of CPU in the dev profile on a loaded machine (600 seeds). The old 
 
 ## Faults that it found
 
-Each has a directed test.
+Each has a directed test, except for the last one.
 
 | Fault | Cause |
 |---|---|
@@ -30,9 +30,11 @@ Each has a directed test.
 | Peers differed for good after a block | The moderator crashed between the writes of the revocation and of its list. |
 | A key's role contradicted the validity of its edits | An appointment met a block or an unblock by another moderator. |
 | A restored backup doubled a transfer | Every new log counted as unpublished, and was added to the recovered report. |
-| A wiped peer stayed `syncing` | It had enough links, and did not dial the one member that it still needed. |
+| A wiped peer stayed `syncing` | It stopped requesting addresses once all its links had been silent, and never learned of a member. My first guess, that it did not dial, was wrong. |
 | A guest's conflict was merged over its own later edit | Only endorsed successors counted. |
 | A paid endorsement replaced a revoked one | It was published after an fsync, without a second check. |
+| A first import had no outcome after a crash | The checkpoint that enables tracking was written after the winner. |
+| A reinstated own fix overrode a later edit | Of two own edits of one parent, the higher counted as the later. |
 
 Many first failures were the checker's own. It had to learn that a guest's later pending edit overrides an earlier one, that events
 lag behind staged role changes, and that a generation cannot return to a guest without a member.

@@ -88,6 +88,17 @@ impl Authoring {
             }),
             result => result?,
         };
+        // A crash can separate the first imported winners from the checkpoint that follows them.
+        let position = context.reader.get_last_position();
+        if let Some(change) = context
+            .reader
+            .list_changes(position.saturating_sub(1), 1)?
+            .pop()
+            && let Ok(Some(winner)) = context.reader.get_winner(change.winner.key)
+            && self.is_first_import(context, &winner)
+        {
+            self.start_tracking(context, position, true);
+        }
         if let Some(checkpoint) = self.checkpoint {
             let after_position = checkpoint.position;
             (self.schedule).add_scan(Scan::Changes { after_position });
@@ -127,13 +138,8 @@ impl Authoring {
         position: u64,
     ) {
         let key = winner.key();
-        let has_imports = (self.checkpoint).is_some_and(|state| state.has_imports);
         let is_own = winner.author() == context.peer_id() && winner.original().is_none();
-        if is_own
-            && !has_imports
-            && context.is_ready()
-            && Entry::read(&*context.reader, key, &winner.id()) == Ok(None)
-        {
+        if context.is_ready() && self.is_first_import(context, winner) {
             self.start_tracking(context, position, true);
         }
         let Some(checkpoint) = self.checkpoint else {
@@ -223,6 +229,13 @@ impl Authoring {
     pub(crate) fn examine_own_edits(&mut self, context: &mut Context, key: VideoKey) {
         self.schedule.enqueue_video(key);
         self.resume_authoring(context);
+    }
+
+    /// Returns whether `winner` is an own edit without an entry, and the checkpoint knows of none.
+    fn is_first_import(&self, context: &Context, winner: &VerifiedEdit) -> bool {
+        (winner.author(), winner.original()) == (context.peer_id(), None)
+            && !self.checkpoint.is_some_and(|state| state.has_imports)
+            && Entry::read(&*context.reader, winner.key(), &winner.id()) == Ok(None)
     }
 
     fn start_tracking(&mut self, context: &mut Context, position: u64, has_imports: bool) {

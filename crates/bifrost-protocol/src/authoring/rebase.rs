@@ -181,6 +181,7 @@ impl<'a> Rebase<'a> {
                 (other.author(), other.parent(), other.original())
                     == (edit.author(), edit.parent(), None)
                     && other.rank() > edit.rank()
+                    && other.rank().timestamp_ms >= edit.rank().timestamp_ms
             });
         for sibling in siblings.take(MAX_SIBLING_COUNT) {
             let both = merge_bodies(base, &sibling.body, &body);

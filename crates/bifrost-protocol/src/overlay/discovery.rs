@@ -336,6 +336,13 @@ impl Context {
     /// Asks a random neighbor for addresses; half of the time the nearest of three, whose own near
     /// neighbors are good candidates.
     pub(super) fn request_sample(&mut self) {
+        // An unusable link can recover without being opened again.
+        if self.links.is_empty() {
+            return;
+        }
+        let interval = ((self.now - self.started_at) / 3)
+            .clamp(Duration::from_millis(400), MAX_SAMPLING_INTERVAL);
+        self.advance_overlay_timer(OverlayTimer::Sampling, interval);
         let choice_count = if self.rng.next_u32() & 1 == 0 { 1 } else { 3 };
         let links = self
             .list_preferred_links()
@@ -348,9 +355,6 @@ impl Context {
             return;
         };
         self.request_sample_from(link);
-        let interval = ((self.now - self.started_at) / 3)
-            .clamp(Duration::from_millis(400), MAX_SAMPLING_INTERVAL);
-        self.advance_overlay_timer(OverlayTimer::Sampling, interval);
     }
 
     pub(super) fn request_sample_from(&mut self, link: LinkId) {

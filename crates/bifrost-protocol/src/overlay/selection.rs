@@ -363,13 +363,9 @@ impl Context {
                 load_rank,
             )
         });
-        // In a small community, a peer that lost its disk needs every other member as a partner.
-        let needs_partners =
-            self.get_syncing_cause() == Some(crate::sync::SyncingCause::ReplacedDisk);
         for candidate in candidates {
             let (missing_count, untrusted_count) = self.count_vacancies(LinkPurpose::Random);
-            let is_improvement = needs_partners
-                || untrusted_count > 0
+            let is_improvement = untrusted_count > 0
                 || self.is_root() && self.improves_far_links(candidate.round_trip);
             if missing_count > 0 || candidate.is_trusted && is_improvement {
                 self.dial_for(candidate.address, LinkPurpose::Random);

@@ -92,7 +92,8 @@ impl Transfers {
         let entries = context
             .reader
             .list_metadata(Table::Transfers, &[], usize::MAX)?;
-        let is_unpublished = entries.iter().any(|(key, _)| key == UNPUBLISHED_KEY);
+        let marker = bifrost_record::encode(&context.config.sync.disk_marker);
+        let is_unpublished = entries.contains(&(UNPUBLISHED_KEY.to_vec(), marker));
         self.recovery.may_have_lost_log = is_unpublished;
         // A backup of an unpublished log would count its bytes twice, so only a lost log starts one.
         let may_have_lost_log =

@@ -44,6 +44,8 @@ pub struct Update {
     pub new_revocations: Vec<(RecordId, Revocation)>,
     /// The peers whose role records changed.
     pub role_changes: Vec<usize>,
+    /// Each is a peer, and the roles that it had if the owner's new records arrived last.
+    pub interim_oracles: Vec<(usize, Rc<Oracle>)>,
     /// Each is a peer, a video, its previous version and its new generation.
     pub generation_changes: Vec<(usize, VideoId, Version, u64)>,
 }
@@ -144,15 +146,25 @@ impl Ledger {
         if ids == self.disks[index].role_record_ids {
             return;
         }
-        if !self.oracles.contains_key(&ids) {
-            let oracle = self.compute_oracle(&ids);
-            self.oracles.insert(ids.clone(), Rc::new(oracle));
-        }
+        let mut interim_ids = ids.clone();
+        interim_ids.retain(|id| {
+            self.role_records[id].get_signer() != Some(self.keys[0])
+                || self.disks[index].role_record_ids.contains(id)
+        });
+        (update.interim_oracles).push((index, self.intern_oracle(interim_ids)));
+        let oracle = self.intern_oracle(ids.clone());
         let disk = &mut self.disks[index];
-        disk.oracle = self.oracles[&ids].clone();
+        disk.oracle = oracle;
         (disk.role_record_ids, disk.has_unchecked_roles) = (ids, true);
         disk.unchecked_videos.extend(disk.copies.keys());
         update.role_changes.push(index);
+    }
+
+    fn intern_oracle(&mut self, ids: Vec<RecordId>) -> Rc<Oracle> {
+        let oracle =
+            (self.oracles.get(&ids).cloned()).unwrap_or_else(|| Rc::new(self.compute_oracle(&ids)));
+        self.oracles.insert(ids, oracle.clone());
+        oracle
     }
 
     fn read_edits(&mut self, store: &MemoryStore, index: usize, update: &mut Update) {

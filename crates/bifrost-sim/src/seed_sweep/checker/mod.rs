@@ -173,9 +173,11 @@ impl Checker {
         self.signing.commanding_key = Some(issuer);
     }
 
-    /// The user of `issuer` ordered a rollback of the period from `since_ms`.
-    pub(super) fn record_rollback(&mut self, issuer: PeerId, since_ms: u64) {
-        self.signing.ordered_rollbacks.insert((issuer, since_ms));
+    /// The user of `issuer` ordered a rollback of the period from `since_ms` to `now_ms`.
+    pub(super) fn record_rollback(&mut self, issuer: PeerId, since_ms: u64, now_ms: u64) {
+        self.signing
+            .ordered_rollbacks
+            .insert((issuer, since_ms, now_ms));
     }
 
     /// The scenario signed the record `id` itself, as a modified program would.

@@ -105,9 +105,11 @@ impl VersionChecker {
 
     /// Checks the new generations, and applies the role changes.
     pub fn check_update(&mut self, ledger: &Ledger, update: &Update) -> CheckResult {
-        for &index in &update.role_changes {
+        for (index, interim_oracle) in update.interim_oracles.iter().cloned() {
             for copies in self.peers[index].unrevoked_edits.values_mut() {
-                copies.retain(|copy| ledger.disks[index].oracle.is_valid(copy));
+                copies.retain(|copy| {
+                    ledger.disks[index].oracle.is_valid(copy) && !interim_oracle.is_revoked(copy)
+                });
             }
         }
         for (index, video, _, generation) in &update.generation_changes {

@@ -237,3 +237,25 @@ fn guest_does_not_reapply_a_change_that_its_pending_successor_undid() {
     simulation.run_for(seconds(180));
     assert_eq!(get_title(&simulation, 0, 0), "Video 0");
 }
+
+#[test]
+fn first_import_is_reapplied_after_a_crash_that_kept_only_its_winner() {
+    let mut blueprint = Blueprint::with_members(11, 3).with_catalog(1);
+    blueprint.timing.fsync = seconds(3);
+    let mut simulation = start_community(blueprint);
+    simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
+    import_title(&mut simulation, "Imported");
+    let store = simulation.get_store(AUTHOR).clone();
+    while store.get_durable_log_length() == 0 {
+        let staged_count = store.count_staged_writes() as u64;
+        store.commit(bifrost_protocol::store::WriteSequence(
+            store.get_staged_sequence().0 - staged_count + 1,
+        ));
+    }
+    simulation.kill_keeping_writes(AUTHOR, 0);
+    add_tag(&mut simulation, 1, "noir");
+    simulation.heal();
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 0, 0), "Imported");
+}

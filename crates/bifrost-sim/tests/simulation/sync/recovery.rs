@@ -4,6 +4,8 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::sync::SyncingCause;
 
+use bifrost_protocol::message::Message;
+
 use super::*;
 
 fn start_with_disk_markers(peer_count: usize) -> Simulation {
@@ -172,23 +174,24 @@ fn restored_backup_from_before_the_first_report_counts_no_transfer_twice() {
 }
 
 #[test]
-fn wiped_peer_dials_the_members_that_it_needs_beyond_its_link_targets() {
-    let mut blueprint = Blueprint::with_members(2, 4).with_catalog(20);
-    blueprint.config.sync.disk_marker = Some(10);
-    blueprint.peers[3].inbound = false;
-    let mut simulation = start_community(blueprint);
-    simulation.wipe(3);
-    simulation.configure(3, |config, _| {
-        (
-            config.overlay.outbound_only_near_link_count,
-            config.overlay.outbound_only_random_link_count,
-        ) = (1, 0);
-    });
-    simulation.stop(1);
-    simulation.start(3);
-    simulation.run_for(seconds(30));
-    simulation.start(1);
-    simulation.wait_until(seconds(120), "readiness", |simulation| {
-        simulation.is_ready(3)
-    });
+fn peer_requests_addresses_again_after_its_links_were_silent() {
+    for silence_s in [2, 4, 6, 8] {
+        let mut simulation = Simulation::new(Blueprint::with_members(2, 3));
+        simulation.wait_until_ready();
+        simulation.partition(&[vec![0, 1], vec![2]]);
+        simulation.run_for(seconds(silence_s));
+        simulation.heal();
+        simulation.run_for(seconds(30));
+        let requested = std::sync::Arc::new(std::sync::OnceLock::new());
+        let shared = requested.clone();
+        simulation.set_filter(move |envelope, message| {
+            use bifrost_protocol::overlay::OverlayMessage::SampleRequest;
+            if envelope.source == 2 && matches!(message, Message::Overlay(SampleRequest)) {
+                shared.get_or_init(|| ());
+            }
+            true
+        });
+        simulation.run_for(seconds(60));
+        assert!(requested.get().is_some(), "silence_s is {silence_s}");
+    }
 }
