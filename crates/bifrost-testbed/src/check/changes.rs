@@ -35,9 +35,10 @@ pub enum Finding {
 pub enum Relation {
     /// The winner builds on the edit or on a reapplication of it.
     Ancestor,
-    /// The winner has every word that the edit added, and none that it removed.
+    /// The winner has every word that the edit added or, if it added none, lacks one that it removed.
     InText,
-    /// Another edit builds on it, or its author changed the same parent again.
+    /// Another edit builds on it or on a concurrent one with its change, or its author
+    /// changed the same parent again.
     Succeeded,
     /// No reachable peer has the versions that would tell.
     Unknown,
@@ -117,10 +118,23 @@ impl Lineage {
             return Relation::Unknown;
         };
         let parent = edit.parent.as_ref().map(|id| self.edits.get(id));
-        let [base_words, words, final_words] =
-            [parent.flatten(), Some(edit), Some(winner)].map(list_words);
+        let [base_words, words] = [parent.flatten(), Some(edit)].map(list_words);
+        let (added_words, removed_words) = (&words - &base_words, &base_words - &words);
+        // Another edit can add a removed word at another position.
+        let has_change = |other: &HistoryEntry| {
+            let other_words = list_words(Some(other));
+            match added_words.is_empty() {
+                true => removed_words.is_empty() || !removed_words.is_subset(&other_words),
+                false => added_words.is_subset(&other_words),
+            }
+        };
+        let base_rank = parent.flatten().map_or("", |base| get_rank(&base.version));
+        let is_equivalent = |id: &String| {
+            (self.edits.get(id))
+                .is_some_and(|other| get_rank(&other.version) > base_rank && has_change(other))
+        };
         let is_successor = |other: &HistoryEntry| {
-            other.parent.as_ref().is_some_and(is_attempt)
+            (other.parent.as_ref()).is_some_and(|id| is_attempt(id) || is_equivalent(id))
                 || (&other.author, &other.parent) == (&edit.author, &edit.parent)
                     && get_rank(&other.version) > get_rank(&edit.version)
         };
@@ -128,9 +142,7 @@ impl Lineage {
         let ends_search = |other: &HistoryEntry| {
             other.parent.is_none() || get_rank(&other.version) < get_rank(&edit.version)
         };
-        if (words.symmetric_difference(&base_words))
-            .all(|word| words.contains(word) == final_words.contains(word))
-        {
+        if has_change(winner) {
             Relation::InText
         } else if self.edits.values().any(is_successor) {
             Relation::Succeeded
@@ -268,6 +280,11 @@ mod tests {
         let (base, edit) = (("1", None, None, "a"), ("2", Some("1"), None, "a own"));
         let other = ("4", Some("1"), None, "a other");
         for (later_edits, expected) in [
+            (vec![other, ("5", Some("4"), None, "b")], Relation::Lost),
+            (
+                vec![("3", Some("1"), None, "a own"), ("4", Some("3"), None, "b")],
+                Relation::Succeeded,
+            ),
             (vec![other], Relation::Lost),
             (vec![("3", Some("2"), None, "b")], Relation::Ancestor),
             (
