@@ -34,6 +34,7 @@ Each has a directed test, except for the last one.
 | A guest's conflict was merged over its own later edit | Only endorsed successors counted. |
 | A paid endorsement replaced a revoked one | It was published after an fsync, without a second check. |
 | A first import had no outcome after a crash | The checkpoint that enables tracking was written after the winner. |
+| A removed tag returned | Only the highest successor was searched for undone parts. |
 | A reinstated own fix overrode a later edit | Of two own edits of one parent, the higher counted as the later. |
 
 Many first failures were the checker's own. It had to learn that a guest's later pending edit overrides an earlier one, that events

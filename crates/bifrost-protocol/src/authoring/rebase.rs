@@ -19,6 +19,8 @@ const MAX_REAPPLICATION_COUNT: usize = 10;
 const RECENT_VERSION_COUNT: usize = 64;
 /// Limit on the later own edits of the same parent that can override parts of an edit.
 const MAX_SIBLING_COUNT: usize = 8;
+/// Limit on the branches of successors that can undo parts of an edit.
+const MAX_BRANCH_COUNT: usize = 8;
 
 /// The next reapplication of one video.
 pub(super) struct Plan {
@@ -166,13 +168,14 @@ impl<'a> Rebase<'a> {
             (version.parent()).is_some_and(|id| descendant_ids.contains(&id))
                 && descendant_ids.insert(version.id())
         });
-        let mut body = match descendants
-            .chain(successor)
-            .max_by_key(|version| version.rank())
-        {
-            Some(successor) => remove_undone_changes(base, &edit.body, &successor.body),
-            None => edit.body.clone(),
-        };
+        // Each branch of successors can have undone another part.
+        let mut tips = Vec::from_iter(descendants.chain(successor));
+        let parent_ids = BTreeSet::from_iter(tips.iter().filter_map(|version| version.parent()));
+        tips.retain(|version| !parent_ids.contains(&version.id()));
+        tips.sort_by_key(|version| std::cmp::Reverse(*version.rank()));
+        let mut body = (tips.iter().take(MAX_BRANCH_COUNT)).fold(edit.body.clone(), |body, tip| {
+            remove_undone_changes(base, &body, &tip.body)
+        });
         let admissible_edits = (later_edits.iter())
             .filter(|later| later.edit.parent() == edit.parent())
             .filter(|later| later.check_admission(self.roles).is_none());

@@ -259,3 +259,33 @@ fn first_import_is_reapplied_after_a_crash_that_kept_only_its_winner() {
     simulation.run_for(seconds(120));
     assert_eq!(get_title(&simulation, 0, 0), "Imported");
 }
+
+#[test]
+fn change_that_the_lower_of_two_successors_undid_is_not_reapplied() {
+    let mut simulation = start_community(Blueprint::with_members(12, 3).with_catalog(1));
+    simulation.partition(&[vec![0], vec![1], vec![AUTHOR]]);
+    let edit = add_tag(&mut simulation, AUTHOR, "mistake");
+    let fix = submit_fix(&mut simulation, 0, 0, "Fixed", false);
+    let successors = [(0, make_body("Video 0")), (1, edit.body.clone())].map(|(delay_ms, body)| {
+        let context = simulation.get_signing_context(1, START_UNIX_MS + delay_ms);
+        (simulation.get_identity(1))
+            .sign_edit(
+                &simulation.get_community(),
+                edit.video(),
+                Some(&edit),
+                EditKind::Ordinary,
+                body,
+                context,
+            )
+            .unwrap()
+    });
+    for version in successors.iter().chain([&fix]) {
+        (simulation.call(AUTHOR, |peer| {
+            peer.submit_foreign_edit(Edit::clone(version))
+        }))
+        .unwrap();
+    }
+    simulation.run_for(seconds(10));
+    assert!(simulation.is_showing(AUTHOR, &fix));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
