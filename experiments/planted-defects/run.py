@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Plants every defect of defects.py in a copy of the source, builds it once, and runs the seed sweep
-with each defect until a seed fails. Exits with 1 if a defect is not detected."""
+with each defect until a seed fails. Exits with 1 if a defect is not detected.
+
+The changes match the source of commit 224aba1, so check that commit out first."""
 import argparse
 import json
 import os
