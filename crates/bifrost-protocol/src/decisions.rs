@@ -74,8 +74,14 @@ pub(crate) const MAX_COUNTER_STEP: u64 = 4;
 
 /// Returns whether `version` outranks `winner` without a jump in `edit_number`.
 pub(crate) fn is_plausible_successor(version: &Rank, winner: Option<&Rank>) -> bool {
+    is_plausible_step(version, winner, 1)
+}
+
+/// The same, if each version adds `step_size` to `edit_number`.
+pub(crate) fn is_plausible_step(version: &Rank, winner: Option<&Rank>, step_size: u64) -> bool {
     let same_anchor_winner =
         winner.filter(|winner| winner.get_last_fix_id() == version.get_last_fix_id());
     let base_number = same_anchor_winner.map_or(0, |winner| winner.edit_number);
-    Some(version) > winner && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP)
+    Some(version) > winner
+        && version.edit_number <= base_number.saturating_add(MAX_COUNTER_STEP * step_size)
 }

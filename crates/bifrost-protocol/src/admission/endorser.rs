@@ -11,8 +11,9 @@ use rand::RngExt;
 use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
 use super::{Admission, GUEST_QUOTA};
+use crate::broadcast::DEFERRAL_COUNTER_STEP;
 use crate::collections::push_bounded;
-use crate::decisions::is_plausible_successor;
+use crate::decisions::is_plausible_step;
 use crate::message::admission::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, MAX_ATTACK_EDIT_BYTES, Wait,
     exceeds_attack_limit,
@@ -288,7 +289,15 @@ impl Admission {
             context.metrics.add("endorsement_refusals", "rejected", 1);
             return Answer::Declined;
         }
-        if !is_plausible_successor(edit.rank(), winner.as_ref().map(VerifiedEdit::rank)) {
+        let step_size = match context.list_flooding_invites().is_empty() {
+            true => 1,
+            false => DEFERRAL_COUNTER_STEP,
+        };
+        if !is_plausible_step(
+            edit.rank(),
+            winner.as_ref().map(VerifiedEdit::rank),
+            step_size,
+        ) {
             context.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;
         }

@@ -60,7 +60,7 @@ impl Context {
         }
     }
 
-    fn is_invite_distrusted(&self, invite: &InviteId) -> bool {
+    pub(super) fn is_invite_distrusted(&self, invite: &InviteId) -> bool {
         (self.broadcast.distrusted_invites.get(invite)).is_some_and(|time| self.now < *time)
     }
 

@@ -44,6 +44,8 @@ pub(super) struct Sample {
     pub now: Instant,
     pub age: Duration,
     pub bytes: f64,
+    /// The number of edits that this one stands for.
+    pub weight: f64,
 }
 
 #[derive(Default)]
@@ -85,7 +87,8 @@ impl FlowRate {
     pub fn add_sample(&mut self, window: Window, sample: Sample) {
         self.means = [Window::Short, Window::Long].map(|window| self.get_mean(window, sample.now));
         self.updated_at = sample.now;
-        let edit_rate = window.compute_weight(sample.age) / window.get_duration().as_secs_f64();
+        let edit_rate =
+            sample.weight * window.compute_weight(sample.age) / window.get_duration().as_secs_f64();
         let mean = &mut self.means[window as usize];
         mean.bytes_per_second += edit_rate * sample.bytes;
         mean.edits_per_second += edit_rate;

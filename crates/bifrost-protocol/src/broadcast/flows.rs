@@ -3,7 +3,8 @@
 //! A relay sends dozens of copies of an edit, so the stripes cannot carry a flood. The edits of a
 //! flow above its byte rate are *throttled*: peers store them, but leave their spread to pulls, which
 //! are batched and shared among all peers. If the flood comes from many keys of one invite, those
-//! keys also lose their trust. Every peer meters the same edits, so no verdict is exchanged.
+//! keys also lose their trust, and their edits are deferred.
+//! Every peer meters the same edits, so no verdict is exchanged.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,10 +12,11 @@ use std::time::Duration;
 use bifrost_record::{InviteId, PeerId, Provenance, VerifiedEdit};
 use postcard::experimental::serialized_size;
 
+use super::deferral::{Deferrals, SAMPLING_INTERVAL, is_in_flood_sample};
 use super::flow_rate::{
     BUSY_EDITS_PER_SECOND, FlowLoad, FlowRate, MAX_METERED_AGE, Mean, Sample, Window,
 };
-use crate::{Context, Instant};
+use crate::{Context, Instant, LinkId};
 
 /// What a push costs beyond its packed edit.
 const PACKET_OVERHEAD_BYTES: usize = 60;
@@ -40,6 +42,8 @@ const MIN_COMPARED_MEMBER_COUNT: usize = 64;
 /// What a member adds to `edit_number` during a flood. That is more than the versions of the most
 /// edited video that the member can have yet to receive.
 const FLOOD_COUNTER_STEP: u64 = 256;
+/// What any author adds while it defers a flood: five hours of versions of that video.
+pub(crate) const DEFERRAL_COUNTER_STEP: u64 = 1 << 16;
 /// The number of tracked signers above which idle signers and flows are dropped.
 const MIN_PRUNE_COUNT: usize = 16;
 
@@ -58,6 +62,7 @@ pub(super) struct FlowMeter {
     /// Keyed by the flow, and by whether the edits are beyond their signer's rate.
     rates: BTreeMap<(Flow, bool), FlowRate>,
     prune_count: usize,
+    deferrals: Deferrals,
 }
 
 impl Flow {
@@ -77,6 +82,7 @@ impl FlowMeter {
             window,
             Sample {
                 bytes: sample.bytes.max(MIN_SIGNER_EDIT_BYTES),
+                weight: 1.0,
                 ..sample
             },
         );
@@ -125,8 +131,18 @@ impl Context {
             return FlowLoad::Normal;
         }
         let flow = self.classify_edit(edit);
+        let is_sampled = matches!(flow, Flow::Invite(invite) if self.is_invite_distrusted(&invite))
+            && is_in_flood_sample(edit);
+        let is_deferred = self
+            .list_deferred_invites()
+            .any(|invite| flow == Flow::Invite(invite));
         let sample = Sample {
             now,
+            weight: if is_sampled {
+                SAMPLING_INTERVAL.into()
+            } else {
+                1.0
+            },
             age,
             bytes: (packed_bytes + PACKET_OVERHEAD_BYTES) as f64,
         };
@@ -150,7 +166,7 @@ impl Context {
                     .rates
                     .entry((flow, is_excess))
                     .or_default();
-                if is_flooding {
+                if is_flooding || is_deferred {
                     rate.throttle(now);
                 }
                 load = rate.get_load(now);
@@ -160,6 +176,13 @@ impl Context {
                 && let Some(invite) = self.find_responsible_invite(flow, window, mean)
             {
                 self.distrust_invite(invite);
+                // A moderator needs the flood in order to judge it.
+                if flow == Flow::Invite(invite) && !self.roles.is_moderator(&self.peer_id()) {
+                    self.broadcast
+                        .flows
+                        .deferrals
+                        .record_evidence(now, invite, age);
+                }
             }
         }
         load
@@ -239,6 +262,18 @@ impl Context {
             && (self.roles.get_grant(&self.peer_id())).is_some_and(|grant| grant.invite == invite)
     }
 
+    pub(crate) fn list_deferred_invites(&self) -> impl Iterator<Item = InviteId> {
+        self.broadcast.flows.deferrals.list_invites(self.now)
+    }
+
+    /// Returns whether the neighbor on `link` came by a deferred invite. It announces mostly the flood.
+    pub(super) fn is_deferred_link(&self, link: LinkId) -> bool {
+        self.list_deferred_invites().any(|invite| {
+            (self.links.get(&link))
+                .is_some_and(|link| self.find_shared_invite(&link.peer) == Some(invite))
+        })
+    }
+
     /// Returns whether the edits of any flow are spreading by pull.
     pub(crate) fn is_flood_spreading(&self) -> bool {
         (self.broadcast.flows.rates.values()).any(|rate| rate.is_spreading(self.now))
@@ -260,8 +295,12 @@ impl Context {
     }
 
     /// Returns what this peer's next edit adds to `edit_number`. During a flood by others, an
-    /// increment of 1 would lose to versions that have not arrived yet. Endorsers refuse a larger one.
+    /// increment of 1 would lose to versions that have not arrived yet. Endorsers accept a larger one
+    /// only while they distrust an invite.
     pub(crate) fn get_counter_step(&self) -> u64 {
+        if self.list_deferred_invites().next().is_some() {
+            return DEFERRAL_COUNTER_STEP;
+        }
         let is_flooded = self.broadcast.flows.rates.iter().any(|((flow, _), rate)| {
             rate.get_load(self.now) != FlowLoad::Normal && !self.is_own_invite(flow.get_invite())
         });

@@ -58,6 +58,9 @@ impl Context {
     /// The neighbor on `link` has the edit with `tag`, which its stripe should deliver within
     /// `push_delay`.
     pub(super) fn record_announced_edit(&mut self, link: LinkId, tag: Tag, push_delay: Duration) {
+        if self.is_deferred_link(link) {
+            return;
+        }
         // Only an edit that came by broadcast is forwarded and announced.
         let was_pulled = self.confirm_broadcast(tag);
         if !was_pulled && self.broadcast.recent.is_known(tag) {

@@ -9,6 +9,7 @@ use bifrost_record::VerifiedEdit;
 use super::BroadcastTimer;
 use super::flow_rate::FlowLoad;
 use super::flows::Flow;
+use crate::message::overlay::RequestKind;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, LinkId};
 
@@ -131,7 +132,16 @@ impl Context {
     }
 
     /// Sends an encoded message to each of `links`, at once unless the push rate is exhausted.
-    pub(super) fn enqueue_push(&mut self, priority: Priority, bytes: Vec<u8>, links: Vec<LinkId>) {
+    pub(super) fn enqueue_push(
+        &mut self,
+        priority: Priority,
+        bytes: Vec<u8>,
+        mut links: Vec<LinkId>,
+    ) {
+        links.retain(|link| !self.is_link_paused(*link, RequestKind::Push));
+        if links.is_empty() {
+            return;
+        }
         let mut dropped_count = 0;
         for link in links {
             let queue = &mut self.broadcast.queue;

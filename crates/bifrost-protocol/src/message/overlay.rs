@@ -10,4 +10,6 @@ pub enum RequestKind {
     /// A custody request for an edit without an endorsement.
     UnendorsedCustody,
     Endorsement,
+    /// Any pushed edit.
+    Push,
 }

@@ -24,10 +24,10 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct Pauses {
     /// By [`RequestKind`].
-    demands: [Demand; 3],
+    demands: [Demand; 4],
     tolerated_at: Option<Instant>,
     /// By [`RequestKind`], the time before which this peer sends no request.
-    own_pause_ends: [Instant; 3],
+    own_pause_ends: [Instant; 4],
 }
 
 #[derive(Default)]
@@ -78,6 +78,7 @@ impl Context {
             let label = match kind {
                 RequestKind::Custody | RequestKind::UnendorsedCustody => "ignored_custody_pause",
                 RequestKind::Endorsement => "ignored_endorsement_pause",
+                RequestKind::Push => "ignored_push_pause",
             };
             self.close_offending_link(link, label);
         } else {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::flood::DEFERRING_PULL_INTERVAL;
 use super::message::SyncMessage;
 use super::{SyncTimer, Timer};
 use crate::broadcast::Tag;
@@ -90,6 +91,7 @@ impl Context {
                 self.sync.advertisement = Some(after_position);
                 let delay = match self.get_capacity().is_congested {
                     true => CONGESTED_ADVERTISEMENT_DELAY,
+                    false if self.is_deferring_flood() => DEFERRING_PULL_INTERVAL,
                     false => ADVERTISEMENT_DELAY,
                 };
                 self.set_timer(Timer::Sync(SyncTimer::Advertise), delay);

@@ -143,6 +143,7 @@ impl Context {
 
     /// Requests the stream's next page, and returns whether the pull has a stream.
     pub(super) fn request_changes(&mut self, id: PullId) -> bool {
+        let deferred_invites = self.list_omitted_invites();
         let Some(pull) = self.sync.pulls.get_mut(&id) else {
             return false;
         };
@@ -160,6 +161,7 @@ impl Context {
         let request = Request::Changes {
             salt: pull.salt,
             start: stream.next,
+            deferred_invites,
             catalog: (pull.salt).hash_fingerprint(Prefix::ROOT.get_fingerprint(&*self.reader)),
         };
         self.send_pull_request(id, request, move |peer, payload| {

@@ -2,11 +2,22 @@
 
 use std::time::Duration;
 
+use bifrost_record::InviteId;
+
+use super::flood_filter::MAX_DEFERRED_INVITE_COUNT;
+use super::pull::Scope;
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant, LinkId};
 
 /// The time between the starts of two pulls of a current peer.
 const PULL_INTERVAL: Duration = Duration::from_secs(1);
+/// The same while it defers the flood, and the time between its advertisements.
+pub(super) const DEFERRING_PULL_INTERVAL: Duration = Duration::from_secs(3);
+/// How far back a pull reaches that replaces a comparison of catalogs. It exceeds the time between
+/// periodic pulls.
+const RECENT_SECONDS: u64 = 40;
+/// The same for the first pull from a trusted neighbor, which may follow a partition.
+const FIRST_RECENT_SECONDS: u64 = 300;
 /// A pull from an untrusted neighbor counts as due this much later.
 const UNTRUSTED_PULL_DELAY: Duration = Duration::from_secs(20);
 /// What all neighbors from flooding invites may download together. They have each other.
@@ -15,6 +26,8 @@ const SERVED_BURST_BYTES: f64 = 256_000.0;
 
 pub(super) struct FloodState {
     next_pull_at: Instant,
+    /// The start of the last pull from an untrusted neighbor.
+    untrusted_pull_at: Instant,
     serve_budget: TokenBucket,
 }
 
@@ -22,6 +35,7 @@ impl Default for FloodState {
     fn default() -> Self {
         Self {
             next_pull_at: Instant(0),
+            untrusted_pull_at: Instant(0),
             serve_budget: TokenBucket::new(SERVED_BYTES_PER_SECOND, SERVED_BURST_BYTES),
         }
     }
@@ -38,13 +52,51 @@ impl Context {
     /// All neighbors are due all the time, so they take turns.
     pub(super) fn rank_flood_partner(&self, link: LinkId, time: Instant) -> Instant {
         match self.links.get(&link) {
+            // Pulls are then too rare for a turn each.
+            Some(state) if !state.is_trusted && self.is_deferring_flood() => {
+                time.max(self.sync.flood.untrusted_pull_at) + UNTRUSTED_PULL_DELAY
+            }
             Some(state) if !state.is_trusted => time.max(state.opened_at) + UNTRUSTED_PULL_DELAY,
             _ => time,
         }
     }
 
-    pub(super) fn record_pull_start(&mut self) {
-        self.sync.flood.next_pull_at = self.now + PULL_INTERVAL;
+    /// A peer that catches up defers nothing, because readiness rests on complete pulls.
+    pub(super) fn is_deferring_flood(&self) -> bool {
+        self.list_deferred_invites().next().is_some() && self.is_ready() && !self.is_stale()
+    }
+
+    /// Lists the invites whose edits a partner should leave out of its changes.
+    pub(super) fn list_omitted_invites(&self) -> Vec<InviteId> {
+        let invites = self
+            .list_deferred_invites()
+            .filter(|_| self.is_deferring_flood());
+        invites.take(MAX_DEFERRED_INVITE_COUNT).collect()
+    }
+
+    /// Returns what a pull on `link` covers instead of `scope`. While a flood is deferred, all
+    /// catalogs differ by it, so they are not compared.
+    pub(super) fn limit_flood_scope(&self, link: LinkId, scope: Scope) -> Scope {
+        let (_, is_trusted) = self.rank_partner(link);
+        let is_first = (self.sync.links.get(&link))
+            .is_some_and(|state| state.schedule.last_pull_at == Instant(0));
+        match scope {
+            _ if !self.is_deferring_flood() => scope,
+            Scope::Advertised(_) if is_trusted => scope,
+            _ if is_first && is_trusted => Scope::Recent(FIRST_RECENT_SECONDS),
+            _ => Scope::Recent(RECENT_SECONDS),
+        }
+    }
+
+    pub(super) fn record_pull_start(&mut self, link: LinkId) {
+        if let (_, false) = self.rank_partner(link) {
+            self.sync.flood.untrusted_pull_at = self.now;
+        }
+        self.sync.flood.next_pull_at = self.now
+            + match self.is_deferring_flood() {
+                true => DEFERRING_PULL_INTERVAL,
+                false => PULL_INTERVAL,
+            };
     }
 
     /// Returns whether the neighbor on `link` is from a flooding invite, and over their budget.

@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use bifrost_record::{AnchorRank, Edit, EditId, Rank, RecordError, VerifiedEdit, VideoKey};
+use bifrost_record::{
+    AnchorRank, Edit, EditId, InviteId, Rank, RecordError, VerifiedEdit, VideoKey,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +87,8 @@ pub enum Request {
         salt: Salt,
         start: ChangeStart,
         catalog: ShortHash,
+        /// The own edits of these invites are left out, except for a sample.
+        deferred_invites: Vec<InviteId>,
     },
     /// Asks for the edits that replace revoked winners.
     Remaining(RemainingRequest),
@@ -223,7 +227,10 @@ impl Request {
             Self::Voucher { claims, .. } => claims.len() <= MAX_CLAIM_COUNT,
             Self::Versions(request) => request.is_well_formed(),
             Self::Range(keys) => !keys.is_empty(),
-            Self::Version(_) | Self::Changes { .. } => true,
+            Self::Changes {
+                deferred_invites, ..
+            } => deferred_invites.len() <= super::flood_filter::MAX_DEFERRED_INVITE_COUNT,
+            Self::Version(_) => true,
         }
     }
 

@@ -13,6 +13,7 @@ mod downloader;
 mod edit_page;
 mod fetch;
 mod flood;
+mod flood_filter;
 mod generations;
 mod greeting;
 mod history;

@@ -51,6 +51,8 @@ pub(super) enum Scope {
     SinceCursor(u64),
     /// The changes that the partner advertised.
     Advertised(u64),
+    /// The partner's changes of this many seconds. It replaces the first two while a flood is deferred.
+    Recent(u64),
 }
 
 /// The reason why a pull ended before it had covered its scope.
@@ -144,6 +146,7 @@ impl Context {
             !self.is_ready() && self.sync.pulls.is_empty() && !self.sync.readiness.has_partner();
         let stream = match scope {
             Scope::Catalog => self.make_recent_stream().filter(|_| is_first),
+            Scope::Recent(seconds) => Some(ChangeStream::new(ChangeStart::Age { seconds })),
             Scope::SinceCursor(position) | Scope::Advertised(position) => {
                 Some(ChangeStream::new(ChangeStart::AfterPosition(position)))
             }

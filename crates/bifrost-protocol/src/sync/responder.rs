@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bifrost_catalog::remaining::is_revoked;
-use bifrost_record::{Edit, RoleTable, VerifiedEdit, VideoKey, encode};
+use bifrost_record::{Edit, InviteId, RoleTable, VerifiedEdit, VideoKey, encode};
 use postcard::experimental::serialized_size;
 
 use super::edit_page::EditPageWriter;
+use super::flood_filter::remove_deferred_changes;
 use super::message::{
     ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_CHANGES_PER_PAGE,
     MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
@@ -55,7 +56,8 @@ impl Responder {
                 salt,
                 start,
                 catalog,
-            } => encode(&self.list_changes(*salt, *start, *catalog)?),
+                deferred_invites,
+            } => encode(&self.list_changes(*salt, *start, *catalog, deferred_invites)?),
         })
     }
 
@@ -95,6 +97,7 @@ impl Responder {
         salt: Salt,
         start: ChangeStart,
         catalog: ShortHash,
+        deferred_invites: &[InviteId],
     ) -> Result<ChangePage, StoreError> {
         let last_position = self.reader.get_last_position();
         let is_equal =
@@ -107,11 +110,13 @@ impl Responder {
                 self.reader.find_position(unix_ms)?
             }
         };
-        let changes = (self.reader).list_changes(after_position, MAX_CHANGES_PER_PAGE)?;
+        let mut changes = (self.reader).list_changes(after_position, MAX_CHANGES_PER_PAGE)?;
+        let position = changes.last().map_or(last_position, |last| last.position);
+        remove_deferred_changes(&*self.reader, &self.roles, &mut changes, deferred_invites);
         let winners = changes.iter().map(|change| &change.winner);
         Ok(ChangePage {
             references: winners.map(|winner| salt.make_reference(winner)).collect(),
-            position: changes.last().map_or(last_position, |last| last.position),
+            position,
         })
     }
 

@@ -57,7 +57,7 @@ pub(super) struct LinkSchedule {
     /// peer does not take, so pulls follow `cursor` until then.
     reconciliation_not_before: Instant,
     /// The end of the last pull that was to cover the neighbor's catalog.
-    last_pull_at: Instant,
+    pub last_pull_at: Instant,
     /// Consecutive pulls that failed or were wasteful.
     pub failure_count: u32,
     pub deferral_count: u32,
@@ -200,7 +200,8 @@ impl Context {
                 state.schedule.is_pull_due &= matches!(scope, Scope::Advertised(_));
                 state.schedule.advertised_position = None;
             }
-            self.record_pull_start();
+            self.record_pull_start(link);
+            let scope = self.limit_flood_scope(link, scope);
             self.start_pull(link, scope, None);
         }
     }

@@ -333,3 +333,65 @@ fn honest_member_of_a_leaked_invite_becomes_ready_during_the_flood() {
     assert!(!simulation.get_peer(1).list_flooding_invites().is_empty());
     assert!(simulation.is_ready(member));
 }
+
+/// Has the invited members rewrite one video each for `video_numbers`.
+fn rewrite_videos(simulation: &mut Simulation, video_numbers: Range<usize>) {
+    for number in video_numbers {
+        submit_text(
+            simulation,
+            INVITED.start + number % INVITED.len(),
+            number as u64,
+            32,
+        );
+        simulation.run_for(EDIT_INTERVAL);
+    }
+}
+
+#[test]
+fn flood_is_deferred_until_it_ends_and_outranks_no_honest_edit() {
+    const GUEST: usize = HONEST_COUNT - 1;
+    let mut blueprint = describe_community(Role::Member);
+    blueprint.peers[GUEST].role = Role::Guest;
+    let mut simulation = start_blueprint(blueprint);
+    rewrite_videos(&mut simulation, 0..3000);
+    let list_unchanged = |simulation: &Simulation, index| -> Vec<u64> {
+        let get_author = |number| {
+            simulation
+                .get_shown(index, make_video(number))
+                .unwrap()
+                .author()
+        };
+        (1000..2000)
+            .filter(|number| get_author(*number) == simulation.get_peer_id(0))
+            .collect()
+    };
+    assert_eq!(
+        list_unchanged(&simulation, 0),
+        [0; 0],
+        "a moderator defers nothing"
+    );
+    let unchanged_count: usize = (1..HONEST_COUNT)
+        .map(|index| list_unchanged(&simulation, index).len())
+        .sum();
+    // Custodians show the edits that they hold.
+    assert!(
+        unchanged_count > 750 * (HONEST_COUNT - 1),
+        "{unchanged_count} videos are unchanged"
+    );
+
+    let edits = [1, GUEST].map(|author| {
+        let video_number = list_unchanged(&simulation, author)[0];
+        let edit = submit_text(&mut simulation, author, video_number, 1);
+        simulation.wait_until_shown(Duration::from_secs(5), &edit);
+        assert!(edit.rank().edit_number > 1 << 16);
+        edit
+    });
+    simulation.kill(5);
+    simulation.start(5);
+    simulation.wait_until(
+        Duration::from_secs(180),
+        "convergence",
+        Simulation::is_converged,
+    );
+    assert!(edits.iter().all(|edit| simulation.is_showing(5, edit)));
+}
