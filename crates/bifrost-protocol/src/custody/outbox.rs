@@ -82,8 +82,6 @@ struct Batch {
     is_durable: bool,
     /// Whether this peer, if it is a guest, has seen an endorsement of the edit.
     is_endorsed: bool,
-    /// Whether the batch has been subject to the [`Throttle`]. An endorsement exempts it.
-    was_throttled: bool,
     custodians: Vec<PeerId>,
     /// At most one per link. One that timed out stays, because a late answer still counts.
     requests: Vec<Request>,
@@ -120,15 +118,10 @@ impl Batch {
             ids,
             is_durable: false,
             is_endorsed: false,
-            was_throttled: false,
             custodians: Vec::new(),
             requests: Vec::new(),
             timeout_count: 0,
         }
-    }
-
-    fn is_throttled(&self) -> bool {
-        self.was_throttled && !self.is_endorsed
     }
 
     fn list_live_requests(&self) -> impl Iterator<Item = &Request> {
@@ -252,11 +245,8 @@ impl Custody {
             ]
         });
         let outbox = &mut self.outbox;
-        let oldest_throttled = outbox
-            .batches
-            .iter()
-            .find(|(_, batch)| batch.is_throttled());
-        (outbox.throttle).admit_batch(oldest_throttled.map(|(number, _)| *number), context.now);
+        let oldest_unendorsed = outbox.batches.iter().find(|(_, batch)| !batch.is_endorsed);
+        outbox.throttle.admitted_batch = oldest_unendorsed.map(|(number, _)| *number);
         let wake_times = pause_ends
             .chain(outbox.throttle.get_pause_end())
             .filter(|time| *time > context.now);
@@ -339,12 +329,7 @@ impl Custody {
             && !context.roles.is_member(&context.peer_id())
         {
             if context.is_repeatedly_refused() {
-                let outbox = &mut self.outbox;
-                outbox.throttle.record_refusal(context.now);
-                outbox
-                    .batches
-                    .values_mut()
-                    .for_each(|batch| batch.was_throttled = true);
+                self.outbox.throttle.record_refusal(context.now);
             } else if let Some(state) = self.get_custody_link(context, link) {
                 state.outbound.unendorsed_refused_until = refused_until;
             }
@@ -432,9 +417,7 @@ impl Custody {
         value.map_err(|error| StoreError::Corrupt(format!("own edit status: {error}")))
     }
 
-    fn activate_batch(&mut self, context: &mut Context, number: BatchNumber, mut batch: Batch) {
-        batch.was_throttled =
-            self.outbox.throttle.is_active(context.now) && context.is_repeatedly_refused();
+    fn activate_batch(&mut self, context: &mut Context, number: BatchNumber, batch: Batch) {
         self.outbox.batches.insert(number, batch);
         context.defer_until_durable(move |this: &mut Self, context| {
             if let Some(batch) = this.outbox.batches.get_mut(&number) {
@@ -519,7 +502,9 @@ impl Custody {
             return;
         };
         let throttle = &self.outbox.throttle;
-        let is_throttled = batch.is_throttled() && !context.roles.is_member(&context.peer_id());
+        let is_throttled = !batch.is_endorsed
+            && throttle.is_active(context.now)
+            && !context.roles.is_member(&context.peer_id());
         if is_throttled && !throttle.is_permitted(number, context.now) {
             return;
         }

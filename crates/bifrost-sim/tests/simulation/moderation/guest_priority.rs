@@ -146,25 +146,6 @@ fn endorsed_edits_leave_the_custody_rate_to_pending_ones() {
 }
 
 #[test]
-fn backlog_of_a_heavy_requester_is_paced_and_delays_no_new_edit() {
-    let mut simulation = start_with_ring(8, 0);
-    start_attack(&mut simulation);
-    let count_saved =
-        |simulation: &Simulation| simulation.get_counter(RING.start, "own_edits", "saved");
-    let initial_count = count_saved(&simulation);
-    simulation.run_for(seconds(600));
-    let saved_count = count_saved(&simulation) - initial_count;
-    // One a minute, and those that the allowance for the backlog endorsed.
-    assert!((8..=20).contains(&saved_count), "{saved_count} saved");
-    let edit = submit_edit(&mut simulation, RING.start, 0, "After the attack");
-    simulation.run_for(seconds(1));
-    let status = simulation
-        .get_peer(RING.start)
-        .get_custody_status(&edit.id());
-    assert_eq!(status.unwrap().state, SaveState::Saved);
-}
-
-#[test]
 fn allowance_follows_three_times_the_usual_demand() {
     let mut simulation = start_with_ring(7, 0);
     let mut edit_count = 0;
