@@ -16,6 +16,8 @@ use crate::store::{StoreError, StoreReader};
 
 /// The newest conflicts and other unsettled edits that are examined again with each winner.
 const MAX_REEXAMINED_COUNT: usize = 16;
+/// An overlap is merged again with each of this many later versions.
+const EAGER_RETRY_COUNT: u64 = 16;
 /// A video with only imported edits gets a record once its examination reads this many versions.
 const MAX_UNRECORDED_DEPTH: usize = 8;
 
@@ -278,6 +280,12 @@ impl Examiner<'_> {
                 false => make_applied(node.rank),
             });
         }
+        if matches!(state, State::Conflict(ConflictCause::Overlap(_)))
+            && accepting_id.is_none()
+            && !self.is_merge_due(rank, transition)
+        {
+            return Ok(state.clone());
+        }
         let attempt = own.get_last_attempt();
         if let (Some(id), Descent::NotFound) = (accepting_id, descent) {
             return Ok(self.resolve_lost_acceptance(own, id, transition.winner));
@@ -313,6 +321,29 @@ impl Examiner<'_> {
         }
     }
 
+    /// Returns whether the overlapping edit with `rank` is merged again. Each merge compares whole
+    /// texts, so an old overlap is retried only when its age in versions has doubled, when the
+    /// winner is no plain successor, or when its author has edited the video again.
+    fn is_merge_due(&self, rank: &Rank, transition: &Transition<'_>) -> bool {
+        let Transition {
+            winner,
+            previous,
+            common_ancestor,
+            ..
+        } = transition;
+        let get_age = |version: &VerifiedEdit| match version.rank().get_last_fix_id()
+            == rank.get_last_fix_id()
+        {
+            true => version.rank().edit_number.saturating_sub(rank.edit_number),
+            false => version.rank().edit_number,
+        };
+        previous.is_none_or(|previous| {
+            *common_ancestor != Some(*previous.rank())
+                || winner.author() == self.author
+                || is_retry_age(get_age(previous), get_age(winner))
+        })
+    }
+
     /// Returns the state of `own` while `winner` does not descend from the edit `accepting_id`. That
     /// edit may be in flight, may have lost, or may be gone with the moderator's disk.
     fn resolve_lost_acceptance(
@@ -339,6 +370,10 @@ impl Examiner<'_> {
     }
 }
 
+fn is_retry_age(previous_age: u64, age: u64) -> bool {
+    age <= EAGER_RETRY_COUNT || age.checked_ilog2() != previous_age.checked_ilog2()
+}
+
 /// Adds the reapplications that a restored backup does not list. One that names an edit also
 /// repeats the changes of the own edits on which that edit directly builds.
 fn recover_reapplications(edits: &mut [OwnEdit], ancestry: &mut Ancestry<'_>) {
@@ -358,5 +393,17 @@ fn recover_reapplications(edits: &mut [OwnEdit], ancestry: &mut Ancestry<'_>) {
             entry.reapplications.push(reapplication);
             inherited_ids.insert(own.edit.parent(), reapplication);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlap_is_merged_22_times_in_1024_versions() {
+        let retry_count = (1..=1024).filter(|age| is_retry_age(age - 1, *age)).count();
+        assert_eq!(retry_count, 22);
+        assert!(is_retry_age(100, 300) && !is_retry_age(100, 100));
     }
 }
