@@ -28,8 +28,10 @@ pub(crate) enum Scope {
     /// The other edits are read only if the winner is revoked.
     Winner,
     AllEdits,
-    /// All edits, after the neighbors were asked for theirs.
-    AfterLookup,
+    /// All edits, after the neighbors were asked for theirs under `epoch`.
+    AfterLookup {
+        epoch: u64,
+    },
 }
 
 /// A video whose winner is to be checked.

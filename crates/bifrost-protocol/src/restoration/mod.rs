@@ -166,14 +166,16 @@ impl Restoration {
         uncertain_keys.retain(|key| self.lookup_keys.insert(*key));
         if !uncertain_keys.is_empty() {
             self.lookup_count += 1;
+            let scope = Scope::AfterLookup {
+                epoch: context.roles.get_epoch(),
+            };
             context.push_event(PeerEvent::RemainingEditsNeeded(
                 uncertain_keys.clone(),
                 None,
-                Callback::new(|this: &mut Self, context, ()| {
+                Callback::new(move |this: &mut Self, context, ()| {
                     for key in &uncertain_keys {
                         this.lookup_keys.remove(key);
                     }
-                    let scope = Scope::AfterLookup;
                     let examinations = uncertain_keys
                         .into_iter()
                         .map(|key| Examination { key, scope });
@@ -229,7 +231,9 @@ fn examine_video(
         is_certain,
         ..
     } = remaining;
-    if revoked_winner.is_some() && !is_certain && scope != Scope::AfterLookup {
+    // A later revocation can cover the edits that the lookup brought.
+    let epoch = roles.get_epoch();
+    if revoked_winner.is_some() && !is_certain && scope != (Scope::AfterLookup { epoch }) {
         return Ok(Action::AskNeighbors);
     }
     let replacement = match (best, revoked_winner) {
