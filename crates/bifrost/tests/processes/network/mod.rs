@@ -4,6 +4,7 @@ mod deltas;
 mod durability;
 mod merging;
 mod moderation;
+mod read_paths;
 mod readiness;
 mod recovery;
 mod reputation;
