@@ -192,6 +192,30 @@ proptest! {
     }
 
     #[test]
+    fn no_header_of_a_member_displaces_a_protected_fix_of_format_2(
+        (kind, authority_index, parent_index, anchor_index) in (0..4u8, 0..5usize, 0..4usize, 0..4usize),
+        (counter, generation) in (generate_counter(), generate_counter()),
+    ) {
+        let (roles, mut fixes) = (make_roles(), Vec::new());
+        for protected in [true, false, true] {
+            fixes.push(sign_successor(fixes.last(), EditKind::Fix { protected }, 1).unwrap());
+        }
+        let anchor = fixes.get(anchor_index).map(VerifiedEdit::id);
+        let basis = match kind {
+            0 => Basis::Ordinary { anchor, edit_number: counter },
+            1 => Basis::ProtectedFix { fix_time: counter },
+            _ => Basis::Fix { anchor, fix_number: counter, protected: kind == 2 },
+        };
+        let authorities = [OWNER, MODERATOR, MEMBER, GUEST].map(|key| roles.get_authority(&make_key(key)));
+        let authority = authorities.get(authority_index).copied().unwrap_or(Authority::Unnamed);
+        let draft = EditDraft::new(VIDEOS[0], fixes.get(parent_index), EditKind::Ordinary, Body::default(), 0).unwrap();
+        let (draft, context) = (EditDraft { basis, generation, ..draft }, SigningContext::new(authority, u64::MAX));
+        if let Ok(edit) = make_identity(MEMBER).sign_draft(&COMMUNITY, draft, context) {
+            prop_assert!(edit.rank() < fixes[2].rank() || roles.check_edit(&edit) <= Validity::Proposal);
+        }
+    }
+
+    #[test]
     fn version_strings_sort_like_versions(left in generate_version(), mut right in generate_version(), equal_group_count in 0..4) {
         if equal_group_count > 0 {
             right.generation = left.generation;

@@ -36,7 +36,7 @@ fn submit_edit(simulation: &mut Simulation, checker: &mut Checker) -> VerifiedEd
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let coverage = (0..200u64)
+    let coverage = (0..300u64)
         .into_par_iter()
         .map(|seed| {
             run_seed(seed, &[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))

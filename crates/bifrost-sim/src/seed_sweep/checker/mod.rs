@@ -169,12 +169,12 @@ impl Checker {
     }
 
     /// The user of `issuer` ordered a command.
-    pub(super) fn record_command(&mut self, issuer: PeerId) {
+    pub fn record_command(&mut self, issuer: PeerId) {
         self.signing.commanding_key = Some(issuer);
     }
 
     /// The user of `issuer` ordered a rollback of the period from `since_ms` to `now_ms`.
-    pub(super) fn record_rollback(&mut self, issuer: PeerId, since_ms: u64, now_ms: u64) {
+    pub fn record_rollback(&mut self, issuer: PeerId, since_ms: u64, now_ms: u64) {
         self.signing
             .ordered_rollbacks
             .insert((issuer, since_ms, now_ms));

@@ -2,12 +2,14 @@
 
 mod allowance;
 mod blocks;
+mod command_pairs;
 mod decisions;
 mod fixes;
 mod guest_priority;
 mod history;
 mod invites;
 mod merging;
+mod merging_attacks;
 mod merging_faults;
 mod outcomes;
 mod provenance;
