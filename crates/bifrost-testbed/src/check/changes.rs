@@ -66,6 +66,19 @@ struct Lineage {
 }
 
 impl Finding {
+    /// `documents` are those of a reapplication, its original and its parent.
+    pub(crate) fn from_reapplication(documents: [&serde_json::Value; 3]) -> Result<Self> {
+        let [edit, original, parent] = documents.map(HistoryEntry::deserialize);
+        Ok(Self::compare_words(&edit?, &original?, &parent?))
+    }
+
+    fn compare_words(edit: &HistoryEntry, original: &HistoryEntry, parent: &HistoryEntry) -> Self {
+        let known_words = &list_words(Some(original)) | &list_words(Some(parent));
+        let foreign_words = &list_words(Some(edit)) - &known_words;
+        let foreign_word = foreign_words.into_iter().min().map(str::to_owned);
+        Self::Reapplication { foreign_word }
+    }
+
     /// Returns the rule that covers this finding, and whether it holds. `is_revoked` tells whether
     /// a rollback of the run covers the edit.
     pub(crate) fn check_rule(&self, is_revoked: bool) -> (&'static str, bool) {
@@ -159,10 +172,7 @@ impl Lineage {
         self.edits.iter().filter_map(|(id, edit)| {
             let [original, parent] =
                 [&edit.original, &edit.parent].map(|id| self.edits.get(id.as_ref()?));
-            let known_words = &list_words(Some(original?)) | &list_words(Some(parent?));
-            let foreign_words = &list_words(Some(edit)) - &known_words;
-            let foreign_word = foreign_words.into_iter().min().map(str::to_owned);
-            Some((id.clone(), Finding::Reapplication { foreign_word }))
+            Some((id.clone(), Finding::compare_words(edit, original?, parent?)))
         })
     }
 }

@@ -230,6 +230,7 @@ fn check_text(entries: &[Entry], report: &mut StressReport) {
                 submissions.insert((video, *text_hash));
                 continue;
             }
+            Fact::MergeSource(version) => std::slice::from_ref(version),
             Fact::Status { version, .. }
             | Fact::Copy {
                 version: Some(version),

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::checks::{DiskLosses, list_required_copies};
 use super::history::{Fact, Version, get_string, hash_description};
 use super::{OWNER, Stress, UNKNOWN_PEER};
-use crate::check::audit_changes;
+use crate::check::{Finding, audit_changes};
 use crate::client::{Method, StatusCode};
 use crate::cluster::setup::SETUP_CONCURRENCY;
 
@@ -115,6 +115,7 @@ impl Stress {
                 ..
             } = &entry.fact
                 && losses.has_kept_disk(entry.peer, entry.sent_us)
+                && entry.sent_us >= self.outcomes_since_us.get()
             {
                 let edits = edits_by_video.entry(version.video.clone()).or_default();
                 edits.insert(version.edit_id.clone(), entry.peer);
@@ -133,6 +134,36 @@ impl Stress {
         (stream::iter(edits_by_video).map(Ok))
             .try_for_each_concurrent(SETUP_CONCURRENCY, audit_video)
             .await
+    }
+
+    /// Traces the text of each reapplication among the winners back to submitted edits.
+    async fn record_merge_sources(&self) -> Result<()> {
+        let mut documents = self.read_changes(OWNER, false).await?;
+        documents.retain(|document| document["original"].is_string());
+        while let Some(document) = documents.pop() {
+            let author = self.cluster.find_peer(&get_string(&document, "author"));
+            let (peer, mut sources) = (author.unwrap_or(OWNER), Vec::new());
+            for name in ["original", "parent"] {
+                let path = format!("/v1/edits/{}", get_string(&document, name));
+                let (status, source) = self.send_request(peer, Method::GET, &path, None).await?;
+                sources.extend((status == StatusCode::OK).then_some(source));
+            }
+            if let [original, parent] = &sources[..] {
+                let finding = Finding::from_reapplication([&document, original, parent])?;
+                let edit_id = get_string(&document, "edit_id");
+                self.record_fact(peer, self.get_time_us(), Fact::Finding { edit_id, finding });
+            }
+            for source in sources {
+                if source["original"].is_string() {
+                    documents.push(source);
+                } else {
+                    let version =
+                        Version::parse_document(&get_string(&source, "video_id"), &source);
+                    self.record_fact(peer, self.get_time_us(), Fact::MergeSource(version));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Waits for convergence, and records each peer's winners and the copies that it must store.
@@ -170,6 +201,7 @@ impl Stress {
             self.record_fact(peer, sent_us, Fact::Copy { edit_id, version });
         }
         self.record_findings().await?;
+        self.record_merge_sources().await?;
         self.list_peers().for_each(|peer| self.check_process(peer));
         Ok(())
     }

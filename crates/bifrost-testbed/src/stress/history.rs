@@ -67,6 +67,8 @@ pub enum Fact {
     Endorsement { edit_id: String, endorser: usize },
     /// What became of an edit, according to the final history of its video.
     Finding { edit_id: String, finding: Finding },
+    /// An edit whose text went, through reapplications alone, into a final winner.
+    MergeSource(Version),
     /// An answer whose correct value the scenario knows.
     Comparison {
         rule: String,

@@ -13,7 +13,7 @@ mod scenarios;
 mod tests;
 mod text;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
@@ -91,6 +91,8 @@ struct Stress {
     text: TextGenerator,
     rng: RefCell<StdRng>,
     started_at: Instant,
+    /// Earlier edits were signed by a release that reapplies none, and tracks no outcomes.
+    outcomes_since_us: Cell<u64>,
     entries: RefCell<Vec<Entry>>,
 }
 
@@ -130,6 +132,7 @@ pub async fn run_stress(
         options,
         binary,
         started_at: Instant::now(),
+        outcomes_since_us: Cell::default(),
         entries: RefCell::default(),
     };
     let observers = stress.list_peers().map(|peer| stress.observe_events(peer));

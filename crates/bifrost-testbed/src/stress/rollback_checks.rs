@@ -118,7 +118,11 @@ pub(super) fn check_rollback(entries: &[Entry], report: &mut StressReport) {
         }
     }
     let winners: HashMap<_, _> = (catalog.iter().map(|winner| (&winner.video, winner))).collect();
-    for winner in catalog {
+    let merge_sources = entries.iter().filter_map(|entry| match &entry.fact {
+        Fact::MergeSource(version) => Some(version),
+        _ => None,
+    });
+    for winner in catalog.iter().chain(merge_sources) {
         let submitter = winner.text_hash.and_then(|hash| submitters.get(&hash));
         let is_honest =
             submitter.is_none_or(|peer| members.contains(peer) || guests.contains(peer));

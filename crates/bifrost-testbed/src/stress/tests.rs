@@ -311,3 +311,26 @@ fn vanished_change_and_invented_text_are_reported() {
         );
     }
 }
+
+#[test]
+fn merged_text_of_the_ring_or_of_nobody_is_reported() {
+    for (text_hash, expected_rule) in [(8, "vandalism_remains"), (9, "unsubmitted_text")] {
+        let rollback = Fact::Rollback {
+            members: vec![AUTHOR],
+            guests: Vec::new(),
+            spared_winners: Vec::new(),
+        };
+        let facts = vec![
+            (
+                UNKNOWN_PEER,
+                Fact::Submit {
+                    video: "video".into(),
+                    text_hash,
+                },
+            ),
+            (AUTHOR, rollback),
+            (AUTHOR, Fact::MergeSource(build_version(8))),
+        ];
+        assert_eq!(list_violated_rules(facts), [expected_rule]);
+    }
+}

@@ -63,6 +63,11 @@ impl Stress {
             self.compare_export(peer, "imported_row_lost", &rows[EDITED_VIDEO_COUNT..])
                 .await?;
         }
+        // Custodians refuse edits beyond their share of the limit. Without it, all must become saved.
+        for peer in self.list_peers() {
+            std::fs::remove_file(self.cluster.get_data_directory(peer).join("config.toml"))?;
+            self.kill_and_start_peer(peer).await?;
+        }
         Ok(())
     }
 }

@@ -64,6 +64,7 @@ impl Stress {
                 );
             }
         }
+        self.outcomes_since_us.set(self.get_time_us());
         self.cluster.get_emulator().heal_partition();
         self.require_convergence().await;
 
@@ -89,7 +90,10 @@ impl Stress {
     /// Writes transfers, watchlists, a role, a block, the policy, a fix and a proposal.
     async fn write_metadata(&self) -> Result<()> {
         for peer in self.list_peers() {
-            let partners = self.list_peers().filter(|&partner| partner != peer);
+            // Releases differ in whether the report of a blocked partner counts.
+            let partners = self
+                .list_peers()
+                .filter(|partner| ![peer, BLOCKED_MEMBER].contains(partner));
             let draw_bytes = || self.draw_number(1_000_000..2_000_000_000) as u64;
             let transfers = partners.map(|partner| {
                 (
@@ -136,8 +140,13 @@ impl Stress {
     /// Returns, by path, everything that `peer` answers from its own disk.
     async fn read_local_state(&self, peer: usize) -> Result<BTreeMap<String, Value>> {
         let lists = ["roles", "blocks", "invites", "transfers", "moderation-log"];
-        let mut paths = lists.map(|name| format!("/v1/{name}?limit=1000")).to_vec();
-        paths.extend(["/v1/policy".into(), "/v1/watchlist?local=true".into()]);
+        let mut paths = lists
+            .map(|name| format!("/v1/{name}?local=true&limit=1000"))
+            .to_vec();
+        paths.extend([
+            "/v1/policy?local=true".into(),
+            "/v1/watchlist?local=true".into(),
+        ]);
         paths.extend((peer == OWNER).then(|| "/v1/review?local=true".into()));
         paths.extend((0..EDITED_VIDEO_COUNT).map(|index| {
             format!(
@@ -145,20 +154,22 @@ impl Stress {
                 format_video_id(index)
             )
         }));
-        paths.extend(
-            self.list_peers()
-                .map(|other| format!("/v1/reputation/{}", self.cluster.get_peer_id(other))),
-        );
+        paths.extend(self.list_peers().map(|other| {
+            format!(
+                "/v1/reputation/{}?local=true",
+                self.cluster.get_peer_id(other)
+            )
+        }));
         let copies = list_required_copies(&self.entries.borrow()).into_keys();
         let copies = copies.filter(|(holder, _)| *holder == peer);
         paths.extend(copies.map(|(_, edit_id)| format!("/v1/edits/{edit_id}?local=true")));
         let mut state = BTreeMap::new();
         for path in paths {
             let (_, mut document) = self.send_request(peer, Method::GET, &path, None).await?;
-            // The use of the allowance is kept in memory only.
-            document
-                .as_object_mut()
-                .map(|members| members.remove("allowance_status"));
+            // The use of the allowance is kept in memory only, and a verdict is not stored.
+            for name in ["allowance_status", "score", "verdict"] {
+                document.as_object_mut().map(|members| members.remove(name));
+            }
             state.insert(path, document);
         }
         let catalog = json!(self.read_catalog(peer, true).await?).to_string();
