@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::Serialize;
 
+use super::changes::{check_final_ranks, check_saved_changes};
+use super::contents::{check_edit_identity, check_protection, check_text};
+use super::lineage::Lineage;
 use super::log::{Entry, Fact, Version};
 use super::plan::{Plan, VANDAL};
 use super::revocation::RevocableEdits;
@@ -26,7 +29,7 @@ pub struct AuditReport {
 
 /// When each peer started and lost its disk, and all that it showed.
 #[derive(Default)]
-struct Timelines<'a> {
+pub(super) struct Timelines<'a> {
     starts: HashMap<usize, Vec<u64>>,
     disk_losses: HashMap<usize, Vec<u64>>,
     /// By peer and video, in the order of arrival.
@@ -34,11 +37,11 @@ struct Timelines<'a> {
 }
 
 impl AuditReport {
-    fn add_count(&mut self, name: &'static str) {
+    pub(super) fn add_count(&mut self, name: &'static str) {
         *self.counts.entry(name).or_default() += 1;
     }
 
-    fn add_violation(&mut self, rule: &'static str, entry: &Entry, detail: String) {
+    pub(super) fn add_violation(&mut self, rule: &'static str, entry: &Entry, detail: String) {
         let (peer, t_ms) = (entry.peer, entry.received_us / 1000);
         let details = self.violations.entry(rule).or_default();
         details.push(format!("peer {peer} at {t_ms} ms: {detail}"));
@@ -90,7 +93,7 @@ impl<'a> Timelines<'a> {
         find_latest_time(self.disk_losses.get(&peer), t_us)
     }
 
-    fn has_kept_disk(&self, peer: usize, since_us: u64) -> bool {
+    pub fn has_kept_disk(&self, peer: usize, since_us: u64) -> bool {
         self.get_disk_us(peer, u64::MAX) <= since_us
     }
 
@@ -141,6 +144,25 @@ pub(super) fn list_queued_edits(entries: &[Entry], plan: &Plan) -> Vec<(usize, u
         .collect()
 }
 
+/// Lists the ids of the saved edits that `peer` has written since its last disk loss.
+pub(super) fn list_saved_edits(entries: &[Entry], peer: usize) -> BTreeSet<String> {
+    let (mut ids, mut disk_us) = (BTreeSet::new(), 0);
+    for entry in entries.iter().filter(|entry| entry.peer == peer) {
+        match &entry.fact {
+            Fact::DiskLoss => (ids, disk_us) = (BTreeSet::new(), entry.sent_us),
+            Fact::Status {
+                version,
+                is_saved: true,
+                ..
+            } if entry.sent_us >= disk_us => {
+                ids.insert(version.edit_id.clone());
+            }
+            _ => {}
+        }
+    }
+    ids
+}
+
 /// Lists the id and video of each edit that `peer` wrote or acknowledged.
 pub(super) fn list_held_edits(entries: &[Entry], peer: usize) -> BTreeSet<(String, String)> {
     let edits = entries.iter().filter_map(|entry| match &entry.fact {
@@ -176,15 +198,26 @@ pub(super) fn check_log(entries: &[Entry], plan: &Plan, peer_ids: &[&str]) -> Au
             Fact::PostedRecord {
                 status: 200..300, ..
             } => report.add_count("genuine_records_accepted"),
+            Fact::ReadWhileSyncing { status: 503, .. } => {
+                report.add_count("reads_refused_while_syncing")
+            }
+            Fact::ReadWhileSyncing { ref path, status } => {
+                report.add_violation("read_while_syncing", entry, format!("{path}: {status}"))
+            }
             Fact::Start => report.add_count("restarts"),
             Fact::DiskLoss => report.add_count("disk_losses"),
             _ => {}
         }
     }
-    let revocable_edits = RevocableEdits::from_entries(entries, plan, peer_ids);
+    let revocable_edits = RevocableEdits::from_entries(entries, peer_ids);
     check_durability(entries, &timelines, &revocable_edits, &mut report);
     check_version_order(entries, &timelines, &revocable_edits, &mut report);
-    check_contents(entries, &mut report);
+    let lineage = Lineage::from_entries(entries);
+    check_text(entries, &lineage, &mut report);
+    check_edit_identity(entries, &mut report);
+    check_protection(entries, peer_ids, &mut report);
+    check_saved_changes(entries, &lineage, &revocable_edits, &mut report);
+    check_final_ranks(entries, &lineage, &timelines, &revocable_edits, &mut report);
     check_ring_credit(entries, plan, &mut report);
     check_spam(entries, plan, peer_ids, &mut report);
     report
@@ -283,7 +316,7 @@ fn check_version_order(
             let disk_us = timelines.get_disk_us(peer, entry.sent_us);
             // An event may be older than a concurrent read, but not than an earlier event.
             let higher_winners = winners[..index].iter().filter(|(earlier, shown)| {
-                revocable_edits.is_regression(shown, version)
+                revocable_edits.is_regression(shown, version, entry.received_us)
                     && (earlier.received_us < entry.sent_us
                         || is_event(earlier) && is_event(entry) && earlier.sent_us <= entry.sent_us)
             });
@@ -297,6 +330,13 @@ fn check_version_order(
                 if earlier.sent_us >= disk_us {
                     report.add_violation("version_decreased", entry, detail());
                     break;
+                }
+                // The peer has caught up, and a rollback then restores the best edit that it knows of.
+                let has_caught_up = winners[..index].iter().any(|(other, other_version)| {
+                    other.sent_us >= disk_us && other_version.get_rank() > shown.get_rank()
+                });
+                if has_caught_up && version.version > shown.version {
+                    continue;
                 }
                 let is_any_current = |peers: &[usize], ready_us| {
                     (peers.iter())
@@ -329,87 +369,6 @@ fn check_version_order(
                 if counted_regressions.insert((peer, video, disk_us, cause)) {
                     report.add_count(cause);
                 }
-            }
-        }
-    }
-}
-
-/// Text is as submitted, an edit never changes, and nothing builds on a protected fix.
-fn check_contents(entries: &[Entry], report: &mut AuditReport) {
-    let mut submitted_fields = HashSet::new();
-    let mut submitted_words = HashSet::new();
-    // A reapplication merges texts, and so does accepting a proposal for a protected description.
-    let merged_videos: HashSet<_> = (entries.iter())
-        .filter_map(|entry| match &entry.fact {
-            Fact::Shown { version, .. } => {
-                (version.is_reapplication || version.is_protected).then_some(&version.video)
-            }
-            _ => None,
-        })
-        .collect();
-    let mut versions_by_id = HashMap::<&str, Version>::new();
-    let mut protected_ids = HashSet::new();
-    for entry in entries {
-        let version = match &entry.fact {
-            Fact::Submit {
-                video,
-                fields,
-                word_hashes,
-            } => {
-                submitted_words.extend(word_hashes.iter().map(|hash| (video, hash)));
-                submitted_fields.extend(fields.iter().enumerate().map(|field| (video, field)));
-                continue;
-            }
-            Fact::Shown { version, .. }
-            | Fact::Status { version, .. }
-            | Fact::Holding {
-                version: Some(version),
-                ..
-            } if !version.author.is_empty() => version,
-            _ => continue,
-        };
-        report.add_count("contents_compared");
-        let mut fields = version.fields.iter().enumerate();
-        let is_merged = merged_videos.contains(&version.video)
-            && (version.word_hashes.iter())
-                .all(|hash| submitted_words.contains(&(&version.video, hash)));
-        if !is_merged
-            && fields.any(|field| {
-                field.1.is_some() && !submitted_fields.contains(&(&version.video, field))
-            })
-        {
-            report.add_violation("unsubmitted_text_shown", entry, format!("{version:?}"));
-        }
-        let known = versions_by_id
-            .entry(&version.edit_id)
-            .or_insert_with(|| version.clone());
-        let mut is_equal = (
-            &known.video,
-            &known.version,
-            &known.author,
-            known.is_deleted,
-        ) == (
-            &version.video,
-            &version.version,
-            &version.author,
-            version.is_deleted,
-        );
-        for (known_hash, hash) in known.fields.iter_mut().zip(version.fields) {
-            is_equal &= hash.is_none_or(|hash| *known_hash.get_or_insert(hash) == hash);
-        }
-        if !is_equal {
-            report.add_violation("edit_changed", entry, format!("{version:?} was {known:?}"));
-        }
-        if matches!(entry.fact, Fact::Shown { .. }) {
-            // After the generation, a version string has a group for the protected fix that it
-            // builds on, then one that starts with "x" if a later fix follows, and the edit's id.
-            let signed_id = version.get_signed_id();
-            let last_groups = version.version.rsplit("-x").next().unwrap_or_default();
-            if version.is_protected && protected_ids.insert(signed_id) {
-                report.add_count("protected_fixes");
-            }
-            if (last_groups.split('-')).any(|id| id != signed_id && protected_ids.contains(id)) {
-                report.add_violation("fix_displaced", entry, format!("{version:?}"));
             }
         }
     }

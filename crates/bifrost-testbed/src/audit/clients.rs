@@ -11,11 +11,31 @@ use serde_json::{Value, json};
 
 use super::Audit;
 use super::log::{Fact, Version, get_text, hash_fields, hash_words};
-use super::plan::{Request, VIDEO_COUNT, format_video_id};
+use super::plan::{
+    REMOVED_MODERATOR, REMOVED_MODERATORS_GRANTEE, Request, VIDEO_COUNT, format_video_id,
+};
 use crate::client::{ApiClient, Method, StatusCode};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const READS_PER_PEER: usize = 4;
+/// The reads of the community's state, other than those of one video.
+const SHARED_RESOURCES: [&str; 13] = [
+    "blocks",
+    "changes",
+    "edits",
+    "export",
+    "guests",
+    "invites",
+    "moderation-log",
+    "policy",
+    "review",
+    "roles",
+    "rollbacks",
+    "search?q=harbor",
+    "transfers",
+];
+/// Within this time, no peer can become ready and then be paused or restarted into `syncing`.
+const MAX_PROBE_DURATION_US: u64 = 200_000;
 
 impl Audit {
     pub(super) async fn send_request(&self, peer: usize, request: &Request) -> Result<()> {
@@ -38,6 +58,22 @@ impl Audit {
                 }
                 self.record_status(peer, sent_us, &status);
             }
+            Request::AddTag {
+                video,
+                tag,
+                is_protected,
+            } => {
+                let path = format!("/v1/videos/{video}");
+                let mut winner = client.call_json(Method::GET, &path, None).await?;
+                (winner["tags"].as_array_mut().context("no tags")?).push(json!(tag));
+                let request = Request::Edit {
+                    video: video.clone(),
+                    method: Method::PATCH,
+                    path_suffix: "",
+                    body: json!({"tags": winner["tags"], "parent": winner["edit_id"], "protect": is_protected}),
+                };
+                Box::pin(self.send_request(peer, &request)).await?;
+            }
             Request::Import(rows) => {
                 for row in rows {
                     self.record_submission(peer, &row.video, &json!(row.description));
@@ -53,11 +89,17 @@ impl Audit {
                 call(Method::POST, &path, json!({})).await?;
             }
             Request::Rollback { target } => {
+                self.record_now(peer, Fact::Revocation { target: *target });
                 let targets = [self.cluster.get_peer_id(*target)];
                 let body = json!({"targets": targets, "block": true, "since_ms": 0});
                 call(Method::POST, "/v1/rollbacks", body).await?;
             }
             Request::SetRole { target, role } => {
+                if *target == REMOVED_MODERATOR {
+                    for target in [REMOVED_MODERATOR, REMOVED_MODERATORS_GRANTEE] {
+                        self.record_now(peer, Fact::Revocation { target });
+                    }
+                }
                 let peer_id = self.cluster.get_peer_id(*target);
                 client.set_role(peer_id, role).await?;
             }
@@ -102,10 +144,15 @@ impl Audit {
 
     /// Follows every run of `peer`: its events, and its whole catalog once it is ready.
     pub(super) async fn observe_peer(&self, peer: usize) {
+        let mut resources = SHARED_RESOURCES.into_iter().cycle().skip(peer);
         loop {
             if let Ok(client) = self.cluster.get_client(peer) {
                 let events = self.follow_events(peer, &client);
-                let _ = future::join(events, self.record_readiness(peer, &client)).await;
+                let readiness = self.record_readiness(peer, &client);
+                let probes = future::join_all((0..3).map(|_| {
+                    self.read_while_syncing(peer, &client, resources.next().unwrap_or_default())
+                }));
+                let _ = future::join3(events, readiness, probes).await;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -141,6 +188,26 @@ impl Audit {
                 let is_event = true;
                 self.record_fact(peer, sent_us, Fact::Shown { version, is_event });
             }
+        }
+        Ok(())
+    }
+
+    async fn read_while_syncing(
+        &self,
+        peer: usize,
+        client: &ApiClient,
+        resource: &str,
+    ) -> Result<()> {
+        let (sent_us, path) = (self.get_time_us(), format!("/v1/{resource}"));
+        if client.get_status().await?.is_ready() {
+            return Ok(());
+        }
+        let response = client.build_request(Method::GET, &path).send().await?;
+        let status = response.status().as_u16();
+        if !client.get_status().await?.is_ready()
+            && (status == 503 || self.get_time_us() - sent_us < MAX_PROBE_DURATION_US)
+        {
+            self.record_fact(peer, sent_us, Fact::ReadWhileSyncing { path, status });
         }
         Ok(())
     }

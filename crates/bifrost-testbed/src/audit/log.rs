@@ -11,7 +11,7 @@ use unicode_normalization::UnicodeNormalization;
 pub(super) type FieldHashes = [Option<u64>; 3];
 
 /// One version, as a peer described it. The version of an absent video is empty.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub(super) struct Version {
     pub video: String,
     pub edit_id: String,
@@ -19,12 +19,17 @@ pub(super) struct Version {
     /// Empty in the 404 of a deleted description.
     pub author: String,
     pub endorser: Option<String>,
-    /// The original and the parent of a reapplication.
-    pub reapplied_ids: Vec<String>,
+    /// Absent from an event.
+    pub parent: Option<String>,
+    /// The edit that this one reapplies.
+    pub original: Option<String>,
+    /// The edit whose change a moderator merged into this fix.
+    pub accepted_id: Option<String>,
+    /// Whether the document had the parent and the whole text, unlike an event or a 404.
+    pub is_complete: bool,
     pub is_protected: bool,
     pub is_deleted: bool,
     pub fields: FieldHashes,
-    pub is_reapplication: bool,
     #[serde(skip)]
     pub word_hashes: Vec<u64>,
 }
@@ -77,6 +82,26 @@ pub(super) enum Fact {
         edit_id: String,
         version: Option<Version>,
     },
+    /// An entry of the peer's history after the last convergence, unless another peer had it too.
+    HistoryEntry {
+        version: Version,
+    },
+    /// What the author's peer says of a saved edit after the last convergence.
+    Outcome {
+        edit_id: String,
+        outcome: String,
+        /// Whether `GET /v1/edits` lists it as waiting or in conflict.
+        is_listed: bool,
+    },
+    /// A rollback or a demotion of `target` is about to be requested.
+    Revocation {
+        target: usize,
+    },
+    /// The reply to a read between two statuses that both said `syncing`.
+    ReadWhileSyncing {
+        path: String,
+        status: u16,
+    },
     Transfer {
         partner: usize,
         downloaded_bytes: u64,
@@ -94,6 +119,25 @@ pub(super) enum Fact {
         rule: &'static str,
         detail: String,
     },
+}
+
+impl std::fmt::Debug for Version {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}", serde_json::json!(self))
+    }
+}
+
+impl Entry {
+    pub fn get_version(&self) -> Option<&Version> {
+        match &self.fact {
+            Fact::Status { version, .. }
+            | Fact::Shown { version, .. }
+            | Fact::FinalWinner { version }
+            | Fact::HistoryEntry { version } => Some(version),
+            Fact::Holding { version, .. } => version.as_ref(),
+            _ => None,
+        }
+    }
 }
 
 pub(super) fn hash_fields(document: &Value) -> FieldHashes {
@@ -148,6 +192,13 @@ impl Version {
         }
     }
 
+    /// Returns the generation. It is 0 until a revocation lowers the video's rank.
+    pub fn get_generation(&self) -> u64 {
+        (self.version.strip_prefix('g'))
+            .and_then(|text| u64::from_str_radix(text.split('-').next()?, 16).ok())
+            .unwrap_or(0)
+    }
+
     /// Returns the id of the signed edit. A restoration has another `edit_id`.
     pub fn get_signed_id(&self) -> &str {
         let parts = self
@@ -167,13 +218,14 @@ impl Version {
             version: get_text(document, "version"),
             author: get_text(document, "author"),
             endorser: document["endorser"].as_str().map(str::to_owned),
-            reapplied_ids: (["original", "parent"].into_iter())
-                .filter(|_| document["original"].is_string())
-                .map(|name| get_text(document, name))
-                .collect(),
+            parent: document["parent"].as_str().map(str::to_owned),
+            original: document["original"].as_str().map(str::to_owned),
+            accepted_id: (document["summary"].as_str())
+                .and_then(|summary| summary.strip_prefix("Accepted edit ")?.split(' ').next())
+                .map(str::to_owned),
+            is_complete: document.get("parent").is_some(),
             is_protected: document["protected"] == true,
             is_deleted,
-            is_reapplication: document["original"].is_string(),
             word_hashes: if is_deleted {
                 Vec::new()
             } else {

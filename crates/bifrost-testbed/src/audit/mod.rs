@@ -3,8 +3,12 @@
 //! Unlike a [`replay`](crate::replay), it also patches, deletes, reverts, imports, accepts
 //! proposals, blocks, rolls back and removes a moderator, and it compares text exactly.
 
+mod changes;
 mod checks;
 mod clients;
+mod contents;
+mod final_reads;
+mod lineage;
 mod log;
 mod plan;
 mod revocation;
@@ -23,10 +27,10 @@ use futures_util::future::{join_all, join3, try_join_all};
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
-use crate::client::{Method, StatusCode, has_status};
+use crate::client::Method;
 use crate::cluster::{Cluster, ClusterOptions, ProcessState, poll_until};
 pub use checks::AuditReport;
-use log::{Entry, Fact, Version};
+use log::{Entry, Fact};
 pub use plan::{AuditOptions, Plan};
 use plan::{OWNER, REMOVED_MODERATOR, Request, VANDAL};
 
@@ -86,7 +90,9 @@ impl Audit {
         self.wait_until_saved().await;
         self.roll_back_ring().await;
         convergence_ms.push(self.wait_for_equal_winners().await);
-        try_join_all(peers.map(|peer| self.read_final_state(peer))).await?;
+        self.read_outcomes_and_winners().await?;
+        let recorded_ids = RefCell::default();
+        try_join_all(peers.map(|peer| self.read_final_state(peer, &recorded_ids))).await?;
         Ok(convergence_ms)
     }
 
@@ -300,33 +306,6 @@ impl Audit {
             Ok(())
         })
         .await;
-    }
-
-    async fn read_final_state(&self, peer: usize) -> Result<()> {
-        self.record_crash(peer);
-        let client = self.cluster.get_client(peer)?;
-        if peer == OWNER {
-            for version in self.read_catalog(peer).await? {
-                self.record_now(peer, Fact::FinalWinner { version });
-            }
-        }
-        let mut held_edits = revocation::list_shown_edits(&self.entries.borrow(), peer);
-        held_edits.extend(checks::list_held_edits(&self.entries.borrow(), peer));
-        for (edit_id, video) in held_edits {
-            let path = format!("/v1/edits/{edit_id}?local=true");
-            let version = match client.call_json(Method::GET, &path, None).await {
-                Err(error) if has_status(&error, StatusCode::NOT_FOUND) => None,
-                result => Some(Version::parse_document(&video, &result?)),
-            };
-            self.record_now(peer, Fact::Holding { edit_id, version });
-        }
-        let mut credit_bytes = 0u64;
-        for fake_peer in self.plan.list_peers(false) {
-            let peer_id = self.cluster.get_peer_id(fake_peer);
-            credit_bytes = credit_bytes.saturating_add(client.get_credit_bytes(peer_id).await?);
-        }
-        self.record_now(peer, Fact::RingCredit { credit_bytes });
-        Ok(())
     }
 
     fn get_time_us(&self) -> u64 {

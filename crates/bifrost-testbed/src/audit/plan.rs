@@ -23,6 +23,8 @@ const SEEDED_VIDEO_COUNT: usize = 60;
 pub(super) const VIDEO_COUNT: usize = 90;
 /// Half of all edits go to this many videos.
 const HOT_VIDEO_COUNT: usize = 4;
+/// The videos whose concurrent edits mostly merge.
+const MERGED_VIDEOS: std::ops::Range<usize> = HOT_VIDEO_COUNT..HOT_VIDEO_COUNT + 8;
 /// Accents in decomposed form, right-to-left text, joiners, markup and control characters.
 const WORDS: &str = "harbor|Cafe\u{301}|Straße|кино|ταινία|فيلم|סרט|映画|영화|फ़िल्म|ภาพยนตร์|👩‍👩‍👧|<b>|=1+1|\"|\\|\u{1b}[2J|\n|1987";
 
@@ -55,6 +57,12 @@ pub(super) enum Request {
         method: Method,
         path_suffix: &'static str,
         body: Value,
+    },
+    /// Adds one tag to the version that the peer shows, so that concurrent edits can merge.
+    AddTag {
+        video: String,
+        tag: String,
+        is_protected: bool,
     },
     Import(Vec<Seed>),
     AcceptProposal,
@@ -142,6 +150,7 @@ impl Plan {
         planner.add_network_faults();
         let restart_ms = duration_ms * planner.rng.random_range(30..70) / 100;
         (0..peer_count).for_each(|peer| planner.add_peer_faults(peer, restart_ms));
+        planner.add_separate_changes(options);
         planner.plan.trace.events.sort_by_key(|event| event.t_ms);
         Ok(planner.plan)
     }
@@ -295,6 +304,21 @@ impl Planner {
                 }
             };
             self.plan.requests.push((t_ms, peer, request));
+        }
+    }
+
+    /// Adds a third as many edits again, in concurrent pairs. Only the last video gets protected ones.
+    fn add_separate_changes(&mut self, options: &AuditOptions) {
+        for _ in 0..options.edits_per_minute * options.duration_s / 360 {
+            let (t_ms, index) = (self.choose_time(), self.rng.random_range(MERGED_VIDEOS));
+            for peer in [self.choose_peer(true), self.choose_peer(true)] {
+                let request = Request::AddTag {
+                    video: format_video_id(index),
+                    tag: self.create_text(0),
+                    is_protected: peer <= REMOVED_MODERATOR && index + 1 == MERGED_VIDEOS.end,
+                };
+                self.plan.requests.push((t_ms, peer, request));
+            }
         }
     }
 

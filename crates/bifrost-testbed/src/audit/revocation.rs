@@ -1,57 +1,95 @@
 //! Which edits the audit's moderation commands can have revoked. Only those may give way to a lower
 //! rank, or to an absent description.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use super::log::{Entry, Fact, Version};
-use super::plan::{Plan, REMOVED_MODERATOR, REMOVED_MODERATORS_GRANTEE, VANDAL};
+use super::plan::{OWNER, REMOVED_MODERATOR, REMOVED_MODERATORS_GRANTEE};
 
-/// The signed ids of the edits that a revoked key signed, and of those that carry their headers.
-pub(super) struct RevocableEdits<'a>(HashSet<&'a str>);
+pub(super) struct RevocableEdits<'a> {
+    /// By signed id: the time of the first command against a key that signed the edit, or a header
+    /// that it carries.
+    times_us: HashMap<&'a str, u64>,
+    /// The signed ids of guests' edits. Each peer's copy can have another endorser.
+    endorsed_ids: BTreeSet<&'a str>,
+    first_command_us: Option<u64>,
+}
 
 impl<'a> RevocableEdits<'a> {
-    pub fn from_entries(entries: &'a [Entry], plan: &Plan, peer_ids: &[&str]) -> Self {
-        let targets = [VANDAL, REMOVED_MODERATOR, REMOVED_MODERATORS_GRANTEE];
-        let peers = plan.list_peers(false).into_iter().chain(targets);
-        let keys: Vec<_> = peers.map(|peer| peer_ids[peer]).collect();
-        let mut ids = HashSet::new();
-        loop {
-            let previous_count = ids.len();
-            for version in entries.iter().filter_map(get_version) {
-                let mut carried_ids = (version.get_rank().split('-'))
-                    .chain(version.reapplied_ids.iter().map(String::as_str));
-                if keys.contains(&&*version.author)
-                    || (version.endorser.as_deref()).is_some_and(|key| keys.contains(&key))
-                    || carried_ids.any(|id| ids.contains(id))
-                {
-                    ids.insert(version.get_signed_id());
+    pub fn from_entries(entries: &'a [Entry], peer_ids: &[&'a str]) -> Self {
+        let commands = entries.iter().rev().filter_map(|entry| match entry.fact {
+            Fact::Revocation { target } => Some((peer_ids[target], entry.sent_us)),
+            _ => None,
+        });
+        let mut times_us: HashMap<_, _> = commands.collect();
+        let kept_ids = list_kept_edits(entries, peer_ids);
+        let mut has_changed = true;
+        while std::mem::take(&mut has_changed) {
+            for version in entries.iter().filter_map(Entry::get_version) {
+                let carried_parent = version.parent.iter().filter(|_| version.original.is_some());
+                let sources = (carried_parent
+                    .chain(&version.original)
+                    .chain(&version.endorser))
+                .map(String::as_str)
+                .chain(version.get_rank().split('-'))
+                .chain([version.get_signed_id()])
+                .chain((!kept_ids.contains(version.get_signed_id())).then_some(&*version.author));
+                if let Some(time_us) = sources.filter_map(|id| times_us.get(id).copied()).min() {
+                    has_changed |=
+                        times_us.insert(version.get_signed_id(), time_us) != Some(time_us);
                 }
             }
-            if ids.len() == previous_count {
-                return Self(ids);
-            }
+        }
+        let versions = entries.iter().filter_map(Entry::get_version);
+        Self {
+            endorsed_ids: (versions.filter(|version| version.endorser.is_some()))
+                .map(Version::get_signed_id)
+                .collect(),
+            first_command_us: times_us.values().min().copied(),
+            times_us,
         }
     }
 
     pub fn contains(&self, version: &Version) -> bool {
-        self.0.contains(version.get_signed_id())
+        self.times_us.contains_key(version.get_signed_id())
     }
 
-    /// Returns whether a peer that has shown `earlier` may not show `later`.
-    pub fn is_regression(&self, earlier: &Version, later: &Version) -> bool {
-        match self.contains(earlier) || earlier.get_rank().is_empty() {
+    /// Returns whether a peer that has shown `earlier` may not show `later` at `time_us`.
+    pub fn is_regression(&self, earlier: &Version, later: &Version, time_us: u64) -> bool {
+        let id = earlier.get_signed_id();
+        let revoked_us = match earlier.endorser.is_none() && self.endorsed_ids.contains(id) {
+            // An event names no endorser.
+            true => self.first_command_us.as_ref(),
+            false => self.times_us.get(id),
+        };
+        match revoked_us.is_some_and(|revoked_us| *revoked_us <= time_us)
+            || earlier.get_rank().is_empty()
+        {
             true => !later.version.is_empty() && later.version < earlier.version,
             false => later.version < earlier.version || later.get_rank() < earlier.get_rank(),
         }
     }
 }
 
-fn get_version(entry: &Entry) -> Option<&Version> {
-    match &entry.fact {
-        Fact::Status { version, .. } | Fact::Shown { version, .. } => Some(version),
-        Fact::Holding { version, .. } => version.as_ref(),
-        _ => None,
+/// Lists the edits that the demotion must keep, because the owner's peer showed them before it.
+fn list_kept_edits<'a>(entries: &'a [Entry], peer_ids: &[&str]) -> BTreeSet<&'a str> {
+    let keys = [REMOVED_MODERATOR, REMOVED_MODERATORS_GRANTEE].map(|peer| peer_ids[peer]);
+    let (mut stored_ids, mut kept_ids) = (BTreeSet::new(), None);
+    for entry in entries.iter().filter(|entry| entry.peer == OWNER) {
+        match &entry.fact {
+            Fact::Shown { version, .. } if keys.contains(&&*version.author) => {
+                stored_ids.insert(version.get_signed_id());
+            }
+            Fact::DiskLoss => stored_ids.clear(),
+            Fact::Revocation {
+                target: REMOVED_MODERATOR,
+            } => {
+                kept_ids = Some(kept_ids.as_ref().unwrap_or(&stored_ids) & &stored_ids);
+            }
+            _ => {}
+        }
     }
+    kept_ids.unwrap_or_default()
 }
 
 /// Lists the id and the video of each edit that `peer` showed. An event names no signers, so the
@@ -61,7 +99,7 @@ pub(super) fn list_shown_edits(entries: &[Entry], peer: usize) -> BTreeSet<(Stri
         .filter(|entry| {
             entry.peer == peer && matches!(entry.fact, Fact::Shown { is_event: true, .. })
         })
-        .filter_map(get_version)
+        .filter_map(Entry::get_version)
         .map(|version| (version.get_signed_id().to_owned(), version.video.clone()))
         .collect()
 }

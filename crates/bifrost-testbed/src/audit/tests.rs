@@ -5,6 +5,7 @@ use super::log::{Entry, Fact, Version};
 use super::plan::{AuditOptions, Plan};
 
 const FAKE_PEER: usize = 11;
+const REVOCATION: Fact = Fact::Revocation { target: 3 };
 
 fn create_version(number: u64) -> Version {
     Version {
@@ -51,7 +52,7 @@ fn assert_violations(facts: &[(usize, Fact)], expected_rules: &[&str]) {
     let report = check_log(
         &entries,
         &Plan::generate(&options).unwrap(),
-        &["target"; 12],
+        &[&["moderator"; 3][..], &["target"; 9]].concat(),
     );
     assert_eq!(
         report.violations.into_keys().collect::<Vec<_>>(),
@@ -135,7 +136,7 @@ fn forged_changed_and_displacing_versions_are_reported() {
     ] {
         let reapplication = Version {
             fields: [Some(2), None, None],
-            is_reapplication: true,
+            original: Some("id0".into()),
             word_hashes,
             ..create_version(1)
         };
@@ -151,6 +152,7 @@ fn forged_changed_and_displacing_versions_are_reported() {
     }
     let fix = Version {
         is_protected: true,
+        author: "moderator".into(),
         ..create_version(1)
     };
     let successor = Version {
@@ -159,7 +161,7 @@ fn forged_changed_and_displacing_versions_are_reported() {
     };
     assert_violations(
         &[(4, create_read(fix)), (4, create_read(successor))],
-        &["fix_displaced"],
+        &["fix_buried", "fix_displaced"],
     );
 }
 
@@ -200,9 +202,145 @@ fn only_a_targets_edit_gives_way_to_a_lower_rank_or_to_absence() {
                 ..create_version(2)
             };
             assert_violations(
-                &[(4, create_read(earlier)), (4, create_read(later.clone()))],
+                &[
+                    (4, create_read(earlier)),
+                    (0, REVOCATION),
+                    (4, create_read(later.clone())),
+                ],
                 expected_rules,
             );
         }
+    }
+}
+
+/// Returns a version with a parent and a text. Each word is a number.
+fn create_edit(number: u64, parent: u64, words: &[u64]) -> Version {
+    Version {
+        author: format!("author{number}"),
+        parent: (parent > 0).then(|| format!("id{parent}")),
+        is_complete: true,
+        word_hashes: words.to_vec(),
+        ..create_version(number)
+    }
+}
+
+#[test]
+fn generation_needs_an_earlier_revocation_and_hides_no_shown_edit() {
+    let restoration = Version {
+        edit_id: "restoration".into(),
+        version: "g1-1-id1".into(),
+        ..create_version(1)
+    };
+    let spam = Version {
+        endorser: Some("target".into()),
+        ..create_version(2)
+    };
+    assert_violations(
+        &[
+            (4, create_read(spam)),
+            (4, create_read(restoration.clone())),
+            (0, REVOCATION),
+        ],
+        &["generation_without_revocation", "version_decreased"],
+    );
+    let winner = Fact::FinalWinner {
+        version: restoration,
+    };
+    assert_violations(
+        &[
+            (4, create_read(create_version(2))),
+            (0, REVOCATION),
+            (0, winner),
+        ],
+        &["shown_edit_lost"],
+    );
+}
+
+#[test]
+fn missing_change_is_reported_unless_it_is_listed_or_a_reader_removed_it() {
+    let (lost, wrong) = (&["change_lost"][..], &["wrong_outcome"][..]);
+    for (winner, outcome, is_listed, expected_rules) in [
+        (create_edit(3, 1, &[1, 3]), "changed", false, lost),
+        (create_edit(3, 1, &[1, 3]), "conflict", false, lost),
+        (create_edit(3, 1, &[1, 3]), "revoked", false, lost),
+        (create_edit(3, 1, &[1, 3]), "conflict", true, &[]),
+        (create_edit(3, 2, &[1, 3]), "changed", false, &[]),
+        (create_edit(3, 2, &[1, 3]), "included", false, wrong),
+        (create_edit(3, 1, &[1, 2]), "included", false, &[]),
+    ] {
+        let (edit_id, outcome) = ("id2".into(), outcome.into());
+        let facts = [
+            Fact::HistoryEntry {
+                version: create_edit(1, 0, &[1]),
+            },
+            Fact::HistoryEntry {
+                version: create_edit(2, 1, &[1, 2]),
+            },
+            Fact::FinalWinner { version: winner },
+            Fact::Outcome {
+                edit_id,
+                outcome,
+                is_listed,
+            },
+        ];
+        assert_violations(&facts.map(|fact| (4, fact)), expected_rules);
+    }
+}
+
+#[test]
+fn reapplication_of_foreign_text_or_of_another_authors_edit_is_reported() {
+    for (words, author, expected_rules) in [
+        ([1, 2], "author1", &[][..]),
+        ([1, 3], "author1", &["foreign_text_signed"]),
+        ([1, 2], "author2", &["foreign_text_signed"]),
+    ] {
+        let reapplication = Version {
+            author: author.into(),
+            original: Some("id1".into()),
+            ..create_edit(3, 2, &words)
+        };
+        let versions = [
+            create_edit(1, 0, &[1]),
+            create_edit(2, 0, &[2]),
+            reapplication,
+        ];
+        assert_violations(
+            &versions.map(|version| (4, Fact::HistoryEntry { version })),
+            expected_rules,
+        );
+    }
+}
+
+#[test]
+fn protection_that_no_moderator_lifted_is_reported() {
+    for (rank, author, original, expected_rules) in [
+        ("2-5-id1-x1-id2-0-5-id2", "moderator", None, &[][..]),
+        (
+            "2-5-id1-x1-id2-0-5-id2",
+            "moderator",
+            Some("id0".into()),
+            &["fix_buried"],
+        ),
+        ("2-5-id1-x1-id2-0-5-id2", "author", None, &["fix_buried"]),
+        ("2-5-id1-1-5-id2", "moderator", None, &["fix_buried"]),
+    ] {
+        let version = Version {
+            version: rank.into(),
+            author: author.into(),
+            original,
+            ..create_version(2)
+        };
+        assert_violations(&[(4, create_read(version))], expected_rules);
+    }
+}
+
+#[test]
+fn answer_while_syncing_is_reported() {
+    for (status, expected_rules) in [(503, &[][..]), (200, &["read_while_syncing"])] {
+        let path = "/v1/roles".into();
+        assert_violations(
+            &[(4, Fact::ReadWhileSyncing { path, status })],
+            expected_rules,
+        );
     }
 }

@@ -23,6 +23,10 @@ async fn promises_hold_under_moderation_and_faults() -> anyhow::Result<()> {
         "ring_views_with_credit",
         "protected_fixes",
         "disk_losses",
+        "changes_in_the_text",
+        "changes_removed_by_a_reader",
+        "reapplications_compared",
+        "shown_ranks_compared",
     ] {
         assert!(report.counts.contains_key(name), "no {name}: {report:#?}");
     }
