@@ -164,7 +164,7 @@ fn forbidden_imports_are_found_in_groups_expressions_and_re_exports() {
     let file = SourceFile {
         path: "src/example.rs".into(),
         module: "example".into(),
-        code: "use crate::{store::{Table, sync}, Peer}; fn f() { super::names::g(); }".into(),
+        code: "use crate::{time::{Instant, sync}, Peer}; fn f() { super::names::g(); }".into(),
     };
     let files = read_source_files();
     let verdicts: Vec<_> = list_imported_modules(&file, &files)
@@ -173,6 +173,6 @@ fn forbidden_imports_are_found_in_groups_expressions_and_re_exports() {
         .collect();
     assert_eq!(
         verdicts,
-        [("names", false), ("peer", false), ("store", true)]
+        [("names", false), ("peer", false), ("time", true)]
     );
 }
