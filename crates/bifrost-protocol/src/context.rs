@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bifrost_record::{CommunityId, Identity, PeerId, RoleTable, Ticket};
 use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, TransferLog};
@@ -13,17 +14,21 @@ use crate::catalog::generation_limits::GenerationLimits;
 use crate::catalog::revalidation::Revalidation;
 use crate::events::PeerEvent;
 use crate::links::Link;
+use crate::message::broadcast::STRIPE_COUNT;
 use crate::routes::KnownRoute;
 use crate::runtime::{Continuation, Timer};
 use crate::scheduler::Scheduler;
 use crate::scheduler::quotas::{Account, RateLimiter, Resource};
 use crate::signing::SigningState;
 use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
+use crate::stripes::{NeighborRoutes, Stripe};
 use crate::time::TimerTable;
 use crate::trust::GrantRates;
 use crate::trust::allowance_meter::AllowanceMeter;
+use crate::trust::distrust::DistrustedInvites;
+use crate::trust::flows::FlowMeter;
 use crate::trust::refusals::OwnRefusals;
-use crate::{Clock, Config, Instant, LinkId, Metrics, Output, broadcast, overlay, sync};
+use crate::{Clock, Config, Instant, LinkId, Metrics, Output, overlay, sync};
 
 /// All that a [`crate::Peer`] needs in order to start.
 pub struct PeerSetup {
@@ -54,6 +59,12 @@ pub(crate) struct LocalStatus {
     pub attack_reported_until: Instant,
     /// The refusals of this peer's requests for endorsement.
     pub refusals: OwnRefusals,
+    /// The neighbors that this peer has asked to announce edits.
+    pub announcers: [Option<LinkId>; 2],
+    /// The wait between an announcement and the pull. It grows when stripes are slow, not broken.
+    pub pull_delay: Duration,
+    /// The end of the broadcast's latest alert.
+    pub alert_until: Instant,
 }
 
 /// All that a component can use besides its own state.
@@ -94,9 +105,13 @@ pub struct Context {
     pub(crate) grant_rates: GrantRates,
     pub(crate) signing: SigningState,
     pub(crate) allowance: AllowanceMeter,
+    pub(crate) flows: FlowMeter,
+    pub(crate) distrusted_invites: DistrustedInvites,
+    pub(crate) stripes: [Stripe; STRIPE_COUNT],
+    /// Has the same keys as `links` once all events are routed.
+    pub(crate) neighbor_routes: BTreeMap<LinkId, NeighborRoutes>,
 
     pub(crate) overlay: overlay::OverlayState,
-    pub(crate) broadcast: broadcast::BroadcastState,
     pub(crate) sync: sync::SyncState,
 }
 
@@ -121,7 +136,6 @@ impl Context {
         Ok(Self {
             community: ticket.charter.community_id(),
             overlay: overlay::OverlayState::default(),
-            broadcast: broadcast::BroadcastState::new(&config.broadcast),
             sync: sync::SyncState::default(),
             config,
             identity,
@@ -140,6 +154,10 @@ impl Context {
             scheduler: Scheduler::new(),
             limiter: RateLimiter::default(),
             status: LocalStatus::default(),
+            neighbor_routes: BTreeMap::new(),
+            stripes: [Stripe::default(); STRIPE_COUNT],
+            distrusted_invites: BTreeMap::new(),
+            flows: FlowMeter::default(),
             allowance: AllowanceMeter::default(),
             signing: SigningState::default(),
             grant_rates: GrantRates::default(),

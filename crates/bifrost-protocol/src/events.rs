@@ -3,14 +3,14 @@
 use std::net::SocketAddr;
 
 use bifrost_catalog::remaining::Exclusion;
-use bifrost_record::{EditId, PeerId, Rank, VerifiedEdit, VideoId, VideoKey};
+use bifrost_record::{EditId, PeerId, Rank, Signature, VerifiedEdit, VideoId, VideoKey};
 
-use crate::LinkId;
 use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::transfers::{ConnectionProbe, ReporterKey};
 use crate::routes::Route;
 use crate::runtime::{Callback, Continuation};
+use crate::{Acceptance, LinkId};
 
 /// A fact or a request that concerns other components. `peer/events.rs` routes each one.
 pub(crate) enum PeerEvent {
@@ -94,4 +94,24 @@ pub(crate) enum PeerEvent {
     PushedEditCharged(VerifiedEdit),
     /// The edit is about to be forwarded in this many bytes.
     EditPacked(VerifiedEdit, usize),
+    /// The keys of a flooding invite have lost their trust.
+    InviteDistrusted,
+    /// The neighbor has lost its trust.
+    LinkDistrusted(LinkId),
+    /// [`crate::Context::publish_edit`] has offered the edit to the catalog.
+    EditPublished(VerifiedEdit, Acceptance),
+    /// The own edit has been pushed, if it is valid.
+    CustodyNeeded {
+        edit: VerifiedEdit,
+        is_valid: bool,
+        is_in_catalog: bool,
+    },
+    /// The push should have delivered the winners with these signatures by now.
+    PushCheckNeeded(Vec<Signature>),
+    /// An edit that the neighbor claimed to publish did not arrive.
+    DeliveryMissed(LinkId),
+    /// A neighbor did not answer, so others may have failed too.
+    RelayCheckNeeded,
+    /// The neighbor pushed an edit that is not valid here.
+    PushRefused(LinkId, VerifiedEdit),
 }

@@ -40,6 +40,7 @@ mod runtime;
 mod scheduler;
 mod signing;
 mod source_route;
+mod stripes;
 pub mod sync;
 mod time;
 mod token_bucket;

@@ -9,14 +9,12 @@ use crate::{Context, Event, LinkId};
 impl Context {
     /// `link` is now in `self.links`. Its status is still unknown.
     pub(crate) fn on_link_opened(&mut self, link: LinkId) {
-        self.add_broadcast_link(link);
         self.add_sync_link(link);
         self.push_event(PeerEvent::LinkOpened(link));
     }
 
     /// The status or the responsiveness of `link` changed.
     pub(crate) fn on_link_changed(&mut self, link: LinkId) {
-        self.update_broadcast_link(link);
         self.update_sync_link(link);
         self.push_event(PeerEvent::LinkChanged(link));
     }
@@ -24,7 +22,6 @@ impl Context {
     /// `link` is no longer in `self.links`.
     pub(crate) fn on_link_closed(&mut self, link: LinkId) {
         self.scheduler.remove_link(link);
-        self.remove_broadcast_link(link);
         self.remove_sync_link(link);
         // No component may handle another event while it still knows the link.
         self.events.push_front(PeerEvent::LinkClosed(link));
@@ -34,7 +31,6 @@ impl Context {
     pub(crate) fn on_ready(&mut self) {
         self.emit(Event::Ready);
         self.send_status_to_all();
-        self.refresh_broadcast();
         self.push_event(PeerEvent::Ready);
     }
 
@@ -46,7 +42,6 @@ impl Context {
         self.update_read_filter();
         self.apply_roles_to_sync();
         self.push_event(PeerEvent::RolesChanged);
-        self.apply_roles_to_broadcast();
     }
 
     /// Every edit of `video` is revoked, and its absence is staged.
@@ -56,7 +51,6 @@ impl Context {
 
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
     pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
-        self.handle_winner_for_broadcast(edit);
         let position = self.reader.get_last_position();
         self.push_event(PeerEvent::WinnerStaged(edit.clone(), position));
     }

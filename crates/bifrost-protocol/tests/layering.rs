@@ -14,14 +14,14 @@ enum Layer {
 }
 
 /// Modules whose state is still part of the context. Services may import them.
-const UNCONVERTED_MODULES: &[&str] = &["broadcast", "notifications", "overlay", "sync"];
+const UNCONVERTED_MODULES: &[&str] = &["notifications", "overlay", "sync"];
 
 fn get_layer(module: &str) -> Layer {
     match module {
         "backoff" | "collections" | "config" | "errors" | "message" | "metrics"
         | "source_route" | "time" | "token_bucket" => Layer::Base,
         "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "routes"
-        | "runtime" | "scheduler" | "signing" | "trust" => Layer::Service,
+        | "runtime" | "scheduler" | "stripes" | "signing" | "trust" => Layer::Service,
         "peer" => Layer::Peer,
         _ => Layer::Component,
     }

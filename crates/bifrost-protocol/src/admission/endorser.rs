@@ -11,7 +11,6 @@ use rand::RngExt;
 use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
 use super::{Admission, GUEST_QUOTA};
-use crate::broadcast::DEFERRAL_COUNTER_STEP;
 use crate::collections::push_bounded;
 use crate::decisions::is_plausible_step;
 use crate::message::admission::{
@@ -24,6 +23,7 @@ use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::Route;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::trust::allowance_meter::Applicant;
+use crate::trust::flows::DEFERRAL_COUNTER_STEP;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
 
 /// What an endorsement adds to a packed edit: a signature, a key prefix and tags.

@@ -8,7 +8,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::BroadcastMessage;
+use super::Broadcast;
+use crate::message::broadcast::BroadcastMessage;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, Instant, LinkId};
 
@@ -88,90 +89,91 @@ impl AlertState {
     }
 }
 
-impl Context {
+impl Broadcast {
     /// A pull delivered an edit that its stripe had not.
-    pub(super) fn record_repair_for_alert(&mut self) {
-        if self.broadcast.alert.record_repair()
-            && self.start_alert()
-            && self.now >= self.broadcast.alert.notification_allowed_at
+    pub(super) fn record_repair_for_alert(&mut self, context: &mut Context) {
+        if self.alert.record_repair()
+            && self.start_alert(context)
+            && context.now >= self.alert.notification_allowed_at
         {
-            self.broadcast.alert.notification_allowed_at = self.now + NOTIFICATION_INTERVAL;
-            for link in self.list_usable_link_ids() {
-                self.send(link, Channel::Datagram, BroadcastMessage::Alert);
+            self.alert.notification_allowed_at = context.now + NOTIFICATION_INTERVAL;
+            for link in context.list_usable_link_ids() {
+                context.send(link, Channel::Datagram, BroadcastMessage::Alert);
             }
         }
     }
 
-    pub(super) fn handle_alert(&mut self, link: LinkId) {
-        if self.links.get(&link).is_some_and(|state| state.is_trusted)
-            && (self.broadcast.alert).record_report(self.now, link, self.links.len())
+    pub(super) fn handle_alert(&mut self, context: &mut Context, link: LinkId) {
+        if context
+            .links
+            .get(&link)
+            .is_some_and(|state| state.is_trusted)
+            && (self.alert).record_report(context.now, link, context.links.len())
         {
-            self.start_alert();
+            self.start_alert(context);
         }
     }
 
-    pub(super) fn handle_fast_announcement_request(&mut self, link: LinkId) {
-        if self.try_charge_unproductive_work(link, 20.0) && self.is_reliable_reporter() {
-            self.start_fast_announcements(link, BACKLOG_AGE, ALERT_DURATION);
+    pub(super) fn handle_fast_announcement_request(&mut self, context: &mut Context, link: LinkId) {
+        if self.try_charge_unproductive_work(context, link, 20.0) && context.is_reliable_reporter()
+        {
+            self.start_fast_announcements(context, link, BACKLOG_AGE, ALERT_DURATION);
         }
     }
 
     /// Returns whether this peer is in alert.
-    fn start_alert(&mut self) -> bool {
-        let is_allowed =
-            self.config.broadcast.use_alerts && self.is_ready() && self.is_reliable_reporter();
-        if !is_allowed || !self.broadcast.alert.try_activate(self.now) {
-            return self.broadcast.alert.is_active(self.now);
+    fn start_alert(&mut self, context: &mut Context) -> bool {
+        let is_allowed = context.config.broadcast.use_alerts
+            && context.is_ready()
+            && context.is_reliable_reporter();
+        if !is_allowed || !self.alert.try_activate(context.now) {
+            return self.alert.is_active(context.now);
         }
-        self.metrics.add("pulls", "alert", 1);
-        let mut announcers: Vec<_> = (self.list_broadcast_neighbors())
+        context.metrics.add("pulls", "alert", 1);
+        context.status.alert_until = self.alert.active_until;
+        let mut announcers: Vec<_> = (context.list_neighbor_routes())
             .filter(|(_, state, _)| state.is_trusted && state.is_usable() && state.is_ready())
-            .map(|(link, state, neighbor)| {
-                let is_suspect = state.is_ping_overdue(self.now)
-                    || neighbor.routes.count_missed_deliveries(self.now) > 1;
+            .map(|(link, state, routes)| {
+                let is_suspect = state.is_ping_overdue(context.now)
+                    || routes.count_missed_deliveries(context.now) > 1;
                 (is_suspect, state.get_relay_round_trip(), link)
             })
             .collect();
         announcers.sort_unstable();
         for (.., link) in announcers.into_iter().take(FAST_ANNOUNCER_COUNT) {
-            self.broadcast.announcers.add_temporary_link(link, self.now);
-            self.send(
+            self.announcers.add_temporary_link(link, context.now);
+            context.send(
                 link,
                 Channel::Datagram,
                 BroadcastMessage::FastAnnouncementRequest,
             );
         }
-        self.check_relay_links();
+        self.check_relay_links(context);
         true
     }
 
     /// Pings all relays and parents, because one failure may be the first sign of many.
-    pub(crate) fn check_relay_links(&mut self) {
-        if self.now >= self.broadcast.alert.ping_allowed_at && self.is_reliable_reporter() {
-            self.broadcast.alert.ping_allowed_at = self.now + NOTIFICATION_INTERVAL;
-            let parents = self
-                .broadcast
-                .stripes
+    pub(crate) fn check_relay_links(&mut self, context: &mut Context) {
+        if context.now >= self.alert.ping_allowed_at && context.is_reliable_reporter() {
+            self.alert.ping_allowed_at = context.now + NOTIFICATION_INTERVAL;
+            let parents = context.stripes.iter().filter_map(|stripe| stripe.parent);
+            let relays = context
+                .links
                 .iter()
-                .filter_map(|stripe| stripe.parent);
-            let relays = self.links.iter().filter(|(_, state)| state.is_backbone());
+                .filter(|(_, state)| state.is_backbone());
             let links: BTreeSet<_> = relays.map(|(link, _)| *link).chain(parents).collect();
-            links.into_iter().for_each(|link| self.check_link(link));
+            links.into_iter().for_each(|link| context.check_link(link));
         }
     }
 
     /// Returns whether an alert has just begun and a neighbor is silent. Gossip would only add to
     /// the other cause of alerts, which is congestion.
-    pub(super) fn is_failure_spreading(&self) -> bool {
-        self.now < self.broadcast.alert.onset_until
-            && self
+    pub(super) fn is_failure_spreading(&self, context: &Context) -> bool {
+        context.now < self.alert.onset_until
+            && context
                 .links
                 .values()
-                .any(|link| link.is_ping_overdue(self.now))
-    }
-
-    pub(crate) fn is_in_alert(&self) -> bool {
-        self.broadcast.alert.is_active(self.now)
+                .any(|link| link.is_ping_overdue(context.now))
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use bifrost_record::encode;
 use rand::Rng;
 
-use super::{BroadcastMessage, BroadcastTimer, Tag};
+use super::{Broadcast, BroadcastTimer};
 use crate::message::Message;
+use crate::message::broadcast::{BroadcastMessage, Tag};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Fills one datagram.
@@ -130,51 +131,53 @@ impl Announcers {
     }
 }
 
-impl Context {
-    pub(super) fn select_announcers(&mut self) {
-        let intervals_ms = self.get_announcement_intervals_ms();
-        let previous = self.broadcast.announcers.links;
-        let first = self.choose_announcer(previous[0], None);
+impl Broadcast {
+    pub(super) fn select_announcers(&mut self, context: &mut Context) {
+        let intervals_ms = self.get_announcement_intervals_ms(context);
+        let previous = self.announcers.links;
+        let first = self.choose_announcer(context, previous[0], None);
         let announcers = [
             first,
-            first.and_then(|_| self.choose_announcer(previous[1], first)),
+            first.and_then(|_| self.choose_announcer(context, previous[1], first)),
         ];
-        self.broadcast.announcers.links = announcers;
+        self.announcers.links = announcers;
+        context.status.announcers = announcers;
         // What a failed announcer had yet to announce is otherwise left to the next anti-entropy.
         // Its replacement is asked, because the other announcer may have missed the same edits.
         for (old_link, link) in previous.into_iter().zip(announcers) {
-            let old_state = old_link.and_then(|link| self.links.get(&link));
+            let old_state = old_link.and_then(|link| context.links.get(&link));
             if old_state.is_some_and(|state| !state.is_responsive)
-                && !self.get_capacity().is_congested
+                && !context.get_capacity().is_congested
                 && let Some(link) = link.or(first)
             {
-                self.request_pull(link);
-                self.check_relay_links();
+                context.request_pull(link);
+                self.check_relay_links(context);
             }
         }
         for link in previous.into_iter().flatten() {
             if !announcers.contains(&Some(link)) {
-                self.broadcast.announcers.add_temporary_link(link, self.now);
-                self.request_announcements(link, 0);
+                self.announcers.add_temporary_link(link, context.now);
+                self.request_announcements(context, link, 0);
             }
         }
         for (link, interval_ms) in announcers.into_iter().flatten().zip(intervals_ms) {
-            self.request_announcements(link, interval_ms);
+            self.request_announcements(context, link, interval_ms);
         }
     }
 
     /// Chooses the first announcer or, given that as `first`, the second.
     fn choose_announcer(
         &mut self,
+        context: &mut Context,
         current: Option<LinkId>,
         first: Option<LinkId>,
     ) -> Option<LinkId> {
-        let random = self.rng.next_u64();
-        let candidates = (self.list_broadcast_neighbors())
+        let random = context.rng.next_u64();
+        let candidates = (context.list_neighbor_routes())
             .filter(|(link, state, _)| state.is_usable() && first != Some(*link));
-        let best = candidates.min_by_key(|(link, state, neighbor)| {
-            let is_suspect = neighbor.routes.count_missed_deliveries(self.now) > 1
-                || self.now < neighbor.announcer_record.avoided_until
+        let best = candidates.min_by_key(|(link, state, routes)| {
+            let is_suspect = routes.count_missed_deliveries(context.now) > 1
+                || context.now < self.neighbors[link].announcer_record.avoided_until
                 || state.get_capacity().get_cost_ms() > MAX_ANNOUNCER_COST_MS;
             let distance_class = (state.round_trip.as_millis() + 10).ilog2();
             (
@@ -189,43 +192,29 @@ impl Context {
         best.map(|(link, ..)| link)
     }
 
-    /// Returns whether either end of `link` announces edits to the other. These links, four per
-    /// peer on average, form a connected graph that is much sparser than the overlay.
-    pub(crate) fn is_announcement_link(&self, link: LinkId) -> bool {
-        self.broadcast.announcers.links.contains(&Some(link))
-            || (self.broadcast.neighbors.get(&link))
-                .is_some_and(|neighbor| neighbor.announcements.interval.is_some())
-    }
-
-    /// Returns whether the neighbor on `link` takes edits or announcements from this peer.
-    pub(crate) fn is_subscriber(&self, link: LinkId) -> bool {
-        self.broadcast.neighbors.get(&link).is_some_and(|neighbor| {
-            neighbor.routes.subscriptions != 0 || neighbor.announcements.interval.is_some()
-        })
-    }
-
     /// Announces a new edit, which came from `source`, after `hold` at the earliest. Without a
     /// `hold`, no stripe carries the edit, and it is announced at once.
     pub(super) fn queue_announcements(
         &mut self,
+        context: &mut Context,
         tag: Tag,
         source: Option<LinkId>,
         hold: Option<Duration>,
     ) {
         let mut links = Vec::new();
-        for (link, neighbor) in &mut self.broadcast.neighbors {
-            if Some(*link) != source && neighbor.announcements.push_tag(self.now, tag, hold) {
+        for (link, neighbor) in &mut self.neighbors {
+            if Some(*link) != source && neighbor.announcements.push_tag(context.now, tag, hold) {
                 links.push(*link);
             }
         }
         links
             .into_iter()
-            .for_each(|link| self.schedule_announcement(link));
-        self.check_announcers();
+            .for_each(|link| self.schedule_announcement(context, link));
+        self.check_announcers(context);
     }
 
-    fn get_announcement_intervals_ms(&self) -> [u16; 2] {
-        let config = &self.config.broadcast;
+    fn get_announcement_intervals_ms(&self, context: &Context) -> [u16; 2] {
+        let config = &context.config.broadcast;
         [
             config.announcement_interval_ms,
             config.second_announcement_interval_ms,
@@ -234,19 +223,19 @@ impl Context {
 
     /// A new edit has arrived. Pings an announcer that has been silent about the previous ones: a
     /// peer that has lost both would otherwise notice nothing until their heartbeats are due.
-    fn check_announcers(&mut self) {
-        let announcers = self.broadcast.announcers.list_links();
-        for (link, interval_ms) in announcers.zip(self.get_announcement_intervals_ms()) {
-            let Some(state) = self.links.get(&link) else {
+    fn check_announcers(&mut self, context: &mut Context) {
+        let announcers = self.announcers.list_links();
+        for (link, interval_ms) in announcers.zip(self.get_announcement_intervals_ms(context)) {
+            let Some(state) = context.links.get(&link) else {
                 continue;
             };
             let timeout = Duration::from_millis(interval_ms.into())
-                + self.get_reply_timeout(state)
-                + self.get_pull_delay();
-            if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link)
-                && neighbor.announcer_record.record_edit(self.now, timeout)
+                + context.get_reply_timeout(state)
+                + context.get_pull_delay();
+            if let Some(neighbor) = self.neighbors.get_mut(&link)
+                && neighbor.announcer_record.record_edit(context.now, timeout)
             {
-                self.check_link(link);
+                context.check_link(link);
             }
         }
     }
@@ -255,37 +244,39 @@ impl Context {
     /// for `duration`.
     pub(super) fn start_fast_announcements(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         backlog_age: Duration,
         duration: Duration,
     ) {
-        let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) else {
+        let Some(neighbor) = self.neighbors.get_mut(&link) else {
             return;
         };
         let queue = &mut neighbor.announcements;
-        if std::mem::replace(&mut queue.fast_until, self.now + duration) <= self.now {
-            let backlog = self
-                .broadcast
-                .recent
-                .list_newest_tags(self.now, backlog_age);
+        if std::mem::replace(&mut queue.fast_until, context.now + duration) <= context.now {
+            let backlog = self.recent.list_newest_tags(context.now, backlog_age);
             for tag in backlog.take(MAX_TAGS_PER_ANNOUNCEMENT) {
-                queue.push_tag(self.now, tag, None);
+                queue.push_tag(context.now, tag, None);
             }
         }
-        self.schedule_announcement(link);
+        self.schedule_announcement(context, link);
     }
 
-    fn schedule_announcement(&mut self, link: LinkId) {
-        if let Some(neighbor) = self.broadcast.neighbors.get(&link)
-            && let Some(send_time) = neighbor.announcements.get_send_time(self.now)
+    fn schedule_announcement(&mut self, context: &mut Context, link: LinkId) {
+        if let Some(neighbor) = self.neighbors.get(&link)
+            && let Some(send_time) = neighbor.announcements.get_send_time(context.now)
         {
-            self.advance_broadcast_timer(BroadcastTimer::Announcement(link), send_time - self.now);
+            self.advance_broadcast_timer(
+                context,
+                BroadcastTimer::Announcement(link),
+                send_time - context.now,
+            );
         }
     }
 
-    pub(super) fn send_announcement(&mut self, link: LinkId) {
-        let is_lossy = (self.links.get(&link)).is_some_and(|state| self.is_link_lossy(state));
-        let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) else {
+    pub(super) fn send_announcement(&mut self, context: &mut Context, link: LinkId) {
+        let is_lossy = (context.links.get(&link)).is_some_and(|state| context.is_link_lossy(state));
+        let Some(neighbor) = self.neighbors.get_mut(&link) else {
             return;
         };
         let queue = &mut neighbor.announcements;
@@ -294,24 +285,29 @@ impl Context {
             false => Channel::Datagram,
         };
         for tags in queue
-            .take_due_tags(self.now)
+            .take_due_tags(context.now)
             .chunks(MAX_TAGS_PER_ANNOUNCEMENT)
         {
             let message = Message::from(BroadcastMessage::Announcement(tags.to_vec()));
-            self.send_encoded(link, channel, "announcement", &encode(&message));
+            context.send_encoded(link, channel, "announcement", &encode(&message));
         }
-        self.schedule_announcement(link);
+        self.schedule_announcement(context, link);
     }
 
-    pub(super) fn handle_announcement(&mut self, link: LinkId, tags: Vec<Tag>) {
-        if !self.broadcast.announcers.is_accepted(link, self.now) {
+    pub(super) fn handle_announcement(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        tags: Vec<Tag>,
+    ) {
+        if !self.announcers.is_accepted(link, context.now) {
             return;
         }
-        if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
+        if let Some(neighbor) = self.neighbors.get_mut(&link) {
             neighbor.announcer_record.unannounced_count = 0;
         }
         for tag in tags.into_iter().take(MAX_TAGS_PER_ANNOUNCEMENT) {
-            self.record_announced_edit(link, tag, Duration::ZERO);
+            self.record_announced_edit(context, link, tag, Duration::ZERO);
         }
     }
 }

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{BroadcastMessage, BroadcastTimer, STRIPE_COUNT, Tag};
+use super::{Broadcast, BroadcastTimer};
+use crate::message::broadcast::{BroadcastMessage, STRIPE_COUNT, Tag};
 use crate::{Channel, Context, LinkId};
 
 /// A backup parent is replaced only for a larger gain.
@@ -17,14 +18,14 @@ const RETRANSMISSION_ALLOWANCE: Duration = Duration::from_millis(70);
 /// A shorter wait is not worth a timer.
 const MIN_HOLD: Duration = Duration::from_millis(3);
 
-impl Context {
-    pub(super) fn select_backup_parents(&mut self) {
+impl Broadcast {
+    pub(super) fn select_backup_parents(&mut self, context: &mut Context) {
         let mut masks = BTreeMap::<LinkId, u64>::new();
-        if self.needs_backup_parents() {
-            let mut candidates = self.list_parent_candidates();
+        if self.needs_backup_parents(context) {
+            let mut candidates = context.list_parent_candidates();
             candidates.retain(|candidate| candidate.is_trusted);
             for index in 0..STRIPE_COUNT {
-                let stripe = &self.broadcast.stripes[index];
+                let stripe = &context.stripes[index];
                 let costs = candidates.iter().filter_map(|candidate| {
                     let offer = candidate.routes.offers[index];
                     let is_eligible = offer.generation != 0
@@ -43,39 +44,53 @@ impl Context {
                 }
             }
         }
-        for (link, neighbor) in &mut self.broadcast.neighbors {
-            neighbor.routes.backed_up_stripes = masks.get(link).copied().unwrap_or(0);
+        for (link, routes) in &mut context.neighbor_routes {
+            routes.backed_up_stripes = masks.get(link).copied().unwrap_or(0);
         }
     }
 
     /// One peer sees too few packets to tell a low loss rate from none, so its neighbors' losses
     /// count too.
-    fn needs_backup_parents(&self) -> bool {
-        let lossy_neighbors = (self.list_broadcast_neighbors())
-            .filter(|(_, link, neighbor)| link.is_trusted && neighbor.routes.has_recent_loss);
-        let trusted_count = self.links.values().filter(|link| link.is_trusted).count();
-        self.config.broadcast.use_backup_parents
-            && self.is_reliable_reporter()
-            && (self.has_recent_loss() || lossy_neighbors.count() * 4 > trusted_count)
+    fn needs_backup_parents(&self, context: &Context) -> bool {
+        let lossy_neighbors = (context.list_neighbor_routes())
+            .filter(|(_, link, routes)| link.is_trusted && routes.has_recent_loss);
+        let trusted_count = context
+            .links
+            .values()
+            .filter(|link| link.is_trusted)
+            .count();
+        context.config.broadcast.use_backup_parents
+            && context.is_reliable_reporter()
+            && (context.has_recent_loss() || lossy_neighbors.count() * 4 > trusted_count)
     }
 
     /// Announces the edit with `tag` to the neighbors whose backup parent in `stripe` this peer is.
-    pub(super) fn send_notices(&mut self, tag: Tag, stripe: u8, hold: Duration) {
-        let links: Vec<_> = (self.list_broadcast_neighbors())
-            .filter(|(_, link, neighbor)| {
-                neighbor.routes.backup_subscriptions >> stripe & 1 == 1 && link.is_responsive
+    pub(super) fn send_notices(
+        &mut self,
+        context: &mut Context,
+        tag: Tag,
+        stripe: u8,
+        hold: Duration,
+    ) {
+        let links: Vec<_> = (context.list_neighbor_routes())
+            .filter(|(_, link, routes)| {
+                routes.backup_subscriptions >> stripe & 1 == 1 && link.is_responsive
             })
             .map(|(link, ..)| link)
             .collect();
         // Under overload the pulls would only wait in the same queue.
-        if links.is_empty() || !self.broadcast.queue.is_empty() {
+        if links.is_empty() || !self.queue.is_empty() {
             return;
         }
         if hold >= MIN_HOLD {
-            return self.advance_broadcast_timer(BroadcastTimer::Notice(tag, stripe), hold);
+            return self.advance_broadcast_timer(
+                context,
+                BroadcastTimer::Notice(tag, stripe),
+                hold,
+            );
         }
         for link in links {
-            self.send(
+            context.send(
                 link,
                 Channel::Datagram,
                 BroadcastMessage::Notice { stripe, tag },
@@ -83,21 +98,27 @@ impl Context {
         }
     }
 
-    pub(super) fn handle_notice(&mut self, link: LinkId, index: usize, tag: Tag) {
-        if let Some(neighbor) = self.broadcast.neighbors.get(&link)
-            && let Some(state) = self.links.get(&link).filter(|state| state.is_trusted)
+    pub(super) fn handle_notice(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        index: usize,
+        tag: Tag,
+    ) {
+        if let Some(routes) = context.neighbor_routes.get(&link)
+            && let Some(state) = context.links.get(&link).filter(|state| state.is_trusted)
 // Made-up tags end in failed pulls, which count as missed deliveries.
-&& neighbor.routes.count_missed_deliveries(self.now) <= 2
+&& routes.count_missed_deliveries(context.now) <= 2
         {
             let to_duration = |delay_ms: u16| Duration::from_millis(delay_ms.into());
-            let notice_delay =
-                to_duration(neighbor.routes.offers[index].delay_ms) + state.round_trip / 2;
-            let stripe = &self.broadcast.stripes[index];
-            let parent = stripe.parent.and_then(|parent| self.links.get(&parent));
-            let is_retransmitted = parent.is_some_and(|parent| self.needs_redundancy(parent));
+            let notice_delay = to_duration(routes.offers[index].delay_ms) + state.round_trip / 2;
+            let stripe = &context.stripes[index];
+            let parent = stripe.parent.and_then(|parent| context.links.get(&parent));
+            let is_retransmitted =
+                parent.is_some_and(|parent| self.needs_redundancy(context, parent));
             let push_delay = to_duration(stripe.route.delay_ms)
                 + RETRANSMISSION_ALLOWANCE * is_retransmitted.into();
-            self.record_announced_edit(link, tag, push_delay.saturating_sub(notice_delay));
+            self.record_announced_edit(context, link, tag, push_delay.saturating_sub(notice_delay));
         }
     }
 }

@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 
 use bifrost_record::VerifiedEdit;
 
+use super::Broadcast;
 use super::BroadcastTimer;
-use super::flow_rate::FlowLoad;
-use super::flows::Flow;
 use crate::message::overlay::RequestKind;
 use crate::token_bucket::TokenBucket;
+use crate::trust::flow_rate::FlowLoad;
+use crate::trust::flows::Flow;
 use crate::{Channel, Context, LinkId};
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
@@ -112,13 +113,18 @@ impl PushQueue {
     }
 }
 
-impl Context {
+impl Broadcast {
     /// Classifies `edit`, and counts it against its signer's rate.
-    pub(super) fn compute_priority(&mut self, edit: &VerifiedEdit, load: FlowLoad) -> Priority {
-        let signer = self.roles.get_provenance(edit).signer;
-        let credit_megabytes = self.get_credit(&signer) / 1_000_000;
-        let flow = self.classify_edit(edit);
-        let is_within_rate = self.charge_grant_rate(edit) && load == FlowLoad::Normal;
+    pub(super) fn compute_priority(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        load: FlowLoad,
+    ) -> Priority {
+        let signer = context.roles.get_provenance(edit).signer;
+        let credit_megabytes = context.get_credit(&signer) / 1_000_000;
+        let flow = context.classify_edit(edit);
+        let is_within_rate = context.charge_grant_rate(edit) && load == FlowLoad::Normal;
         let class = match (edit.is_fix(), is_within_rate) {
             (true, _) => Class::Fix,
             (false, true) => Class::Ordinary,
@@ -134,21 +140,22 @@ impl Context {
     /// Sends an encoded message to each of `links`, at once unless the push rate is exhausted.
     pub(super) fn enqueue_push(
         &mut self,
+        context: &mut Context,
         priority: Priority,
         bytes: Vec<u8>,
         mut links: Vec<LinkId>,
     ) {
-        links.retain(|link| !self.is_link_paused(*link, RequestKind::Push));
+        links.retain(|link| !context.is_link_paused(*link, RequestKind::Push));
         if links.is_empty() {
             return;
         }
         let mut dropped_count = 0;
         for link in links {
-            let queue = &mut self.broadcast.queue;
-            if queue.is_empty() && queue.budget.try_take(self.now, bytes.len() as f64) {
-                self.send_encoded(link, Channel::Datagram, "push", &bytes);
+            let queue = &mut self.queue;
+            if queue.is_empty() && queue.budget.try_take(context.now, bytes.len() as f64) {
+                context.send_encoded(link, Channel::Datagram, "push", &bytes);
             } else {
-                let is_trusted = self.links.get(&link).is_some_and(|link| link.is_trusted);
+                let is_trusted = context.links.get(&link).is_some_and(|link| link.is_trusted);
                 let class = match priority.class {
                     Class::Ordinary if !is_trusted => Class::Untrusted,
                     class => class,
@@ -157,21 +164,21 @@ impl Context {
             }
         }
         if dropped_count > 0 {
-            self.metrics.add("pushes", "dropped", dropped_count);
-            self.advertise_unpushed_winners();
+            context.metrics.add("pushes", "dropped", dropped_count);
+            context.advertise_unpushed_winners();
         }
-        self.drain_push_queue();
+        self.drain_push_queue(context);
     }
 
-    pub(super) fn drain_push_queue(&mut self) {
-        while let Some(size) = self.broadcast.queue.get_next_size() {
-            let queue = &mut self.broadcast.queue;
-            if !queue.budget.try_take(self.now, size as f64) {
-                let wait = queue.budget.get_wait(self.now, size as f64);
-                return self.advance_broadcast_timer(BroadcastTimer::Queue, wait);
+    pub(super) fn drain_push_queue(&mut self, context: &mut Context) {
+        while let Some(size) = self.queue.get_next_size() {
+            let queue = &mut self.queue;
+            if !queue.budget.try_take(context.now, size as f64) {
+                let wait = queue.budget.get_wait(context.now, size as f64);
+                return self.advance_broadcast_timer(context, BroadcastTimer::Queue, wait);
             }
             if let Some((bytes, link)) = queue.pop() {
-                self.send_encoded(link, Channel::Datagram, "push", &bytes);
+                context.send_encoded(link, Channel::Datagram, "push", &bytes);
             }
         }
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{EditId, Signature};
-use serde::{Deserialize, Serialize};
 
 use crate::Instant;
+use crate::message::broadcast::Tag;
 use crate::packing::AddressedEdit;
 
 /// Longer than the slowest announcement and the pulls that follow it.
@@ -14,19 +14,6 @@ const LIFETIME: Duration = Duration::from_secs(15);
 const MAX_EDIT_COUNT: usize = 8192;
 const MAX_BYTES: usize = 2 << 20;
 const MAX_WINNER_COUNT: usize = 512;
-
-/// The first bytes of an edit's signature, which name it before it is unpacked.
-///
-/// A collision can only hide an announcement, and anti-entropy then delivers the edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tag(pub [u8; 4]);
-
-impl Tag {
-    /// Returns the tag of the edit whose header has `signature`.
-    pub fn from_signature(signature: &Signature) -> Self {
-        Self(std::array::from_fn(|index| signature.0[0][index]))
-    }
-}
 
 /// A verified, valid edit.
 pub(super) struct RecentEdit {

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::routes::Route;
-use super::{BroadcastMessage, BroadcastTimer, Neighbor, STRIPE_COUNT};
+use super::{Broadcast, BroadcastTimer};
+use crate::message::broadcast::{BroadcastMessage, STRIPE_COUNT};
 use crate::runtime::Timer;
-use crate::{Channel, Context, Instant, LinkId};
+use crate::stripes::{FailureReport, NeighborRoutes, StripeRoute};
+use crate::{Channel, Context, LinkId};
 
 /// How long a root may stay unresponsive before a failure report.
 const ROOT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -23,86 +24,83 @@ const FAILURE_REPORT_RECIPIENT_COUNT: usize = 12;
 /// With fewer trusted neighbors than this there may be no second reporter, so one is enough.
 const MIN_TRUSTED_LINK_COUNT: usize = 3;
 
-/// The unconfirmed failure report about one stripe's root.
-#[derive(Clone, Copy)]
-pub(super) struct FailureReport {
-    reporter: PeerId,
-    generation: u32,
-    expires_at: Instant,
-}
-
-impl Context {
+impl Broadcast {
     /// Starts or stops the timeout of a neighbor that may be a root.
-    pub(super) fn watch_root(&mut self, link: LinkId) {
-        let Some(state) = self.links.get(&link) else {
+    pub(super) fn watch_root(&mut self, context: &mut Context, link: LinkId) {
+        let Some(state) = context.links.get(&link) else {
             return;
         };
         let is_responsive = state.is_responsive;
         if state.closes_at.is_some() {
-            self.forget_offers(link);
+            context.forget_offers(link);
         }
         if is_responsive {
-            self.cancel_timer(Timer::Broadcast(BroadcastTimer::RootTimeout(link)));
+            context.cancel_timer(Timer::Broadcast(BroadcastTimer::RootTimeout(link)));
         } else {
-            self.advance_broadcast_timer(BroadcastTimer::RootTimeout(link), ROOT_TIMEOUT);
-        }
-    }
-
-    /// The neighbor stays online, so the end of `link` says nothing about its stripe.
-    pub(crate) fn forget_offers(&mut self, link: LinkId) {
-        if let Some(neighbor) = self.broadcast.neighbors.get_mut(&link) {
-            neighbor.routes.offers.fill(Route::default());
+            self.advance_broadcast_timer(context, BroadcastTimer::RootTimeout(link), ROOT_TIMEOUT);
         }
     }
 
     /// The neighbor on `link` is gone, silent or no longer trusted, or withholds edits. Reports that if
     /// it is a root.
-    pub(crate) fn report_root_failure(&mut self, link: LinkId) {
-        let Some(neighbor) = self.broadcast.neighbors.get(&link) else {
+    pub(crate) fn report_root_failure(&mut self, context: &mut Context, link: LinkId) {
+        let Some(routes) = context.neighbor_routes.get(&link) else {
             return;
         };
         let is_rooted_there = |index: &usize| {
-            let offer = neighbor.routes.offers[*index];
-            let stripe = &self.broadcast.stripes[*index];
+            let offer = routes.offers[*index];
+            let stripe = &context.stripes[*index];
             offer.starts_here()
                 && offer.generation == stripe.route.generation
                 && !stripe.is_untrusted
         };
         let index = (0..STRIPE_COUNT).find(is_rooted_there);
-        let Some(index) = index.filter(|_| self.is_reliable_reporter()) else {
+        let Some(index) = index.filter(|_| context.is_reliable_reporter()) else {
             return;
         };
-        let mut recipients: Vec<_> = (self.links.iter())
+        let mut recipients: Vec<_> = (context.links.iter())
             .filter(|(id, state)| **id != link && state.is_trusted && state.is_usable())
             .map(|(id, state)| (!state.accepts_inbound(), state.round_trip, *id))
             .collect();
         if recipients.len() < MIN_TRUSTED_LINK_COUNT {
-            return self.retire_stripe(index);
+            return self.retire_stripe(context, index);
         }
-        let (stripe, generation) = (index as u8, self.broadcast.stripes[index].route.generation);
+        let (stripe, generation) = (index as u8, context.stripes[index].route.generation);
         recipients.sort();
         for (.., recipient) in recipients.into_iter().take(FAILURE_REPORT_RECIPIENT_COUNT) {
-            self.send(
+            context.send(
                 recipient,
                 Channel::Datagram,
                 BroadcastMessage::FailureReport { stripe, generation },
             );
         }
-        self.add_failure_report(self.peer_id(), index, generation);
+        self.add_failure_report(context, context.peer_id(), index, generation);
     }
 
-    pub(super) fn handle_failure_report(&mut self, link: LinkId, index: usize, generation: u32) {
-        if let Some(state) = self.links.get(&link).filter(|state| state.is_trusted) {
-            self.add_failure_report(state.peer, index, generation);
+    pub(super) fn handle_failure_report(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        index: usize,
+        generation: u32,
+    ) {
+        if let Some(state) = context.links.get(&link).filter(|state| state.is_trusted) {
+            self.add_failure_report(context, state.peer, index, generation);
         }
     }
 
-    fn add_failure_report(&mut self, reporter: PeerId, index: usize, generation: u32) {
-        let stripe = &mut self.broadcast.stripes[index];
+    fn add_failure_report(
+        &mut self,
+        context: &mut Context,
+        reporter: PeerId,
+        index: usize,
+        generation: u32,
+    ) {
+        let stripe = &mut context.stripes[index];
         if generation == 0 || generation != stripe.route.generation {
             return;
         }
-        let expires_at = self.now + FAILURE_REPORT_LIFETIME;
+        let expires_at = context.now + FAILURE_REPORT_LIFETIME;
         let earlier = stripe.failure_report.replace(FailureReport {
             reporter,
             generation,
@@ -111,38 +109,40 @@ impl Context {
         if earlier.is_some_and(|earlier| {
             earlier.reporter != reporter
                 && earlier.generation == generation
-                && earlier.expires_at > self.now
+                && earlier.expires_at > context.now
         }) {
             tracing::debug!(
                 stripe = index,
                 "retiring a stripe after two failure reports"
             );
-            self.retire_stripe(index);
+            self.retire_stripe(context, index);
         }
     }
 
     /// Asks for the whole table of each neighbor whose withdrawal of a retired route may have been
     /// lost. That offer would otherwise start a tree without a root, which loops for minutes.
-    pub(super) fn verify_retired_offers(&mut self) {
-        let has_retired_offer = |neighbor: &Neighbor| {
-            (self.broadcast.stripes.iter().zip(neighbor.routes.offers))
-                .any(|(stripe, offer)| stripe.would_revive(offer, self.now, VERIFICATION_PERIOD))
+    pub(super) fn verify_retired_offers(&mut self, context: &mut Context) {
+        let has_retired_offer = |routes: &NeighborRoutes| {
+            (context.stripes.iter().zip(routes.offers))
+                .any(|(stripe, offer)| stripe.would_revive(offer, context.now, VERIFICATION_PERIOD))
         };
-        let links: Vec<_> = (self.list_broadcast_neighbors())
-            .filter_map(|(link, _, neighbor)| has_retired_offer(neighbor).then_some(link))
+        let links: Vec<_> = (context.list_neighbor_routes())
+            .filter_map(|(link, _, routes)| has_retired_offer(routes).then_some(link))
             .collect();
         for link in links {
-            self.send(link, Channel::Datagram, BroadcastMessage::RoutesRequest);
+            context.send(link, Channel::Datagram, BroadcastMessage::RoutesRequest);
         }
     }
 
     /// Drops the current generation of a stripe, and tells the neighbors to do the same.
-    pub(super) fn retire_stripe(&mut self, index: usize) {
-        let stripe = &mut self.broadcast.stripes[index];
+    pub(super) fn retire_stripe(&mut self, context: &mut Context, index: usize) {
+        let stripe = &mut context.stripes[index];
         if !stripe.is_untrusted {
-            stripe.retire_up_to(stripe.route.generation, self.now);
+            stripe.retire_up_to(stripe.route.generation, context.now);
         }
-        let parent = stripe.parent.filter(|link| self.links.contains_key(link));
-        self.set_route(index, parent, Route::default());
+        let parent = stripe
+            .parent
+            .filter(|link| context.links.contains_key(link));
+        self.set_route(context, index, parent, StripeRoute::default());
     }
 }

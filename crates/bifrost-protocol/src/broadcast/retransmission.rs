@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bifrost_record::encode;
 
-use super::{BroadcastMessage, BroadcastTimer, Tag};
+use super::{Broadcast, BroadcastTimer};
 use crate::links::Link;
 use crate::message::Message;
+use crate::message::broadcast::{BroadcastMessage, Tag};
 use crate::runtime::Timer;
 use crate::{Context, LinkId, MAX_DATAGRAM_BYTES};
 
@@ -42,29 +43,42 @@ pub(super) enum Hop {
 /// The pushes that await an acknowledgement, each with the number of copies sent so far.
 pub(super) type UnacknowledgedPushes = BTreeMap<(Tag, LinkId), (Hop, u8)>;
 
-impl Context {
+impl Broadcast {
     /// Pushes a recent edit to each of `links`, in order.
-    pub(super) fn push_edit(&mut self, tag: Tag, hop: Hop, links: Vec<LinkId>) {
-        let credit = &mut self.broadcast.retransmission_credit;
+    pub(super) fn push_edit(
+        &mut self,
+        context: &mut Context,
+        tag: Tag,
+        hop: Hop,
+        links: Vec<LinkId>,
+    ) {
+        let credit = &mut self.retransmission_credit;
         *credit = (*credit + links.len()).min(MAX_RETRANSMISSION_CREDIT);
-        self.send_copies(tag, hop, links, 1);
+        self.send_copies(context, tag, hop, links, 1);
     }
 
     /// Returns whether redundancy helps on `link`. It would only lengthen a queue.
-    pub(super) fn needs_redundancy(&self, link: &Link) -> bool {
-        self.is_link_lossy(link)
-            && !self.get_capacity().is_congested
+    pub(super) fn needs_redundancy(&self, context: &Context, link: &Link) -> bool {
+        context.is_link_lossy(link)
+            && !context.get_capacity().is_congested
             && !link.get_capacity().is_congested
-            && !self.is_too_slow_to_relay()
+            && !context.is_too_slow_to_relay()
     }
 
     /// Returns the time after which a packet on `link` or its answer is probably lost.
-    pub(super) fn get_retransmission_timeout(&self, link: &Link) -> Duration {
-        link.round_trip * 9 / 8 + ACKNOWLEDGEMENT_GRACE + self.get_reply_allowance(link)
+    pub(super) fn get_retransmission_timeout(&self, context: &Context, link: &Link) -> Duration {
+        link.round_trip * 9 / 8 + ACKNOWLEDGEMENT_GRACE + context.get_reply_allowance(link)
     }
 
-    fn send_copies(&mut self, tag: Tag, hop: Hop, links: Vec<LinkId>, copy_number: u8) {
-        let Some(recent_edit) = self.broadcast.recent.get(tag).filter(|_| !links.is_empty()) else {
+    fn send_copies(
+        &mut self,
+        context: &mut Context,
+        tag: Tag,
+        hop: Hop,
+        links: Vec<LinkId>,
+        copy_number: u8,
+    ) {
+        let Some(recent_edit) = self.recent.get(tag).filter(|_| !links.is_empty()) else {
             return;
         };
         let (edit, priority) = (recent_edit.packed.clone(), recent_edit.priority);
@@ -84,65 +98,77 @@ impl Context {
         // A larger edit travels on a reliable stream.
         let is_datagram = bytes.len() + request.len() <= MAX_DATAGRAM_BYTES;
         // A queued edit has not left, so its acknowledgement is not due.
-        let can_track = self.broadcast.queue.is_empty()
-            && self.broadcast.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
+        let can_track =
+            self.queue.is_empty() && self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;
         if is_datagram && can_track {
-            self.test_burst_delay(&links, bytes.len());
+            context.test_burst_delay(&links, bytes.len());
         }
         for link in &links {
-            let Some(state) = self.links.get(link).filter(|_| can_track) else {
+            let Some(state) = context.links.get(link).filter(|_| can_track) else {
                 continue;
             };
-            if !(is_to_root || is_datagram && self.needs_redundancy(state)) {
+            if !(is_to_root || is_datagram && self.needs_redundancy(context, state)) {
                 continue;
             }
             let is_far = state.round_trip > MAX_NEAR_ROUND_TRIP || is_to_root;
-            let send_time = self.get_capacity().compute_send_time(bytes.len());
+            let send_time = context.get_capacity().compute_send_time(bytes.len());
             let timeout = match copy_number {
                 1 if is_far && is_datagram && send_time < MAX_SECOND_COPY_SEND_TIME => {
                     SECOND_COPY_DELAY
                 }
                 _ if is_to_root => {
-                    self.get_retransmission_timeout(state) + 2 * (send_time + self.get_pull_delay())
+                    self.get_retransmission_timeout(context, state)
+                        + 2 * (send_time + context.get_pull_delay())
                 }
-                _ => self.get_retransmission_timeout(state),
+                _ => self.get_retransmission_timeout(context, state),
             };
             if !is_to_root {
-                self.send_deferred(*link, BroadcastMessage::AcknowledgementRequest(tag));
+                context.send_deferred(*link, BroadcastMessage::AcknowledgementRequest(tag));
             }
-            (self.broadcast.unacknowledged).insert((tag, *link), (hop, copy_number));
+            (self.unacknowledged).insert((tag, *link), (hop, copy_number));
             let timer = BroadcastTimer::Acknowledgement(tag, *link);
-            self.set_timer(Timer::Broadcast(timer), timeout);
+            context.set_timer(Timer::Broadcast(timer), timeout);
         }
-        self.enqueue_push(priority, bytes, links);
+        self.enqueue_push(context, priority, bytes, links);
     }
 
-    pub(super) fn handle_push_acknowledgement(&mut self, link: LinkId, tag: Tag) {
-        if self.broadcast.unacknowledged.remove(&(tag, link)).is_some() {
-            self.cancel_timer(Timer::Broadcast(BroadcastTimer::Acknowledgement(tag, link)));
+    pub(super) fn handle_push_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        tag: Tag,
+    ) {
+        if self.unacknowledged.remove(&(tag, link)).is_some() {
+            context.cancel_timer(Timer::Broadcast(BroadcastTimer::Acknowledgement(tag, link)));
         }
     }
 
-    pub(super) fn handle_missing_acknowledgement(&mut self, tag: Tag, link: LinkId) {
-        let Some((hop, copy_count)) = self.broadcast.unacknowledged.remove(&(tag, link)) else {
+    pub(super) fn handle_missing_acknowledgement(
+        &mut self,
+        context: &mut Context,
+        tag: Tag,
+        link: LinkId,
+    ) {
+        let Some((hop, copy_count)) = self.unacknowledged.remove(&(tag, link)) else {
             return;
         };
         let is_to_root = matches!(hop, Hop::ToRoot { .. });
-        let max_copy_count = match self.links.get(&link).filter(|state| state.is_responsive) {
-            Some(state) if self.needs_redundancy(state) && state.is_trusted => MAX_COPY_COUNT,
-            Some(state) if self.needs_redundancy(state) || is_to_root => MIN_COPY_COUNT,
+        let max_copy_count = match context.links.get(&link).filter(|state| state.is_responsive) {
+            Some(state) if self.needs_redundancy(context, state) && state.is_trusted => {
+                MAX_COPY_COUNT
+            }
+            Some(state) if self.needs_redundancy(context, state) || is_to_root => MIN_COPY_COUNT,
             _ => 0,
         };
         if copy_count >= max_copy_count {
-            self.check_link(link);
+            context.check_link(link);
         }
-        if copy_count < max_copy_count && (self.broadcast.retransmission_credit > 0 || is_to_root) {
-            self.broadcast.retransmission_credit =
-                self.broadcast.retransmission_credit.saturating_sub(1);
-            self.metrics.add("pushes", "retransmitted", 1);
-            self.send_copies(tag, hop, vec![link], copy_count + 1);
+        if copy_count < max_copy_count && (self.retransmission_credit > 0 || is_to_root) {
+            self.retransmission_credit = self.retransmission_credit.saturating_sub(1);
+            context.metrics.add("pushes", "retransmitted", 1);
+            self.send_copies(context, tag, hop, vec![link], copy_count + 1);
         } else if let Hop::ToRoot { stripe } = hop {
-            self.reroute_edit(tag, stripe.into());
+            self.reroute_edit(context, tag, stripe.into());
         }
     }
 }

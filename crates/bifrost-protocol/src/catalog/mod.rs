@@ -14,6 +14,7 @@ pub(crate) mod revalidation_queue;
 use bifrost_catalog::remaining::{is_revoked, read_version, search_versions};
 use bifrost_record::{Validity, VerifiedEdit, VideoId, VideoKey};
 
+use crate::events::PeerEvent;
 use crate::store::{StoreError, WinnerVersion, Write};
 use crate::{Context, Event};
 
@@ -241,5 +242,12 @@ impl Context {
         });
         self.on_winner_staged(&edit);
         edit
+    }
+
+    /// Offers `edit` to the catalog and, if it wins, pushes it to the whole network from here.
+    pub(crate) fn publish_edit(&mut self, edit: &VerifiedEdit) -> Acceptance {
+        let acceptance = self.accept_edit(edit);
+        self.push_event(PeerEvent::EditPublished(edit.clone(), acceptance.clone()));
+        acceptance
     }
 }

@@ -83,12 +83,7 @@ impl Custody {
     /// then have nothing to pull from it, so only they can tell their neighbors of the edit.
     pub(super) fn advertise_if_unpushed(&mut self, context: &mut Context) {
         let signatures = std::mem::take(&mut self.unpushed_signatures);
-        if !signatures
-            .iter()
-            .all(|signature| context.was_pushed(signature))
-        {
-            context.advertise_unpushed_winners();
-        }
+        context.push_event(PeerEvent::PushCheckNeeded(signatures));
     }
 
     pub(super) fn handle_custody_request(

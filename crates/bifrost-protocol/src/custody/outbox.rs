@@ -648,6 +648,22 @@ impl Custody {
     pub(crate) fn submit_signed_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
         let is_valid = context.roles.check_edit(edit) == Validity::Valid;
         let is_in_catalog = is_valid && super::retained::is_in_catalog(&context.publish_edit(edit));
+        // The push must precede the custody requests on the uplink.
+        context.push_event(PeerEvent::CustodyNeeded {
+            edit: edit.clone(),
+            is_valid,
+            is_in_catalog,
+        });
+    }
+
+    /// Retains the own `edit`, asks for its custody, and for its admission unless it `is_valid`.
+    pub(crate) fn request_custody(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        is_valid: bool,
+        is_in_catalog: bool,
+    ) {
         self.retain_edits(context, std::slice::from_ref(edit), &[is_in_catalog]);
         self.enqueue_batch(context, std::slice::from_ref(edit));
         if !is_valid {

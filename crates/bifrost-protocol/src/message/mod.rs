@@ -4,6 +4,7 @@
 
 pub mod admission;
 pub mod authority;
+pub mod broadcast;
 pub mod custody;
 pub mod moderation;
 pub mod names;
@@ -17,11 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use self::admission::AdmissionMessage;
 use self::authority::AuthorityMessage;
+use self::broadcast::BroadcastMessage;
 use self::custody::CustodyMessage;
 use self::names::NamesMessage;
 use self::routing::RoutingMessage;
 use self::transfers::TransfersMessage;
-use crate::broadcast::BroadcastMessage;
 use crate::overlay::OverlayMessage;
 use crate::sync::SyncMessage;
 

@@ -224,7 +224,7 @@ impl Context {
             self.suspect_congestion();
             // In an alert, the neighbors are pinging already.
             if is_news
-                && !self.is_in_alert()
+                && self.now >= self.status.alert_until
                 && self.is_trusted(&peer)
                 && self.is_reliable_reporter()
             {

@@ -218,33 +218,6 @@ pub(crate) struct OverlayState {
 }
 
 impl Context {
-    pub(crate) fn has_trusted_neighbor(&self) -> bool {
-        self.links.values().any(|link| link.is_trusted)
-    }
-
-    pub(crate) fn update_link_trust(&mut self) {
-        let mut distrusted_links = Vec::new();
-        for link in self.list_link_ids() {
-            let is_trusted = self.is_trusted(&self.links[&link].peer);
-            if let Some(state) = self.links.get_mut(&link)
-                && std::mem::replace(&mut state.is_trusted, is_trusted)
-                && !is_trusted
-            {
-                distrusted_links.push(link);
-            }
-        }
-        for link in distrusted_links {
-            self.report_root_failure(link);
-        }
-    }
-
-    /// Moves routes and outbound links away from neighbors that have just lost their trust.
-    pub(crate) fn replace_distrusted_neighbors(&mut self) {
-        self.update_link_trust();
-        self.refresh_broadcast();
-        self.advance_overlay_timer(OverlayTimer::Selection, std::time::Duration::ZERO);
-    }
-
     /// Returns whether this peer has ever had an address or a neighbor.
     pub(crate) fn has_known_peers(&self) -> bool {
         self.overlay.has_had_neighbor || !self.overlay.book.is_empty()
@@ -339,5 +312,10 @@ impl Context {
 
     fn advance_overlay_timer(&mut self, timer: OverlayTimer, delay: std::time::Duration) {
         self.advance_timer(Timer::Overlay(timer), delay);
+    }
+
+    /// Replaces the outbound links to neighbors that have just lost their trust.
+    pub(crate) fn replace_distrusted_neighbors(&mut self) {
+        self.advance_overlay_timer(OverlayTimer::Selection, std::time::Duration::ZERO);
     }
 }

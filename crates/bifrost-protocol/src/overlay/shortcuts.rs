@@ -12,6 +12,7 @@ use rand::seq::IteratorRandom;
 use super::selection::{ANSWER_LIFETIME, LinkPurpose, PROBE_TIMEOUT};
 use super::{OverlayMessage, OverlayTimer};
 use crate::links::is_plausible_address;
+use crate::stripes::Stripe;
 use crate::{Channel, Context, Instant, LinkId};
 
 const ADDRESS_COUNT: usize = 4;
@@ -20,6 +21,8 @@ const MAX_SEARCH_COUNT: usize = 3;
 /// The time between two searches for one stripe, which doubles up to `MAX_DOUBLING_COUNT` times.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_DOUBLING_COUNT: u32 = 7;
+/// A root needs a shortcut if none of its neighbors is within this delay of some other root.
+const MAX_ENTRY_DELAY_MS: u16 = 34;
 
 /// A search for a peer near the root of one stripe.
 struct Search {
@@ -141,5 +144,47 @@ impl Context {
             }
         }
         self.advance_overlay_timer(OverlayTimer::Shortcuts, PROBE_TIMEOUT * 3 / 2);
+    }
+
+    /// Maps each stripe whose root is far from all neighbors to the neighbor that is nearest to it.
+    pub(crate) fn list_uncovered_stripes(&self) -> BTreeMap<u8, LinkId> {
+        let mut candidates = self.list_parent_candidates();
+        candidates.retain(|candidate| candidate.is_trusted);
+        let find_gap = |(stripe, index): (&Stripe, u8)| {
+            let offers = candidates.iter().filter_map(|candidate| {
+                let offer = candidate.routes.offers[usize::from(index)];
+                let relay_delay = self.links[&candidate.link].get_capacity().get_relay_delay();
+                (offer.generation != 0 && offer.generation == stripe.route.generation).then_some((
+                    offer
+                        .delay_ms
+                        .saturating_add(relay_delay.as_millis() as u16),
+                    offer.delay_ms,
+                    candidate.link,
+                ))
+            });
+            let (entry_delay_ms, delay_ms, link) = offers.min()?;
+            (entry_delay_ms > MAX_ENTRY_DELAY_MS && delay_ms != 0).then_some((index, link))
+        };
+        self.stripes.iter().zip(0..).filter_map(find_gap).collect()
+    }
+
+    /// Lists the relays among the neighbors that are nearer to the root of `stripe` than this peer,
+    /// nearest first.
+    pub(crate) fn list_addresses_near_root(&self, stripe: u8) -> Vec<SocketAddr> {
+        let Some(Stripe { route, .. }) = self.stripes.get(usize::from(stripe)) else {
+            return Vec::new();
+        };
+        let mut relays: Vec<_> = (self.list_neighbor_routes())
+            .map(|(_, state, routes)| (routes.offers[usize::from(stripe)], state))
+            .filter(|(offer, state)| {
+                state.is_backbone()
+                    && offer.generation == route.generation
+                    && offer.delay_ms < route.delay_ms
+            })
+            .collect();
+        relays.sort_by_key(|(offer, state)| {
+            Duration::from_millis(offer.delay_ms.into()) + state.get_capacity().get_relay_delay()
+        });
+        relays.into_iter().map(|(_, state)| state.address).collect()
     }
 }

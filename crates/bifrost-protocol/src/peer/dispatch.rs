@@ -142,7 +142,10 @@ impl Peer {
     fn handle_message(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
         match message {
             Message::Overlay(message) => self.context.handle_overlay_message(link, message),
-            Message::Broadcast(message) => self.context.handle_broadcast_message(link, message),
+            Message::Broadcast(message) => {
+                self.broadcast
+                    .handle_broadcast_message(&mut self.context, link, message)
+            }
             Message::Sync(message) => self.context.handle_sync_message(link, message),
             Message::Custody(message) => {
                 self.custody

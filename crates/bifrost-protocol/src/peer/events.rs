@@ -20,12 +20,14 @@ impl Peer {
             PeerEvent::LinkOpened(link) | PeerEvent::LinkChanged(link)
                 if !context.links.contains_key(&link) => {}
             PeerEvent::LinkOpened(link) => {
+                self.broadcast.add_broadcast_link(context, link);
                 self.names.add_names_link(context, link);
                 self.transfers.add_transfers_link(context, link);
                 self.authority.add_authority_link(context, link);
                 self.moderation.offer_rejections(context, link);
             }
             PeerEvent::LinkClosed(link) => {
+                self.broadcast.remove_broadcast_link(context, link);
                 context.limiter.remove_link(link);
                 self.names.remove_names_link(link);
                 self.transfers.remove_transfers_link(context, link);
@@ -36,6 +38,7 @@ impl Peer {
                 self.admission.remove_admission_link(context, link);
             }
             PeerEvent::RolesChanged => {
+                self.broadcast.apply_roles_to_broadcast(context);
                 self.names.apply_roles_to_names(context);
                 self.transfers.apply_roles_to_transfers(context);
                 self.moderation.offer_rejections_to_all(context);
@@ -45,11 +48,13 @@ impl Peer {
             }
             PeerEvent::ViolationDetected(link, violation) => context.ban_neighbor(link, &violation),
             PeerEvent::LinkChanged(link) => {
+                self.broadcast.update_broadcast_link(context, link);
                 self.transfers.update_transfers_link(context, link);
                 self.custody.update_custody_link(context, link);
                 self.admission.update_admission_link(context, link);
             }
             PeerEvent::Ready => {
+                self.broadcast.refresh_broadcast(context);
                 self.transfers.resume_transfers(context);
                 self.authority.upgrade_next_target(context);
                 self.custody.resume_custody(context);
@@ -85,6 +90,7 @@ impl Peer {
             }
             PeerEvent::RequestCompleted(continuation) => continuation(self),
             PeerEvent::WinnerStaged(ref edit, position) => {
+                self.broadcast.handle_winner_for_broadcast(context, edit);
                 self.moderation.handle_winner_for_moderation(context, edit);
                 self.custody.handle_winner_for_custody(context, edit);
                 self.admission.handle_winner_for_admission(context, edit);
@@ -156,6 +162,28 @@ impl Peer {
                 self.admission
                     .record_allowance_size(context, &edit, packed_bytes)
             }
+            PeerEvent::InviteDistrusted => {
+                self.broadcast.refresh_broadcast(context);
+                context.replace_distrusted_neighbors();
+            }
+            PeerEvent::LinkDistrusted(link) => self.broadcast.report_root_failure(context, link),
+            PeerEvent::EditPublished(edit, acceptance) => {
+                self.broadcast
+                    .push_published_edit(context, &edit, &acceptance)
+            }
+            PeerEvent::CustodyNeeded {
+                edit,
+                is_valid,
+                is_in_catalog,
+            } => self
+                .custody
+                .request_custody(context, &edit, is_valid, is_in_catalog),
+            PeerEvent::PushCheckNeeded(signatures) => {
+                self.broadcast.check_pushed_edits(context, &signatures)
+            }
+            PeerEvent::DeliveryMissed(link) => self.broadcast.add_missed_delivery(context, link),
+            PeerEvent::RelayCheckNeeded => self.broadcast.check_relay_links(context),
+            PeerEvent::PushRefused(link, edit) => context.check_refused_push(link, &edit),
         }
     }
 }

@@ -10,6 +10,7 @@ use std::ops::{Deref, DerefMut};
 use crate::admission::Admission;
 use crate::authoring::Authoring;
 use crate::authority::AuthorityComponent;
+use crate::broadcast::Broadcast;
 use crate::custody::Custody;
 use crate::moderation::Moderation;
 use crate::names::Names;
@@ -32,6 +33,7 @@ pub struct Peer {
     custody: Custody,
     authoring: Authoring,
     admission: Admission,
+    broadcast: Broadcast,
 }
 
 impl Peer {
@@ -48,6 +50,7 @@ impl Peer {
             custody: Custody::default(),
             authoring: Authoring::default(),
             admission: Admission::default(),
+            broadcast: Broadcast::new(&context.config.broadcast),
             context,
         };
         peer.start_components()?;
@@ -60,7 +63,7 @@ impl Peer {
         self.context.schedule_corruption_recovery();
         self.restoration.start_restoration(&mut self.context)?;
         self.context.start_overlay()?;
-        self.context.start_broadcast();
+        self.broadcast.start_broadcast(&mut self.context);
         self.authority.start_authority(&mut self.context)?;
         self.names.start_names(&mut self.context);
         self.transfers.start_transfers(&mut self.context)?;
@@ -118,7 +121,9 @@ impl Peer {
             match timer {
                 Timer::Scheduler => self.handle_waiting_payloads(),
                 Timer::Overlay(timer) => self.context.handle_overlay_timer(timer),
-                Timer::Broadcast(timer) => self.context.handle_broadcast_timer(timer),
+                Timer::Broadcast(timer) => self
+                    .broadcast
+                    .handle_broadcast_timer(&mut self.context, timer),
                 Timer::Sync(timer) => self.context.handle_sync_timer(timer),
                 Timer::Restoration => self.restoration.advance_revalidation(&mut self.context),
                 Timer::Custody(timer) => {
@@ -191,6 +196,7 @@ impl ComponentHost for Peer {
 
     fn find_component(&mut self, type_id: TypeId) -> Option<(&mut dyn Any, &mut Context)> {
         let components: [&mut dyn Any; _] = [
+            &mut self.broadcast,
             &mut self.admission,
             &mut self.authoring,
             &mut self.custody,

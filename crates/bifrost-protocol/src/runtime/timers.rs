@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use crate::message::broadcast::Tag;
 use crate::message::transfers::ReporterKey;
-use crate::{Context, broadcast, overlay, sync};
+use crate::{Context, LinkId, overlay, sync};
 
 /// A timer of one of the components.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Scheduler,
     Overlay(overlay::OverlayTimer),
-    Broadcast(broadcast::BroadcastTimer),
+    Broadcast(BroadcastTimer),
     Sync(sync::SyncTimer),
     Restoration,
     Custody(CustodyTimer),
@@ -107,4 +108,22 @@ pub(crate) enum AuthoringTimer {
 pub(crate) enum AdmissionTimer {
     SendRequests,
     PreparePayment,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum BroadcastTimer {
+    Maintenance,
+    Detour,
+    Unsubscribe(LinkId),
+    UrgentRoutes,
+    DeferredRoutes,
+    Claim,
+    RootTimeout(LinkId),
+    Acknowledgement(Tag, LinkId),
+    Announcement(LinkId),
+    Pull(Tag),
+    Delivery(Tag),
+    Notice(Tag, u8),
+    Receipt(Tag),
+    Queue,
 }

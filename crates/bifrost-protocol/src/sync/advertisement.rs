@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::flood::DEFERRING_PULL_INTERVAL;
 use super::message::SyncMessage;
 use super::{SyncTimer, Timer};
-use crate::broadcast::Tag;
+use crate::message::broadcast::Tag;
 use crate::{Channel, Context, Instant};
 
 /// The time for which unpushed winners are collected into one advertisement.

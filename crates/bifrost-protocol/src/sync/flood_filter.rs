@@ -3,8 +3,8 @@
 use bifrost_record::{InviteId, RoleTable};
 
 use super::message::MAX_CHANGES_PER_PAGE;
-use crate::broadcast::is_in_flood_sample;
 use crate::store::{Change, StoreReader};
+use crate::trust::deferral::is_in_flood_sample;
 
 /// Limit on the invites of one request.
 pub(super) const MAX_DEFERRED_INVITE_COUNT: usize = 16;

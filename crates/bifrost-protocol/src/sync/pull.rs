@@ -19,8 +19,8 @@ use super::provisional::Provisional;
 use super::range_reconciliation::RangeReconciliation;
 use super::requests::RequestError;
 use super::verification::VerificationQueue;
-use crate::broadcast::Tag;
 use crate::message::Violation;
+use crate::message::broadcast::Tag;
 use crate::store::{StoreError, StoreReader};
 use crate::{Acceptance, Context, Instant, LinkId};
 

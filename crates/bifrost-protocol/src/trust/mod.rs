@@ -3,6 +3,10 @@
 pub(crate) mod allowance;
 pub(crate) mod allowance_meter;
 mod credit;
+pub(crate) mod deferral;
+pub(crate) mod distrust;
+pub(crate) mod flow_rate;
+pub(crate) mod flows;
 mod grant_rate;
 mod members;
 pub(crate) mod refusals;
@@ -12,6 +16,7 @@ use bifrost_record::{PeerId, Role};
 pub(crate) use self::credit::UNPUBLISHED_KEY;
 pub(crate) use self::grant_rate::GrantRates;
 use crate::Context;
+use crate::events::PeerEvent;
 
 impl Context {
     /// Returns whether `peer` is a member whose invite does not flood, or has credit.
@@ -24,6 +29,26 @@ impl Context {
             }
             Role::Member => !self.is_from_flooding_invite(peer),
             Role::Moderator | Role::Owner => true,
+        }
+    }
+
+    pub(crate) fn has_trusted_neighbor(&self) -> bool {
+        self.links.values().any(|link| link.is_trusted)
+    }
+
+    pub(crate) fn update_link_trust(&mut self) {
+        let mut distrusted_links = Vec::new();
+        for link in self.list_link_ids() {
+            let is_trusted = self.is_trusted(&self.links[&link].peer);
+            if let Some(state) = self.links.get_mut(&link)
+                && std::mem::replace(&mut state.is_trusted, is_trusted)
+                && !is_trusted
+            {
+                distrusted_links.push(link);
+            }
+        }
+        for link in distrusted_links {
+            self.push_event(PeerEvent::LinkDistrusted(link));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bifrost_record::{Charter, EditId, PeerId, RoleTable, SigningContext, Verified};
+use bifrost_record::{Charter, EditId, InviteId, PeerId, RoleTable, SigningContext, Verified};
 use bifrost_reputation::Reputation;
 
 use crate::errors::CommandError;
@@ -114,5 +114,15 @@ impl Peer {
     /// Returns this peer's estimate of the guest allowance.
     pub fn get_allowance_status(&mut self) -> AllowanceStatus {
         self.context.get_allowance_status()
+    }
+
+    /// Lists the invites whose keys this peer does not trust, because they flood or lately did.
+    pub fn list_flooding_invites(&self) -> Vec<InviteId> {
+        self.context.list_flooding_invites()
+    }
+
+    /// Returns whether this peer is the root of a stripe.
+    pub fn is_root(&self) -> bool {
+        self.context.is_root()
     }
 }

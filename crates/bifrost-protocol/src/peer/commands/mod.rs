@@ -17,3 +17,4 @@ impl Peer {
         result
     }
 }
+mod broadcast;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bifrost_record::{InviteId, PeerId, decode, encode};
 
+use crate::events::PeerEvent;
 use crate::store::Table;
 use crate::{Context, Instant};
 
@@ -16,11 +17,11 @@ const DISTRUST_DURATION: Duration = Duration::from_secs(300);
 const MIN_EXTENSION: Duration = Duration::from_secs(30);
 
 /// When the distrust of each invite ends.
-pub(super) type DistrustedInvites = BTreeMap<InviteId, Instant>;
+pub(crate) type DistrustedInvites = BTreeMap<InviteId, Instant>;
 
 impl Context {
     /// An unreadable list counts as empty. Later edits of the flood restore it.
-    pub(super) fn load_distrusted_invites(&mut self) {
+    pub(crate) fn load_distrusted_invites(&mut self) {
         let value = self
             .reader
             .get_metadata(Table::Overlay, STORE_KEY)
@@ -29,14 +30,13 @@ impl Context {
         let entries: Option<Vec<(InviteId, u64)>> = value.and_then(|bytes| decode(&bytes).ok());
         for (invite, end_unix_ms) in entries.into_iter().flatten() {
             let duration = Duration::from_millis(end_unix_ms.saturating_sub(self.unix_ms));
-            (self.broadcast.distrusted_invites)
-                .insert(invite, self.now + duration.min(DISTRUST_DURATION));
+            (self.distrusted_invites).insert(invite, self.now + duration.min(DISTRUST_DURATION));
         }
     }
 
-    pub(super) fn distrust_invite(&mut self, invite: InviteId) {
+    pub(crate) fn distrust_invite(&mut self, invite: InviteId) {
         let (now, was_distrusted) = (self.now, self.is_invite_distrusted(&invite));
-        let invites = &mut self.broadcast.distrusted_invites;
+        let invites = &mut self.distrusted_invites;
         if invites
             .get(&invite)
             .is_some_and(|time| *time - now + MIN_EXTENSION > DISTRUST_DURATION)
@@ -56,17 +56,17 @@ impl Context {
                 "the keys of an invite flood the network; `bifrost rollback INVITE_ID --preview` lists their edits"
             );
             self.metrics.add("invites", "distrusted", 1);
-            self.replace_distrusted_neighbors();
+            self.update_link_trust();
+            self.push_event(PeerEvent::InviteDistrusted);
         }
     }
 
-    pub(super) fn is_invite_distrusted(&self, invite: &InviteId) -> bool {
-        (self.broadcast.distrusted_invites.get(invite)).is_some_and(|time| self.now < *time)
+    pub(crate) fn is_invite_distrusted(&self, invite: &InviteId) -> bool {
+        (self.distrusted_invites.get(invite)).is_some_and(|time| self.now < *time)
     }
 
-    /// Lists the invites whose keys this peer does not trust, because they flood or lately did.
-    pub fn list_flooding_invites(&self) -> Vec<InviteId> {
-        let invites = self.broadcast.distrusted_invites.keys().copied();
+    pub(crate) fn list_flooding_invites(&self) -> Vec<InviteId> {
+        let invites = self.distrusted_invites.keys().copied();
         invites
             .filter(|invite| self.is_invite_distrusted(invite))
             .collect()
@@ -74,7 +74,7 @@ impl Context {
 
     /// Returns whether `peer` has no credit, and came by an invite whose keys flood.
     pub(crate) fn is_from_flooding_invite(&self, peer: &PeerId) -> bool {
-        (self.broadcast.distrusted_invites.values()).any(|time| self.now < *time)
+        (self.distrusted_invites.values()).any(|time| self.now < *time)
             && (self.find_shared_invite(peer))
                 .is_some_and(|invite| self.is_invite_distrusted(&invite))
     }

@@ -49,7 +49,7 @@ const MIN_PRUNE_COUNT: usize = 16;
 
 /// Signers that share a rate and a queue. A leaked invite gets one share, however many keys it admitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Flow {
+pub(crate) enum Flow {
     Key(PeerId),
     Invite(InviteId),
     /// Guests do not choose their endorser, so their edits do not wait behind its invite's own.
@@ -57,7 +57,7 @@ pub(super) enum Flow {
 }
 
 #[derive(Default)]
-pub(super) struct FlowMeter {
+pub(crate) struct FlowMeter {
     signer_rates: BTreeMap<PeerId, FlowRate>,
     /// Keyed by the flow, and by whether the edits are beyond their signer's rate.
     rates: BTreeMap<(Flow, bool), FlowRate>,
@@ -100,12 +100,12 @@ impl FlowMeter {
 
 impl Context {
     /// Returns the invite whose rate `signer` shares. A key with credit here has its own.
-    pub(super) fn find_shared_invite(&self, signer: &PeerId) -> Option<InviteId> {
+    pub(crate) fn find_shared_invite(&self, signer: &PeerId) -> Option<InviteId> {
         let invite = self.roles.get_grant(signer)?.invite?;
         (!self.roles.is_moderator(signer) && !self.has_custody_credit(signer)).then_some(invite)
     }
 
-    pub(super) fn classify_edit(&self, edit: &VerifiedEdit) -> Flow {
+    pub(crate) fn classify_edit(&self, edit: &VerifiedEdit) -> Flow {
         let Provenance {
             signer,
             invite,
@@ -119,7 +119,7 @@ impl Context {
     }
 
     /// Adds a new edit of `packed_bytes`, which was signed `age` ago, to the rate of its flow.
-    pub(super) fn meter_edit(
+    pub(crate) fn meter_edit(
         &mut self,
         edit: &VerifiedEdit,
         packed_bytes: usize,
@@ -146,10 +146,10 @@ impl Context {
             age,
             bytes: (packed_bytes + PACKET_OVERHEAD_BYTES) as f64,
         };
-        self.broadcast.flows.prune_idle_rates(now);
+        self.flows.prune_idle_rates(now);
         let mut load = FlowLoad::Normal;
         for window in [Window::Short, Window::Long] {
-            let meter = &mut self.broadcast.flows;
+            let meter = &mut self.flows;
             let is_excess = meter.charge_signer(signer, window, sample);
             let rate = meter.rates.entry((flow, is_excess)).or_default();
             rate.add_sample(window, sample);
@@ -160,12 +160,7 @@ impl Context {
                 .scale(if is_delayed { 2.0 } else { 1.0 });
             let is_flooding = self.is_over_limit(flow, is_excess, window, mean);
             if window == Window::Short {
-                let rate = self
-                    .broadcast
-                    .flows
-                    .rates
-                    .entry((flow, is_excess))
-                    .or_default();
+                let rate = self.flows.rates.entry((flow, is_excess)).or_default();
                 if is_flooding || is_deferred {
                     rate.throttle(now);
                 }
@@ -178,10 +173,7 @@ impl Context {
                 self.distrust_invite(invite);
                 // A moderator needs the flood in order to judge it.
                 if flow == Flow::Invite(invite) && !self.roles.is_moderator(&self.peer_id()) {
-                    self.broadcast
-                        .flows
-                        .deferrals
-                        .record_evidence(now, invite, age);
+                    self.flows.deferrals.record_evidence(now, invite, age);
                 }
             }
         }
@@ -230,7 +222,7 @@ impl Context {
         if other_count < MIN_COMPARED_MEMBER_COUNT {
             return f64::MAX;
         }
-        let other_rate: f64 = (self.broadcast.flows.rates.iter())
+        let other_rate: f64 = (self.flows.rates.iter())
             .filter(|((flow, _), _)| flow.get_invite() != Some(invite))
             .map(|(_, rate)| rate.get_mean(window, self.now).edits_per_second)
             .sum();
@@ -263,11 +255,11 @@ impl Context {
     }
 
     pub(crate) fn list_deferred_invites(&self) -> impl Iterator<Item = InviteId> {
-        self.broadcast.flows.deferrals.list_invites(self.now)
+        self.flows.deferrals.list_invites(self.now)
     }
 
     /// Returns whether the neighbor on `link` came by a deferred invite. It announces mostly the flood.
-    pub(super) fn is_deferred_link(&self, link: LinkId) -> bool {
+    pub(crate) fn is_deferred_link(&self, link: LinkId) -> bool {
         self.list_deferred_invites().any(|invite| {
             (self.links.get(&link))
                 .is_some_and(|link| self.find_shared_invite(&link.peer) == Some(invite))
@@ -276,7 +268,7 @@ impl Context {
 
     /// Returns whether the edits of any flow are spreading by pull.
     pub(crate) fn is_flood_spreading(&self) -> bool {
-        (self.broadcast.flows.rates.values()).any(|rate| rate.is_spreading(self.now))
+        (self.flows.rates.values()).any(|rate| rate.is_spreading(self.now))
     }
 
     /// Returns whether `edit` belongs to a throttled flow, so that neighbors may lack it.
@@ -284,7 +276,7 @@ impl Context {
         self.is_flood_spreading() && {
             // Other peers may not know the signer's credit.
             let Provenance { signer, invite, .. } = self.roles.get_provenance(edit);
-            (self.broadcast.flows.rates.iter()).any(|((flow, _), rate)| {
+            (self.flows.rates.iter()).any(|((flow, _), rate)| {
                 rate.is_spreading(self.now)
                     && match flow {
                         Flow::Key(key) => *key == signer,
@@ -301,7 +293,7 @@ impl Context {
         if self.list_deferred_invites().next().is_some() {
             return DEFERRAL_COUNTER_STEP;
         }
-        let is_flooded = self.broadcast.flows.rates.iter().any(|((flow, _), rate)| {
+        let is_flooded = self.flows.rates.iter().any(|((flow, _), rate)| {
             rate.get_load(self.now) != FlowLoad::Normal && !self.is_own_invite(flow.get_invite())
         });
         match is_flooded && self.roles.is_member(&self.peer_id()) {

@@ -12,7 +12,7 @@ use crate::Instant;
 
 /// One edit in this many is in the sample. At 5,000 rewrites a minute, the sample is under half of
 /// the traffic of the expected workload.
-pub(super) const SAMPLING_INTERVAL: u8 = 128;
+pub(crate) const SAMPLING_INTERVAL: u8 = 128;
 /// A deferral ends this long after the last evidence. At 20 edits a second, the sample has a gap
 /// of this length once in 50 minutes.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(40);
@@ -21,7 +21,7 @@ const MAX_EVIDENCE_AGE: Duration = Duration::from_secs(30);
 
 /// When the deferral of each invite ends.
 #[derive(Default)]
-pub(super) struct Deferrals(BTreeMap<InviteId, Instant>);
+pub(crate) struct Deferrals(BTreeMap<InviteId, Instant>);
 
 pub(crate) fn is_in_flood_sample(edit: &VerifiedEdit) -> bool {
     edit.id().0[0].is_multiple_of(SAMPLING_INTERVAL)

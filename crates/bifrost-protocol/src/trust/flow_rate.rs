@@ -5,10 +5,10 @@ use std::time::Duration;
 use crate::Instant;
 
 /// An edit that is this old has a weight of 5% in the long window.
-pub(super) const MAX_METERED_AGE: Duration = Duration::from_secs(180);
+pub(crate) const MAX_METERED_AGE: Duration = Duration::from_secs(180);
 /// A flow above this rate is served last. It is four times that of a whole community at the
 /// expected workload.
-pub(super) const BUSY_EDITS_PER_SECOND: f64 = 20.0;
+pub(crate) const BUSY_EDITS_PER_SECOND: f64 = 20.0;
 /// The time for which a flow stays throttled after its rate was last too high.
 const THROTTLE_DURATION: Duration = Duration::from_secs(20);
 /// The time after that in which some peer may still lack the flow's edits.
@@ -16,7 +16,7 @@ const SPREAD_DURATION: Duration = Duration::from_secs(30);
 
 /// What the rate of its flow means for an edit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FlowLoad {
+pub(crate) enum FlowLoad {
     Normal,
     /// The edit is pushed after all others.
     Busy,
@@ -25,7 +25,7 @@ pub(super) enum FlowLoad {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Window {
+pub(crate) enum Window {
     /// Detects a flood within seconds.
     Short,
     /// Detects a flood in what a peer fetches after its start, before it has chosen its parents.
@@ -33,14 +33,14 @@ pub(super) enum Window {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Mean {
+pub(crate) struct Mean {
     pub bytes_per_second: f64,
     pub edits_per_second: f64,
 }
 
 /// An edit of `bytes` that arrives at `now`, and was signed `age` earlier.
 #[derive(Clone, Copy)]
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub now: Instant,
     pub age: Duration,
     pub bytes: f64,
@@ -49,7 +49,7 @@ pub(super) struct Sample {
 }
 
 #[derive(Default)]
-pub(super) struct FlowRate {
+pub(crate) struct FlowRate {
     /// Indexed by [`Window`].
     means: [Mean; 2],
     updated_at: Instant,

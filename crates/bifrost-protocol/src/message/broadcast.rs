@@ -1,0 +1,119 @@
+//! The messages of the `broadcast` component.
+
+use bifrost_record::Signature;
+use serde::{Deserialize, Serialize};
+
+use crate::packing::AddressedEdit;
+
+/// The number of trees. With 8 regions, the chance that one has no root is 0.15%.
+pub const STRIPE_COUNT: usize = 64;
+
+/// The broadcast's messages.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BroadcastMessage {
+    /// An edit that travels away from the root of a stripe.
+    Push {
+        stripe: u8,
+        /// How far this copy is ahead of the root's, because it branched off on the way there.
+        lead_ms: u8,
+        edit: AddressedEdit,
+    },
+    /// An edit that travels towards the root. Its loss would affect all peers, so it is acknowledged.
+    PushToRoot {
+        stripe: u8,
+        edit: AddressedEdit,
+    },
+    /// An edit that spreads by gossip, because no stripe may carry it.
+    Flood(AddressedEdit),
+    /// The answer to `Pull` or `PullWhole`, and its copies for the receiver's descendants. `stripe` is
+    /// [`STRIPE_COUNT`] for an edit that came by gossip.
+    Repair {
+        stripe: u8,
+        edit: AddressedEdit,
+    },
+    /// The answer to `PushToRoot` and to `AcknowledgementRequest`.
+    Acknowledgement(Tag),
+    /// Edits that the sender has received recently.
+    Announcement(Vec<Tag>),
+    Pull(Tag),
+    /// Asks for an edit in the form that needs no base.
+    PullWhole(Tag),
+    Routes(RouteUpdate),
+    /// A `Routes` message was lost; asks for the whole state.
+    RoutesRequest,
+    /// Shares a datagram with a `Push` on a lossy link.
+    AcknowledgementRequest(Tag),
+    /// The root of a stripe is gone, or withholds edits from the sender.
+    FailureReport {
+        stripe: u8,
+        generation: u32,
+    },
+    /// A backup parent's announcement of one edit.
+    Notice {
+        stripe: u8,
+        tag: Tag,
+    },
+    /// The sender needed several repairs in a row.
+    Alert,
+    /// Asks for the latest tags, and for unbatched announcements during an alert.
+    FastAnnouncementRequest,
+    /// Asks for a `Receipt` once a stripe delivers this edit.
+    ReceiptRequest(Tag),
+    Receipt(Tag),
+}
+
+/// The first bytes of an edit's signature, which name it before it is unpacked.
+///
+/// A collision can only hide an announcement, and anti-entropy then delivers the edit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tag(pub [u8; 4]);
+
+impl Tag {
+    /// Returns the tag of the edit whose header has `signature`.
+    pub fn from_signature(signature: &Signature) -> Self {
+        Self(std::array::from_fn(|index| signature.0[0][index]))
+    }
+}
+
+/// Changes to what a peer offers to, and takes from, one neighbor.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RouteUpdate {
+    /// Zero for the whole state; after that 1 to 255, cyclically.
+    pub sequence: u8,
+    pub entries: Vec<RouteEntry>,
+}
+
+/// One change in a [`RouteUpdate`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RouteEntry {
+    /// A route with a new generation, which is zero if the route is withdrawn.
+    Route {
+        stripe: u8,
+        #[serde(with = "postcard::fixint::le")]
+        generation: u32,
+        delay_ms: u16,
+    },
+    Delay {
+        stripe: u8,
+        delay_ms: u16,
+    },
+    /// The sender has no route, and the roots of all generations up to this one are gone.
+    Retired {
+        stripe: u8,
+        #[serde(with = "postcard::fixint::le")]
+        generation: u32,
+    },
+    /// The stripes that the sender takes from the receiver, as a bit mask.
+    Subscriptions(#[serde(with = "postcard::fixint::le")] u64),
+    RelayCost {
+        cost_ms: u8,
+    },
+    /// How often the receiver should announce edits to the sender; zero for never.
+    AnnouncementInterval {
+        interval_ms: u16,
+    },
+    /// The stripes in which the receiver is the sender's backup parent, as a bit mask.
+    BackupSubscriptions(#[serde(with = "postcard::fixint::le")] u64),
+    /// Whether the sender has seen packet loss lately.
+    RecentLoss(bool),
+}
