@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bifrost_protocol::broadcast::{BroadcastMessage, Tag};
 use bifrost_protocol::message::Message;
-use bifrost_protocol::overlay::{OverlayMessage, PeerLoad, Probe};
+use bifrost_protocol::membership::{MembershipMessage, PeerLoad, Probe};
 use bifrost_protocol::store::{Store, StoreReader, Write, WriteSequence};
 use bifrost_protocol::sync::SyncMessage;
 use bifrost_record::{RoleTable, decode, encode};
@@ -88,7 +88,7 @@ pub(crate) fn is_foreign_content(message: &Message, own_tags: &[Tag]) -> bool {
 }
 
 pub(crate) fn is_closing_notice(message: &Message) -> bool {
-    matches!(message, Message::Overlay(OverlayMessage::Closing))
+    matches!(message, Message::Membership(MembershipMessage::Closing))
 }
 
 /// Rewrites a pong or a challenge so that its sender appears to have free slots.

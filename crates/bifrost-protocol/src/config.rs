@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::message::broadcast::STRIPE_COUNT;
-use crate::overlay::OverlayConfig;
 use crate::sync::SyncConfig;
 
 /// Settings of one peer. The defaults suit a home connection.
@@ -65,6 +64,59 @@ impl Default for BroadcastConfig {
             target_copy_count: 12.0,
             push_bytes_per_second: 500_000,
             throttle_floods: true,
+        }
+    }
+}
+
+/// Settings of the overlay. `journal/overlay.md` has the measurements behind the defaults.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct OverlayConfig {
+    /// Outbound links to the nearest peers, for a peer that accepts inbound links.
+    pub near_link_count: usize,
+    /// The same, for a peer that accepts none.
+    pub outbound_only_near_link_count: usize,
+    /// Outbound links to random peers, for a peer that accepts inbound links.
+    pub random_link_count: usize,
+    /// The same, for a peer that accepts none.
+    pub outbound_only_random_link_count: usize,
+    /// The same, for the root of a stripe, whose links begin every path.
+    pub root_random_link_count: usize,
+    /// A root's further links into regions that have a root but none of its neighbors.
+    pub shortcut_link_count: usize,
+    /// How many inbound links of a candidate for a random link are outweighed by 100 ms of round
+    /// trip. The farthest regions have no time for a detour, so they need the most direct links.
+    pub far_preference_percent: i32,
+    /// Inbound links beyond this count are closed after a few seconds.
+    pub max_inbound_link_count: usize,
+    /// The longest silence towards a neighbor that takes edits or announcements from this peer. All
+    /// peers of a community need the same value.
+    pub heartbeat_interval_ms: u64,
+    /// Whether neighbors are asked for addresses. A NAT test turns it off on one peer, which then
+    /// probes another only when a common neighbor tells it to.
+    pub use_samples: bool,
+    /// A batch of a suspect's proof of work has 2 to this power of hashes. All peers of a community
+    /// need the same value. The simulator lowers it, because its hashes cost real time.
+    pub puzzle_batch_size_bits: u8,
+    /// The least time between two batches of this peer. With `None` it solves no puzzle.
+    pub puzzle_batch_interval_ms: Option<u64>,
+}
+
+impl Default for OverlayConfig {
+    fn default() -> Self {
+        Self {
+            near_link_count: 8,
+            outbound_only_near_link_count: 6,
+            random_link_count: 6,
+            outbound_only_random_link_count: 3,
+            root_random_link_count: 24,
+            shortcut_link_count: 24,
+            far_preference_percent: 50,
+            max_inbound_link_count: 112,
+            heartbeat_interval_ms: 6000,
+            use_samples: true,
+            puzzle_batch_size_bits: 19,
+            puzzle_batch_interval_ms: Some(100),
         }
     }
 }

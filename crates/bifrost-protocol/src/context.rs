@@ -1,6 +1,7 @@
 //! The state and the services that all components share.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,14 @@ use crate::catalog::generation_limits::GenerationLimits;
 use crate::catalog::revalidation::Revalidation;
 use crate::events::PeerEvent;
 use crate::links::Link;
+use crate::links::address_book::AddressBook;
+use crate::links::capacity::CapacityState;
+use crate::links::congestion::CongestionState;
+use crate::links::loss::LossEstimator;
+use crate::links::outbound::Dial;
+use crate::links::scheduling::SchedulingDelay;
 use crate::message::broadcast::STRIPE_COUNT;
+use crate::message::membership::{AddressDigest, Status};
 use crate::routes::KnownRoute;
 use crate::runtime::{Continuation, Timer};
 use crate::scheduler::Scheduler;
@@ -28,7 +36,8 @@ use crate::trust::allowance_meter::AllowanceMeter;
 use crate::trust::distrust::DistrustedInvites;
 use crate::trust::flows::FlowMeter;
 use crate::trust::refusals::OwnRefusals;
-use crate::{Clock, Config, Instant, LinkId, Metrics, Output, overlay, sync};
+use crate::trust::suspects::Suspect;
+use crate::{Clock, Config, Instant, LinkId, Metrics, Output, sync};
 
 /// All that a [`crate::Peer`] needs in order to start.
 pub struct PeerSetup {
@@ -65,6 +74,13 @@ pub(crate) struct LocalStatus {
     pub pull_delay: Duration,
     /// The end of the broadcast's latest alert.
     pub alert_until: Instant,
+    /// When an unsolicited packet last arrived.
+    pub reached_at: Option<Instant>,
+    pub observed_address: Option<SocketAddr>,
+    /// The public address that the router has agreed to forward to this peer.
+    pub mapped_address: Option<SocketAddr>,
+    /// Whether this peer has ever had a link.
+    pub has_had_neighbor: bool,
 }
 
 /// All that a component can use besides its own state.
@@ -110,8 +126,15 @@ pub struct Context {
     pub(crate) stripes: [Stripe; STRIPE_COUNT],
     /// Has the same keys as `links` once all events are routed.
     pub(crate) neighbor_routes: BTreeMap<LinkId, NeighborRoutes>,
+    pub(crate) capacity: CapacityState,
+    pub(crate) congestion: CongestionState,
+    pub(crate) access_link_loss: LossEstimator,
+    pub(crate) scheduling_delay: SchedulingDelay,
+    pub(crate) sent_status: Option<Status>,
+    pub(crate) address_book: AddressBook,
+    pub(crate) dials: BTreeMap<SocketAddr, Dial>,
+    pub(crate) suspects: BTreeMap<AddressDigest, Suspect>,
 
-    pub(crate) overlay: overlay::OverlayState,
     pub(crate) sync: sync::SyncState,
 }
 
@@ -135,7 +158,6 @@ impl Context {
         let empty_log = TransferLog::new(PeerId::default(), 0, [], Counters::default());
         Ok(Self {
             community: ticket.charter.community_id(),
-            overlay: overlay::OverlayState::default(),
             sync: sync::SyncState::default(),
             config,
             identity,
@@ -154,6 +176,14 @@ impl Context {
             scheduler: Scheduler::new(),
             limiter: RateLimiter::default(),
             status: LocalStatus::default(),
+            suspects: BTreeMap::new(),
+            dials: BTreeMap::new(),
+            address_book: AddressBook::default(),
+            sent_status: None,
+            scheduling_delay: SchedulingDelay::default(),
+            access_link_loss: LossEstimator::default(),
+            congestion: CongestionState::default(),
+            capacity: CapacityState::default(),
             neighbor_routes: BTreeMap::new(),
             stripes: [Stripe::default(); STRIPE_COUNT],
             distrusted_invites: BTreeMap::new(),
@@ -219,3 +249,6 @@ pub enum DiskState {
     /// The store is a copy, or is empty although the key has run.
     Replaced,
 }
+
+/// The number of partners that a peer reconciles with, if it can reach that many.
+pub const REQUIRED_PARTNER_COUNT: usize = 3;

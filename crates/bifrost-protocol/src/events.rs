@@ -114,4 +114,8 @@ pub(crate) enum PeerEvent {
     RelayCheckNeeded,
     /// The neighbor pushed an edit that is not valid here.
     PushRefused(LinkId, VerifiedEdit),
+    /// The neighbor ignored a confirmed pause. The string is the label for the metrics.
+    PauseIgnored(LinkId, &'static str),
+    /// A packet to the address is about to open a NAT mapping.
+    AddressContacted(SocketAddr),
 }

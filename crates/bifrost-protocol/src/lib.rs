@@ -26,12 +26,12 @@ mod events;
 #[cfg(test)]
 mod fixture;
 mod links;
+pub mod membership;
 pub mod message;
 mod metrics;
 pub mod moderation;
 pub mod names;
 mod notifications;
-pub mod overlay;
 mod peer;
 pub mod restoration;
 mod routes;

@@ -14,7 +14,7 @@ enum Layer {
 }
 
 /// Modules whose state is still part of the context. Services may import them.
-const UNCONVERTED_MODULES: &[&str] = &["notifications", "overlay", "sync"];
+const UNCONVERTED_MODULES: &[&str] = &["notifications", "sync"];
 
 fn get_layer(module: &str) -> Layer {
     match module {

@@ -17,7 +17,7 @@ use crate::message::admission::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, MAX_ATTACK_EDIT_BYTES, Wait,
     exceeds_attack_limit,
 };
-use crate::message::overlay::RequestKind;
+use crate::message::membership::RequestKind;
 use crate::message::{ShortId, Violation, shorten_id};
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::Route;

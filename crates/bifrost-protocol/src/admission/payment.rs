@@ -11,7 +11,7 @@ use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 use super::{Admission, AdmissionTimer};
 use crate::backoff::Backoff;
 use crate::events::PeerEvent;
-use crate::message::overlay::RequestKind;
+use crate::message::membership::RequestKind;
 use crate::message::routing::{MAX_SEARCH_KEYS, SearchTarget};
 use crate::routes::Route;
 use crate::runtime::Timer;

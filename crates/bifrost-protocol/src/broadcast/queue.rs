@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 
 use bifrost_record::VerifiedEdit;
 
-use super::Broadcast;
-use super::BroadcastTimer;
-use crate::message::overlay::RequestKind;
+use super::{Broadcast, BroadcastTimer};
+use crate::message::membership::RequestKind;
 use crate::token_bucket::TokenBucket;
 use crate::trust::flow_rate::FlowLoad;
 use crate::trust::flows::Flow;

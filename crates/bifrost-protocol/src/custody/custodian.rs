@@ -16,7 +16,7 @@ use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::admission::exceeds_attack_limit;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
-use crate::message::overlay::RequestKind;
+use crate::message::membership::RequestKind;
 use crate::packing::UnpackError;
 use crate::runtime::Timer;
 use crate::store::StoreReader;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bifrost_record::{InviteId, PeerId, Role};
 
 use super::{Custody, REQUIRED_ACKNOWLEDGEMENTS};
-use crate::message::overlay::RequestKind;
+use crate::message::membership::RequestKind;
 use crate::{Context, Instant, LinkId};
 
 /// After a start, a wake or an outage, a ring can link before any member does. Members count as

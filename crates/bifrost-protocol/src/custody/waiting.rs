@@ -17,7 +17,7 @@ use super::{Custody, CustodyTimer};
 use crate::events::PeerEvent;
 use crate::message::admission::{AdmissionMessage, EndorsementMessage, RETRY_PERIOD};
 use crate::message::custody::CustodyMessage;
-use crate::message::overlay::RequestKind;
+use crate::message::membership::RequestKind;
 use crate::message::{Violation, shorten_id};
 use crate::packing::AddressedEdit;
 use crate::runtime::Timer;

@@ -1,6 +1,17 @@
 //! The state of one connection, and the ways to send on it.
 
 mod address;
+pub(crate) mod address_book;
+pub(crate) mod capacity;
+pub(crate) mod congestion;
+pub(crate) mod loss;
+pub(crate) mod outbound;
+pub(crate) mod own_status;
+pub(crate) mod pauses;
+pub(crate) mod ping;
+pub(crate) mod round_trip;
+pub(crate) mod scheduling;
+pub(crate) mod uplink;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -8,12 +19,16 @@ use std::time::Duration;
 use bifrost_record::{PeerId, Role, encode};
 
 pub(crate) use self::address::{get_subscriber_address, is_plausible_address, truncate_ipv6};
+use self::loss::LossEstimator;
+use self::outbound::LinkPurpose;
+use self::pauses::Pauses;
+use self::ping::{HeartbeatModes, PendingPing};
+use self::round_trip::RoundTripTest;
+use self::uplink::TrainReceiver;
 use crate::message::Message;
-use crate::overlay::{
-    HeartbeatModes, LinkPurpose, LinkSuspicion, LossEstimator, Pauses, PendingPing, RoundTripTest,
-    TrainReceiver, compute_address_digest,
-};
+use crate::message::membership::Status;
 use crate::token_bucket::TokenBucket;
+use crate::trust::suspects::{LinkSuspicion, compute_address_digest};
 use crate::{Channel, Context, Instant, LinkId, MAX_DATAGRAM_BYTES, Output};
 
 /// An open connection to a neighbor.
@@ -33,7 +48,7 @@ pub(crate) struct Link {
     pub loss: LossEstimator,
     pub train: TrainReceiver,
     /// What the neighbor last said of itself; `None` until its first status arrives.
-    pub status: Option<crate::overlay::Status>,
+    pub status: Option<Status>,
     /// False while the neighbor fails to answer pings, but the link has not yet timed out.
     pub is_responsive: bool,
     pub ping: Option<PendingPing>,
@@ -216,5 +231,18 @@ impl Context {
         self.links
             .get(&link)
             .is_some_and(|state| state.are_roles_reconciled)
+    }
+
+    /// Lists the usable links to trusted neighbors or, if there are none, all usable links.
+    pub(crate) fn list_preferred_links(&self) -> Vec<LinkId> {
+        let usable_links = self.links.iter().filter(|(_, link)| link.is_usable());
+        let (trusted, untrusted): (Vec<_>, Vec<_>) =
+            usable_links.partition(|(_, link)| link.is_trusted);
+        let links = if trusted.is_empty() {
+            untrusted
+        } else {
+            trusted
+        };
+        links.into_iter().map(|(id, _)| *id).collect()
     }
 }

@@ -6,9 +6,9 @@ pub mod admission;
 pub mod authority;
 pub mod broadcast;
 pub mod custody;
+pub mod membership;
 pub mod moderation;
 pub mod names;
-pub mod overlay;
 pub mod routing;
 pub mod transfers;
 pub mod voucher;
@@ -20,10 +20,10 @@ use self::admission::AdmissionMessage;
 use self::authority::AuthorityMessage;
 use self::broadcast::BroadcastMessage;
 use self::custody::CustodyMessage;
+use self::membership::MembershipMessage;
 use self::names::NamesMessage;
 use self::routing::RoutingMessage;
 use self::transfers::TransfersMessage;
-use crate::overlay::OverlayMessage;
 use crate::sync::SyncMessage;
 
 /// The version of the wire format. The transport's handshake requires equal versions.
@@ -59,7 +59,7 @@ macro_rules! define_messages {
 }
 
 define_messages! {
-    Overlay(OverlayMessage) = "overlay",
+    Membership(MembershipMessage) = "overlay",
     Broadcast(BroadcastMessage) = "broadcast",
     Sync(SyncMessage) = "sync",
     Custody(CustodyMessage) = "custody",
@@ -71,7 +71,7 @@ define_messages! {
 }
 
 /// The sender broke the protocol. The receiver closes the link and refuses the key for a while.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Violation(pub String);
 

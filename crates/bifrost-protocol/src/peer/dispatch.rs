@@ -45,7 +45,7 @@ impl Tariff {
 /// Returns the cost of `message`, which had `byte_count` bytes.
 fn compute_cost(message: &Message, byte_count: usize) -> Result<usize, Violation> {
     let tariff = match message {
-        Message::Overlay(_) => Tariff::REQUEST,
+        Message::Membership(_) => Tariff::REQUEST,
         Message::Broadcast(_) => Tariff::PUSH,
         Message::Sync(_) | Message::Custody(_) => Tariff::BULK,
         _ => Tariff::RECORDS,
@@ -62,7 +62,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> Result<usize, Violation
 
 impl Peer {
     pub(super) fn receive_payload(&mut self, link: LinkId, payload: Bytes) {
-        self.context.record_activity(link);
+        self.membership.record_activity(&mut self.context, link);
         self.route_events();
         let Some(is_trusted) = self.context.links.get(&link).map(|state| state.is_trusted) else {
             return;
@@ -79,7 +79,8 @@ impl Peer {
             self.context.metrics.add("payloads", "deferred", 1);
             if let Some(victim) = self.context.scheduler.push_back(link, payload) {
                 self.context.metrics.add("links", "backlog_overflow", 1);
-                self.context.close_link(victim, CloseReason::Surplus);
+                self.membership
+                    .close_link(&mut self.context, victim, CloseReason::Surplus);
             }
         }
         self.schedule_waiting_payloads();
@@ -109,7 +110,9 @@ impl Peer {
                     .push_front(link, payload.slice_ref(rest));
             }
             if let Err(violation) = self.handle_first_message(link, &mut rest) {
-                return self.context.ban_neighbor(link, &violation);
+                return self
+                    .membership
+                    .ban_neighbor(&mut self.context, link, &violation);
             }
         }
     }
@@ -141,7 +144,10 @@ impl Peer {
 
     fn handle_message(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
         match message {
-            Message::Overlay(message) => self.context.handle_overlay_message(link, message),
+            Message::Membership(message) => {
+                self.membership
+                    .handle_membership_message(&mut self.context, link, message)
+            }
             Message::Broadcast(message) => {
                 self.broadcast
                     .handle_broadcast_message(&mut self.context, link, message)

@@ -2,7 +2,7 @@
 
 use crate::Peer;
 use crate::events::PeerEvent;
-use crate::overlay::Probe;
+use crate::message::membership::Probe;
 use crate::sync::{HistoryQuery, HistoryScope};
 
 impl Peer {
@@ -46,7 +46,9 @@ impl Peer {
                 self.authoring.apply_roles_to_authoring(context);
                 self.admission.apply_roles_to_admission(context);
             }
-            PeerEvent::ViolationDetected(link, violation) => context.ban_neighbor(link, &violation),
+            PeerEvent::ViolationDetected(link, violation) => {
+                self.membership.ban_neighbor(context, link, &violation)
+            }
             PeerEvent::LinkChanged(link) => {
                 self.broadcast.update_broadcast_link(context, link);
                 self.transfers.update_transfers_link(context, link);
@@ -62,14 +64,15 @@ impl Peer {
                 self.admission.resume_admission(context);
             }
             PeerEvent::CreditSpent => self.transfers.schedule_publication(context, true),
-            PeerEvent::DialNeeded(address) => context.dial(address),
-            PeerEvent::PingNeeded(address) => context.send_ping_probe(address),
+            PeerEvent::DialNeeded(address) => self.membership.dial(context, address),
+            PeerEvent::PingNeeded(address) => self.membership.send_ping_probe(context, address),
             PeerEvent::PongReceived(address) => self.transfers.handle_host_pong(context, address),
             PeerEvent::OwnAddressObserved(link, address) => {
                 self.transfers.record_observed_address(link, address)
             }
             PeerEvent::ConnectionProbeNeeded(address, key, probe) => {
-                context.send_probe(address, &Probe::Connection(key, probe))
+                self.membership
+                    .send_probe(context, address, &Probe::Connection(key, probe))
             }
             PeerEvent::ConnectionProbeReceived(address, key, probe) => self
                 .transfers
@@ -164,7 +167,7 @@ impl Peer {
             }
             PeerEvent::InviteDistrusted => {
                 self.broadcast.refresh_broadcast(context);
-                context.replace_distrusted_neighbors();
+                self.membership.replace_distrusted_neighbors(context);
             }
             PeerEvent::LinkDistrusted(link) => self.broadcast.report_root_failure(context, link),
             PeerEvent::EditPublished(edit, acceptance) => {
@@ -183,7 +186,15 @@ impl Peer {
             }
             PeerEvent::DeliveryMissed(link) => self.broadcast.add_missed_delivery(context, link),
             PeerEvent::RelayCheckNeeded => self.broadcast.check_relay_links(context),
-            PeerEvent::PushRefused(link, edit) => context.check_refused_push(link, &edit),
+            PeerEvent::PushRefused(link, edit) => {
+                self.membership.check_refused_push(context, link, &edit)
+            }
+            PeerEvent::PauseIgnored(link, label) => {
+                self.membership.close_offending_link(context, link, label)
+            }
+            PeerEvent::AddressContacted(address) => {
+                self.membership.record_contact(context, address)
+            }
         }
     }
 }

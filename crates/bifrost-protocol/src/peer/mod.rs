@@ -12,6 +12,7 @@ use crate::authoring::Authoring;
 use crate::authority::AuthorityComponent;
 use crate::broadcast::Broadcast;
 use crate::custody::Custody;
+use crate::membership::Membership;
 use crate::moderation::Moderation;
 use crate::names::Names;
 use crate::restoration::Restoration;
@@ -34,6 +35,7 @@ pub struct Peer {
     authoring: Authoring,
     admission: Admission,
     broadcast: Broadcast,
+    membership: Membership,
 }
 
 impl Peer {
@@ -51,6 +53,7 @@ impl Peer {
             authoring: Authoring::default(),
             admission: Admission::default(),
             broadcast: Broadcast::new(&context.config.broadcast),
+            membership: Membership::default(),
             context,
         };
         peer.start_components()?;
@@ -62,7 +65,7 @@ impl Peer {
         self.authoring.start_authoring(&mut self.context)?;
         self.context.schedule_corruption_recovery();
         self.restoration.start_restoration(&mut self.context)?;
-        self.context.start_overlay()?;
+        self.membership.start_membership(&mut self.context)?;
         self.broadcast.start_broadcast(&mut self.context);
         self.authority.start_authority(&mut self.context)?;
         self.names.start_names(&mut self.context);
@@ -96,15 +99,24 @@ impl Peer {
                 is_inbound,
                 round_trip,
             } => {
-                self.context
-                    .open_link(link, peer, address, is_inbound, round_trip);
+                self.membership.open_link(
+                    &mut self.context,
+                    link,
+                    peer,
+                    address,
+                    is_inbound,
+                    round_trip,
+                );
             }
-            Input::DialFailed { address } => self.context.handle_dial_failure(address),
-            Input::LinkClosed { link } => self.context.remove_link(link),
+            Input::DialFailed { address } => self
+                .membership
+                .handle_dial_failure(&mut self.context, address),
+            Input::LinkClosed { link } => self.membership.remove_link(&mut self.context, link),
             Input::Received { link, payload } => self.receive_payload(link, payload),
             Input::DatagramLost { link } => self.context.handle_datagram_loss(link),
             Input::ProbeReceived { address, payload } => {
-                self.context.handle_probe(address, &payload)
+                self.membership
+                    .handle_probe(&mut self.context, address, &payload)
             }
             Input::Durable(sequence) => {
                 self.context.durable_sequence = self.context.durable_sequence.max(sequence)
@@ -120,7 +132,9 @@ impl Peer {
         while let Some(timer) = self.context.timers.pop_expired(self.context.now) {
             match timer {
                 Timer::Scheduler => self.handle_waiting_payloads(),
-                Timer::Overlay(timer) => self.context.handle_overlay_timer(timer),
+                Timer::Membership(timer) => self
+                    .membership
+                    .handle_membership_timer(&mut self.context, timer),
                 Timer::Broadcast(timer) => self
                     .broadcast
                     .handle_broadcast_timer(&mut self.context, timer),
@@ -168,7 +182,7 @@ impl Peer {
     /// Stages the state that is worth keeping before a clean stop. The driver then flushes the
     /// store and closes all links.
     pub fn prepare_shutdown(&mut self) {
-        self.context.save_address_book();
+        self.membership.save_address_book(&mut self.context);
         self.context.stop_sync();
     }
 
@@ -196,6 +210,7 @@ impl ComponentHost for Peer {
 
     fn find_component(&mut self, type_id: TypeId) -> Option<(&mut dyn Any, &mut Context)> {
         let components: [&mut dyn Any; _] = [
+            &mut self.membership,
             &mut self.broadcast,
             &mut self.admission,
             &mut self.authoring,

@@ -9,6 +9,6 @@ pub use self::io::{Channel, CloseReason, Event, Input, LinkId, Output};
 pub(crate) use self::jobs::{Callback, ComponentHost, Continuation, create_host_continuation};
 pub use self::jobs::{Job, JobResult};
 pub(crate) use self::timers::{
-    AdmissionTimer, AuthoringTimer, AuthorityTimer, BroadcastTimer, CustodyTimer, ModerationTimer,
-    NamesTimer, Timer, TransfersTimer,
+    AdmissionTimer, AuthoringTimer, AuthorityTimer, BroadcastTimer, CustodyTimer, MembershipTimer,
+    ModerationTimer, NamesTimer, Timer, TransfersTimer,
 };

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use crate::message::broadcast::Tag;
 use crate::message::transfers::ReporterKey;
-use crate::{Context, LinkId, overlay, sync};
+use crate::{Context, LinkId, sync};
 
 /// A timer of one of the components.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Scheduler,
-    Overlay(overlay::OverlayTimer),
+    Membership(MembershipTimer),
     Broadcast(BroadcastTimer),
     Sync(sync::SyncTimer),
     Restoration,
@@ -47,6 +47,14 @@ impl Context {
 
     pub(crate) fn cancel_timer(&mut self, timer: Timer) {
         self.timers.cancel(timer);
+    }
+
+    pub(crate) fn advance_membership_timer(
+        &mut self,
+        timer: MembershipTimer,
+        delay: std::time::Duration,
+    ) {
+        self.advance_timer(Timer::Membership(timer), delay);
     }
 }
 
@@ -126,4 +134,18 @@ pub(crate) enum BroadcastTimer {
     Notice(Tag, u8),
     Receipt(Tag),
     Queue,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MembershipTimer {
+    CongestionRound,
+    Liveness,
+    Selection,
+    Sampling,
+    Reachability,
+    SaveAddressBook,
+    SuspectGossip,
+    Puzzle,
+    Train,
+    Shortcuts,
 }

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 
 use super::message::Request;
 use super::{SyncTimer, Timer};
+use crate::events::PeerEvent;
 use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
 use crate::token_bucket::TokenBucket;
 use crate::{Acceptance, Context, Instant, LinkId};
@@ -193,7 +194,9 @@ impl Context {
             let voucher = response.ok().and_then(|payload| {
                 decode::<Signed<Voucher>>(&payload)
                     .and_then(|voucher| voucher.verify(&peer.community))
-                    .map_err(|error| peer.ban_neighbor(link, &error.into()))
+                    .map_err(|error| {
+                        peer.push_event(PeerEvent::ViolationDetected(link, error.into()))
+                    })
                     .ok()
             });
             let voucher = voucher.filter(|voucher| peer.roles.is_member(&voucher.signer));

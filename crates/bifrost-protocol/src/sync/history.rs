@@ -15,6 +15,7 @@ use super::history_page::{HistoryPage, HistoryQuery, PageBuilder, VersionsRespon
 use super::lookup::Callback;
 use super::message::Request;
 use super::{SyncTimer, Timer};
+use crate::events::PeerEvent;
 use crate::message::routing::RoutedContent;
 use crate::routes::Route;
 use crate::store::StoreError;
@@ -178,7 +179,9 @@ impl Context {
                     (Ok(response), Some(lookup), _) => {
                         (lookup.page).add_response(response, &peer.roles, lookup.required_id);
                     }
-                    (Err(violation), _, Some(link)) => peer.ban_neighbor(link, &violation),
+                    (Err(violation), _, Some(link)) => {
+                        peer.push_event(PeerEvent::ViolationDetected(link, violation))
+                    }
                     _ => {}
                 }
                 peer.complete_history_request(number, link);

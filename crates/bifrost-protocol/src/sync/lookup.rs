@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 
 use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey, decode};
 
-use super::REQUIRED_PARTNER_COUNT;
 use super::message::{RangePage, Request, apply_generation};
 use super::requests::RequestError;
+use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::{Context, LinkId};
 
@@ -175,7 +176,9 @@ impl Context {
             }
         });
         result
-            .inspect_err(|violation| self.ban_neighbor(link, violation))
+            .inspect_err(|violation| {
+                self.push_event(PeerEvent::ViolationDetected(link, violation.clone()))
+            })
             .ok()
     }
 }

@@ -46,6 +46,7 @@ use bifrost_record::{EditId, PeerId};
 use serde::{Deserialize, Serialize};
 
 pub use crate::context::DiskState;
+pub use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::message::Violation;
 use crate::runtime::Timer;
 use crate::store::StoreError;
@@ -57,7 +58,7 @@ pub use history::HistoryScope;
 pub use history_page::{HistoryPage, HistoryQuery, VersionsRequest};
 pub use message::SyncMessage;
 pub use quorum::SyncingCause;
-pub use readiness::{REQUIRED_PARTNER_COUNT, SyncProgress};
+pub use readiness::SyncProgress;
 pub use revert_text::format_revert_summary;
 
 /// Settings of the catch-up. `journal/catch-up.md` has the gain of each.

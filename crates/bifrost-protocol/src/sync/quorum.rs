@@ -2,9 +2,8 @@
 
 use bifrost_record::PeerId;
 
-use super::REQUIRED_PARTNER_COUNT;
 use crate::Context;
-use crate::context::DiskState;
+use crate::context::{DiskState, REQUIRED_PARTNER_COUNT};
 
 /// A neighbor's state when it supplied its versions.
 #[derive(Clone, Copy)]

@@ -13,12 +13,10 @@ use bifrost_record::PeerId;
 use super::quorum::Partner;
 use super::schedule::LinkSchedule;
 use super::{SyncTimer, Timer};
-use crate::context::DiskState;
+use crate::context::{DiskState, REQUIRED_PARTNER_COUNT};
 use crate::links::Link;
 use crate::{Context, Instant, LinkId};
 
-/// The number of partners that a peer reconciles with, if it can reach that many.
-pub const REQUIRED_PARTNER_COUNT: usize = 3;
 /// The wait after every known address has been tried, for addresses that neighbors supply.
 const GRACE_PERIOD: Duration = Duration::from_millis(1500);
 /// The wait if addresses remain untried, which holds for long in a large community.

@@ -20,7 +20,9 @@ use super::message::{
 use super::prefix::{Salt, ShortKey};
 use super::pull::check_response;
 use super::requests::RequestError;
-use super::{REQUIRED_PARTNER_COUNT, SyncTimer, Timer};
+use super::{SyncTimer, Timer};
+use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::store::{Principal, StoreError, StoreReader};
 use crate::{Context, LinkId};
@@ -294,7 +296,7 @@ impl Context {
                             }
                         }
                         Err(violation) => {
-                            peer.ban_neighbor(link, &violation);
+                            peer.push_event(PeerEvent::ViolationDetected(link, violation));
                             lookup.unasked_keys.extend(keys);
                             lookup.skip_source();
                         }

@@ -9,7 +9,9 @@ use rand::RngExt;
 
 use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
-use super::{REQUIRED_PARTNER_COUNT, SyncLink, SyncTimer, Timer};
+use super::{SyncLink, SyncTimer, Timer};
+use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::events::PeerEvent;
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant, LinkId};
 
@@ -277,7 +279,9 @@ impl Context {
                     self.set_checkpoint(pull.started_at);
                 }
             }
-            Err(PullError::Violation(violation)) => self.ban_neighbor(id.link, &violation),
+            Err(PullError::Violation(violation)) => {
+                self.push_event(PeerEvent::ViolationDetected(id.link, violation))
+            }
             Err(PullError::Store(error)) => tracing::warn!(%error, "a pull cannot read the store"),
             Err(error) => tracing::debug!(?error, link = id.link.0, "pull ended early"),
         }

@@ -15,6 +15,7 @@ use super::downloader::{BaseMode, BatchId, QueuedVersion, Work};
 use super::message::{Generations, apply_generation};
 use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
+use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::store::StoreReader;
 use crate::{Context, LinkId};
@@ -149,7 +150,7 @@ impl Context {
             Ok(delivery) => delivery,
             Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
             Err(violation) => {
-                self.ban_neighbor(source, &violation);
+                self.push_event(PeerEvent::ViolationDetected(source, violation));
                 Delivery::default()
             }
         };

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bifrost_record::{VerifiedEdit, VideoKey};
 
-use super::REQUIRED_PARTNER_COUNT;
 use super::lookup::{Callback, MAX_LOOKUP_COUNT, MAX_VERSION_SOURCE_COUNT};
 use super::quorum::Partner;
 use crate::collections::push_bounded;
-use crate::context::DiskState;
+use crate::context::{DiskState, REQUIRED_PARTNER_COUNT};
 use crate::{Acceptance, Context, LinkId};
 
 /// The neighbors that are asked beyond the required ones, so that a slow one delays nothing.

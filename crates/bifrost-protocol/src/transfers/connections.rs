@@ -386,7 +386,7 @@ impl Transfers {
         is_reply: bool,
     ) {
         if let Some(&mut Connection { nonce, .. }) = self.connections.charge_operation(key) {
-            context.record_contact(address);
+            context.push_event(PeerEvent::AddressContacted(address));
             context.push_event(PeerEvent::ConnectionProbeNeeded(
                 address,
                 key,

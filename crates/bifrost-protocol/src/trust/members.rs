@@ -39,4 +39,9 @@ impl Context {
         links.extend((other_links.into_iter()).sample(&mut self.rng, RANDOM_GOSSIP_LINK_COUNT));
         links
     }
+
+    /// The members of an invite that floods are not trusted, so their reports do not count.
+    pub(crate) fn is_trusted_member_link(&self, link: LinkId) -> bool {
+        self.is_member_link(link) && self.links[&link].is_trusted
+    }
 }

@@ -10,6 +10,7 @@ pub(crate) mod flows;
 mod grant_rate;
 mod members;
 pub(crate) mod refusals;
+pub(crate) mod suspects;
 
 use bifrost_record::{PeerId, Role};
 

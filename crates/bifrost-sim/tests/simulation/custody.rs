@@ -84,7 +84,7 @@ fn wait_until_saved(
 /// Lets nothing but custody and link maintenance pass, so that only custodians learn of an edit.
 fn block_spreading(simulation: &mut Simulation) {
     simulation
-        .set_filter(|_, message| matches!(message, Message::Custody(_) | Message::Overlay(_)));
+        .set_filter(|_, message| matches!(message, Message::Custody(_) | Message::Membership(_)));
 }
 
 #[test]

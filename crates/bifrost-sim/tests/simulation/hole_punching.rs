@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bifrost_protocol::message::Message;
-use bifrost_protocol::overlay::OverlayMessage;
+use bifrost_protocol::membership::MembershipMessage;
 use bifrost_sim::{Blueprint, Simulation};
 
 /// Returns whether peers 1 and 2, both behind NAT, become neighbors. Peer 2 learns no address from
@@ -14,9 +14,9 @@ fn run_punch_scenario(seed: u64, forwards_punch_requests: bool) -> bool {
     blueprint.peers[2].inbound = false;
     let mut simulation = Simulation::new(blueprint);
     simulation.set_filter(move |envelope, message| match message {
-        Message::Overlay(OverlayMessage::SampleRequest) => envelope.source != 2,
-        Message::Overlay(OverlayMessage::ReachabilityRequest) => false,
-        Message::Overlay(OverlayMessage::PunchRequest(_)) => forwards_punch_requests,
+        Message::Membership(MembershipMessage::SampleRequest) => envelope.source != 2,
+        Message::Membership(MembershipMessage::ReachabilityRequest) => false,
+        Message::Membership(MembershipMessage::PunchRequest(_)) => forwards_punch_requests,
         _ => true,
     });
     simulation.run_for(Duration::from_secs(10));

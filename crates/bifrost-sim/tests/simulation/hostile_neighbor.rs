@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bifrost_protocol::message::Message;
-use bifrost_protocol::overlay::{OverlayMessage, Status};
+use bifrost_protocol::membership::{MembershipMessage, Status};
 use bifrost_protocol::store::{Store, Table};
 use bifrost_protocol::{Channel, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES};
 use bifrost_record::{decode, encode};
@@ -31,7 +31,7 @@ fn frame_of_many_messages_is_a_violation_and_gets_no_reply() {
     let mut simulation = start_community();
     let victim = simulation.list_neighbors(GUEST)[0];
     let sent_before = simulation.get_counter(victim, "sent_message_bytes", "overlay");
-    let frame = repeat_message(OverlayMessage::SampleRequest, MAX_FRAME_BYTES);
+    let frame = repeat_message(MembershipMessage::SampleRequest, MAX_FRAME_BYTES);
     assert!(simulation.inject_bytes(GUEST, victim, Channel::Control, frame));
     simulation.run_for(Duration::from_secs(2));
     assert_eq!(simulation.get_counter(victim, "links", "violation"), 1);
@@ -44,7 +44,7 @@ fn datagrams_of_many_requests_are_answered_at_a_bounded_rate() {
     let mut simulation = start_community();
     let victim = simulation.list_neighbors(GUEST)[0];
     let sent_before = simulation.get_counter(victim, "sent_message_bytes", "overlay");
-    let datagram = repeat_message(OverlayMessage::SampleRequest, MAX_DATAGRAM_BYTES);
+    let datagram = repeat_message(MembershipMessage::SampleRequest, MAX_DATAGRAM_BYTES);
     for _ in 0..5000 {
         simulation.inject_bytes(GUEST, victim, Channel::Datagram, datagram.clone());
         simulation.run_for(Duration::from_millis(1));
@@ -83,8 +83,8 @@ fn one_neighbor_cannot_replace_the_address_book() {
     };
     for port in 1..2000 {
         for message in [
-            OverlayMessage::ForwardedPort(port),
-            OverlayMessage::Status(status),
+            MembershipMessage::ForwardedPort(port),
+            MembershipMessage::Status(status),
         ] {
             assert!(simulation.inject_message(MEMBER, victim, Channel::Control, message));
         }

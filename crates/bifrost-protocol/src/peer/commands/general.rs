@@ -1,5 +1,6 @@
 //! The commands and queries that need no component.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bifrost_record::{Charter, EditId, InviteId, PeerId, RoleTable, SigningContext, Verified};
@@ -124,5 +125,15 @@ impl Peer {
     /// Returns whether this peer is the root of a stripe.
     pub fn is_root(&self) -> bool {
         self.context.is_root()
+    }
+
+    /// Returns whether strangers can reach this peer.
+    pub fn accepts_inbound(&self) -> bool {
+        self.context.accepts_inbound()
+    }
+
+    /// Lists addresses for a new ticket: this peer's own, then those of its neighbors.
+    pub fn list_ticket_addresses(&self) -> Vec<SocketAddr> {
+        self.context.list_ticket_addresses()
     }
 }

@@ -18,3 +18,4 @@ impl Peer {
     }
 }
 mod broadcast;
+mod membership;

@@ -7,7 +7,7 @@ fn archive_gets_the_loser_of_a_partition_that_closed_no_link() {
     let mut simulation = start_simulation(Blueprint::with_members(1, 8));
     simulation.set_filter(|envelope, message| {
         (envelope.source < 4) == (envelope.destination < 4)
-            || matches!(message, Message::Overlay(_))
+            || matches!(message, Message::Membership(_))
     });
     let loser = submit_edit(&mut simulation, 4, 0);
     wait_until_saved(&mut simulation, Duration::from_secs(10), 4, &loser);
@@ -16,7 +16,7 @@ fn archive_gets_the_loser_of_a_partition_that_closed_no_link() {
     simulation.set_filter(|envelope, message| {
         envelope.source < 4
             || envelope.destination >= 4
-            || matches!(message, Message::Overlay(_) | Message::Custody(_))
+            || matches!(message, Message::Membership(_) | Message::Custody(_))
     });
     assert!(get_status(&simulation, 0, &loser).is_none());
     simulation.kill(4);

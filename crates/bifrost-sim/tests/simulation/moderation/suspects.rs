@@ -6,7 +6,7 @@ use std::ops::Range;
 use bifrost_protocol::broadcast::BroadcastMessage;
 use bifrost_protocol::custody::{BatchContent, CustodyMessage, SaveState};
 use bifrost_protocol::message::Message;
-use bifrost_protocol::overlay::{OverlayMessage, Probe, Puzzle, Solution, SuspectReport};
+use bifrost_protocol::membership::{MembershipMessage, Probe, Puzzle, Solution, SuspectReport};
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_protocol::{Channel, Input, Output};
 use bifrost_record::{decode, encode};
@@ -53,7 +53,7 @@ fn send_reports(simulation: &mut Simulation, source: usize, suspects: Range<usiz
         .map(|index| SuspectReport::from_address(&community, simulation.get_address(index)))
         .collect();
     for neighbor in simulation.list_neighbors(source) {
-        let message = OverlayMessage::SuspectReports(reports.clone());
+        let message = MembershipMessage::SuspectReports(reports.clone());
         simulation.inject_message(source, neighbor, Channel::Control, message);
     }
     simulation.run_for(seconds(5));
@@ -240,7 +240,7 @@ fn assert_forgotten_guest_converges(seed: u64, ring_size: usize, core_count: usi
     // The reporter accepts any link and serves nothing, so that the guest is not isolated.
     simulation.set_filter(move |envelope, message| {
         envelope.source != reporter
-            || matches!(message, Message::Overlay(_) | Message::Authority(_))
+            || matches!(message, Message::Membership(_) | Message::Authority(_))
     });
     let edit = submit_edit(&mut simulation, 0, 0, "Missed by the guest");
     ring.clone().for_each(|index| simulation.start(index));

@@ -185,8 +185,8 @@ fn peer_requests_addresses_again_after_its_links_were_silent() {
         let requested = std::sync::Arc::new(std::sync::OnceLock::new());
         let shared = requested.clone();
         simulation.set_filter(move |envelope, message| {
-            use bifrost_protocol::overlay::OverlayMessage::SampleRequest;
-            if envelope.source == 2 && matches!(message, Message::Overlay(SampleRequest)) {
+            use bifrost_protocol::membership::MembershipMessage::SampleRequest;
+            if envelope.source == 2 && matches!(message, Message::Membership(SampleRequest)) {
                 shared.get_or_init(|| ());
             }
             true

@@ -8,15 +8,12 @@ use std::ops::Range;
 
 use bifrost_record::CommunityId;
 
-/// With 4 parts, a solution takes over 4 times its mean in 1 of 10,000 cases; with 1, in 1 of 55.
-const SOLUTION_PART_COUNT: usize = 4;
+use crate::message::membership::{SOLUTION_PART_COUNT, Solution};
+
 /// The lowest level that a challenger accepts.
 pub(super) const MIN_LEVEL: u32 = 2;
 /// The level that every challenger accepts, whatever the demand.
 pub(super) const MAX_LEVEL: u32 = 8;
-
-/// Distinct counters, the one with the lowest hash first.
-pub type Solution = [u64; SOLUTION_PART_COUNT];
 
 /// The hash function of one challenge.
 #[derive(Clone, Copy)]

@@ -9,11 +9,11 @@ use std::time::Duration;
 use crate::{Instant, LinkId};
 
 /// The padding of each full packet.
-pub(super) const TRAIN_PADDING_BYTES: usize = 1300;
+pub(crate) const TRAIN_PADDING_BYTES: usize = 1300;
 /// The same with the headers of the message, the transport, UDP and IP.
 const TRAIN_PACKET_BITS: u64 = (TRAIN_PADDING_BYTES as u64 + 43) * 8;
 /// The full packets of the longest train.
-pub(super) const MAX_TRAIN_PACKET_COUNT: u8 = 6;
+pub(crate) const MAX_TRAIN_PACKET_COUNT: u8 = 6;
 /// A train that takes this long is accurate despite jitter.
 const TARGET_TRAIN_DURATION: Duration = Duration::from_millis(8);
 /// The longest train cannot tell faster links apart.
@@ -38,7 +38,7 @@ const RECHECK_INTERVAL_PER_PACKET: Duration = Duration::from_secs(5);
 
 /// The sender's side.
 #[derive(Default)]
-pub(super) struct UplinkEstimator {
+pub(crate) struct UplinkEstimator {
     /// Zero until the first series ends.
     rate_kbps: u16,
     /// Of the current series.
@@ -158,12 +158,12 @@ impl UplinkEstimator {
 }
 
 impl TrainReceiver {
-    pub(super) fn record_start(&mut self, now: Instant) {
+    pub(crate) fn record_start(&mut self, now: Instant) {
         (self.started_at, self.packet_count) = (Some(now), 0);
     }
 
     /// Returns the number of full packets and their duration, if this one ends a train.
-    pub(super) fn record_packet(&mut self, now: Instant, is_last: bool) -> Option<(u8, Duration)> {
+    pub(crate) fn record_packet(&mut self, now: Instant, is_last: bool) -> Option<(u8, Duration)> {
         self.packet_count = self.packet_count.saturating_add(1);
         let started_at = self.started_at.take_if(|_| is_last)?;
         Some((self.packet_count, now - started_at))

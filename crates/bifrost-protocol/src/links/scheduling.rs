@@ -16,7 +16,7 @@ const RISE_TIME: Duration = MIN_PAUSE_DURATION;
 const DECAY_TIME: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
-pub(super) struct SchedulingDelay {
+pub(crate) struct SchedulingDelay {
     estimate: Duration,
     updated_at: Instant,
     pause_remembered_until: Instant,
@@ -44,11 +44,11 @@ impl SchedulingDelay {
 impl Context {
     /// The earliest timer is late by `delay`.
     pub(crate) fn record_scheduling_delay(&mut self, delay: Duration) {
-        self.overlay.scheduling.record_sample(self.now, delay);
+        self.scheduling_delay.record_sample(self.now, delay);
     }
 
     pub(crate) fn get_scheduling_delay(&self) -> Duration {
-        self.overlay.scheduling.estimate
+        self.scheduling_delay.estimate
     }
 }
 

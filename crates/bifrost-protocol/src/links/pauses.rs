@@ -6,8 +6,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::OverlayMessage;
-use crate::message::overlay::RequestKind;
+use crate::events::PeerEvent;
+use crate::message::membership::{MembershipMessage, RequestKind};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Datagrams that were sent before a confirmation arrive at most this long after it.
@@ -80,30 +80,30 @@ impl Context {
                 RequestKind::Endorsement => "ignored_endorsement_pause",
                 RequestKind::Push => "ignored_push_pause",
             };
-            self.close_offending_link(link, label);
+            self.push_event(PeerEvent::PauseIgnored(link, label));
         } else {
             let pause_ms = pause.as_millis() as u32;
             self.send(
                 link,
                 Channel::Control,
-                OverlayMessage::Pause { kind, pause_ms },
+                MembershipMessage::Pause { kind, pause_ms },
             );
         }
     }
 
-    pub(super) fn handle_pause(&mut self, link: LinkId, kind: RequestKind, pause_ms: u32) {
+    pub(crate) fn handle_pause(&mut self, link: LinkId, kind: RequestKind, pause_ms: u32) {
         if let Some(state) = self.links.get_mut(&link) {
             let pause = Duration::from_millis(pause_ms.into()).min(MAX_PAUSE);
             state.pauses.own_pause_ends[kind as usize] = self.now + pause;
             self.send(
                 link,
                 Channel::Control,
-                OverlayMessage::PauseConfirmation(kind),
+                MembershipMessage::PauseConfirmation(kind),
             );
         }
     }
 
-    pub(super) fn handle_pause_confirmation(&mut self, link: LinkId, kind: RequestKind) {
+    pub(crate) fn handle_pause_confirmation(&mut self, link: LinkId, kind: RequestKind) {
         if let Some(state) = self.links.get_mut(&link)
             && let demand = &mut state.pauses.demands[kind as usize]
             && demand.unconfirmed_since.take().is_some()

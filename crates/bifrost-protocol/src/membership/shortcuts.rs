@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::selection::{ANSWER_LIFETIME, LinkPurpose, PROBE_TIMEOUT};
-use super::{OverlayMessage, OverlayTimer};
+use super::selection::ANSWER_LIFETIME;
+use super::{Membership, MembershipTimer};
 use crate::links::is_plausible_address;
+use crate::links::outbound::{LinkPurpose, PROBE_TIMEOUT};
+use crate::message::membership::MembershipMessage;
 use crate::stripes::Stripe;
 use crate::{Channel, Context, Instant, LinkId};
 
@@ -41,34 +43,34 @@ pub(super) struct ShortcutState {
     attempts: BTreeMap<u8, (u32, Instant)>,
 }
 
-impl Context {
-    pub(super) fn seek_shortcuts(&mut self) {
-        if !self.is_root() {
+impl Membership {
+    pub(super) fn seek_shortcuts(&mut self, context: &mut Context) {
+        if !context.is_root() {
             return;
         }
-        self.dial_shortcuts();
-        let gaps = self.list_uncovered_stripes();
-        let vacancy_count = self.count_vacancies(LinkPurpose::Shortcut).0;
-        let dial_count = self.count_dials(LinkPurpose::Shortcut);
-        let state = &mut self.overlay.shortcuts;
+        self.dial_shortcuts(context);
+        let gaps = self.list_uncovered_stripes(context);
+        let vacancy_count = context.count_vacancies(LinkPurpose::Shortcut).0;
+        let dial_count = context.count_dials(LinkPurpose::Shortcut);
+        let state = &mut self.shortcuts;
         state.attempts.retain(|stripe, _| gaps.contains_key(stripe));
         let due_gaps = gaps.into_iter().filter(|(stripe, _)| {
-            (state.attempts.get(stripe)).is_none_or(|(_, allowed_at)| *allowed_at <= self.now)
+            (state.attempts.get(stripe)).is_none_or(|(_, allowed_at)| *allowed_at <= context.now)
         });
         let search_count = MAX_SEARCH_COUNT.saturating_sub(state.searches.len() + dial_count);
-        let mut gaps = due_gaps.sample(&mut self.rng, search_count.min(vacancy_count));
+        let mut gaps = due_gaps.sample(&mut context.rng, search_count.min(vacancy_count));
         // Stripes that share their closest neighbor are mostly rooted in one region.
         gaps.retain(|&(stripe, link)| {
             let is_new = state.searches.values().all(|search| search.link != link);
             if is_new {
                 let (count, allowed_at) = state.attempts.entry(stripe).or_default();
                 *count = (*count + 1).min(MAX_DOUBLING_COUNT);
-                *allowed_at = self.now + SEARCH_INTERVAL * (1 << *count);
+                *allowed_at = context.now + SEARCH_INTERVAL * (1 << *count);
                 state.searches.insert(
                     stripe,
                     Search {
                         link,
-                        sent_at: self.now,
+                        sent_at: context.now,
                         addresses: None,
                     },
                 );
@@ -76,18 +78,18 @@ impl Context {
             is_new
         });
         for (stripe, link) in gaps {
-            self.send(
+            context.send(
                 link,
                 Channel::Datagram,
-                OverlayMessage::ShortcutRequest { stripe },
+                MembershipMessage::ShortcutRequest { stripe },
             );
         }
     }
 
     /// Ends the searches whose probes have had time to return, with a dial if one was answered.
-    fn dial_shortcuts(&mut self) {
-        let searches = self.overlay.shortcuts.searches.extract_if(.., |_, search| {
-            self.now - search.sent_at
+    fn dial_shortcuts(&mut self, context: &mut Context) {
+        let searches = self.shortcuts.searches.extract_if(.., |_, search| {
+            context.now - search.sent_at
                 >= search
                     .addresses
                     .as_ref()
@@ -97,63 +99,75 @@ impl Context {
             .filter_map(|(_, search)| search.addresses)
             .collect();
         for addresses in answers {
-            let candidates = self.list_candidates();
+            let candidates = self.list_candidates(context);
             let is_available = |address: &SocketAddr| {
                 (candidates.iter())
                     .any(|candidate| candidate.address == *address && candidate.is_trusted)
             };
-            if !addresses.iter().any(|address| self.is_connected(*address))
+            if !addresses
+                .iter()
+                .any(|address| context.is_connected(*address))
                 && let Some(address) = addresses.into_iter().find(is_available)
             {
-                self.metrics.add("links", "shortcut", 1);
-                self.dial_for(address, LinkPurpose::Shortcut);
+                context.metrics.add("links", "shortcut", 1);
+                self.dial_for(context, address, LinkPurpose::Shortcut);
             }
         }
     }
 
-    pub(super) fn handle_shortcut_request(&mut self, link: LinkId, stripe: u8) {
-        if self.try_take_probe_token(link) {
-            let mut addresses = self.list_addresses_near_root(stripe);
+    pub(super) fn handle_shortcut_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        stripe: u8,
+    ) {
+        if self.try_take_probe_token(context, link) {
+            let mut addresses = self.list_addresses_near_root(context, stripe);
             addresses.truncate(ADDRESS_COUNT);
-            self.send(
+            context.send(
                 link,
                 Channel::Datagram,
-                OverlayMessage::Shortcuts { stripe, addresses },
+                MembershipMessage::Shortcuts { stripe, addresses },
             );
         }
     }
 
     pub(super) fn handle_shortcuts(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         stripe: u8,
         mut addresses: Vec<SocketAddr>,
     ) {
-        let search = self.overlay.shortcuts.searches.get_mut(&stripe);
+        let search = self.shortcuts.searches.get_mut(&stripe);
         let search = search.filter(|search| search.link == link && search.addresses.is_none());
-        let Some((search, source)) = search.zip(self.links.get(&link)) else {
+        let Some((search, source)) = search.zip(context.links.get(&link)) else {
             return;
         };
         addresses.truncate(ADDRESS_COUNT);
         addresses.retain(|address| is_plausible_address(*address, source.address));
-        (search.sent_at, search.addresses) = (self.now, Some(addresses.clone()));
+        (search.sent_at, search.addresses) = (context.now, Some(addresses.clone()));
         for address in addresses {
-            if !self.is_own_address(address) && !self.is_connected(address) {
-                self.overlay.book.add_unverified(address, &mut self.rng);
-                self.send_ping_probe(address);
+            if !self.is_own_address(context, address) && !context.is_connected(address) {
+                context
+                    .address_book
+                    .add_unverified(address, &mut context.rng);
+                self.send_ping_probe(context, address);
             }
         }
-        self.advance_overlay_timer(OverlayTimer::Shortcuts, PROBE_TIMEOUT * 3 / 2);
+        context.advance_membership_timer(MembershipTimer::Shortcuts, PROBE_TIMEOUT * 3 / 2);
     }
 
     /// Maps each stripe whose root is far from all neighbors to the neighbor that is nearest to it.
-    pub(crate) fn list_uncovered_stripes(&self) -> BTreeMap<u8, LinkId> {
-        let mut candidates = self.list_parent_candidates();
+    pub(crate) fn list_uncovered_stripes(&self, context: &Context) -> BTreeMap<u8, LinkId> {
+        let mut candidates = context.list_parent_candidates();
         candidates.retain(|candidate| candidate.is_trusted);
         let find_gap = |(stripe, index): (&Stripe, u8)| {
             let offers = candidates.iter().filter_map(|candidate| {
                 let offer = candidate.routes.offers[usize::from(index)];
-                let relay_delay = self.links[&candidate.link].get_capacity().get_relay_delay();
+                let relay_delay = context.links[&candidate.link]
+                    .get_capacity()
+                    .get_relay_delay();
                 (offer.generation != 0 && offer.generation == stripe.route.generation).then_some((
                     offer
                         .delay_ms
@@ -165,16 +179,25 @@ impl Context {
             let (entry_delay_ms, delay_ms, link) = offers.min()?;
             (entry_delay_ms > MAX_ENTRY_DELAY_MS && delay_ms != 0).then_some((index, link))
         };
-        self.stripes.iter().zip(0..).filter_map(find_gap).collect()
+        context
+            .stripes
+            .iter()
+            .zip(0..)
+            .filter_map(find_gap)
+            .collect()
     }
 
     /// Lists the relays among the neighbors that are nearer to the root of `stripe` than this peer,
     /// nearest first.
-    pub(crate) fn list_addresses_near_root(&self, stripe: u8) -> Vec<SocketAddr> {
-        let Some(Stripe { route, .. }) = self.stripes.get(usize::from(stripe)) else {
+    pub(crate) fn list_addresses_near_root(
+        &self,
+        context: &Context,
+        stripe: u8,
+    ) -> Vec<SocketAddr> {
+        let Some(Stripe { route, .. }) = context.stripes.get(usize::from(stripe)) else {
             return Vec::new();
         };
-        let mut relays: Vec<_> = (self.list_neighbor_routes())
+        let mut relays: Vec<_> = (context.list_neighbor_routes())
             .map(|(_, state, routes)| (routes.offers[usize::from(stripe)], state))
             .filter(|(offer, state)| {
                 state.is_backbone()

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::OverlayTimer;
 use super::round_trip::EchoPurpose;
+use crate::runtime::MembershipTimer;
 use crate::{Context, Instant};
 
 /// A reply is late beyond this excess over the link's usual round trip.
@@ -31,7 +31,7 @@ const CLEAR_ROUND_COUNT: u8 = 3;
 const CONGESTION_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct CongestionState {
+pub(crate) struct CongestionState {
     pub is_congested: bool,
     suspicion_allowed_at: Instant,
     /// In the future while the first request of a test has no reply.
@@ -45,24 +45,24 @@ pub(super) struct CongestionState {
 
 impl Context {
     pub(crate) fn was_recently_congested(&self) -> bool {
-        self.now < self.overlay.congestion.remembered_until
+        self.now < self.congestion.remembered_until
     }
 
     /// Returns whether a test for congestion has started and has no result yet.
     pub(crate) fn is_congestion_test_open(&self) -> bool {
-        let state = &self.overlay.congestion;
+        let state = &self.congestion;
         self.now < state.unanswered_until || state.round_balance.is_some()
     }
 
     /// A full queue drops packets, so a loss may mean congestion.
-    pub(super) fn suspect_congestion_after_loss(&mut self) {
-        self.overlay.congestion.lossy_until = self.now + LOSS_MEMORY;
+    pub(crate) fn suspect_congestion_after_loss(&mut self) {
+        self.congestion.lossy_until = self.now + LOSS_MEMORY;
         self.suspect_congestion();
     }
 
     /// Tests for congestion, because a packet was lost or an answer is late.
     pub(crate) fn suspect_congestion(&mut self) {
-        let state = &mut self.overlay.congestion;
+        let state = &mut self.congestion;
         if self.now >= state.suspicion_allowed_at && state.round_balance.is_none() {
             state.suspicion_allowed_at = self.now + SUSPICION_INTERVAL;
             state.unanswered_until = self.now + UNANSWERED_TEST_DURATION;
@@ -71,24 +71,24 @@ impl Context {
     }
 
     /// An echo came `delay` later than usual.
-    pub(super) fn record_queue_delay(&mut self, delay: Duration) {
-        let is_link_suspect = !self.is_ready() || self.now < self.overlay.congestion.lossy_until;
+    pub(crate) fn record_queue_delay(&mut self, delay: Duration) {
+        let is_link_suspect = !self.is_ready() || self.now < self.congestion.lossy_until;
         let is_late = delay
             > if is_link_suspect {
                 MAX_QUEUE_DELAY
             } else {
                 MAX_LOSSLESS_QUEUE_DELAY
             };
-        self.overlay.congestion.unanswered_until = self.now;
-        match &mut self.overlay.congestion.round_balance {
+        self.congestion.unanswered_until = self.now;
+        match &mut self.congestion.round_balance {
             Some(balance) => *balance += if is_late { 1 } else { -1 },
             None if is_late => self.start_congestion_round(1, FIRST_ROUND_DURATION),
             None => {}
         }
     }
 
-    pub(super) fn end_congestion_round(&mut self) {
-        let state = &mut self.overlay.congestion;
+    pub(crate) fn end_congestion_round(&mut self) {
+        let state = &mut self.congestion;
         if state
             .round_balance
             .take()
@@ -104,15 +104,15 @@ impl Context {
             state.clear_round_count = state.clear_round_count.saturating_add(1);
             state.is_congested &= state.clear_round_count < CLEAR_ROUND_COUNT;
         }
-        if self.overlay.congestion.is_congested {
+        if self.congestion.is_congested {
             self.start_congestion_round(0, ROUND_DURATION);
         }
         self.send_status_to_all();
     }
 
     fn start_congestion_round(&mut self, balance: i32, duration: Duration) {
-        self.overlay.congestion.round_balance = Some(balance);
-        self.advance_overlay_timer(OverlayTimer::CongestionRound, duration);
+        self.congestion.round_balance = Some(balance);
+        self.advance_membership_timer(MembershipTimer::CongestionRound, duration);
         self.send_queue_tests(ROUND_LINK_COUNT);
     }
 

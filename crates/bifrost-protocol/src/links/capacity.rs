@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use serde::{Deserialize, Serialize};
 
 use super::round_trip::EchoPurpose;
 use super::uplink::{MAX_TRAIN_PACKET_COUNT, TRAIN_PADDING_BYTES, UplinkEstimator};
-use super::{OverlayMessage, OverlayTimer};
 use crate::links::Link;
+use crate::message::membership::{Capacity, MembershipMessage};
+use crate::runtime::MembershipTimer;
 use crate::{Channel, Context, Instant, LinkId};
 
 /// The full packets of the longest train of a peer that will hardly relay.
@@ -35,8 +35,6 @@ const MIN_SEND_DELAY_MS: u16 = 2;
 const MAX_SEND_DELAY_MS: u16 = 64;
 /// Above this send delay, a peer accepts proportionally fewer inbound links.
 const FULL_LINK_COUNT_SEND_DELAY_MS: u16 = 8;
-/// The links that a peer behind a NAT accepts through open mappings, if relays are at hand.
-const MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT: usize = 6;
 /// The send delay at which a peer stops relaying.
 const NO_RELAY_SEND_DELAY_MS: u16 = 16;
 /// After this peer has sent or received a large frame, its queue says nothing about its uplink.
@@ -46,17 +44,8 @@ const MIN_BULK_BYTES: usize = 16 * 1024;
 const CONGESTION_COST_MS: u16 = 200;
 const MAX_REPLY_ALLOWANCE: Duration = Duration::from_millis(500);
 
-/// What a peer says of its access link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Capacity {
-    /// The measured rate in kilobits per second, or zero if it is unknown.
-    pub uplink_kbps: u16,
-    /// Whether all packets are waiting in a queue at present.
-    pub is_congested: bool,
-}
-
 #[derive(Default)]
-pub(super) struct CapacityState {
+pub(crate) struct CapacityState {
     uplink: UplinkEstimator,
     burst_test_allowed_at: Instant,
     bulk_drained_at: Instant,
@@ -114,8 +103,8 @@ impl Link {
 impl Context {
     pub(crate) fn get_capacity(&self) -> Capacity {
         Capacity {
-            uplink_kbps: self.overlay.capacity.uplink.get_rate_kbps(),
-            is_congested: self.overlay.congestion.is_congested,
+            uplink_kbps: self.capacity.uplink.get_rate_kbps(),
+            is_congested: self.congestion.is_congested,
         }
     }
 
@@ -156,18 +145,6 @@ impl Context {
         self.is_bottleneck(NO_RELAY_SEND_DELAY_MS)
     }
 
-    /// Returns whether this peer is behind a NAT, has its share of inbound links, and knows of enough
-    /// relays for further dialers.
-    pub(super) fn should_defer_to_relays(&self) -> bool {
-        let is_relay = |link: &&Link| {
-            link.is_trusted && link.status.is_some_and(|status| status.accepts_inbound)
-        };
-        !self.accepts_inbound()
-            && self.links.values().filter(|link| link.is_inbound).count()
-                >= MAX_OUTBOUND_ONLY_INBOUND_LINK_COUNT
-            && self.links.values().filter(is_relay).count() >= self.config.overlay.near_link_count
-    }
-
     /// Returns how many inbound links the access link can serve.
     pub(crate) fn get_inbound_link_limit(&self) -> usize {
         let limit = self.config.overlay.max_inbound_link_count;
@@ -180,15 +157,14 @@ impl Context {
 
     pub(crate) fn record_bulk_frame(&mut self, size_bytes: usize) {
         if size_bytes >= MIN_BULK_BYTES {
-            self.overlay.capacity.bulk_drained_at = self.now + BULK_DRAIN_TIME;
+            self.capacity.bulk_drained_at = self.now + BULK_DRAIN_TIME;
         }
     }
 
     /// Sends a packet train if one is due. A peer that relays nothing needs none.
-    pub(super) fn measure_uplink(&mut self) {
+    pub(crate) fn measure_uplink(&mut self) {
         let can_relay = self.accepts_inbound() || self.roles.is_member(&self.peer_id());
-        if self.now < self.overlay.capacity.uplink.get_due_time() || !self.is_ready() || !can_relay
-        {
+        if self.now < self.capacity.uplink.get_due_time() || !self.is_ready() || !can_relay {
             return;
         }
         // The receiver's downlink would otherwise be the narrowest link.
@@ -202,14 +178,14 @@ impl Context {
             true => MAX_TRAIN_PACKET_COUNT,
             false => MAX_OUTBOUND_ONLY_TRAIN_PACKET_COUNT,
         };
-        let uplink = &mut self.overlay.capacity.uplink;
+        let uplink = &mut self.capacity.uplink;
         let packet_count = uplink.start_train(self.now, link, max_packet_count);
         self.metrics
             .add("congestion", "train_packets", packet_count.into());
-        self.send(link, Channel::Datagram, OverlayMessage::TrainStart);
+        self.send(link, Channel::Datagram, MembershipMessage::TrainStart);
         for number in 1..=packet_count {
             self.flush_datagram(link);
-            let message = OverlayMessage::TrainPacket {
+            let message = MembershipMessage::TrainPacket {
                 is_last: number == packet_count,
                 padding: vec![0; TRAIN_PADDING_BYTES],
             };
@@ -220,21 +196,21 @@ impl Context {
     }
 
     fn schedule_train(&mut self) {
-        let delay = self.overlay.capacity.uplink.get_due_time() - self.now;
-        self.advance_overlay_timer(OverlayTimer::Train, delay);
+        let delay = self.capacity.uplink.get_due_time() - self.now;
+        self.advance_membership_timer(MembershipTimer::Train, delay);
     }
 
-    pub(super) fn handle_train_start(&mut self, link: LinkId) {
+    pub(crate) fn handle_train_start(&mut self, link: LinkId) {
         if let Some(state) = self.links.get_mut(&link) {
             state.train.record_start(self.now);
         }
     }
 
-    pub(super) fn handle_train_packet(&mut self, link: LinkId, is_last: bool) {
+    pub(crate) fn handle_train_packet(&mut self, link: LinkId, is_last: bool) {
         if let Some(state) = self.links.get_mut(&link)
             && let Some((packet_count, duration)) = state.train.record_packet(self.now, is_last)
         {
-            let message = OverlayMessage::TrainReport {
+            let message = MembershipMessage::TrainReport {
                 packet_count,
                 duration_us: duration.as_micros().try_into().unwrap_or(u32::MAX),
             };
@@ -242,9 +218,9 @@ impl Context {
         }
     }
 
-    pub(super) fn handle_train_report(&mut self, link: LinkId, packet_count: u8, duration_us: u32) {
+    pub(crate) fn handle_train_report(&mut self, link: LinkId, packet_count: u8, duration_us: u32) {
         let duration = Duration::from_micros(duration_us.into());
-        (self.overlay.capacity.uplink).record_report(self.now, link, packet_count, duration);
+        (self.capacity.uplink).record_report(self.now, link, packet_count, duration);
         self.schedule_train();
         self.send_status_to_all();
     }
@@ -252,7 +228,7 @@ impl Context {
     /// This peer is about to send a message of `size_bytes` to each of `links`, in order. An echo
     /// of the last copy shows whether the uplink has become slower than its estimate.
     pub(crate) fn test_burst_delay(&mut self, links: &[LinkId], size_bytes: usize) {
-        if self.now < self.overlay.capacity.burst_test_allowed_at {
+        if self.now < self.capacity.burst_test_allowed_at {
             return;
         }
         // A congested neighbor would add its own delay, and an untrusted one any that it likes.
@@ -263,29 +239,29 @@ impl Context {
         if let Some(index) = links.iter().rposition(is_suitable)
             && let burst_bytes @ MIN_BURST_BYTES.. = (index + 1) * size_bytes
         {
-            self.overlay.capacity.burst_test_allowed_at = self.now + BURST_TEST_INTERVAL;
+            self.capacity.burst_test_allowed_at = self.now + BURST_TEST_INTERVAL;
             self.add_echo_request(links[index], EchoPurpose::Burst { burst_bytes });
         }
     }
 
     /// The echo after a burst of `burst_bytes` came `delay` later than usual.
-    pub(super) fn record_burst_delay(&mut self, delay: Duration, burst_bytes: usize) {
+    pub(crate) fn record_burst_delay(&mut self, delay: Duration, burst_bytes: usize) {
         let expected_delay = self.get_capacity().compute_send_time(burst_bytes);
         if delay > 2 * expected_delay + IGNORED_BURST_DELAY && self.is_free_of_catch_up() {
-            self.overlay.capacity.uplink.request_recheck();
+            self.capacity.uplink.request_recheck();
             self.schedule_train();
         }
     }
 
-    pub(super) fn record_lasting_congestion(&mut self) {
+    pub(crate) fn record_lasting_congestion(&mut self) {
         if self.is_free_of_catch_up() {
-            self.overlay.capacity.uplink.record_congestion();
+            self.capacity.uplink.record_congestion();
             self.schedule_train();
         }
     }
 
     /// A catch-up, in either direction, fills any link.
     fn is_free_of_catch_up(&self) -> bool {
-        self.is_ready() && self.now >= self.overlay.capacity.bulk_drained_at
+        self.is_ready() && self.now >= self.capacity.bulk_drained_at
     }
 }

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::OverlayMessage;
 use crate::links::Link;
+use crate::message::membership::MembershipMessage;
 use crate::{Channel, Context, LinkId};
 
 /// The first datagrams of a link can overtake its handshake, and are then dropped. The gap shows
@@ -50,19 +50,19 @@ impl LossEstimator {
 impl Context {
     /// Returns whether packets on `link` need redundancy.
     pub(crate) fn is_link_lossy(&self, link: &Link) -> bool {
-        link.loss.is_lossy || self.overlay.access_link_loss.is_lossy
+        link.loss.is_lossy || self.access_link_loss.is_lossy
     }
 
     /// Returns whether a datagram to or from a trusted neighbor was lost lately.
     pub(crate) fn has_recent_loss(&self) -> bool {
-        self.overlay.access_link_loss.remaining_datagram_count > 0
+        self.access_link_loss.remaining_datagram_count > 0
     }
 
     /// A packet was sent or received on `link`.
     pub(crate) fn count_packet(&mut self, link: LinkId) {
         if let Some(state) = self.links.get_mut(&link) {
             if state.is_trusted && !state.loss.is_lossy {
-                self.overlay.access_link_loss.record_datagram();
+                self.access_link_loss.record_datagram();
             }
             state.loss.record_datagram();
         }
@@ -71,21 +71,21 @@ impl Context {
     /// A datagram from the neighbor on `link` did not arrive.
     pub(crate) fn handle_datagram_loss(&mut self, link: LinkId) {
         if let Some(state) = self.links.get_mut(&link)
-            && !self.overlay.scheduling.was_recently_paused(self.now)
+            && !self.scheduling_delay.was_recently_paused(self.now)
             && (std::mem::replace(&mut state.loss.has_had_gap, true)
                 || self.now - state.opened_at >= MIN_LINK_AGE)
         {
             self.metrics.add("links", "datagram_lost", 1);
-            self.send(link, Channel::Datagram, OverlayMessage::Loss);
+            self.send(link, Channel::Datagram, MembershipMessage::Loss);
             self.record_loss(link);
         }
     }
 
     /// A few bad neighbors do not make all links lossy, because their own links stop counting.
-    pub(super) fn record_loss(&mut self, link: LinkId) {
+    pub(crate) fn record_loss(&mut self, link: LinkId) {
         if let Some(state) = self.links.get_mut(&link) {
             if state.is_trusted && !state.loss.is_lossy {
-                (self.overlay.access_link_loss).record_loss(ACCESS_LINK_EXCESS_LOSS_COUNT);
+                (self.access_link_loss).record_loss(ACCESS_LINK_EXCESS_LOSS_COUNT);
             }
             state.loss.record_loss(LINK_EXCESS_LOSS_COUNT);
         }

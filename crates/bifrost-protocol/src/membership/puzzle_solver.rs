@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
-use super::puzzle::{MAX_LEVEL, MIN_LEVEL, Puzzle, Solution};
-use super::selection::{ANSWER_LIFETIME, PROBE_ROUND_DURATION, PROBE_TIMEOUT};
-use super::{LinkPurpose, OverlayTimer, Probe};
+use super::puzzle::{MAX_LEVEL, MIN_LEVEL, Puzzle};
+use super::selection::{ANSWER_LIFETIME, PROBE_ROUND_DURATION};
+use super::{Membership, MembershipTimer};
 use crate::collections::push_bounded;
-use crate::sync::REQUIRED_PARTNER_COUNT;
+use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::links::outbound::{LinkPurpose, PROBE_TIMEOUT};
+use crate::message::membership::{Probe, Solution};
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant};
 
@@ -64,26 +66,31 @@ impl Default for PuzzleSolver {
     }
 }
 
-impl Context {
+impl Membership {
     /// `address` answered a ping of this peer with a challenge.
-    pub(super) fn record_challenge(&mut self, address: SocketAddr, puzzle: Puzzle) {
-        let solver = &mut self.overlay.puzzle_solver;
+    pub(super) fn record_challenge(
+        &mut self,
+        context: &mut Context,
+        address: SocketAddr,
+        puzzle: Puzzle,
+    ) {
+        let solver = &mut self.puzzle_solver;
         solver.challenges.retain(|other| other.address != address);
         let challenge = Challenge {
             address,
             puzzle,
-            received_at: self.now,
+            received_at: context.now,
         };
         push_bounded(&mut solver.challenges, challenge, MAX_CHALLENGE_COUNT);
         if solver.attempt.is_none() {
             // The delay lets a signed proof succeed, and farther challengers be chosen too.
-            self.advance_overlay_timer(OverlayTimer::Puzzle, PROBE_ROUND_DURATION);
+            context.advance_membership_timer(MembershipTimer::Puzzle, PROBE_ROUND_DURATION);
         }
     }
 
     /// `address` sent a pong. Dials it if this peer was working for that.
-    pub(super) fn finish_challenge(&mut self, address: SocketAddr) {
-        let solver = &mut self.overlay.puzzle_solver;
+    pub(super) fn finish_challenge(&mut self, context: &mut Context, address: SocketAddr) {
+        let solver = &mut self.puzzle_solver;
         solver.challenges.retain(|other| other.address != address);
         let attempt = (solver.attempt).take_if(|attempt| attempt.challenge.address == address);
         if attempt.is_some() {
@@ -93,62 +100,64 @@ impl Context {
                 address,
                 MAX_SOLVED_ADDRESS_COUNT,
             );
-            self.dial_for(address, LinkPurpose::Random);
+            self.dial_for(context, address, LinkPurpose::Random);
         }
     }
 
     /// Searches the next batch, of a new puzzle if none is in progress and one is needed.
-    pub(super) fn continue_puzzle(&mut self) {
-        let Some(interval_ms) = self.config.overlay.puzzle_batch_interval_ms else {
+    pub(super) fn continue_puzzle(&mut self, context: &mut Context) {
+        let Some(interval_ms) = context.config.overlay.puzzle_batch_interval_ms else {
             return;
         };
-        if self.overlay.puzzle_solver.attempt.is_none() {
-            self.overlay.puzzle_solver.attempt = self.choose_attempt();
+        if self.puzzle_solver.attempt.is_none() {
+            self.puzzle_solver.attempt = self.choose_attempt(context);
         }
-        let solver = &mut self.overlay.puzzle_solver;
+        let solver = &mut self.puzzle_solver;
         let Some(attempt) = solver.attempt.as_mut().filter(|_| !solver.is_job_running) else {
             return;
         };
         if attempt.sent_level >= MAX_LEVEL {
-            return self.repeat_final_solution();
+            return self.repeat_final_solution(context);
         }
         let (challenge, solution) = (attempt.challenge, attempt.solution);
         let batch_index = attempt.batch_count;
-        let next_batch_at = self.now + Duration::from_millis(interval_ms);
+        let next_batch_at = context.now + Duration::from_millis(interval_ms);
         solver.is_job_running = true;
-        self.run_job(
+        context.spawn_job(
             move || challenge.puzzle.search_batch(solution, batch_index),
-            move |peer, solution| {
-                peer.overlay.puzzle_solver.is_job_running = false;
-                peer.handle_batch_result(challenge.address, solution);
-                peer.advance_overlay_timer(OverlayTimer::Puzzle, next_batch_at - peer.now);
+            move |this: &mut Self, context, solution| {
+                this.puzzle_solver.is_job_running = false;
+                this.handle_batch_result(context, challenge.address, solution);
+                context
+                    .advance_membership_timer(MembershipTimer::Puzzle, next_batch_at - context.now);
             },
         );
     }
 
-    fn choose_attempt(&mut self) -> Option<Attempt> {
-        let solver = &self.overlay.puzzle_solver;
+    fn choose_attempt(&mut self, context: &mut Context) -> Option<Attempt> {
+        let solver = &self.puzzle_solver;
         let has_trusted_neighbor =
-            (self.links.values()).any(|link| link.is_trusted && link.is_usable());
+            (context.links.values()).any(|link| link.is_trusted && link.is_usable());
         // Neighbors that asked for no work do not count: they may be the authors of the reports.
         let earned_link_count = (solver.solved_addresses.iter())
-            .filter(|address| self.is_connected(**address))
+            .filter(|address| context.is_connected(**address))
             .count();
         if has_trusted_neighbor
-            && (earned_link_count >= REQUIRED_PARTNER_COUNT || self.is_trusted(&self.peer_id()))
+            && (earned_link_count >= REQUIRED_PARTNER_COUNT
+                || context.is_trusted(&context.peer_id()))
         {
             return None;
         }
         let challenges: Vec<_> = (solver.challenges.iter().copied())
-            .filter(|challenge| self.now - challenge.received_at < ANSWER_LIFETIME)
-            .filter(|challenge| !self.is_connected(challenge.address))
+            .filter(|challenge| context.now - challenge.received_at < ANSWER_LIFETIME)
+            .filter(|challenge| !context.is_connected(challenge.address))
             .collect();
-        let challenge = *challenges.choose(&mut self.rng)?;
-        let budget = &mut self.overlay.puzzle_solver.optional_budget;
-        if has_trusted_neighbor && !budget.try_take(self.now, 1.0) {
+        let challenge = *challenges.choose(&mut context.rng)?;
+        let budget = &mut self.puzzle_solver.optional_budget;
+        if has_trusted_neighbor && !budget.try_take(context.now, 1.0) {
             return None;
         }
-        self.metrics.add("puzzles", "started", 1);
+        context.metrics.add("puzzles", "started", 1);
         Some(Attempt {
             challenge,
             solution: Puzzle::INITIAL_SOLUTION,
@@ -158,9 +167,14 @@ impl Context {
         })
     }
 
-    fn handle_batch_result(&mut self, address: SocketAddr, solution: Solution) {
-        self.metrics.add("puzzles", "batches", 1);
-        let Some(attempt) = (self.overlay.puzzle_solver.attempt.as_mut())
+    fn handle_batch_result(
+        &mut self,
+        context: &mut Context,
+        address: SocketAddr,
+        solution: Solution,
+    ) {
+        context.metrics.add("puzzles", "batches", 1);
+        let Some(attempt) = (self.puzzle_solver.attempt.as_mut())
             .filter(|attempt| attempt.challenge.address == address)
         else {
             return;
@@ -170,31 +184,33 @@ impl Context {
         let level = attempt.challenge.puzzle.compute_level(&solution);
         if level > attempt.sent_level {
             attempt.sent_level = level;
-            self.send_solution(address, solution);
+            self.send_solution(context, address, solution);
         }
     }
 
-    fn repeat_final_solution(&mut self) {
-        let solver = &mut self.overlay.puzzle_solver;
+    fn repeat_final_solution(&mut self, context: &mut Context) {
+        let solver = &mut self.puzzle_solver;
         let Some(attempt) = &mut solver.attempt else {
             return;
         };
         let (address, solution) = (attempt.challenge.address, attempt.solution);
         if attempt.final_send_count < FINAL_SEND_COUNT {
             attempt.final_send_count += 1;
-            self.send_solution(address, solution);
+            self.send_solution(context, address, solution);
         } else {
             solver.attempt = None;
             solver.challenges.retain(|other| other.address != address);
-            self.metrics.add("puzzles", "abandoned", 1);
+            context.metrics.add("puzzles", "abandoned", 1);
         }
-        self.advance_overlay_timer(OverlayTimer::Puzzle, PROBE_TIMEOUT);
+        context.advance_membership_timer(MembershipTimer::Puzzle, PROBE_TIMEOUT);
     }
 
-    fn send_solution(&mut self, address: SocketAddr, solution: Solution) {
+    fn send_solution(&mut self, context: &mut Context, address: SocketAddr, solution: Solution) {
         // The pong is accepted only for an address in the book, which may have evicted this one.
-        self.overlay.book.add_unverified(address, &mut self.rng);
-        let nonce = self.record_probe(address);
-        self.send_probe(address, &Probe::Solution { nonce, solution });
+        context
+            .address_book
+            .add_unverified(address, &mut context.rng);
+        let nonce = self.record_probe(context, address);
+        self.send_probe(context, address, &Probe::Solution { nonce, solution });
     }
 }

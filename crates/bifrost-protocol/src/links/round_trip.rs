@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use super::OverlayMessage;
+use crate::message::membership::MembershipMessage;
 use crate::{Context, Instant, LinkId};
 
 /// The interval between tests is the link's age, within these bounds.
@@ -27,7 +27,7 @@ struct EchoRequest {
 }
 
 /// What an echo measures.
-pub(super) enum EchoPurpose {
+pub(crate) enum EchoPurpose {
     RoundTrip,
     /// The standing queue of the access link.
     Queue,
@@ -48,7 +48,7 @@ impl RoundTripTest {
 
 impl Context {
     /// Sends the requests that are due. A request and its reply each stand in for a heartbeat.
-    pub(super) fn test_round_trips(&mut self) {
+    pub(crate) fn test_round_trips(&mut self) {
         let mut due_links = Vec::new();
         for (link, state) in &mut self.links {
             if state.round_trip_test.due_at <= self.now {
@@ -64,7 +64,7 @@ impl Context {
     }
 
     /// Adds a request to the next datagram on `link`.
-    pub(super) fn add_echo_request(&mut self, link: LinkId, purpose: EchoPurpose) {
+    pub(crate) fn add_echo_request(&mut self, link: LinkId, purpose: EchoPurpose) {
         let number = self.rng.next_u32() as u8;
         if let Some(state) = self.links.get_mut(&link) {
             state.round_trip_test.request = Some(EchoRequest {
@@ -72,12 +72,12 @@ impl Context {
                 sent_at: self.now,
                 purpose,
             });
-            self.send_deferred(link, OverlayMessage::EchoRequest(number));
+            self.send_deferred(link, MembershipMessage::EchoRequest(number));
         }
     }
 
     /// A lower sample counts at once. A higher one is mostly queueing, and counts little.
-    pub(super) fn handle_echo_reply(&mut self, link: LinkId, number: u8) {
+    pub(crate) fn handle_echo_reply(&mut self, link: LinkId, number: u8) {
         let Some(state) = self.links.get_mut(&link) else {
             return;
         };

@@ -1,0 +1,123 @@
+//! Adds neighbors to the address book, and loads and saves it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bifrost_record::{PeerId, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use super::{Membership, MembershipTimer};
+use crate::Context;
+use crate::links::address_book::Entry;
+use crate::store::Table;
+
+/// Below this many verified addresses, an untrusted neighbor's address is also worth keeping.
+const MIN_VERIFIED_COUNT: usize = 16;
+/// The book changes with every link, and is saved at most this often.
+const SAVE_DELAY: Duration = Duration::from_secs(300);
+const STORE_KEY: &[u8] = b"address_book";
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredBook {
+    has_had_neighbor: bool,
+    accepts_inbound: bool,
+    /// Address, whether it is verified, and round-trip time in milliseconds.
+    addresses: Vec<(SocketAddr, bool, Option<u16>)>,
+}
+
+impl Membership {
+    /// Records that `peer` accepts links at `address`.
+    pub(super) fn record_neighbor_address(
+        &mut self,
+        context: &mut Context,
+        address: SocketAddr,
+        peer: PeerId,
+        round_trip: Duration,
+    ) {
+        // A key proves one address, so a neighbor that names many displaces only its own.
+        (context.address_book.entries)
+            .retain(|other, entry| *other == address || entry.peer != Some(peer));
+        let is_book_small = context.address_book.count_verified() < MIN_VERIFIED_COUNT;
+        let was_verified = context
+            .address_book
+            .entries
+            .get(&address)
+            .is_some_and(|entry| entry.is_verified);
+        if is_book_small || context.is_trusted(&peer) {
+            context.address_book.add_verified(address, &mut context.rng);
+            if !was_verified {
+                let delay = if is_book_small {
+                    Duration::from_secs(1)
+                } else {
+                    SAVE_DELAY
+                };
+                context.advance_membership_timer(MembershipTimer::SaveAddressBook, delay);
+            }
+        }
+        if let Some(entry) = context.address_book.entries.get_mut(&address) {
+            entry.peer = Some(peer);
+            entry.round_trip = Some(
+                entry
+                    .round_trip
+                    .map_or(round_trip, |known| known.min(round_trip)),
+            );
+            entry.failure_count = 0;
+            entry.failing_since = None;
+        }
+    }
+
+    /// The book can be rebuilt from the ticket, so an unreadable one does not prevent a start.
+    pub(super) fn load_address_book(&mut self, context: &mut Context) {
+        let stored = match context.reader.get_metadata(Table::Overlay, STORE_KEY) {
+            Ok(None) => StoredBook::default(),
+            result => {
+                let book = result.ok().flatten().and_then(|bytes| decode(&bytes).ok());
+                book.unwrap_or(StoredBook {
+                    has_had_neighbor: true,
+                    ..StoredBook::default()
+                })
+            }
+        };
+        context.status.has_had_neighbor = stored.has_had_neighbor;
+        for (address, is_verified, round_trip_ms) in stored.addresses {
+            let round_trip =
+                round_trip_ms.map(|milliseconds| Duration::from_millis(milliseconds.into()));
+            context.address_book.entries.insert(
+                address,
+                Entry {
+                    is_verified,
+                    round_trip,
+                    ..Entry::default()
+                },
+            );
+        }
+        for address in context.ticket.addresses.clone() {
+            if !self.is_own_address(context, address) {
+                context.address_book.add_verified(address, &mut context.rng);
+            }
+        }
+        context.status.reached_at = stored.accepts_inbound.then_some(context.now);
+    }
+
+    pub(crate) fn save_address_book(&mut self, context: &mut Context) {
+        let convert_entry = |(address, entry): (&SocketAddr, &Entry)| {
+            let round_trip_ms = entry
+                .round_trip
+                .and_then(|time| u16::try_from(time.as_millis()).ok());
+            (*address, entry.is_verified, round_trip_ms)
+        };
+        let book = StoredBook {
+            has_had_neighbor: context.status.has_had_neighbor,
+            accepts_inbound: context.accepts_inbound(),
+            addresses: context
+                .address_book
+                .entries
+                .iter()
+                .map(convert_entry)
+                .collect(),
+        };
+        if context.store.is_accepting_writes() {
+            context.write_metadata(Table::Overlay, STORE_KEY, Some(encode(&book)));
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The overlay: which peers are neighbors, and whether they are alive.
+//!
+//! A peer dials a few near neighbors and a few random ones from a bounded address book, which
+//! its neighbors' samples refill. It prefers members and peers with credit, so identities that cost
+//! nothing cannot take its outbound links.
+
+mod address_book;
+mod discovery;
+mod lifecycle;
+mod liveness;
+mod nat;
+mod probing;
+mod puzzle;
+mod puzzle_solver;
+mod root_links;
+mod selection;
+mod shortcuts;
+mod surplus;
+mod suspect_links;
+mod suspects;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use bifrost_record::PeerId;
+
+pub use crate::config::OverlayConfig;
+use crate::message::Violation;
+pub use crate::message::membership::{
+    AddressDigest, AddressProof, Capacity, MembershipMessage, PeerLoad, Probe, RequestKind,
+    Solution, Status, SuspectReport,
+};
+use crate::runtime::MembershipTimer;
+use crate::store::StoreError;
+use crate::{Channel, Context, Instant, LinkId};
+pub use puzzle::Puzzle;
+
+#[derive(Default)]
+pub(crate) struct Membership {
+    budgets: selection::SearchBudgets,
+    banned_until: BTreeMap<PeerId, Instant>,
+    discovery: discovery::DiscoveryState,
+    nat: nat::NatState,
+    shortcuts: shortcuts::ShortcutState,
+    suspect_gossip: suspects::SuspectState,
+    suspect_links: suspect_links::SuspectLinkState,
+    puzzle_solver: puzzle_solver::PuzzleSolver,
+    /// When a random link is next replaced.
+    rotation_at: Instant,
+    old_address_probe_at: Instant,
+}
+
+impl Membership {
+    pub(crate) fn start_membership(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.load_address_book(context);
+        self.start_discovery(context);
+        self.start_selection(context);
+        Ok(())
+    }
+
+    pub(crate) fn handle_membership_message(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        message: MembershipMessage,
+    ) -> Result<(), Violation> {
+        match message {
+            MembershipMessage::Heartbeat | MembershipMessage::Pong => {
+                self.handle_heartbeat(context, link, false)
+            }
+            MembershipMessage::IdleHeartbeat => self.handle_heartbeat(context, link, true),
+            MembershipMessage::Ping => self.handle_ping(context, link),
+            MembershipMessage::ShortcutRequest { stripe } => {
+                self.handle_shortcut_request(context, link, stripe)
+            }
+            MembershipMessage::Shortcuts { stripe, addresses } => {
+                self.handle_shortcuts(context, link, stripe, addresses)
+            }
+            MembershipMessage::EchoRequest(number) => context.send(
+                link,
+                Channel::Datagram,
+                MembershipMessage::EchoReply(number),
+            ),
+            MembershipMessage::EchoReply(number) => context.handle_echo_reply(link, number),
+            MembershipMessage::Status(status) => self.handle_status(context, link, status),
+            MembershipMessage::ObservedAddress(address) => {
+                self.handle_observed_address(context, link, address)
+            }
+            MembershipMessage::SampleRequest => self.send_sample(context, link),
+            MembershipMessage::Sample(addresses) => {
+                return self.handle_sample(context, link, addresses);
+            }
+            MembershipMessage::ReachabilityRequest => {
+                self.handle_reachability_request(context, link)
+            }
+            MembershipMessage::ProbeRequest(address) => {
+                self.handle_probe_request(context, link, address)
+            }
+            MembershipMessage::FailureHint(key_prefix) => {
+                self.handle_failure_hint(context, link, key_prefix)
+            }
+            MembershipMessage::Closing => self.mark_closing(context, link),
+            MembershipMessage::Loss => context.record_loss(link),
+            MembershipMessage::TrainStart => context.handle_train_start(link),
+            MembershipMessage::TrainPacket { is_last, .. } => {
+                context.handle_train_packet(link, is_last)
+            }
+            MembershipMessage::TrainReport {
+                packet_count,
+                duration_us,
+            } => context.handle_train_report(link, packet_count, duration_us),
+            MembershipMessage::PunchRequest(address) => {
+                self.handle_punch_request(context, link, address)
+            }
+            MembershipMessage::ForwardedPort(port) => {
+                self.handle_forwarded_port(context, link, port)
+            }
+            MembershipMessage::SuspectReports(reports) => {
+                self.handle_suspect_reports(context, link, reports)
+            }
+            MembershipMessage::Pause { kind, pause_ms } => {
+                context.handle_pause(link, kind, pause_ms)
+            }
+            MembershipMessage::PauseConfirmation(kind) => {
+                context.handle_pause_confirmation(link, kind)
+            }
+            MembershipMessage::SuspectListRequest => self.send_suspect_list(context, link),
+            MembershipMessage::SuspectList(reports) => {
+                self.handle_suspect_list(context, link, reports)
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_membership_timer(
+        &mut self,
+        context: &mut Context,
+        timer: MembershipTimer,
+    ) {
+        match timer {
+            MembershipTimer::CongestionRound => context.end_congestion_round(),
+            MembershipTimer::Liveness => self.check_liveness(context),
+            MembershipTimer::Selection => self.select_neighbors(context),
+            MembershipTimer::Sampling => self.request_sample(context),
+            MembershipTimer::Reachability => self.check_reachability(context),
+            MembershipTimer::SaveAddressBook => self.save_address_book(context),
+            MembershipTimer::SuspectGossip => self.send_suspect_reports(context),
+            MembershipTimer::Train => context.measure_uplink(),
+            MembershipTimer::Shortcuts => self.seek_shortcuts(context),
+            MembershipTimer::Puzzle => self.continue_puzzle(context),
+        }
+    }
+
+    /// Replaces the outbound links to neighbors that have just lost their trust.
+    pub(crate) fn replace_distrusted_neighbors(&mut self, context: &mut Context) {
+        context.advance_membership_timer(MembershipTimer::Selection, std::time::Duration::ZERO);
+    }
+}

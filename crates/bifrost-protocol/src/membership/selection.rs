@@ -1,0 +1,317 @@
+//! The choice of which addresses to dial.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::{Membership, MembershipTimer};
+use crate::events::PeerEvent;
+use crate::links::Link;
+use crate::links::address_book::Entry;
+use crate::links::outbound::{Dial, LinkPurpose, PROBE_TIMEOUT};
+use crate::token_bucket::TokenBucket;
+use crate::trust::suspects::compute_address_digest;
+use crate::{Context, Output};
+
+pub(super) const SELECTION_INTERVAL: Duration = Duration::from_secs(5);
+/// Time for a round of probes to be answered from anywhere, before random links are chosen.
+pub(super) const PROBE_ROUND_DURATION: Duration = Duration::from_millis(300);
+pub(super) const PROBES_PER_MISSING_LINK: usize = 4;
+/// An answer older than this no longer shows that its sender is online.
+pub(super) const ANSWER_LIFETIME: Duration = Duration::from_secs(8);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_DIAL_COUNT: usize = 32;
+/// Mean time between replacements of a random link, which keep the overlay mixed.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(600);
+/// A guest leaves this many slots free, so that it is not displaced by the next member.
+const GUEST_SLOT_MARGIN: u8 = 4;
+/// A longer round trip is more likely a slow link than a distant region.
+pub(super) const MAX_FAR_ROUND_TRIP: Duration = Duration::from_millis(320);
+/// Beyond this, random links prefer no candidate, or they would all end in one small region.
+const MAX_REWARDED_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// A link is far if its round trip is at least this share of the longest one.
+pub(super) const FAR_SHARE: f64 = 0.9;
+/// Among candidates for a random link, a millisecond of relay delay weighs as much as this load.
+const INBOUND_LINKS_PER_RELAY_DELAY_MS: i32 = 4;
+/// Makes any trusted peer a better neighbor than any untrusted one.
+const UNTRUSTED_COST: Duration = Duration::from_secs(10);
+
+/// Limits on the search of a peer that has enough links to work, but could use better ones.
+pub(super) struct SearchBudgets {
+    pub probe_rounds: TokenBucket,
+    /// The probes of a peer without neighbors: the whole address book at once, then one a second.
+    pub isolated_probes: TokenBucket,
+    pub root_samples: TokenBucket,
+    pub far_rounds: TokenBucket,
+}
+
+impl Default for SearchBudgets {
+    fn default() -> Self {
+        Self {
+            probe_rounds: TokenBucket::new(1.0 / 15.0, 8.0),
+            isolated_probes: TokenBucket::new(1.0, 256.0),
+            root_samples: TokenBucket::new(1.0 / 120.0, 5.0),
+            far_rounds: TokenBucket::new(1.0 / 60.0, 6.0),
+        }
+    }
+}
+
+/// An address that answered a probe, and has a free slot.
+pub(super) struct Candidate {
+    pub address: SocketAddr,
+    pub round_trip: Duration,
+    pub relay_delay: Duration,
+    pub is_trusted: bool,
+    pub is_root: bool,
+    pub inbound_count: u8,
+}
+
+impl Candidate {
+    /// Among equally near peers, the least loaded is the best.
+    pub(super) fn get_near_cost(&self) -> Duration {
+        let load_cost =
+            (self.round_trip + Duration::from_millis(10)) * u32::from(self.inbound_count) / 100;
+        self.round_trip
+            + 2 * self.relay_delay
+            + load_cost
+            + if self.is_trusted {
+                Duration::ZERO
+            } else {
+                UNTRUSTED_COST
+            }
+    }
+}
+
+impl Membership {
+    /// Opens a link to `address` unless one is open or being opened. Use `pin_link` to keep it.
+    pub(crate) fn dial(&mut self, context: &mut Context, address: SocketAddr) {
+        self.dial_for(context, address, LinkPurpose::Other);
+    }
+
+    pub(crate) fn handle_dial_failure(&mut self, context: &mut Context, address: SocketAddr) {
+        if context.dials.remove(&address).is_some() {
+            self.delay_redial(context, address);
+            context.advance_membership_timer(MembershipTimer::Selection, Duration::ZERO);
+        }
+    }
+
+    pub(super) fn start_selection(&mut self, context: &mut Context) {
+        self.schedule_rotation(context);
+        self.select_neighbors(context);
+    }
+
+    pub(super) fn select_neighbors(&mut self, context: &mut Context) {
+        let now = context.now;
+        context
+            .dials
+            .retain(|_, dial| now - dial.started_at < DIAL_TIMEOUT);
+        context.update_link_trust();
+        context.push_event(PeerEvent::NeighborsChecked);
+        self.request_suspect_lists(context);
+        context.test_round_trips();
+        context.measure_uplink();
+        context.send_status_to_all();
+        self.dial_near_candidates(context);
+        self.dial_random_candidates(context);
+        self.seek_root_link(context);
+        self.seek_far_links(context);
+        self.seek_shortcuts(context);
+        self.retire_surplus_outbound_links(context);
+        self.retire_surplus_inbound_links(context);
+        let has_probed = self.probe_for_missing_links(context);
+        let is_isolated = !context.links.values().any(Link::is_usable);
+        let delay = match (has_probed, is_isolated) {
+            (true, _) => PROBE_ROUND_DURATION,
+            (false, true) => PROBE_TIMEOUT,
+            (false, false) => SELECTION_INTERVAL,
+        };
+        if delay == SELECTION_INTERVAL {
+            self.probe_old_address(context);
+        }
+        context.advance_membership_timer(MembershipTimer::Selection, delay);
+    }
+
+    /// `address` answered a probe. Answers arrive nearest first, so near links need not wait.
+    pub(super) fn handle_new_candidate(
+        &mut self,
+        context: &mut Context,
+        address: SocketAddr,
+        was_partitioned: bool,
+    ) {
+        if was_partitioned && context.dials.is_empty() {
+            self.dial_for(context, address, LinkPurpose::Random);
+        }
+        let delay = if context.links.is_empty() {
+            Duration::from_millis(1)
+        } else {
+            Duration::from_millis(10)
+        };
+        context.advance_membership_timer(MembershipTimer::Selection, delay);
+    }
+
+    pub(super) fn dial_for(
+        &mut self,
+        context: &mut Context,
+        address: SocketAddr,
+        purpose: LinkPurpose,
+    ) {
+        if !context.is_connected(address)
+            && !self.is_own_address(context, address)
+            && context.dials.len() < MAX_DIAL_COUNT
+        {
+            context.dials.insert(
+                address,
+                Dial {
+                    purpose,
+                    started_at: context.now,
+                },
+            );
+            self.record_contact(context, address);
+            context.outputs.push_back(Output::Dial { address });
+        }
+    }
+
+    pub(super) fn get_near_link_cost(&self, context: &Context, link: &Link) -> Duration {
+        link.get_relay_round_trip()
+            + if context.is_link_trusted(link) {
+                Duration::ZERO
+            } else {
+                UNTRUSTED_COST
+            }
+    }
+
+    /// Requires a clear gain, so that noise does not replace links.
+    pub(super) fn is_better_than_near_links(&self, context: &Context, cost: Duration) -> bool {
+        let mut costs: Vec<_> = context
+            .list_outbound_links(LinkPurpose::Near)
+            .map(|(_, link)| self.get_near_link_cost(context, link))
+            .collect();
+        costs.sort();
+        let rank = context
+            .get_link_target(LinkPurpose::Near)
+            .saturating_sub(context.count_dials(LinkPurpose::Near));
+        rank > 0
+            && costs
+                .get(rank - 1)
+                .is_none_or(|worst| cost * 3 / 2 + Duration::from_millis(5) < *worst)
+    }
+
+    pub(super) fn list_candidates(&self, context: &Context) -> Vec<Candidate> {
+        let is_member = context.roles.is_member(&context.peer_id());
+        let is_isolated = context.links.is_empty();
+        let convert_entry = |(address, entry): (&SocketAddr, &Entry)| {
+            let (_, load) = entry
+                .answer
+                .filter(|(time, _)| context.now - *time < ANSWER_LIFETIME)?;
+            let occupied_count = if is_member {
+                load.trusted_inbound_count
+            } else {
+                load.inbound_count.saturating_add(GUEST_SLOT_MARGIN)
+            };
+            let has_slot =
+                usize::from(occupied_count) < context.config.overlay.max_inbound_link_count;
+            let is_available =
+                entry.backoff_until <= context.now && !context.is_connected(*address);
+            (is_available && (has_slot || is_isolated)).then(|| Candidate {
+                address: *address,
+                round_trip: entry.round_trip.unwrap_or_default(),
+                is_trusted: entry
+                    .peer
+                    .map_or(load.is_member, |peer| context.is_trusted(&peer)),
+                relay_delay: Duration::from_millis(load.relay_delay_ms.into()),
+                is_root: load.is_root,
+                inbound_count: load.inbound_count,
+            })
+        };
+        context
+            .address_book
+            .entries
+            .iter()
+            .filter_map(convert_entry)
+            .filter(|candidate| {
+                candidate.is_trusted
+                    || is_isolated
+                    || !context.is_suspect(compute_address_digest(
+                        &context.community,
+                        candidate.address,
+                    ))
+            })
+            .collect()
+    }
+
+    fn dial_near_candidates(&mut self, context: &mut Context) {
+        let mut candidates = self.list_candidates(context);
+        candidates.sort_by_key(Candidate::get_near_cost);
+        let accepts_untrusted = context.links.is_empty() && context.dials.is_empty()
+            || !self.is_probe_round_open(context);
+        for candidate in candidates {
+            let is_useful = if candidate.is_trusted {
+                self.is_better_than_near_links(
+                    context,
+                    candidate.round_trip + 2 * candidate.relay_delay,
+                )
+            } else {
+                accepts_untrusted && context.count_vacancies(LinkPurpose::Near).0 > 0
+            };
+            if is_useful {
+                self.dial_for(context, candidate.address, LinkPurpose::Near);
+            }
+        }
+    }
+
+    fn dial_random_candidates(&mut self, context: &mut Context) {
+        if self.is_probe_round_open(context) {
+            context.advance_membership_timer(MembershipTimer::Selection, PROBE_ROUND_DURATION);
+            return;
+        }
+        let near_limit = self.get_near_limit(context);
+        let mut candidates = self.list_candidates(context);
+        candidates.sort_by_cached_key(|candidate| {
+            let distance_bonus = self.compute_distance_bonus(context, candidate.round_trip);
+            let load_rank = i32::from(candidate.inbound_count)
+                + context.rng.random_range(0..16)
+                + INBOUND_LINKS_PER_RELAY_DELAY_MS * candidate.relay_delay.as_millis() as i32
+                - distance_bonus;
+            (
+                !candidate.is_trusted,
+                candidate.round_trip < near_limit,
+                load_rank,
+            )
+        });
+        for candidate in candidates {
+            let (missing_count, untrusted_count) = context.count_vacancies(LinkPurpose::Random);
+            let is_improvement = untrusted_count > 0
+                || context.is_root() && self.improves_far_links(context, candidate.round_trip);
+            if missing_count > 0 || candidate.is_trusted && is_improvement {
+                self.dial_for(context, candidate.address, LinkPurpose::Random);
+            } else if candidate.is_trusted && context.now >= self.rotation_at {
+                self.schedule_rotation(context);
+                self.dial_for(context, candidate.address, LinkPurpose::Random);
+            }
+        }
+    }
+
+    pub(super) fn compute_distance_bonus(&self, context: &Context, round_trip: Duration) -> i32 {
+        round_trip.min(MAX_REWARDED_ROUND_TRIP).as_millis() as i32
+            * context.config.overlay.far_preference_percent
+            / 100
+    }
+
+    /// Returns the longest round trip that counts as near.
+    pub(super) fn get_near_limit(&self, context: &Context) -> Duration {
+        context
+            .links
+            .values()
+            .map(|link| link.round_trip)
+            .min()
+            .unwrap_or_default()
+            * 2
+            + Duration::from_millis(5)
+    }
+
+    fn schedule_rotation(&mut self, context: &mut Context) {
+        self.rotation_at =
+            context.now + ROTATION_INTERVAL.mul_f64(context.rng.random_range(0.5..1.5));
+    }
+}
