@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bifrost_protocol::broadcast::{BroadcastMessage, Tag};
-use bifrost_protocol::message::Message;
 use bifrost_protocol::membership::{MembershipMessage, PeerLoad, Probe};
+use bifrost_protocol::message::Message;
 use bifrost_protocol::store::{Store, StoreReader, Write, WriteSequence};
 use bifrost_protocol::sync::SyncMessage;
 use bifrost_record::{RoleTable, decode, encode};

@@ -216,7 +216,9 @@ impl Host {
             self.transport
                 .set_reading_paused(Instant::now(), link, true);
             self.shared.add_count("unread_payloads");
-            remove_messages(&payload, |message| !matches!(message, Message::Membership(_)))
+            remove_messages(&payload, |message| {
+                !matches!(message, Message::Membership(_))
+            })
         } else if self.shared.has_behavior(Behavior::FillSlots) {
             remove_messages(&payload, is_closing_notice)
         } else {

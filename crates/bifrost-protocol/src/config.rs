@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::message::broadcast::STRIPE_COUNT;
-use crate::sync::SyncConfig;
 
 /// Settings of one peer. The defaults suit a home connection.
 #[derive(Clone, Debug, Default)]
@@ -117,6 +116,37 @@ impl Default for OverlayConfig {
             use_samples: true,
             puzzle_batch_size_bits: 19,
             puzzle_batch_interval_ms: Some(100),
+        }
+    }
+}
+
+/// Settings of the catch-up. `journal/catch-up.md` has the gain of each.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SyncConfig {
+    /// Whether a large difference is first narrowed by listing the neighbor's recent changes.
+    pub use_change_stream: bool,
+    /// Whether edits are served as deltas against the requester's version.
+    pub use_deltas: bool,
+    /// Limit on the neighbors from which one catch-up fetches edits in parallel.
+    pub max_source_count: usize,
+    /// Limit on the mean rate of the responses to pulls. Pushed edits are never delayed.
+    pub download_bytes_per_second: Option<u64>,
+    /// A value that differs between a store and its copies; the runtime sets it.
+    pub disk_marker: Option<u64>,
+    /// Whether the identity has never run before, so that an empty store is no lost one.
+    pub is_new_identity: bool,
+}
+
+impl Default for SyncConfig {
+    fn default() -> Self {
+        Self {
+            use_change_stream: true,
+            use_deltas: true,
+            max_source_count: 8,
+            download_bytes_per_second: None,
+            disk_marker: None,
+            is_new_identity: false,
         }
     }
 }

@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bifrost_record::{CommunityId, Identity, PeerId, RoleTable, Ticket};
+use bifrost_record::{CommunityId, Identity, PeerId, RoleTable, Ticket, VideoKey};
 use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, TransferLog};
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
-use serde::{Deserialize, Serialize};
 
+use crate::catalog::checkpoint::SyncCheckpoint;
 use crate::catalog::generation_limits::GenerationLimits;
+use crate::catalog::pulled_winners::PulledWinners;
 use crate::catalog::revalidation::Revalidation;
 use crate::events::PeerEvent;
 use crate::links::Link;
@@ -23,6 +24,7 @@ use crate::links::outbound::Dial;
 use crate::links::scheduling::SchedulingDelay;
 use crate::message::broadcast::STRIPE_COUNT;
 use crate::message::membership::{AddressDigest, Status};
+use crate::message::sync::DiskState;
 use crate::routes::KnownRoute;
 use crate::runtime::{Continuation, Timer};
 use crate::scheduler::Scheduler;
@@ -37,7 +39,7 @@ use crate::trust::distrust::DistrustedInvites;
 use crate::trust::flows::FlowMeter;
 use crate::trust::refusals::OwnRefusals;
 use crate::trust::suspects::Suspect;
-use crate::{Clock, Config, Instant, LinkId, Metrics, Output, sync};
+use crate::{Clock, Config, Instant, LinkId, Metrics, Output};
 
 /// All that a [`crate::Peer`] needs in order to start.
 pub struct PeerSetup {
@@ -81,10 +83,14 @@ pub(crate) struct LocalStatus {
     pub mapped_address: Option<SocketAddr>,
     /// Whether this peer has ever had a link.
     pub has_had_neighbor: bool,
+    /// Winners fetched since the start.
+    pub fetched_count: u64,
+    pub disk: DiskState,
+    pub current_keys: VecDeque<VideoKey>,
 }
 
 /// All that a component can use besides its own state.
-pub struct Context {
+pub(crate) struct Context {
     pub(crate) config: Config,
     pub(crate) identity: Identity,
     pub(crate) ticket: Ticket,
@@ -134,8 +140,8 @@ pub struct Context {
     pub(crate) address_book: AddressBook,
     pub(crate) dials: BTreeMap<SocketAddr, Dial>,
     pub(crate) suspects: BTreeMap<AddressDigest, Suspect>,
-
-    pub(crate) sync: sync::SyncState,
+    pub(crate) pulled_winners: PulledWinners,
+    pub(crate) checkpoint: Option<SyncCheckpoint>,
 }
 
 impl Context {
@@ -158,7 +164,6 @@ impl Context {
         let empty_log = TransferLog::new(PeerId::default(), 0, [], Counters::default());
         Ok(Self {
             community: ticket.charter.community_id(),
-            sync: sync::SyncState::default(),
             config,
             identity,
             ticket,
@@ -176,6 +181,8 @@ impl Context {
             scheduler: Scheduler::new(),
             limiter: RateLimiter::default(),
             status: LocalStatus::default(),
+            checkpoint: None,
+            pulled_winners: VecDeque::new(),
             suspects: BTreeMap::new(),
             dials: BTreeMap::new(),
             address_book: AddressBook::default(),
@@ -235,19 +242,11 @@ impl Context {
     pub(crate) fn try_acquire(&mut self, resource: Resource, account: Account, cost: f64) -> bool {
         self.limiter.try_acquire(resource, account, cost, self.now)
     }
-}
 
-/// What a peer knows of its store. It is `Intact` once the peer has been ready.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DiskState {
-    /// Nothing shows that the store lacks a version that this peer has shown.
-    #[default]
-    Intact,
-    /// The store was created for a key that had never run.
-    New,
-    /// The store is a copy, or is empty although the key has run.
-    Replaced,
+    /// Returns whether the local winner of the video is at least the last one that this peer showed.
+    pub(crate) fn can_edit_video(&self, key: VideoKey) -> bool {
+        self.has_been_ready() || self.status.current_keys.contains(&key)
+    }
 }
 
 /// The number of partners that a peer reconciles with, if it can reach that many.

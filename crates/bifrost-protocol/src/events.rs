@@ -10,7 +10,7 @@ use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::transfers::{ConnectionProbe, ReporterKey};
 use crate::routes::Route;
 use crate::runtime::{Callback, Continuation};
-use crate::{Acceptance, LinkId};
+use crate::{Acceptance, Context, Event, LinkId};
 
 /// A fact or a request that concerns other components. `peer/events.rs` routes each one.
 pub(crate) enum PeerEvent {
@@ -118,4 +118,56 @@ pub(crate) enum PeerEvent {
     PauseIgnored(LinkId, &'static str),
     /// A packet to the address is about to open a NAT mapping.
     AddressContacted(SocketAddr),
+    /// No push brings the latest winners to the neighbors.
+    AdvertisementNeeded,
+    /// The neighbor has winners that no push has delivered.
+    PullNeeded(LinkId),
+    /// The video's stored winner is unreadable.
+    CorruptWinnerFound(VideoKey),
+}
+
+impl Context {
+    /// `link` is now in `self.links`. Its status is still unknown.
+    pub(crate) fn on_link_opened(&mut self, link: LinkId) {
+        self.push_event(PeerEvent::LinkOpened(link));
+    }
+
+    /// The status or the responsiveness of `link` changed.
+    pub(crate) fn on_link_changed(&mut self, link: LinkId) {
+        self.push_event(PeerEvent::LinkChanged(link));
+    }
+
+    /// `link` is no longer in `self.links`.
+    pub(crate) fn on_link_closed(&mut self, link: LinkId) {
+        self.scheduler.remove_link(link);
+        // No component may handle another event while it still knows the link.
+        self.events.push_front(PeerEvent::LinkClosed(link));
+    }
+
+    /// The peer left the `syncing` state.
+    pub(crate) fn on_ready(&mut self) {
+        self.emit(Event::Ready);
+        self.send_status_to_all();
+        self.push_event(PeerEvent::Ready);
+    }
+
+    /// The role table changed.
+    pub(crate) fn on_roles_changed(&mut self) {
+        self.emit(Event::RolesChanged);
+        self.update_link_trust();
+        self.update_store_archive();
+        self.update_read_filter();
+        self.push_event(PeerEvent::RolesChanged);
+    }
+
+    /// Every edit of `video` is revoked, and its absence is staged.
+    pub(crate) fn on_winner_removed(&mut self, video: VideoId) {
+        self.push_event(PeerEvent::WinnerRemoved(video));
+    }
+
+    /// `edit` is staged as a winner. This runs for every record of a bulk download.
+    pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
+        let position = self.reader.get_last_position();
+        self.push_event(PeerEvent::WinnerStaged(edit.clone(), position));
+    }
 }

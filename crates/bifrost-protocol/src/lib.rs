@@ -31,7 +31,6 @@ pub mod message;
 mod metrics;
 pub mod moderation;
 pub mod names;
-mod notifications;
 mod peer;
 pub mod restoration;
 mod routes;

@@ -13,9 +13,6 @@ enum Layer {
     Peer,
 }
 
-/// Modules whose state is still part of the context. Services may import them.
-const UNCONVERTED_MODULES: &[&str] = &["notifications", "sync"];
-
 fn get_layer(module: &str) -> Layer {
     match module {
         "backoff" | "collections" | "config" | "errors" | "message" | "metrics"
@@ -120,12 +117,12 @@ fn list_imported_modules<'a>(file: &'a SourceFile, files: &'a [SourceFile]) -> B
 
 fn is_import_allowed(importer: &str, imported: &str) -> bool {
     let (importer_layer, imported_layer) = (get_layer(importer), get_layer(imported));
-    if importer == imported || UNCONVERTED_MODULES.contains(&importer) {
+    if importer == imported {
         return true;
     }
     match importer_layer {
         Layer::Component => imported_layer < importer_layer,
-        _ => imported_layer <= importer_layer || UNCONVERTED_MODULES.contains(&imported),
+        _ => imported_layer <= importer_layer,
     }
 }
 
@@ -150,8 +147,7 @@ fn only_their_own_layers_add_methods_to_peer_and_context() {
             module == "peer" || !code.contains("impl Peer {"),
             "{path:?} has `impl Peer`"
         );
-        let is_service =
-            get_layer(&module) == Layer::Service || UNCONVERTED_MODULES.contains(&&*module);
+        let is_service = get_layer(&module) == Layer::Service;
         assert!(
             is_service || !code.contains("impl Context {"),
             "{path:?} has `impl Context`"

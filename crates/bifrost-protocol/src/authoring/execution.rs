@@ -126,7 +126,12 @@ impl Authoring {
                 let delay = FETCH_QUEUE_PAUSE.mul_f64(context.rng.random());
                 self.defer_examination(context, key, delay);
             }
-            Err(_) if context.list_version_sources().is_empty() => {
+            Err(_)
+                if !context
+                    .links
+                    .keys()
+                    .any(|link| context.is_usable_partner(*link)) =>
+            {
                 self.defer_examination(context, key, RETRY_INTERVAL);
             }
             Err(ExaminationError::MissingBase(id)) => {

@@ -7,6 +7,7 @@ use bifrost_record::encode;
 use rand::Rng;
 
 use super::{Broadcast, BroadcastTimer};
+use crate::events::PeerEvent;
 use crate::message::Message;
 use crate::message::broadcast::{BroadcastMessage, Tag};
 use crate::{Channel, Context, Instant, LinkId};
@@ -150,7 +151,7 @@ impl Broadcast {
                 && !context.get_capacity().is_congested
                 && let Some(link) = link.or(first)
             {
-                context.request_pull(link);
+                context.push_event(PeerEvent::PullNeeded(link));
                 self.check_relay_links(context);
             }
         }

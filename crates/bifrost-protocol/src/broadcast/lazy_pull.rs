@@ -8,6 +8,7 @@ use bifrost_record::encode;
 use super::forwarding::Path;
 use super::routes::MAX_ROOT_MISS_COUNT;
 use super::{Broadcast, BroadcastTimer, NO_STRIPE, check_stripe};
+use crate::events::PeerEvent;
 use crate::message::broadcast::{BroadcastMessage, Tag};
 use crate::message::{Message, Violation};
 use crate::packing::AddressedEdit;
@@ -82,7 +83,7 @@ impl Broadcast {
         tag: Tag,
     ) -> Option<&mut MissingEdit> {
         if self.repair.missing.len() >= MAX_MISSING_COUNT {
-            context.request_pull(link);
+            context.push_event(PeerEvent::PullNeeded(link));
             return None;
         }
         let edit = self.repair.missing.entry(tag).or_default();
@@ -134,7 +135,7 @@ impl Broadcast {
             self.repair.missing.remove(&tag);
             context.metrics.add("pulls", "failed", 1);
             self.add_missed_delivery(context, link);
-            context.request_pull(link);
+            context.push_event(PeerEvent::PullNeeded(link));
             return;
         }
         let message = match edit.unresolved_path {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use bifrost_record::VerifiedEdit;
 
 use super::{Broadcast, BroadcastTimer};
+use crate::events::PeerEvent;
 use crate::message::membership::RequestKind;
 use crate::token_bucket::TokenBucket;
 use crate::trust::flow_rate::FlowLoad;
@@ -164,7 +165,7 @@ impl Broadcast {
         }
         if dropped_count > 0 {
             context.metrics.add("pushes", "dropped", dropped_count);
-            context.advertise_unpushed_winners();
+            context.push_event(PeerEvent::AdvertisementNeeded);
         }
         self.drain_push_queue(context);
     }

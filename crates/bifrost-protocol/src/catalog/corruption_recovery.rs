@@ -10,6 +10,7 @@ use bifrost_record::VerifiedEdit;
 use rand::seq::SliceRandom;
 
 use crate::catalog::Replacement;
+use crate::events::PeerEvent;
 use crate::runtime::Timer;
 use crate::store::StoreError;
 use crate::{Acceptance, Context};
@@ -27,7 +28,7 @@ impl Context {
         // Only the first keys get a lookup, and some may never be repaired.
         keys.shuffle(&mut self.rng);
         for key in keys {
-            self.refetch_corrupt_winner(key);
+            self.push_event(PeerEvent::CorruptWinnerFound(key));
         }
         self.set_timer(Timer::CorruptionRecovery, RECOVERY_INTERVAL);
     }

@@ -4,10 +4,12 @@
 //! result has the higher of each, so a generation can bury no edit.
 
 pub(crate) mod absence;
+pub(crate) mod checkpoint;
 mod corruption_recovery;
 pub(crate) mod generation_limits;
 mod in_flight;
 mod packing;
+pub(crate) mod pulled_winners;
 pub(crate) mod revalidation;
 pub(crate) mod revalidation_queue;
 
@@ -181,7 +183,7 @@ impl Context {
         if generation > previous.generation {
             winner = self.stage_version(&winner, generation);
             self.metrics.add("winners", "generation_raised", 1);
-            self.advertise_unpushed_winners();
+            self.push_event(PeerEvent::AdvertisementNeeded);
         }
         if winner.id() == edit.id() {
             return Ok(Acceptance::AlreadyWinner);

@@ -139,7 +139,7 @@ impl Custody {
 
     /// Returns whether anti-entropy is likely to bring the edits that the neighbor named by id.
     fn is_pull_progressing(&mut self, context: &Context, link: LinkId) -> bool {
-        let (now, fetched_count) = (context.now, context.get_sync_progress().fetched_count);
+        let (now, fetched_count) = (context.now, context.status.fetched_count);
         self.get_custody_link(context, link).is_some_and(|state| {
             let progress = &mut state.inbound.pull_progress;
             progress.take_if(|(count, _)| *count != fetched_count);

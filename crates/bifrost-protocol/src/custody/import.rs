@@ -7,6 +7,7 @@ use bifrost_record::{CommunityId, EditDraft, EditKind, Identity, Validity, Verif
 use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
 use super::{Custody, MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Context;
+use crate::events::PeerEvent;
 use crate::store::StoreReader;
 
 /// The result of [`Context::import_rows`]: the outcomes of the first rows, at least one.
@@ -147,7 +148,7 @@ impl Custody {
             self.retain_edits(context, &edits, &vec![true; edits.len()]);
             self.enqueue_batch(context, &edits);
             if !should_push {
-                context.advertise_unpushed_winners();
+                context.push_event(PeerEvent::AdvertisementNeeded);
             }
         }
         Ok(outcomes)

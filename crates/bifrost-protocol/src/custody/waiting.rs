@@ -247,7 +247,7 @@ impl Custody {
             return;
         };
         let (neighbor, is_trusted) = (neighbor.peer, neighbor.is_trusted);
-        if !context.has_neighbor_replaced_disk(link)
+        if !context.links[&link].has_replaced_disk
             || (self.get_custody_link(context, link))
                 .is_none_or(|state| std::mem::replace(&mut state.has_replaced_copies, true))
         {

@@ -41,6 +41,8 @@ pub(crate) struct Link {
     pub is_trusted: bool,
     /// Whether this peer has fetched the authority records that the neighbor had at the opening.
     pub are_roles_reconciled: bool,
+    /// Whether the neighbor's greeting said that its store is empty or a copy.
+    pub has_replaced_disk: bool,
     pub opened_at: Instant,
     /// The round-trip time without queueing, as far as the samples show it.
     pub round_trip: Duration,
@@ -207,6 +209,7 @@ impl Context {
             purpose: LinkPurpose::Other,
             is_trusted: self.is_trusted(&peer),
             are_roles_reconciled: false,
+            has_replaced_disk: false,
             opened_at: self.now,
             round_trip,
             round_trip_test: RoundTripTest::new(self.now),
@@ -244,5 +247,11 @@ impl Context {
             trusted
         };
         links.into_iter().map(|(id, _)| *id).collect()
+    }
+
+    /// Returns whether requests on `link` can be expected to yield edits that are valid here.
+    pub(crate) fn is_usable_partner(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|state| state.is_usable())
+            && self.are_roles_reconciled(link)
     }
 }

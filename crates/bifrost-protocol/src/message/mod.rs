@@ -9,7 +9,9 @@ pub mod custody;
 pub mod membership;
 pub mod moderation;
 pub mod names;
+pub mod prefix;
 pub mod routing;
+pub mod sync;
 pub mod transfers;
 pub mod voucher;
 
@@ -23,8 +25,8 @@ use self::custody::CustodyMessage;
 use self::membership::MembershipMessage;
 use self::names::NamesMessage;
 use self::routing::RoutingMessage;
+use self::sync::SyncMessage;
 use self::transfers::TransfersMessage;
-use crate::sync::SyncMessage;
 
 /// The version of the wire format. The transport's handshake requires equal versions.
 pub const WIRE_FORMAT_VERSION: u8 = 4;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::admission::EndorsementMessage;
 use super::authority::InviteMessage;
 use super::moderation::ModerationMessage;
+use super::sync::ArchiveMessage;
 use crate::SourceRoute;
-use crate::sync::ArchiveMessage;
 
 /// Limit on the keys that one search looks for.
 pub(crate) const MAX_SEARCH_KEYS: usize = 16;

@@ -152,7 +152,10 @@ impl Peer {
                 self.broadcast
                     .handle_broadcast_message(&mut self.context, link, message)
             }
-            Message::Sync(message) => self.context.handle_sync_message(link, message),
+            Message::Sync(message) => {
+                self.sync
+                    .handle_sync_message(&mut self.context, link, message)
+            }
             Message::Custody(message) => {
                 self.custody
                     .handle_custody_message(&mut self.context, link, message)
@@ -192,7 +195,9 @@ impl Peer {
             RoutedContent::Moderation(message) => self
                 .moderation
                 .handle_moderation_message(context, route, message),
-            RoutedContent::Archive(message) => context.handle_archive_message(route, message),
+            RoutedContent::Archive(message) => {
+                self.sync.handle_archive_message(context, route, message)
+            }
             RoutedContent::Found(_) | RoutedContent::Check(_) => Ok(()),
         };
         if let Err(violation) = result {

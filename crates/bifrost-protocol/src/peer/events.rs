@@ -3,7 +3,8 @@
 use crate::Peer;
 use crate::events::PeerEvent;
 use crate::message::membership::Probe;
-use crate::sync::{HistoryQuery, HistoryScope};
+use crate::message::sync::HistoryQuery;
+use crate::sync::HistoryScope;
 
 impl Peer {
     /// Routes the queued events in order, and the consequences of each before the next one.
@@ -21,6 +22,7 @@ impl Peer {
                 if !context.links.contains_key(&link) => {}
             PeerEvent::LinkOpened(link) => {
                 self.broadcast.add_broadcast_link(context, link);
+                self.sync.add_sync_link(context, link);
                 self.names.add_names_link(context, link);
                 self.transfers.add_transfers_link(context, link);
                 self.authority.add_authority_link(context, link);
@@ -28,6 +30,7 @@ impl Peer {
             }
             PeerEvent::LinkClosed(link) => {
                 self.broadcast.remove_broadcast_link(context, link);
+                self.sync.remove_sync_link(context, link);
                 context.limiter.remove_link(link);
                 self.names.remove_names_link(link);
                 self.transfers.remove_transfers_link(context, link);
@@ -39,6 +42,7 @@ impl Peer {
             }
             PeerEvent::RolesChanged => {
                 self.broadcast.apply_roles_to_broadcast(context);
+                self.sync.apply_roles_to_sync(context);
                 self.names.apply_roles_to_names(context);
                 self.transfers.apply_roles_to_transfers(context);
                 self.moderation.offer_rejections_to_all(context);
@@ -51,6 +55,7 @@ impl Peer {
             }
             PeerEvent::LinkChanged(link) => {
                 self.broadcast.update_broadcast_link(context, link);
+                self.sync.update_sync_link(context, link);
                 self.transfers.update_transfers_link(context, link);
                 self.custody.update_custody_link(context, link);
                 self.admission.update_admission_link(context, link);
@@ -82,7 +87,7 @@ impl Peer {
                 self.admission.send_endorsement_requests(context);
                 self.admission.link_payable_member(context);
                 self.moderation.send_moderation_backlog(context, peer);
-                context.send_archive_requests(peer);
+                self.sync.send_archive_requests(context, peer);
             }
             PeerEvent::SearchNeeded(target, failure_count) => {
                 self.routing.start_search(context, target, failure_count)
@@ -105,12 +110,14 @@ impl Peer {
                     .handle_absence_for_authoring(context, video.compute_key());
             }
             PeerEvent::RemainingEditsNeeded(keys, exclusion, callback) => {
-                context
-                    .fetch_remaining_edits(keys, exclusion, |context| callback.invoke(context, ()));
+                self.sync
+                    .fetch_remaining_edits(context, keys, exclusion, |_, context| {
+                        callback.invoke(context, ())
+                    });
             }
-            PeerEvent::RevalidationFinished { has_restored } => {
-                context.resume_sync_after_restoration(has_restored)
-            }
+            PeerEvent::RevalidationFinished { has_restored } => self
+                .sync
+                .resume_sync_after_restoration(context, has_restored),
             PeerEvent::GrantRateExceeded(signer, reason) => self
                 .authority
                 .block_excessive_signer(context, signer, reason),
@@ -126,7 +133,9 @@ impl Peer {
                 self.authoring.examine_own_edits(context, key);
             }
             PeerEvent::VersionNeeded(id, callback) => {
-                context.fetch_version(id, |context, edit| callback.invoke(context, edit));
+                self.sync.fetch_version(context, id, |_, context, edit| {
+                    callback.invoke(context, edit)
+                });
             }
             PeerEvent::AncestorsNeeded {
                 key,
@@ -140,16 +149,17 @@ impl Peer {
                     before: Some(*before),
                     limit,
                 };
-                context.fetch_history(
+                self.sync.fetch_history(
+                    context,
                     query,
                     HistoryScope::UntilFound(required_id),
-                    |context, page| {
+                    |_, context, page| {
                         callback
                             .invoke(context, page.map(|page| page.versions).unwrap_or_default());
                     },
                 );
             }
-            PeerEvent::RolesReconciled(link) => context.update_sync_link(link),
+            PeerEvent::RolesReconciled(link) => self.sync.update_sync_link(context, link),
             PeerEvent::RoleReconciliationNeeded(link) => {
                 self.authority.request_role_reconciliation(context, link)
             }
@@ -195,6 +205,9 @@ impl Peer {
             PeerEvent::AddressContacted(address) => {
                 self.membership.record_contact(context, address)
             }
+            PeerEvent::AdvertisementNeeded => self.sync.advertise_unpushed_winners(context),
+            PeerEvent::PullNeeded(link) => self.sync.request_pull(context, link),
+            PeerEvent::CorruptWinnerFound(key) => self.sync.refetch_corrupt_winner(context, key),
         }
     }
 }

@@ -5,7 +5,6 @@ mod dispatch;
 mod events;
 
 use std::any::{Any, TypeId};
-use std::ops::{Deref, DerefMut};
 
 use crate::admission::Admission;
 use crate::authoring::Authoring;
@@ -19,6 +18,7 @@ use crate::restoration::Restoration;
 use crate::routing::Routing;
 use crate::runtime::{ComponentHost, Timer, create_host_continuation};
 use crate::store::StoreError;
+use crate::sync::Synchronizer;
 use crate::transfers::Transfers;
 use crate::{Clock, Context, Input, Instant, JobResult, Output, PeerSetup};
 
@@ -36,6 +36,7 @@ pub struct Peer {
     admission: Admission,
     broadcast: Broadcast,
     membership: Membership,
+    sync: Synchronizer,
 }
 
 impl Peer {
@@ -54,6 +55,7 @@ impl Peer {
             admission: Admission::default(),
             broadcast: Broadcast::new(&context.config.broadcast),
             membership: Membership::default(),
+            sync: Synchronizer::default(),
             context,
         };
         peer.start_components()?;
@@ -72,7 +74,7 @@ impl Peer {
         self.transfers.start_transfers(&mut self.context)?;
         self.custody.start_custody(&mut self.context)?;
         self.moderation.start_moderation(&mut self.context)?;
-        self.context.start_sync()?;
+        self.sync.start_sync(&mut self.context)?;
         self.route_events();
         Ok(())
     }
@@ -82,9 +84,9 @@ impl Peer {
         self.context.now = self.context.now.max(clock.now);
         self.context.unix_ms = clock.unix_ms;
         if let Some(deadline) = self.get_next_deadline() {
-            self.context.check_timer_delay(self.context.now - deadline);
-            self.context
-                .record_scheduling_delay(self.context.now - deadline);
+            let delay = self.context.now - deadline;
+            self.sync.check_timer_delay(&mut self.context, delay);
+            self.context.record_scheduling_delay(delay);
         }
     }
 
@@ -138,7 +140,7 @@ impl Peer {
                 Timer::Broadcast(timer) => self
                     .broadcast
                     .handle_broadcast_timer(&mut self.context, timer),
-                Timer::Sync(timer) => self.context.handle_sync_timer(timer),
+                Timer::Sync(timer) => self.sync.handle_sync_timer(&mut self.context, timer),
                 Timer::Restoration => self.restoration.advance_revalidation(&mut self.context),
                 Timer::Custody(timer) => {
                     self.custody.handle_custody_timer(&mut self.context, timer)
@@ -183,7 +185,6 @@ impl Peer {
     /// store and closes all links.
     pub fn prepare_shutdown(&mut self) {
         self.membership.save_address_book(&mut self.context);
-        self.context.stop_sync();
     }
 
     /// Runs `continuation` once all writes staged so far are on disk; never within this call.
@@ -210,6 +211,7 @@ impl ComponentHost for Peer {
 
     fn find_component(&mut self, type_id: TypeId) -> Option<(&mut dyn Any, &mut Context)> {
         let components: [&mut dyn Any; _] = [
+            &mut self.sync,
             &mut self.membership,
             &mut self.broadcast,
             &mut self.admission,
@@ -226,21 +228,5 @@ impl ComponentHost for Peer {
             .into_iter()
             .find(|component| (**component).type_id() == type_id)?;
         Some((component, &mut self.context))
-    }
-}
-
-/// Exposes the commands of the modules whose state is still part of the context.
-impl Deref for Peer {
-    type Target = Context;
-
-    fn deref(&self) -> &Context {
-        &self.context
-    }
-}
-
-impl DerefMut for Peer {
-    fn deref_mut(&mut self) -> &mut Context {
-        self.route_events();
-        &mut self.context
     }
 }

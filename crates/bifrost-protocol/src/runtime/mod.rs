@@ -10,5 +10,5 @@ pub(crate) use self::jobs::{Callback, ComponentHost, Continuation, create_host_c
 pub use self::jobs::{Job, JobResult};
 pub(crate) use self::timers::{
     AdmissionTimer, AuthoringTimer, AuthorityTimer, BroadcastTimer, CustodyTimer, MembershipTimer,
-    ModerationTimer, NamesTimer, Timer, TransfersTimer,
+    ModerationTimer, NamesTimer, SyncTimer, Timer, TransfersTimer,
 };

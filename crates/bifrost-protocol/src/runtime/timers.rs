@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use bifrost_record::EditId;
+
 use crate::message::broadcast::Tag;
 use crate::message::transfers::ReporterKey;
-use crate::{Context, LinkId, sync};
+use crate::{Context, LinkId};
 
 /// A timer of one of the components.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,7 +14,7 @@ pub(crate) enum Timer {
     Scheduler,
     Membership(MembershipTimer),
     Broadcast(BroadcastTimer),
-    Sync(sync::SyncTimer),
+    Sync(SyncTimer),
     Restoration,
     Custody(CustodyTimer),
     Authority(AuthorityTimer),
@@ -148,4 +150,27 @@ pub(crate) enum MembershipTimer {
     Puzzle,
     Train,
     Shortcuts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SyncTimer {
+    /// Evaluates readiness and starts the pulls that are due.
+    Schedule,
+    AntiEntropy,
+    PulledWinners,
+    Advertise,
+    /// Continues the lookups of remaining edits that had to wait.
+    RemainingLookups,
+    /// Requests a voucher for the next queued claims.
+    Vouchers,
+    /// Continues the pulls that wait for the store, the lease or a slow source.
+    Resume,
+    /// The oldest request on this link has timed out.
+    Response(LinkId),
+    /// No archive peer has supplied this edit.
+    Archive(EditId),
+    /// The current stage of this history lookup has timed out.
+    History(u64),
+    /// Examines the next winners for missing ancestors.
+    Backfill,
 }

@@ -3,14 +3,14 @@
 //! A pull often overtakes a push that is on its way. Advertising such an edit would make every
 //! neighbor pull, overtake further pushes, and advertise in turn.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::flood::DEFERRING_PULL_INTERVAL;
-use super::message::SyncMessage;
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
+use crate::catalog::pulled_winners::PulledWinner;
 use crate::message::broadcast::Tag;
-use crate::{Channel, Context, Instant};
+use crate::message::sync::SyncMessage;
+use crate::{Channel, Context};
 
 /// The time for which unpushed winners are collected into one advertisement.
 const ADVERTISEMENT_DELAY: Duration = Duration::from_millis(250);
@@ -23,96 +23,86 @@ const BROADCAST_TIMEOUT: Duration = Duration::from_millis(700);
 /// More pulled winners than this at once are no race with the broadcast.
 const MAX_UNCONFIRMED_COUNT: usize = 64;
 
-/// A winner from a pull, which the broadcast may yet deliver.
-pub(super) struct PulledWinner {
-    tag: Tag,
-    previous_position: u64,
-    deadline: Instant,
-}
-
-pub(super) type PulledWinners = VecDeque<PulledWinner>;
-
-impl Context {
+impl Synchronizer {
     /// A pull staged the winner with `tag` after `previous_position`.
-    pub(super) fn await_broadcast(&mut self, tag: Tag, previous_position: u64) {
-        let winners = &mut self.sync.pulled_winners;
+    pub(super) fn await_broadcast(
+        &mut self,
+        context: &mut Context,
+        tag: Tag,
+        previous_position: u64,
+    ) {
+        let winners = &mut context.pulled_winners;
         winners.push_back(PulledWinner {
             tag,
             previous_position,
-            deadline: self.now + BROADCAST_TIMEOUT,
+            deadline: context.now + BROADCAST_TIMEOUT,
         });
         if winners.len() > MAX_UNCONFIRMED_COUNT
             && let Some(oldest) = winners.pop_front()
         {
-            self.schedule_advertisement(Some(oldest.previous_position));
+            self.schedule_advertisement(context, Some(oldest.previous_position));
         }
-        self.advance_timer(Timer::Sync(SyncTimer::PulledWinners), BROADCAST_TIMEOUT);
+        context.advance_timer(Timer::Sync(SyncTimer::PulledWinners), BROADCAST_TIMEOUT);
     }
 
-    /// The edit with `tag` was pushed or announced to this peer. Returns whether a pull had
-    /// delivered it first, so that no neighbor has learned of it from this peer.
-    pub(crate) fn confirm_broadcast(&mut self, tag: Tag) -> bool {
-        let winners = &mut self.sync.pulled_winners;
-        let winner_count = winners.len();
-        winners.retain(|winner| winner.tag != tag);
-        winners.len() < winner_count
-    }
-
-    pub(super) fn advertise_pulled_winners(&mut self) {
-        let now = self.now;
+    pub(super) fn advertise_pulled_winners(&mut self, context: &mut Context) {
+        let now = context.now;
         while let Some(winner) =
-            (self.sync.pulled_winners).pop_front_if(|winner| winner.deadline <= now)
+            (context.pulled_winners).pop_front_if(|winner| winner.deadline <= now)
         {
-            self.schedule_advertisement(Some(winner.previous_position));
+            self.schedule_advertisement(context, Some(winner.previous_position));
         }
-        if let Some(winner) = self.sync.pulled_winners.front() {
-            self.advance_timer(Timer::Sync(SyncTimer::PulledWinners), winner.deadline - now);
+        if let Some(winner) = context.pulled_winners.front() {
+            context.advance_timer(Timer::Sync(SyncTimer::PulledWinners), winner.deadline - now);
         }
     }
 
     /// This peer has just staged winners that it did not push, so its neighbors should pull.
-    pub(crate) fn advertise_unpushed_winners(&mut self) {
-        if self.sync.advertisement.is_none() {
-            let unix_ms = self.unix_ms.saturating_sub(ADVERTISED_AGE_MS);
-            self.schedule_advertisement(self.reader.find_position(unix_ms).ok());
+    pub(crate) fn advertise_unpushed_winners(&mut self, context: &mut Context) {
+        if self.advertisement.is_none() {
+            let unix_ms = context.unix_ms.saturating_sub(ADVERTISED_AGE_MS);
+            self.schedule_advertisement(context, context.reader.find_position(unix_ms).ok());
         }
     }
 
     /// Soon tells all neighbors of the changes after `after_position`, or with `None` to compare
     /// catalogs.
-    pub(super) fn schedule_advertisement(&mut self, after_position: Option<u64>) {
+    pub(super) fn schedule_advertisement(
+        &mut self,
+        context: &mut Context,
+        after_position: Option<u64>,
+    ) {
         // The neighbors of a syncing peer pull anyway once it is ready.
-        if !self.is_ready() {
+        if !context.is_ready() {
             return;
         }
-        match &mut self.sync.advertisement {
+        match &mut self.advertisement {
             Some(pending) => *pending = after_position.min(*pending),
             None => {
-                self.sync.advertisement = Some(after_position);
-                let delay = match self.get_capacity().is_congested {
+                self.advertisement = Some(after_position);
+                let delay = match context.get_capacity().is_congested {
                     true => CONGESTED_ADVERTISEMENT_DELAY,
-                    false if self.is_deferring_flood() => DEFERRING_PULL_INTERVAL,
+                    false if self.is_deferring_flood(context) => DEFERRING_PULL_INTERVAL,
                     false => ADVERTISEMENT_DELAY,
                 };
-                self.set_timer(Timer::Sync(SyncTimer::Advertise), delay);
+                context.set_timer(Timer::Sync(SyncTimer::Advertise), delay);
             }
         }
     }
 
-    pub(super) fn send_advertisements(&mut self) {
-        let Some(after_position) = self.sync.advertisement.take() else {
+    pub(super) fn send_advertisements(&mut self, context: &mut Context) {
+        let Some(after_position) = self.advertisement.take() else {
             return;
         };
         // A flood never pauses, so each further link would only list the same changes again.
-        let is_flooded = self.is_flood_spreading();
+        let is_flooded = context.is_flood_spreading();
         let links = self
-            .sync
             .links
             .keys()
             .copied()
-            .filter(|link| !is_flooded || self.is_announcement_link(*link));
+            .filter(|link| !is_flooded || context.is_announcement_link(*link));
         for link in links.collect::<Vec<_>>() {
-            self.send(
+            context.send(
                 link,
                 Channel::Control,
                 SyncMessage::Advertise { after_position },

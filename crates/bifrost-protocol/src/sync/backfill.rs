@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bifrost_record::{EditId, decode, encode};
 
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
 use crate::store::{StoreError, StoreReader, Table};
 use crate::{Acceptance, Context, LinkId};
 
@@ -52,99 +52,119 @@ fn find_gaps(
     Ok(changes.last().map(|last| (last.position, ids.collect())))
 }
 
-impl Context {
+impl Synchronizer {
     /// Skips the winners that the peer had when it became an archive, such as a first download,
     /// because few neighbors have their ancestors.
-    pub(super) fn start_backfill(&mut self) {
-        if !self.is_archive() || !self.is_ready() {
+    pub(super) fn start_backfill(&mut self, context: &mut Context) {
+        if !context.is_archive() || !context.is_ready() {
             return;
         }
-        if self.read_backfill_cursor().is_none() {
-            self.write_backfill_cursor(self.reader.get_last_position());
+        if self.read_backfill_cursor(context).is_none() {
+            self.write_backfill_cursor(context, context.reader.get_last_position());
         }
-        self.advance_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
+        context.advance_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
     }
 
-    pub(super) fn backfill_next_page(&mut self) {
-        if !self.is_archive() {
+    pub(super) fn backfill_next_page(&mut self, context: &mut Context) {
+        if !context.is_archive() {
             return;
         }
-        self.set_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
-        let cursor = self.read_backfill_cursor().unwrap_or(0);
-        if cursor >= self.reader.get_last_position()
-            || self.sync.backfill.page.is_some()
-            || !self.is_ready()
-            || self.is_flood_spreading()
-            || !self.sync.downloader.pacer.get_delay(self.now).is_zero()
-            || !self.store.is_accepting_writes()
-            || self.list_backfill_sources().is_empty()
+        context.set_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
+        let cursor = self.read_backfill_cursor(context).unwrap_or(0);
+        if cursor >= context.reader.get_last_position()
+            || self.backfill.page.is_some()
+            || !context.is_ready()
+            || context.is_flood_spreading()
+            || !self.downloader.pacer.get_delay(context.now).is_zero()
+            || !context.store.is_accepting_writes()
+            || self.list_backfill_sources(context).is_empty()
         {
             return;
         }
-        self.sync.backfill.page = Some((cursor, 1));
-        let reader = self.reader.clone();
-        self.run_job(
+        self.backfill.page = Some((cursor, 1));
+        let reader = context.reader.clone();
+        context.spawn_job(
             move || find_gaps(&*reader, cursor),
-            |peer, page| {
-                peer.sync.backfill.page = None;
+            |this: &mut Self, context, page| {
+                this.backfill.page = None;
                 let Ok(Some((position, ids))) = page else {
                     return;
                 };
-                peer.sync.backfill.page = Some((position, ids.len() + 1));
+                this.backfill.page = Some((position, ids.len() + 1));
                 for id in ids {
-                    peer.fetch_ancestor(id, peer.list_backfill_sources(), MAX_GAP_LENGTH);
+                    this.fetch_ancestor(
+                        context,
+                        id,
+                        this.list_backfill_sources(context),
+                        MAX_GAP_LENGTH,
+                    );
                 }
-                peer.finish_gap();
+                this.finish_gap(context);
             },
         );
     }
 
     /// Lists ready, trusted neighbors, the best one last.
-    fn list_backfill_sources(&self) -> Vec<LinkId> {
-        let mut sources = self.list_version_sources();
-        sources.retain(|link| self.rank_partner(*link) == (true, true));
+    fn list_backfill_sources(&self, context: &Context) -> Vec<LinkId> {
+        let mut sources = self.list_version_sources(context);
+        sources.retain(|link| self.rank_partner(context, *link) == (true, true));
         sources.truncate(MAX_SOURCE_COUNT);
         sources.reverse();
         sources
     }
 
     /// Asks `sources` in turn for `id`, and then for its missing ancestors, `max_count` in all.
-    fn fetch_ancestor(&mut self, id: EditId, mut sources: Vec<LinkId>, max_count: usize) {
-        let is_needed = max_count > 0 && self.reader.get_edit(&id) == Ok(None);
+    fn fetch_ancestor(
+        &mut self,
+        context: &mut Context,
+        id: EditId,
+        mut sources: Vec<LinkId>,
+        max_count: usize,
+    ) {
+        let is_needed = max_count > 0 && context.reader.get_edit(&id) == Ok(None);
         let Some(link) = sources.pop().filter(|_| is_needed) else {
-            return self.finish_gap();
+            return self.finish_gap(context);
         };
-        self.request_version(link, id, move |peer, edit| {
+        self.request_version(context, link, id, move |this: &mut Self, context, edit| {
             let Some(edit) = edit else {
-                return peer.fetch_ancestor(id, sources, max_count);
+                return this.fetch_ancestor(context, id, sources, max_count);
             };
-            if matches!(peer.accept_edit(&edit), Acceptance::Superseded { .. }) {
-                peer.metrics.add("archived_versions", "backfilled", 1);
+            if matches!(context.accept_edit(&edit), Acceptance::Superseded { .. }) {
+                context.metrics.add("archived_versions", "backfilled", 1);
             }
             match edit.parent() {
-                Some(parent) => {
-                    peer.fetch_ancestor(parent, peer.list_backfill_sources(), max_count - 1)
-                }
-                None => peer.finish_gap(),
+                Some(parent) => this.fetch_ancestor(
+                    context,
+                    parent,
+                    this.list_backfill_sources(context),
+                    max_count - 1,
+                ),
+                None => this.finish_gap(context),
             }
         });
     }
 
-    fn finish_gap(&mut self) {
-        match self.sync.backfill.page.take() {
+    fn finish_gap(&mut self, context: &mut Context) {
+        match self.backfill.page.take() {
             Some((position, 1)) => {
-                self.write_backfill_cursor(position);
-                self.set_timer(Timer::Sync(SyncTimer::Backfill), PAGE_INTERVAL);
+                self.write_backfill_cursor(context, position);
+                context.set_timer(Timer::Sync(SyncTimer::Backfill), PAGE_INTERVAL);
             }
-            page => self.sync.backfill.page = page.map(|(position, count)| (position, count - 1)),
+            page => self.backfill.page = page.map(|(position, count)| (position, count - 1)),
         }
     }
 
-    fn read_backfill_cursor(&self) -> Option<u64> {
-        decode(&self.reader.get_metadata(Table::Sync, CURSOR_KEY).ok()??).ok()
+    fn read_backfill_cursor(&self, context: &Context) -> Option<u64> {
+        decode(
+            &context
+                .reader
+                .get_metadata(Table::Sync, CURSOR_KEY)
+                .ok()??,
+        )
+        .ok()
     }
 
-    fn write_backfill_cursor(&mut self, position: u64) {
-        self.write_metadata(Table::Sync, CURSOR_KEY, Some(encode(&position)));
+    fn write_backfill_cursor(&mut self, context: &mut Context, position: u64) {
+        context.write_metadata(Table::Sync, CURSOR_KEY, Some(encode(&position)));
     }
 }

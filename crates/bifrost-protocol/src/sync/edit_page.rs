@@ -3,9 +3,9 @@
 use bifrost_record::{RoleTable, VerifiedEdit};
 use postcard::experimental::serialized_size;
 
-use super::message::{EditPage, FetchItem, HeldVersion, RESPONSE_TARGET_BYTES, Served};
-use super::prefix::Salt;
 use super::revert_text::remove_text;
+use crate::message::prefix::Salt;
+use crate::message::sync::{EditPage, FetchItem, HeldVersion, RESPONSE_TARGET_BYTES, Served};
 use crate::packing::{Ancestry, BatchWriter, DeltaBase, compute_check_byte};
 use crate::store::StoreReader;
 

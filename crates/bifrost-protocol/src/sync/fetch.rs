@@ -4,17 +4,18 @@ use std::ops::RangeInclusive;
 
 use bifrost_record::{CommunityId, RoleTable, VerifiedEdit, VideoKey};
 
+use super::Synchronizer;
 use super::downloader::{BaseMode, BatchId, QueuedVersion, compute_key_spacing};
-use super::message::{
-    EditPage, FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, MAX_PAGE_BYTES, RangePage, Request,
-    Served, find_generation,
-};
-use super::prefix::{Reference, Salt};
 use super::pull::{Scope, check_response};
 use super::revert_text::restore_text;
 use super::verification::{Delivery, UnpackedResponse};
 use crate::Context;
 use crate::message::Violation;
+use crate::message::prefix::{Reference, Salt};
+use crate::message::sync::{
+    EditPage, FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, MAX_PAGE_BYTES, RangePage, Request,
+    Served, find_generation,
+};
 use crate::packing::{BatchReader, BlockHashes, compute_check_byte};
 use crate::store::{StoreError, StoreReader, WinnerSummary};
 
@@ -30,10 +31,11 @@ struct MissingVersion {
     base: Option<VerifiedEdit>,
 }
 
-impl Context {
+impl Synchronizer {
     /// Requests `keys` from a catalog of `video_count` videos.
     pub(super) fn request_range(
         &mut self,
+        context: &mut Context,
         batch: BatchId,
         keys: RangeInclusive<VideoKey>,
         video_count: u64,
@@ -42,11 +44,12 @@ impl Context {
             ((keys.end().0 - keys.start().0) / compute_key_spacing(video_count)) as usize;
         let request = Request::Range(keys.clone());
         self.send_transfer_request(
+            context,
             batch,
             request,
             expected_count,
-            move |peer, source, payload| {
-                peer.enqueue_verification(batch, source, move |_| {
+            move |this: &mut Self, _, source, payload| {
+                this.enqueue_verification(batch, source, move |_| {
                     unpack_range(&payload, keys, expected_count)
                 });
             },
@@ -55,19 +58,25 @@ impl Context {
 
     /// Reads the local winners for `versions`, then requests those that differ. Reading
     /// this late skips what the push or another pull has delivered since the listing.
-    pub(super) fn find_bases(&mut self, batch: BatchId, versions: Vec<QueuedVersion>) {
-        let Some(pull) = self.sync.pulls.get(&batch.pull) else {
+    pub(super) fn find_bases(
+        &mut self,
+        context: &mut Context,
+        batch: BatchId,
+        versions: Vec<QueuedVersion>,
+    ) {
+        let Some(pull) = self.pulls.get(&batch.pull) else {
             return;
         };
         let salt = pull.salt;
         // A comparison of the catalogs follows the stream.
         let is_exact = pull.scope != Scope::Catalog || pull.stream.is_none();
         self.run_pull_job(
+            context,
             batch.pull,
             move |reader| list_missing_versions(reader, salt, &versions, is_exact),
-            move |peer, result| {
+            move |this: &mut Self, context, result| {
                 let (missing, items) = result?;
-                peer.request_edits(batch, missing, items);
+                this.request_edits(context, batch, missing, items);
                 Ok(())
             },
         );
@@ -75,12 +84,13 @@ impl Context {
 
     fn request_edits(
         &mut self,
+        context: &mut Context,
         batch: BatchId,
         missing: Vec<MissingVersion>,
         items: Vec<FetchItem>,
     ) {
-        let queued_count = self.sync.downloader.count_queued_versions(batch.pull);
-        let Some((pull, download)) = self.sync.get_pull(batch.pull) else {
+        let queued_count = self.downloader.count_queued_versions(batch.pull);
+        let Some((pull, download)) = self.get_pull(batch.pull) else {
             return;
         };
         if missing.is_empty() {
@@ -92,16 +102,17 @@ impl Context {
             has_backlog: queued_count >= MIN_BACKLOG_COUNT,
             accepts_model: !pull.verification.is_saturated(),
         };
-        let (community, reader) = (self.community, self.reader.clone());
+        let (community, reader) = (context.community, context.reader.clone());
         self.send_transfer_request(
+            context,
             batch,
             request,
             missing.len(),
-            move |peer, source, payload| {
-                if let Some(pull) = peer.sync.pulls.get_mut(&batch.pull) {
+            move |this: &mut Self, _, source, payload| {
+                if let Some(pull) = this.pulls.get_mut(&batch.pull) {
                     pull.bytes_per_edit = payload.len() / missing.len();
                 }
-                peer.enqueue_verification(batch, source, move |roles| {
+                this.enqueue_verification(batch, source, move |roles| {
                     unpack_answers(&community, &*reader, roles, &payload, &missing)
                 });
             },

@@ -2,12 +2,10 @@
 
 use bifrost_record::{InviteId, RoleTable};
 
-use super::message::MAX_CHANGES_PER_PAGE;
+use crate::message::sync::MAX_CHANGES_PER_PAGE;
 use crate::store::{Change, StoreReader};
 use crate::trust::deferral::is_in_flood_sample;
 
-/// Limit on the invites of one request.
-pub(super) const MAX_DEFERRED_INVITE_COUNT: usize = 16;
 /// Limit on the sampled edits of one page, since a ring can sign until an edit is in the sample.
 const MAX_SAMPLED_COUNT: usize = 4;
 

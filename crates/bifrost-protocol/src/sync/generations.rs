@@ -9,9 +9,9 @@ use std::time::Duration;
 use bifrost_record::{Signed, VerifiedEdit, decode, encode};
 use rand::seq::IndexedRandom;
 
-use super::message::Request;
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
+use crate::message::sync::Request;
 use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
 use crate::token_bucket::TokenBucket;
 use crate::{Acceptance, Context, Instant, LinkId};
@@ -64,85 +64,102 @@ impl ClaimQueue {
     }
 }
 
-impl Context {
+impl Synchronizer {
     /// Offers `edit` to the catalog, with the generation under which `source` served it.
-    pub(crate) fn accept_version(&mut self, source: LinkId, edit: &VerifiedEdit) -> Acceptance {
+    pub(crate) fn accept_version(
+        &mut self,
+        context: &mut Context,
+        source: LinkId,
+        edit: &VerifiedEdit,
+    ) -> Acceptance {
         let claim = GenerationClaim {
             key: edit.key(),
             generation: edit.generation(),
         };
-        if claim.generation == edit.signed_generation() || claim.generation > self.roles.get_epoch()
+        if claim.generation == edit.signed_generation()
+            || claim.generation > context.roles.get_epoch()
         {
-            return self.accept_edit(edit);
+            return context.accept_edit(edit);
         }
-        if self.is_member_link(source) {
-            return self.accept_vouched_edit(edit, claim.generation);
+        if context.is_member_link(source) {
+            return context.accept_vouched_edit(edit, claim.generation);
         }
-        let acceptance = self.accept_edit(edit);
-        if self.lacks_generation(claim) {
-            self.sync.claims.first_claim_at.get_or_insert(self.now);
-            self.sync.claims.push_claim(source, claim);
-            self.advance_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+        let acceptance = context.accept_edit(edit);
+        if self.lacks_generation(context, claim) {
+            self.claims.first_claim_at.get_or_insert(context.now);
+            self.claims.push_claim(source, claim);
+            context.advance_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
         }
         acceptance
     }
 
     /// Returns whether a guest has claimed a generation that this peer may have shown before it lost
     /// its disk.
-    pub(super) fn is_awaiting_voucher(&self) -> bool {
-        let queue = &self.sync.claims;
+    pub(super) fn is_awaiting_voucher(&self, context: &Context) -> bool {
+        let queue = &self.claims;
         (queue.requested.is_some() || !queue.claims.is_empty())
-            && !self.has_been_ready()
-            && (queue.first_claim_at).is_some_and(|time| self.now < time + READINESS_TIMEOUT)
+            && !context.has_been_ready()
+            && (queue.first_claim_at).is_some_and(|time| context.now < time + READINESS_TIMEOUT)
     }
 
     /// Takes the epoch for the claims that have no voucher, if this peer is a member.
-    pub(super) fn vouch_for_open_claims(&mut self) {
-        if self.roles.is_member(&self.peer_id()) {
-            let queue = &mut self.sync.claims;
+    pub(super) fn vouch_for_open_claims(&mut self, context: &mut Context) {
+        if context.roles.is_member(&context.peer_id()) {
+            let queue = &mut self.claims;
             let batches = std::mem::take(&mut queue.claims).into_iter();
             for (source, claims) in batches.chain(queue.requested.clone()) {
-                self.raise_to_epoch(source, &claims);
+                self.raise_to_epoch(context, source, &claims);
             }
         }
     }
 
     /// Schedules the next request. It repeats `claims` until this peer has been ready.
-    fn finish_voucher_request(&mut self, source: LinkId, claims: Vec<GenerationClaim>) {
-        self.sync.claims.requested = None;
-        if !self.has_been_ready() {
+    fn finish_voucher_request(
+        &mut self,
+        context: &mut Context,
+        source: LinkId,
+        claims: Vec<GenerationClaim>,
+    ) {
+        self.claims.requested = None;
+        if !context.has_been_ready() {
             for claim in claims {
-                self.sync.claims.push_claim(source, claim);
+                self.claims.push_claim(source, claim);
             }
         }
-        self.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+        context.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
     }
 
-    pub(super) fn request_next_voucher(&mut self) {
-        while self.sync.claims.requested.is_none()
-            && let Some((source, mut claims)) = self.sync.claims.take_batch()
+    pub(super) fn request_next_voucher(&mut self, context: &mut Context) {
+        while self.claims.requested.is_none()
+            && let Some((source, mut claims)) = self.claims.take_batch()
         {
-            claims.retain(|claim| self.lacks_generation(*claim));
+            claims.retain(|claim| self.lacks_generation(context, *claim));
             if claims.is_empty() {
                 continue;
             }
             // Another member usually has the generation, so that none has to take the epoch.
-            let can_vouch = self.roles.is_member(&self.peer_id()) && self.has_been_ready();
-            match self.choose_voucher_source(None) {
-                Some(link) if !can_vouch || self.is_member_link(link) => {
-                    self.sync.claims.requested = Some((source, claims.clone()));
-                    self.request_voucher(link, claims.clone(), 0, move |peer, _| {
-                        peer.finish_voucher_request(source, claims);
-                    });
+            let can_vouch = context.roles.is_member(&context.peer_id()) && context.has_been_ready();
+            match self.choose_voucher_source(context, None) {
+                Some(link) if !can_vouch || context.is_member_link(link) => {
+                    self.claims.requested = Some((source, claims.clone()));
+                    self.request_voucher(
+                        context,
+                        link,
+                        claims.clone(),
+                        0,
+                        move |this: &mut Self, context, _| {
+                            this.finish_voucher_request(context, source, claims);
+                        },
+                    );
                     return;
                 }
                 _ if can_vouch => {
-                    if self.has_current_generations() {
-                        self.raise_to_epoch(source, &claims);
+                    if self.has_current_generations(context) {
+                        self.raise_to_epoch(context, source, &claims);
                     }
-                    return self.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
+                    return context.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
                 }
-                _ => return self.finish_voucher_request(source, claims),
+                _ => return self.finish_voucher_request(context, source, claims),
             }
         }
     }
@@ -150,130 +167,167 @@ impl Context {
     /// A member signs its own generations of the videos in `claims`. A guest relays the request.
     pub(super) fn answer_voucher_request(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         id: u32,
         claims: Vec<GenerationClaim>,
         relay_count: u8,
     ) {
-        let respond = move |peer: &mut Self, voucher: Option<Signed<Voucher>>| {
-            peer.send_response(link, id, voucher.map(|voucher| encode(&voucher).into()));
-        };
-        let budget = (self.sync.claims.request_budgets.entry(link)).or_insert_with(|| {
+        let respond =
+            move |this: &mut Self, context: &mut Context, voucher: Option<Signed<Voucher>>| {
+                this.send_response(
+                    context,
+                    link,
+                    id,
+                    voucher.map(|voucher| encode(&voucher).into()),
+                );
+            };
+        let budget = (self.claims.request_budgets.entry(link)).or_insert_with(|| {
             TokenBucket::new(SERVED_REQUESTS_PER_SECOND, SERVED_REQUESTS_PER_SECOND)
         });
-        if !budget.try_take(self.now, 1.0) {
-            respond(self, None);
-        } else if self.roles.is_member(&self.peer_id()) {
-            if self.has_current_generations() {
-                self.raise_to_epoch(link, &claims);
+        if !budget.try_take(context.now, 1.0) {
+            respond(self, context, None);
+        } else if context.roles.is_member(&context.peer_id()) {
+            if self.has_current_generations(context) {
+                self.raise_to_epoch(context, link, &claims);
             }
-            let voucher = self.sign_voucher(&claims);
-            respond(self, voucher);
+            let voucher = self.sign_voucher(context, &claims);
+            respond(self, context, voucher);
         } else if relay_count < MAX_RELAY_COUNT
-            && let Some(next_link) = self.choose_voucher_source(Some(link))
+            && let Some(next_link) = self.choose_voucher_source(context, Some(link))
         {
-            self.request_voucher(next_link, claims, relay_count + 1, respond);
+            self.request_voucher(context, next_link, claims, relay_count + 1, respond);
         } else {
-            respond(self, None);
+            respond(self, context, None);
         }
     }
 
     /// Applies the voucher that `link` returns, and passes it to `finish`.
     fn request_voucher(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         claims: Vec<GenerationClaim>,
         relay_count: u8,
-        finish: impl FnOnce(&mut Self, Option<Signed<Voucher>>) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, Option<Signed<Voucher>>) + Send + 'static,
     ) {
         let request = Request::Voucher {
             claims,
             relay_count,
         };
-        self.send_sync_request(link, request, move |peer, response| {
-            let voucher = response.ok().and_then(|payload| {
-                decode::<Signed<Voucher>>(&payload)
-                    .and_then(|voucher| voucher.verify(&peer.community))
-                    .map_err(|error| {
-                        peer.push_event(PeerEvent::ViolationDetected(link, error.into()))
-                    })
-                    .ok()
-            });
-            let voucher = voucher.filter(|voucher| peer.roles.is_member(&voucher.signer));
-            for claim in voucher.iter().flat_map(|voucher| &voucher.claims) {
-                peer.raise_generation(*claim);
-            }
-            finish(peer, voucher.map(|voucher| voucher.into_signed()));
-        });
+        self.send_sync_request(
+            context,
+            link,
+            request,
+            move |this: &mut Self, context, response| {
+                let voucher = response.ok().and_then(|payload| {
+                    decode::<Signed<Voucher>>(&payload)
+                        .and_then(|voucher| voucher.verify(&context.community))
+                        .map_err(|error| {
+                            context.push_event(PeerEvent::ViolationDetected(link, error.into()))
+                        })
+                        .ok()
+                });
+                let voucher = voucher.filter(|voucher| context.roles.is_member(&voucher.signer));
+                for claim in voucher.iter().flat_map(|voucher| &voucher.claims) {
+                    this.raise_generation(context, *claim);
+                }
+                finish(this, context, voucher.map(|voucher| voucher.into_signed()));
+            },
+        );
     }
 
-    fn has_current_generations(&self) -> bool {
-        self.is_ready() && !self.is_behind() && !self.is_revalidating()
+    fn has_current_generations(&self, context: &Context) -> bool {
+        context.is_ready() && !self.is_behind(context) && !context.is_revalidating()
     }
 
     /// A claim cannot be verified, so a member that lacks it takes the epoch, which no claim can
     /// exceed. A guest thus changes a video's version at most once in an epoch.
-    fn raise_to_epoch(&mut self, requester: LinkId, claims: &[GenerationClaim]) {
-        let (_, has_credit) = self.rank_partner(requester);
-        let (generation, member_count) = (self.roles.get_epoch(), self.roles.get_grant_count() + 1);
+    fn raise_to_epoch(
+        &mut self,
+        context: &mut Context,
+        requester: LinkId,
+        claims: &[GenerationClaim],
+    ) {
+        let (_, has_credit) = self.rank_partner(context, requester);
+        let (generation, member_count) = (
+            context.roles.get_epoch(),
+            context.roles.get_grant_count() + 1,
+        );
         for claim in claims {
-            if self.lacks_generation(*claim)
-                && (self.generation_limits).try_serve_guest(self.now, member_count, has_credit)
+            if self.lacks_generation(context, *claim)
+                && (context.generation_limits).try_serve_guest(
+                    context.now,
+                    member_count,
+                    has_credit,
+                )
             {
-                self.raise_generation(GenerationClaim {
-                    generation,
-                    ..*claim
-                });
+                self.raise_generation(
+                    context,
+                    GenerationClaim {
+                        generation,
+                        ..*claim
+                    },
+                );
             }
         }
     }
 
-    fn sign_voucher(&mut self, claims: &[GenerationClaim]) -> Option<Signed<Voucher>> {
+    fn sign_voucher(
+        &mut self,
+        context: &mut Context,
+        claims: &[GenerationClaim],
+    ) -> Option<Signed<Voucher>> {
         let read_claim = |&GenerationClaim { key, .. }: &GenerationClaim| {
-            let version = self.reader.get_winner_version(key).ok()?;
+            let version = context.reader.get_winner_version(key).ok()?;
             let generation = version.generation;
             (version.rank.is_some() && generation > 0)
                 .then_some(GenerationClaim { key, generation })
         };
         let voucher = Voucher {
-            signer: self.peer_id(),
+            signer: context.peer_id(),
             claims: claims.iter().filter_map(read_claim).collect(),
         };
-        self.metrics.add("vouchers", "signed", 1);
+        context.metrics.add("vouchers", "signed", 1);
         Some(
-            self.identity
-                .sign(&self.community, voucher)
+            context
+                .identity
+                .sign(&context.community, voucher)
                 .ok()?
                 .into_signed(),
         )
     }
 
     /// Takes a generation for which a member vouches.
-    fn raise_generation(&mut self, claim: GenerationClaim) {
-        if self.lacks_generation(claim)
-            && let Ok(Some(winner)) = self.reader.get_winner(claim.key)
+    fn raise_generation(&mut self, context: &mut Context, claim: GenerationClaim) {
+        if self.lacks_generation(context, claim)
+            && let Ok(Some(winner)) = context.reader.get_winner(claim.key)
         {
-            self.accept_vouched_edit(&winner, claim.generation);
+            context.accept_vouched_edit(&winner, claim.generation);
         }
     }
 
-    fn lacks_generation(&self, claim: GenerationClaim) -> bool {
-        claim.generation <= self.roles.get_epoch()
-            && (self.reader.get_winner_version(claim.key)).is_ok_and(|version| {
+    fn lacks_generation(&self, context: &Context, claim: GenerationClaim) -> bool {
+        claim.generation <= context.roles.get_epoch()
+            && (context.reader.get_winner_version(claim.key)).is_ok_and(|version| {
                 version.rank.is_some() && version.generation < claim.generation
             })
     }
 
     /// Returns a random ready neighbor other than `requester`; a member if there is one.
-    fn choose_voucher_source(&mut self, requester: Option<LinkId>) -> Option<LinkId> {
-        let mut links: Vec<_> = (self.sync.links.keys().copied())
-            .filter(|link| Some(*link) != requester && self.rank_partner(*link).0)
-            .filter(|link| self.is_usable_partner(*link))
+    fn choose_voucher_source(
+        &mut self,
+        context: &mut Context,
+        requester: Option<LinkId>,
+    ) -> Option<LinkId> {
+        let mut links: Vec<_> = (self.links.keys().copied())
+            .filter(|link| Some(*link) != requester && self.rank_partner(context, *link).0)
+            .filter(|link| context.is_usable_partner(*link))
             .collect();
-        if links.iter().any(|link| self.is_member_link(*link)) {
-            links.retain(|link| self.is_member_link(*link));
+        if links.iter().any(|link| context.is_member_link(*link)) {
+            links.retain(|link| context.is_member_link(*link));
         }
-        links.choose(&mut self.rng).copied()
+        links.choose(&mut context.rng).copied()
     }
 }
 

@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bifrost_record::PeerId;
-use serde::{Deserialize, Serialize};
 
-use super::SyncMessage;
+use super::Synchronizer;
 use crate::collections::push_bounded;
-use crate::context::DiskState;
+use crate::message::sync::{DiskState, Greeting, SyncMessage};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// A larger difference from the neighbors' clocks gives a warning.
@@ -17,15 +16,6 @@ const MAX_CLOCK_OFFSET_MS: i64 = 120_000;
 const PROCESS_HISTORY_LENGTH: usize = 64;
 /// How long a report of a second process gives a warning.
 const DUPLICATE_WARNING_DURATION: Duration = Duration::from_secs(600);
-
-/// What a peer says once on each link.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Greeting {
-    pub disk: DiskState,
-    pub unix_ms: u64,
-    /// Differs between any two starts of a key.
-    pub process_id: u32,
-}
 
 /// A misconfiguration that only the peer's user can correct.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,69 +71,71 @@ fn find_clock_skew(mut offsets_ms: Vec<i64>) -> Option<i64> {
     (lower_ms > MAX_CLOCK_OFFSET_MS || upper_ms < -MAX_CLOCK_OFFSET_MS).then_some(lower_ms)
 }
 
-impl Context {
-    /// Lists the current warnings.
-    pub fn list_warnings(&self) -> Vec<Warning> {
-        let is_duplicate = self.now < self.sync.greetings.duplicate_warning_ends_at;
-        (self.check_clock().into_iter())
+impl Synchronizer {
+    pub(crate) fn list_warnings(&self, context: &Context) -> Vec<Warning> {
+        let is_duplicate = context.now < self.greetings.duplicate_warning_ends_at;
+        (self.check_clock(context).into_iter())
             .chain(is_duplicate.then_some(Warning::DuplicateIdentity))
             .collect()
     }
 
-    /// Returns whether the neighbor had a lost or restored disk when `link` opened.
-    pub(crate) fn has_neighbor_replaced_disk(&self, link: LinkId) -> bool {
-        self.get_neighbor_disk(link) == Some(DiskState::Replaced)
-    }
-
     pub(super) fn get_neighbor_disk(&self, link: LinkId) -> Option<DiskState> {
-        Some(self.sync.links.get(&link)?.greeting?.0.disk)
+        Some(self.links.get(&link)?.greeting?.0.disk)
     }
 
-    pub(super) fn send_greeting(&mut self, link: LinkId) {
+    pub(super) fn send_greeting(&mut self, context: &mut Context, link: LinkId) {
         let greeting = Greeting {
-            disk: self.sync.disk,
-            unix_ms: self.unix_ms,
-            process_id: self.sync.greetings.process_id,
+            disk: context.status.disk,
+            unix_ms: context.unix_ms,
+            process_id: self.greetings.process_id,
         };
-        self.send(link, Channel::Control, SyncMessage::Greeting(greeting));
+        context.send(link, Channel::Control, SyncMessage::Greeting(greeting));
     }
 
     /// Only the first greeting on a link counts.
-    pub(super) fn handle_greeting(&mut self, link: LinkId, greeting: Greeting) {
-        let state = self.sync.links.get_mut(&link);
+    pub(super) fn handle_greeting(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        greeting: Greeting,
+    ) {
+        let state = self.links.get_mut(&link);
         let Some(state) = state.filter(|state| state.greeting.is_none()) else {
             return;
         };
-        state.greeting = Some((greeting, self.now));
-        if (self.sync.greetings).record_process(state.peer, greeting.process_id) {
-            self.send(link, Channel::Control, SyncMessage::DuplicateIdentity);
+        state.greeting = Some((greeting, context.now));
+        if let Some(state) = context.links.get_mut(&link) {
+            state.has_replaced_disk = greeting.disk == DiskState::Replaced;
+        }
+        if (self.greetings).record_process(state.peer, greeting.process_id) {
+            context.send(link, Channel::Control, SyncMessage::DuplicateIdentity);
         }
     }
 
-    pub(super) fn handle_duplicate_report(&mut self, link: LinkId) {
-        if self.rank_partner(link).1 {
-            let ends_at = &mut self.sync.greetings.duplicate_warning_ends_at;
-            if std::mem::replace(ends_at, self.now + DUPLICATE_WARNING_DURATION) <= self.now {
+    pub(super) fn handle_duplicate_report(&mut self, context: &Context, link: LinkId) {
+        if self.rank_partner(context, link).1 {
+            let ends_at = &mut self.greetings.duplicate_warning_ends_at;
+            if std::mem::replace(ends_at, context.now + DUPLICATE_WARNING_DURATION) <= context.now {
                 tracing::warn!("{}", Warning::DuplicateIdentity);
             }
         }
     }
 
-    pub(super) fn log_clock_skew(&mut self) {
-        if let Some(warning) = self.check_clock()
-            && !std::mem::replace(&mut self.sync.greetings.has_logged_clock_skew, true)
+    pub(super) fn log_clock_skew(&mut self, context: &Context) {
+        if let Some(warning) = self.check_clock(context)
+            && !std::mem::replace(&mut self.greetings.has_logged_clock_skew, true)
         {
             tracing::warn!("{warning}");
         }
     }
 
-    fn check_clock(&self) -> Option<Warning> {
-        let offsets_ms = (self.sync.links.iter())
-            .filter(|(link, _)| self.rank_partner(**link).1)
+    fn check_clock(&self, context: &Context) -> Option<Warning> {
+        let offsets_ms = (self.links.iter())
+            .filter(|(link, _)| self.rank_partner(context, **link).1)
             .filter_map(|(_, state)| {
                 let (greeting, received_at) = state.greeting?;
-                let elapsed_ms = (self.now - received_at).as_millis() as u64;
-                (self.unix_ms).checked_signed_diff(greeting.unix_ms.saturating_add(elapsed_ms))
+                let elapsed_ms = (context.now - received_at).as_millis() as u64;
+                (context.unix_ms).checked_signed_diff(greeting.unix_ms.saturating_add(elapsed_ms))
             });
         find_clock_skew(offsets_ms.collect()).map(|offset_ms| Warning::ClockSkew { offset_ms })
     }

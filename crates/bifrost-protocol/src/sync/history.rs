@@ -10,13 +10,13 @@ use bifrost_record::{EditId, PeerId};
 use bytes::Bytes;
 use rand::RngExt;
 
-use super::archive::{ArchiveMessage, MAX_ASKED_COUNT};
-use super::history_page::{HistoryPage, HistoryQuery, PageBuilder, VersionsResponse};
+use super::archive::MAX_ASKED_COUNT;
+use super::history_page::{HistoryPage, PageBuilder, VersionsResponse};
 use super::lookup::Callback;
-use super::message::Request;
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
 use crate::message::routing::RoutedContent;
+use crate::message::sync::{ArchiveMessage, HistoryQuery, Request};
 use crate::routes::Route;
 use crate::store::StoreError;
 use crate::{Context, LinkId};
@@ -55,50 +55,51 @@ struct HistoryLookup {
     finish: Callback<Result<HistoryPage, StoreError>>,
 }
 
-impl Context {
-    /// Passes the versions that match `query` to `finish`; never within this call.
-    pub fn fetch_history(
+impl Synchronizer {
+    pub(crate) fn fetch_history(
         &mut self,
+        context: &mut Context,
         query: HistoryQuery,
         scope: HistoryScope,
-        finish: impl FnOnce(&mut Self, Result<HistoryPage, StoreError>) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, Result<HistoryPage, StoreError>) + Send + 'static,
     ) {
-        let (reader, roles) = (self.reader.clone(), self.roles.clone());
-        let start_lookup = move |peer: &mut Self, page: Result<PageBuilder, StoreError>| {
-            let is_local =
-                scope == HistoryScope::Local || peer.sync.histories.0.len() >= MAX_LOOKUP_COUNT;
-            let page = match page {
-                Ok(page) if !is_local => page,
-                result => return finish(peer, result.map(PageBuilder::into_page)),
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let start_lookup =
+            move |this: &mut Self, context: &mut Context, page: Result<PageBuilder, StoreError>| {
+                let is_local =
+                    scope == HistoryScope::Local || this.histories.0.len() >= MAX_LOOKUP_COUNT;
+                let page = match page {
+                    Ok(page) if !is_local => page,
+                    result => return finish(this, context, result.map(PageBuilder::into_page)),
+                };
+                let mut sources = this.list_version_sources(context);
+                sources.truncate(MAX_SOURCE_COUNT);
+                let mut stages = vec![sources.split_off(sources.len().min(1)), sources];
+                stages.retain(|links| !links.is_empty());
+                let lookup = HistoryLookup {
+                    page,
+                    required_id: match scope {
+                        HistoryScope::UntilFound(id) => Some(id),
+                        _ => None,
+                    },
+                    stages,
+                    awaited_links: Vec::new(),
+                    has_archive_answer: false,
+                    asked_archives: None,
+                    finish: Box::new(finish),
+                };
+                let number = context.rng.random();
+                this.histories.0.insert(number, lookup);
+                this.start_history_stage(context, number);
             };
-            let mut sources = peer.list_version_sources();
-            sources.truncate(MAX_SOURCE_COUNT);
-            let mut stages = vec![sources.split_off(sources.len().min(1)), sources];
-            stages.retain(|links| !links.is_empty());
-            let lookup = HistoryLookup {
-                page,
-                required_id: match scope {
-                    HistoryScope::UntilFound(id) => Some(id),
-                    _ => None,
-                },
-                stages,
-                awaited_links: Vec::new(),
-                has_archive_answer: false,
-                asked_archives: None,
-                finish: Box::new(finish),
-            };
-            let number = peer.rng.random();
-            peer.sync.histories.0.insert(number, lookup);
-            peer.start_history_stage(number);
-        };
-        self.run_job(move || query.read_versions(&*reader, &roles), start_lookup);
+        context.spawn_job(move || query.read_versions(&*reader, &roles), start_lookup);
     }
 
     /// Starts the next stage of the lookup `number`, or ends it.
-    pub(super) fn start_history_stage(&mut self, number: u64) {
-        let moderators = self.list_distant_moderators();
+    pub(super) fn start_history_stage(&mut self, context: &mut Context, number: u64) {
+        let moderators = self.list_distant_moderators(context);
         let timer = Timer::Sync(SyncTimer::History(number));
-        let Some(mut lookup) = self.sync.histories.0.remove(&number) else {
+        let Some(mut lookup) = self.histories.0.remove(&number) else {
             return;
         };
         let links = lookup.stages.pop().unwrap_or_default();
@@ -109,35 +110,44 @@ impl Context {
         {
             if !lookup.has_archive_answer {
                 // The routes may be broken, so the next lookup searches again.
-                (lookup.asked_archives.iter().flatten()).for_each(|peer| self.remove_route(peer));
+                (lookup.asked_archives.iter().flatten())
+                    .for_each(|peer| context.remove_route(peer));
             }
-            self.cancel_timer(timer);
-            return (lookup.finish)(self, Ok(lookup.page.into_page()));
+            context.cancel_timer(timer);
+            return (lookup.finish)(self, context, Ok(lookup.page.into_page()));
         }
         let request = Box::new(lookup.page.make_request());
         lookup.asked_archives = links.is_empty().then(Vec::new);
         lookup.awaited_links.clone_from(&links);
-        self.sync.histories.0.insert(number, lookup);
-        self.set_timer(timer, STAGE_TIMEOUT);
+        self.histories.0.insert(number, lookup);
+        context.set_timer(timer, STAGE_TIMEOUT);
         if links.is_empty() {
-            self.contact_archives(&moderators);
+            self.contact_archives(context, &moderators);
         }
         for link in links {
             self.send_sync_request(
+                context,
                 link,
                 Request::Versions(request.clone()),
-                move |peer, response| match response {
-                    Ok(payload) => peer.handle_versions_response(number, Some(link), payload),
-                    Err(_) => peer.complete_history_request(number, Some(link)),
+                move |this: &mut Self, context, response| match response {
+                    Ok(payload) => {
+                        this.handle_versions_response(context, number, Some(link), payload)
+                    }
+                    Err(_) => this.complete_history_request(context, number, Some(link)),
                 },
             );
         }
     }
 
     /// Sends the requests of the lookups that are in their last stage to the archive peer `peer`.
-    pub(super) fn send_archive_history_requests(&mut self, peer: &PeerId, route: &Route) {
+    pub(super) fn send_archive_history_requests(
+        &mut self,
+        context: &mut Context,
+        peer: &PeerId,
+        route: &Route,
+    ) {
         let mut messages = Vec::new();
-        for (number, lookup) in &mut self.sync.histories.0 {
+        for (number, lookup) in &mut self.histories.0 {
             if let Some(asked) = &mut lookup.asked_archives
                 && asked.len() < MAX_ASKED_COUNT
                 && !asked.contains(peer)
@@ -148,55 +158,61 @@ impl Context {
             }
         }
         for message in messages {
-            self.send_routed(route, RoutedContent::Archive(message));
+            context.send_routed(route, RoutedContent::Archive(message));
         }
     }
 
     /// `link` is `None` for a routed response, of which a lookup takes only the first.
     pub(super) fn handle_versions_response(
         &mut self,
+        context: &mut Context,
         number: u64,
         link: Option<LinkId>,
         payload: Bytes,
     ) {
         let is_archive = link.is_none_or(|link| {
-            (self.links.get(&link)).is_some_and(|state| {
-                self.roles.is_moderator(&state.peer)
+            (context.links.get(&link)).is_some_and(|state| {
+                context.roles.is_moderator(&state.peer)
                     && state.status.is_some_and(|status| status.is_archive)
             })
         });
-        let Some(lookup) = (self.sync.histories.0.get_mut(&number))
+        let Some(lookup) = (self.histories.0.get_mut(&number))
             .filter(|lookup| link.is_some() || !lookup.has_archive_answer)
         else {
             return;
         };
         lookup.has_archive_answer |= is_archive;
-        let (community, query) = (self.community, lookup.page.get_query());
-        self.run_job(
+        let (community, query) = (context.community, lookup.page.get_query());
+        context.spawn_job(
             move || VersionsResponse::from_bytes(&community, &query, &payload),
-            move |peer, response| {
-                match (response, peer.sync.histories.0.get_mut(&number), link) {
+            move |this: &mut Self, context, response| {
+                match (response, this.histories.0.get_mut(&number), link) {
                     (Ok(response), Some(lookup), _) => {
-                        (lookup.page).add_response(response, &peer.roles, lookup.required_id);
+                        (lookup.page).add_response(response, &context.roles, lookup.required_id);
                     }
                     (Err(violation), _, Some(link)) => {
-                        peer.push_event(PeerEvent::ViolationDetected(link, violation))
+                        context.push_event(PeerEvent::ViolationDetected(link, violation))
                     }
                     _ => {}
                 }
-                peer.complete_history_request(number, link);
+                this.complete_history_request(context, number, link);
             },
         );
     }
 
-    fn complete_history_request(&mut self, number: u64, link: Option<LinkId>) {
-        let Some(lookup) = self.sync.histories.0.get_mut(&number) else {
+    fn complete_history_request(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        link: Option<LinkId>,
+    ) {
+        let Some(lookup) = self.histories.0.get_mut(&number) else {
             return;
         };
         let is_awaited = link.is_none_or(|link| lookup.awaited_links.contains(&link));
         lookup.awaited_links.retain(|other| Some(*other) != link);
         if is_awaited && lookup.awaited_links.is_empty() {
-            self.start_history_stage(number);
+            self.start_history_stage(context, number);
         }
     }
 }

@@ -4,27 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use bifrost_record::{
-    CommunityId, Edit, EditId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey, verify_edits,
+    CommunityId, Edit, EditId, Rank, RoleTable, Validity, VerifiedEdit, verify_edits,
 };
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
-use super::message::{compress_page, decompress_page};
-use crate::message::{ShortId, Violation, shorten_id};
+use crate::message::sync::{
+    HistoryQuery, MAX_REQUESTED_COUNT, VersionsRequest, compress_page, decompress_page,
+};
+use crate::message::{Violation, shorten_id};
 use crate::store::{StoreError, StoreReader, VersionKind};
 
-/// Limit on the versions that one request covers.
-const MAX_REQUESTED_COUNT: usize = 256;
 /// Limit on the headers that a peer reads for another, the most recently stored first.
 const MAX_SERVED_DEPTH: usize = 16_384;
-
-/// Selects the highest `limit` versions of a video whose rank is below `before`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct HistoryQuery {
-    pub key: VideoKey,
-    pub before: Option<Rank>,
-    pub limit: usize,
-}
 
 /// The result of a [`HistoryQuery`].
 #[derive(Clone, Debug, Default)]
@@ -33,13 +25,6 @@ pub struct HistoryPage {
     pub versions: Vec<VerifiedEdit>,
     /// Whether lower versions may exist. The page can then be shorter than the limit.
     pub has_more: bool,
-}
-
-/// Asks for the versions of `query` other than `known_ids`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct VersionsRequest {
-    query: HistoryQuery,
-    known_ids: Vec<ShortId>,
 }
 
 /// The answer to a [`VersionsRequest`]. It is sent as one zstd frame.
@@ -104,10 +89,6 @@ impl HistoryQuery {
 }
 
 impl VersionsRequest {
-    pub(super) fn is_well_formed(&self) -> bool {
-        self.query.limit.max(self.known_ids.len()) <= MAX_REQUESTED_COUNT
-    }
-
     /// Returns the payload of the response, which takes no further edit once it has `target_bytes`.
     pub(super) fn compute_response(
         &self,

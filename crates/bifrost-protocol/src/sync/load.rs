@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+use super::Synchronizer;
+use crate::message::sync::Load;
 use crate::{Context, Instant};
 
 /// Traffic and time lose weight with this time constant.
@@ -15,13 +15,6 @@ const HORIZON: Duration = Duration::from_secs(1800);
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(60);
 /// Added to a neighbor's time online, so that its first seconds do not make its rate erratic.
 const PRIOR_SECONDS: f64 = 120.0;
-
-/// The bytes that a peer has recently sent, and its time online meanwhile.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Load {
-    kilobytes: u32,
-    seconds: u16,
-}
 
 /// The exponentially weighted sums behind this peer's own [`Load`].
 #[derive(Default)]
@@ -45,16 +38,16 @@ impl Load {
     }
 }
 
-impl Context {
+impl Synchronizer {
     /// Updates and returns this peer's load.
-    pub(super) fn measure_load(&mut self) -> Load {
-        let counters = self.metrics.list_counters();
+    pub(super) fn measure_load(&mut self, context: &mut Context) -> Load {
+        let counters = context.metrics.list_counters();
         let sent_counters = counters.filter(|(name, ..)| *name == "sent_message_bytes");
         let total_bytes: u64 = sent_counters.map(|(.., value)| value).sum();
-        let meter = &mut self.sync.load;
-        let previous = meter.previous.replace((self.now, total_bytes));
-        let (updated_at, previous_bytes) = previous.unwrap_or((self.started_at, 0));
-        let elapsed = (self.now - updated_at).min(MAX_UPDATE_INTERVAL);
+        let meter = &mut self.load;
+        let previous = meter.previous.replace((context.now, total_bytes));
+        let (updated_at, previous_bytes) = previous.unwrap_or((context.started_at, 0));
+        let elapsed = (context.now - updated_at).min(MAX_UPDATE_INTERVAL);
         let weight = 1.0 - elapsed.div_duration_f64(HORIZON);
         meter.bytes = meter.bytes * weight + (total_bytes - previous_bytes) as f64;
         meter.seconds = meter.seconds * weight + elapsed.as_secs_f64();

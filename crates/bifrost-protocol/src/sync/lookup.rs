@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey, decode};
 
-use super::message::{RangePage, Request, apply_generation};
+use super::Synchronizer;
 use super::requests::RequestError;
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::message::Violation;
+use crate::message::sync::{RangePage, Request, apply_generation};
 use crate::{Context, LinkId};
 
 /// Limit on the lookups in progress. Further ones fail at once.
@@ -28,37 +29,36 @@ pub(super) struct Lookups {
     next_version_number: u64,
 }
 
-pub(super) type Callback<T> = Box<dyn FnOnce(&mut Context, T) + Send>;
+pub(super) type Callback<T> = Box<dyn FnOnce(&mut Synchronizer, &mut Context, T) + Send>;
 
-impl Context {
-    /// Asks neighbors for the edit `id`, trusted peers first, and then distant moderators. The result
-    /// is authentic, but not necessarily valid, and is not stored. `finish` may run within this call.
-    pub fn fetch_version(
+impl Synchronizer {
+    pub(crate) fn fetch_version(
         &mut self,
+        context: &mut Context,
         id: EditId,
-        finish: impl FnOnce(&mut Self, Option<VerifiedEdit>) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, Option<VerifiedEdit>) + Send + 'static,
     ) {
-        if self.sync.lookups.count >= MAX_LOOKUP_COUNT {
-            return finish(self, None);
+        if self.lookups.count >= MAX_LOOKUP_COUNT {
+            return finish(self, context, None);
         }
-        let mut sources = self.list_version_sources();
+        let mut sources = self.list_version_sources(context);
         sources.truncate(MAX_VERSION_SOURCE_COUNT);
-        let finish = Box::new(move |peer: &mut Self, edit| {
-            peer.sync.lookups.count -= 1;
-            finish(peer, edit);
+        let finish = Box::new(move |this: &mut Self, context: &mut Context, edit| {
+            this.lookups.count -= 1;
+            finish(this, context, edit);
         });
-        let lookups = &mut self.sync.lookups;
+        let lookups = &mut self.lookups;
         lookups.count += 1;
         if sources.is_empty() {
-            return self.ask_archives(id, finish);
+            return self.ask_archives(context, id, finish);
         }
         let number = lookups.next_version_number;
         lookups.next_version_number += 1;
         lookups.versions.insert(number, (sources.len(), finish));
         // In parallel, so that the timeouts of silent neighbors do not add up.
         for link in sources {
-            self.request_version(link, id, move |peer, edit| {
-                peer.handle_version_answer(number, id, edit)
+            self.request_version(context, link, id, move |this: &mut Self, context, edit| {
+                this.handle_version_answer(context, number, id, edit)
             });
         }
     }
@@ -66,22 +66,27 @@ impl Context {
     /// Gives `finish` the edit `id`, if the neighbor on `link` supplies it.
     pub(super) fn request_version(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         id: EditId,
-        finish: impl FnOnce(&mut Self, Option<VerifiedEdit>) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, Option<VerifiedEdit>) + Send + 'static,
     ) {
-        self.send_sync_request(link, Request::Version(id), move |peer, response| {
-            let edit = response.map(|payload| Ok(decode(&payload)?));
-            let edit = peer.verify_lookup(link, edit, |edit| edit.id() == id);
-            finish(peer, edit.flatten());
-        });
+        self.send_sync_request(
+            context,
+            link,
+            Request::Version(id),
+            move |this: &mut Self, context, response| {
+                let edit = response.map(|payload| Ok(decode(&payload)?));
+                let edit = this.verify_lookup(context, link, edit, |edit| edit.id() == id);
+                finish(this, context, edit.flatten());
+            },
+        );
     }
 
-    /// Replaces the winner of `key`, which failed its checksum, with the neighbors' copy.
-    pub fn refetch_corrupt_winner(&mut self, key: VideoKey) {
-        let mut sources = self.list_lookup_sources();
+    pub(crate) fn refetch_corrupt_winner(&mut self, context: &mut Context, key: VideoKey) {
+        let mut sources = self.list_lookup_sources(context);
         sources.truncate(REQUIRED_PARTNER_COUNT);
-        let repairing_keys = &mut self.sync.lookups.repairing_keys;
+        let repairing_keys = &mut self.lookups.repairing_keys;
         if sources.is_empty()
             || repairing_keys.len() >= MAX_LOOKUP_COUNT
             || repairing_keys.contains_key(&key)
@@ -90,24 +95,29 @@ impl Context {
         }
         repairing_keys.insert(key, sources.len());
         for link in sources {
-            self.request_winner(link, key, move |peer, answer| {
-                let repairing_keys = &mut peer.sync.lookups.repairing_keys;
-                if let Some(open_count @ 2..) = repairing_keys.remove(&key) {
-                    repairing_keys.insert(key, open_count - 1);
-                }
-                if let Some(edit) = answer.flatten() {
-                    peer.accept_version(link, &edit);
-                }
-            });
+            self.request_winner(
+                context,
+                link,
+                key,
+                move |this: &mut Self, context, answer| {
+                    let repairing_keys = &mut this.lookups.repairing_keys;
+                    if let Some(open_count @ 2..) = repairing_keys.remove(&key) {
+                        repairing_keys.insert(key, open_count - 1);
+                    }
+                    if let Some(edit) = answer.flatten() {
+                        this.accept_version(context, link, &edit);
+                    }
+                },
+            );
         }
     }
 
     /// Lists the usable neighbors, the best source of old versions first. Any neighbor can claim
     /// to be an archive, so trust ranks higher.
-    pub(crate) fn list_version_sources(&self) -> Vec<LinkId> {
-        let mut sources = self.list_lookup_sources();
+    pub(crate) fn list_version_sources(&self, context: &Context) -> Vec<LinkId> {
+        let mut sources = self.list_lookup_sources(context);
         sources.sort_by_key(|link| {
-            let state = &self.links[link];
+            let state = &context.links[link];
             let is_archive = state.status.is_some_and(|status| status.is_archive);
             Reverse((state.is_trusted, is_archive))
         });
@@ -115,13 +125,17 @@ impl Context {
     }
 
     /// Lists the usable neighbors, the best source first.
-    pub(super) fn list_lookup_sources(&self) -> Vec<LinkId> {
-        let mut sources: Vec<_> = self.sync.links.keys().copied().collect();
-        sources.retain(|link| self.is_usable_partner(*link));
+    pub(super) fn list_lookup_sources(&self, context: &Context) -> Vec<LinkId> {
+        let mut sources: Vec<_> = self.links.keys().copied().collect();
+        sources.retain(|link| context.is_usable_partner(*link));
         sources.sort_by_cached_key(|link| {
-            let failure_count = self.sync.links[link].schedule.failure_count;
-            let round_trip = self.links[link].round_trip;
-            (Reverse(self.rank_partner(*link)), failure_count, round_trip)
+            let failure_count = self.links[link].schedule.failure_count;
+            let round_trip = context.links[link].round_trip;
+            (
+                Reverse(self.rank_partner(context, *link)),
+                failure_count,
+                round_trip,
+            )
         });
         sources
     }
@@ -130,29 +144,41 @@ impl Context {
     /// `None` if it does not answer.
     pub(super) fn request_winner(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         key: VideoKey,
-        finish: impl FnOnce(&mut Self, Option<Option<VerifiedEdit>>) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, Option<Option<VerifiedEdit>>) + Send + 'static,
     ) {
-        self.send_sync_request(link, Request::Range(key..=key), move |peer, response| {
-            let mut generations = Vec::new();
-            let edit = response.map(|payload| {
-                let page = RangePage::from_bytes(&payload)?;
-                generations = page.generations;
-                Ok(page.edits.into_iter().next())
-            });
-            let answer = peer.verify_lookup(link, edit, |edit| edit.key() == key);
-            let restore = |edit| apply_generation(&generations, 0, edit);
-            finish(peer, answer.map(|winner| winner.map(restore)));
-        });
+        self.send_sync_request(
+            context,
+            link,
+            Request::Range(key..=key),
+            move |this: &mut Self, context, response| {
+                let mut generations = Vec::new();
+                let edit = response.map(|payload| {
+                    let page = RangePage::from_bytes(&payload)?;
+                    generations = page.generations;
+                    Ok(page.edits.into_iter().next())
+                });
+                let answer = this.verify_lookup(context, link, edit, |edit| edit.key() == key);
+                let restore = |edit| apply_generation(&generations, 0, edit);
+                finish(this, context, answer.map(|winner| winner.map(restore)));
+            },
+        );
     }
 
     /// Ends the lookup `number` at the first answer that has the edit `id`, or after the last.
-    fn handle_version_answer(&mut self, number: u64, id: EditId, edit: Option<VerifiedEdit>) {
-        let versions = &mut self.sync.lookups.versions;
+    fn handle_version_answer(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        id: EditId,
+        edit: Option<VerifiedEdit>,
+    ) {
+        let versions = &mut self.lookups.versions;
         match versions.remove(&number) {
-            Some((_, finish)) if edit.is_some() => finish(self, edit),
-            Some((1, finish)) => self.ask_archives(id, finish),
+            Some((_, finish)) if edit.is_some() => finish(self, context, edit),
+            Some((1, finish)) => self.ask_archives(context, id, finish),
             Some((open_count, finish)) => drop(versions.insert(number, (open_count - 1, finish))),
             None => {}
         }
@@ -161,12 +187,15 @@ impl Context {
     /// Gives the neighbor's answer, or `None` if it gave none or was banned for a false one.
     fn verify_lookup(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         response: Result<Result<Option<Edit>, Violation>, RequestError>,
         is_requested: impl FnOnce(&VerifiedEdit) -> bool,
     ) -> Option<Option<VerifiedEdit>> {
         let result = response.ok()?.and_then(|edit| {
-            let edit = edit.map(|edit| edit.verify(&self.community)).transpose()?;
+            let edit = edit
+                .map(|edit| edit.verify(&context.community))
+                .transpose()?;
             if edit.as_ref().is_none_or(is_requested) {
                 Ok(edit)
             } else {
@@ -177,7 +206,7 @@ impl Context {
         });
         result
             .inspect_err(|violation| {
-                self.push_event(PeerEvent::ViolationDetected(link, violation.clone()))
+                context.push_event(PeerEvent::ViolationDetected(link, violation.clone()))
             })
             .ok()
     }

@@ -11,16 +11,17 @@ use bytes::Bytes;
 use postcard::experimental::serialized_size;
 use rand::RngExt;
 
+use super::Synchronizer;
 use super::changes::ChangeStream;
 use super::downloader::Download;
-use super::message::{ChangeStart, Request};
-use super::prefix::Salt;
 use super::provisional::Provisional;
 use super::range_reconciliation::RangeReconciliation;
 use super::requests::RequestError;
 use super::verification::VerificationQueue;
 use crate::message::Violation;
 use crate::message::broadcast::Tag;
+use crate::message::prefix::Salt;
+use crate::message::sync::{ChangeStart, Request};
 use crate::store::{StoreError, StoreReader};
 use crate::{Acceptance, Context, Instant, LinkId};
 
@@ -129,23 +130,24 @@ impl Pull {
     }
 }
 
-impl Context {
+impl Synchronizer {
     pub(super) fn start_pull(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         scope: Scope,
         provisional: Option<Provisional>,
     ) {
-        self.sync.pull_count += 1;
+        self.pull_count += 1;
         let id = PullId {
             link,
-            number: self.sync.pull_count,
+            number: self.pull_count,
         };
         // The first pull after a start saves the round trip that would show the difference.
         let is_first =
-            !self.is_ready() && self.sync.pulls.is_empty() && !self.sync.readiness.has_partner();
+            !context.is_ready() && self.pulls.is_empty() && !self.readiness.has_partner();
         let stream = match scope {
-            Scope::Catalog => self.make_recent_stream().filter(|_| is_first),
+            Scope::Catalog => self.make_recent_stream(context).filter(|_| is_first),
             Scope::Recent(seconds) => Some(ChangeStream::new(ChangeStart::Age { seconds })),
             Scope::SinceCursor(position) | Scope::Advertised(position) => {
                 Some(ChangeStream::new(ChangeStart::AfterPosition(position)))
@@ -153,10 +155,10 @@ impl Context {
         };
         let pull = Pull {
             scope,
-            salt: Salt(self.rng.random()),
-            started_at: self.now,
-            was_partner_ready: self.links.get(&link).is_some_and(|link| link.is_ready()),
-            is_catch_up: !self.is_ready() || self.is_stale(),
+            salt: Salt(context.rng.random()),
+            started_at: context.now,
+            was_partner_ready: context.links.get(&link).is_some_and(|link| link.is_ready()),
+            is_catch_up: !context.is_ready() || context.is_stale(),
             remote_video_count: 0,
             cursor: None,
             reconciliation: RangeReconciliation::new(scope == Scope::Catalog, stream.is_some()),
@@ -165,7 +167,7 @@ impl Context {
             verification: VerificationQueue::default(),
             fetched: VecDeque::new(),
             step_count: 0,
-            progress_at: self.now,
+            progress_at: context.now,
             is_paced: false,
             won_count: 0,
             received_bytes: 0,
@@ -173,77 +175,73 @@ impl Context {
             justified_bytes: 0,
             refused_bytes: 0,
         };
-        self.sync.pulls.insert(id, pull);
-        self.sync
-            .downloader
-            .add_download(id, scope == Scope::Catalog);
-        self.advance_pull(id);
+        self.pulls.insert(id, pull);
+        self.downloader.add_download(id, scope == Scope::Catalog);
+        self.advance_pull(context, id);
     }
 
-    pub(super) fn remove_pull(&mut self, id: PullId) -> Option<Pull> {
-        self.release_lease(id);
-        self.sync.downloader.remove_download(id);
-        self.sync.pulls.remove(&id)
+    pub(super) fn remove_pull(&mut self, context: &mut Context, id: PullId) -> Option<Pull> {
+        self.release_lease(context, id);
+        self.downloader.remove_download(id);
+        self.pulls.remove(&id)
     }
 
     /// Stores what has been fetched, starts all steps that can start, and ends the pull if no work
     /// remains.
-    pub(super) fn advance_pull(&mut self, id: PullId) {
-        if let Err(error) = self.store_fetched_edits(id) {
-            return self.end_pull(id, Err(error));
+    pub(super) fn advance_pull(&mut self, context: &mut Context, id: PullId) {
+        if let Err(error) = self.store_fetched_edits(context, id) {
+            return self.end_pull(context, id, Err(error));
         }
-        self.start_verifications(id);
-        if (self.sync.pulls.get(&id)).is_some_and(|pull| !pull.fetched.is_empty()) {
-            self.sync.downloader.renew_lease(id, self.now);
-            self.resume_pulls_after(STORE_RETRY_DELAY);
+        self.start_verifications(context, id);
+        if (self.pulls.get(&id)).is_some_and(|pull| !pull.fetched.is_empty()) {
+            self.downloader.renew_lease(id, context.now);
+            self.resume_pulls_after(context, STORE_RETRY_DELAY);
         }
-        self.update_source_count(id);
-        while self.start_next_step(id) {}
+        self.update_source_count(context, id);
+        while self.start_next_step(context, id) {}
     }
 
     /// Returns false if the pull has ended or must wait.
-    fn start_next_step(&mut self, id: PullId) -> bool {
-        if self.pace_pull(id) {
+    fn start_next_step(&mut self, context: &mut Context, id: PullId) -> bool {
+        if self.pace_pull(context, id) {
             return false;
         }
-        let queued_count = self.sync.downloader.count_queued_versions(id);
-        let Some((pull, download)) = self.sync.get_pull(id) else {
+        let queued_count = self.downloader.count_queued_versions(id);
+        let Some((pull, download)) = self.get_pull(id) else {
             return false;
         };
         let is_page_due =
             (pull.stream.as_ref()).is_some_and(|stream| stream.is_page_due(queued_count));
         if pull.get_unproductive_bytes() > MAX_UNPRODUCTIVE_BYTES {
-            self.end_pull(id, Err(PullError::Unproductive));
+            self.end_pull(context, id, Err(PullError::Unproductive));
             false
         } else if !pull.fetched.is_empty() && !download.has_ranges() {
             // Only a download can continue: other steps read winners that are about to change.
             false
         } else if is_page_due {
-            self.take_lease(id) && self.request_changes(id)
+            self.take_lease(context, id) && self.request_changes(context, id)
         } else if pull.is_window_full(download) {
             false
         } else if download.has_queued_work() {
             let video_count = pull.remote_video_count;
-            match self.take_lease(id) {
-                true => self.start_transfer(id, video_count),
-                false => {
-                    (self.sync.downloader.get_download(id)).is_some_and(Download::discard_ranges)
-                }
+            match self.take_lease(context, id) {
+                true => self.start_transfer(context, id, video_count),
+                false => (self.downloader.get_download(id)).is_some_and(Download::discard_ranges),
             }
         } else if pull.stream.is_none() && pull.reconciliation.has_work() {
-            self.continue_reconciliation(id)
+            self.continue_reconciliation(context, id)
         } else if pull.step_count > 0 {
-            self.abandon_slow_sources(id)
+            self.abandon_slow_sources(context, id)
         } else if pull.stream.is_some() {
-            self.drain_stream(id);
+            self.drain_stream(context, id);
             true
         } else if std::mem::take(&mut download.needs_another_round) {
             pull.reconciliation.start_next_round();
             download.sources.end_round();
-            self.release_lease(id);
+            self.release_lease(context, id);
             true
         } else {
-            self.end_pull(id, Ok(()));
+            self.end_pull(context, id, Ok(()));
             false
         }
     }
@@ -251,93 +249,105 @@ impl Context {
     /// Sends `request` to the partner, and passes the response to `handler` unless the pull has ended.
     pub(super) fn send_pull_request(
         &mut self,
+        context: &mut Context,
         id: PullId,
         request: Request,
-        handler: impl FnOnce(&mut Self, Bytes) -> Result<(), PullError> + Send + 'static,
+        handler: impl FnOnce(&mut Self, &mut Context, Bytes) -> Result<(), PullError> + Send + 'static,
     ) {
         self.begin_step(id);
-        let sent_at = self.now;
-        self.send_sync_request(id.link, request, move |peer, response| {
-            let Some((pull, download)) = peer.sync.get_pull(id) else {
-                return;
-            };
-            if let Ok(payload) = &response {
-                download
-                    .window
-                    .record_listing(payload.len(), peer.now - sent_at);
-            }
-            let continuation = move |peer: &mut Self| {
-                peer.finish_step(id, |peer| {
-                    let payload = response.map_err(PullError::Request)?;
-                    if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                        pull.record_response(payload.len());
-                    }
-                    handler(peer, payload)
-                });
-            };
-            match &mut pull.provisional {
-                Some(provisional) => provisional.continuation = Some(Box::new(continuation)),
-                None => continuation(peer),
-            }
-        });
+        let sent_at = context.now;
+        self.send_sync_request(
+            context,
+            id.link,
+            request,
+            move |this: &mut Self, context, response| {
+                let Some((pull, download)) = this.get_pull(id) else {
+                    return;
+                };
+                if let Ok(payload) = &response {
+                    download
+                        .window
+                        .record_listing(payload.len(), context.now - sent_at);
+                }
+                let continuation = move |this: &mut Self, context: &mut Context| {
+                    this.finish_step(context, id, |this: &mut Self, context| {
+                        let payload = response.map_err(PullError::Request)?;
+                        if let Some(pull) = this.pulls.get_mut(&id) {
+                            pull.record_response(payload.len());
+                        }
+                        handler(this, context, payload)
+                    });
+                };
+                match &mut pull.provisional {
+                    Some(provisional) => provisional.continuation = Some(Box::new(continuation)),
+                    None => continuation(this, context),
+                }
+            },
+        );
     }
 
     /// Runs `compute` as a job of the pull `id`, then `finish` unless the pull has ended.
     pub(super) fn run_pull_job<T: Send + 'static>(
         &mut self,
+        context: &mut Context,
         id: PullId,
         compute: impl FnOnce(&dyn StoreReader) -> T + Send + 'static,
-        finish: impl FnOnce(&mut Self, T) -> Result<(), PullError> + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, T) -> Result<(), PullError> + Send + 'static,
     ) {
         self.begin_step(id);
-        let reader = self.reader.clone();
-        self.run_job(
+        let reader = context.reader.clone();
+        context.spawn_job(
             move || compute(&*reader),
-            move |peer, result| peer.finish_step(id, |peer| finish(peer, result)),
+            move |this: &mut Self, context, result| {
+                this.finish_step(context, id, |this: &mut Self, context| {
+                    finish(this, context, result)
+                })
+            },
         );
     }
 
     pub(super) fn begin_step(&mut self, id: PullId) {
-        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+        if let Some(pull) = self.pulls.get_mut(&id) {
             pull.step_count += 1;
         }
     }
 
     pub(super) fn finish_step(
         &mut self,
+        context: &mut Context,
         id: PullId,
-        finish: impl FnOnce(&mut Self) -> Result<(), PullError>,
+        finish: impl FnOnce(&mut Self, &mut Context) -> Result<(), PullError>,
     ) {
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+        let Some(pull) = self.pulls.get_mut(&id) else {
             return;
         };
         pull.step_count -= 1;
-        pull.progress_at = self.now;
-        match finish(self) {
-            Ok(()) => self.advance_pull(id),
-            Err(error) => self.end_pull(id, Err(error)),
+        pull.progress_at = context.now;
+        match finish(self, context) {
+            Ok(()) => self.advance_pull(context, id),
+            Err(error) => self.end_pull(context, id, Err(error)),
         }
     }
 
-    fn record_fetched_winner(&mut self, id: PullId) {
-        self.sync.fetched_count += 1;
-        if let Some(pull) = self.sync.pulls.get_mut(&id) {
+    fn record_fetched_winner(&mut self, context: &mut Context, id: PullId) {
+        context.status.fetched_count += 1;
+        if let Some(pull) = self.pulls.get_mut(&id) {
             pull.won_count += 1;
             if pull.can_extend_lease() {
-                self.sync.downloader.extend_lease(id, self.now);
+                self.downloader.extend_lease(id, context.now);
             }
         }
     }
 
-    fn store_fetched_edits(&mut self, id: PullId) -> Result<(), PullError> {
-        while self.store.is_accepting_writes() {
-            let pull = self.sync.pulls.get_mut(&id);
+    fn store_fetched_edits(&mut self, context: &mut Context, id: PullId) -> Result<(), PullError> {
+        while context.store.is_accepting_writes() {
+            let pull = self.pulls.get_mut(&id);
             let Some((source, edit)) = pull.and_then(|pull| pull.fetched.pop_front()) else {
                 break;
             };
-            let previous_position = self.reader.get_last_position();
-            let acceptance = self.accept_version(source, &edit);
-            let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            let previous_position = context.reader.get_last_position();
+            let acceptance = self.accept_version(context, source, &edit);
+            let Some(pull) = self.pulls.get_mut(&id) else {
                 break;
             };
             let outcome = match acceptance {
@@ -346,26 +356,27 @@ impl Context {
                     let bytes_per_edit = pull.bytes_per_edit;
                     if !pull.is_catch_up {
                         self.await_broadcast(
+                            context,
                             Tag::from_signature(&edit.header.signature),
                             previous_position,
                         );
                     }
-                    self.meter_pulled_edit(&edit, bytes_per_edit);
-                    self.record_fetched_winner(id);
+                    context.meter_pulled_edit(&edit, bytes_per_edit);
+                    self.record_fetched_winner(context, id);
                     "won"
                 }
                 Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
-                    if self.reader.get_last_position() > previous_position =>
+                    if context.reader.get_last_position() > previous_position =>
                 {
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER;
-                    self.record_fetched_winner(id);
+                    self.record_fetched_winner(context, id);
                     "generation"
                 }
                 Acceptance::AlreadyWinner => "duplicate",
                 Acceptance::Superseded { .. } => "superseded",
                 Acceptance::Refused(_) => {
                     pull.refused_bytes += serialized_size(&*edit).unwrap_or(0);
-                    self.record_refused_edit(id.link, edit);
+                    self.record_refused_edit(context, id.link, edit);
                     "refused"
                 }
                 Acceptance::StoreBusy => {
@@ -373,12 +384,12 @@ impl Context {
                     break;
                 }
                 Acceptance::StoreFailed(StoreError::Corrupt(_)) => {
-                    self.refetch_corrupt_winner(edit.key());
+                    self.refetch_corrupt_winner(context, edit.key());
                     "unreadable"
                 }
                 Acceptance::StoreFailed(error) => return Err(error.into()),
             };
-            self.metrics.add("pulled_edits", outcome, 1);
+            context.metrics.add("pulled_edits", outcome, 1);
         }
         Ok(())
     }

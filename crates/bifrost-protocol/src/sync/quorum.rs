@@ -2,8 +2,10 @@
 
 use bifrost_record::PeerId;
 
+use super::Synchronizer;
 use crate::Context;
-use crate::context::{DiskState, REQUIRED_PARTNER_COUNT};
+use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::message::sync::DiskState;
 
 /// A neighbor's state when it supplied its versions.
 #[derive(Clone, Copy)]
@@ -54,43 +56,42 @@ fn is_quorum(
     }
 }
 
-impl Context {
-    /// Returns `None` if the peer is ready.
-    pub fn get_syncing_cause(&self) -> Option<SyncingCause> {
-        let lacks_partners = self.sync.disk == DiskState::Replaced
-            && self.sync.pulls.is_empty()
-            && !self.has_quorum(&self.sync.readiness.list_partners());
-        (!self.is_ready()).then(|| match self.count_responsive_neighbors() {
+impl Synchronizer {
+    pub(crate) fn get_syncing_cause(&self, context: &Context) -> Option<SyncingCause> {
+        let lacks_partners = context.status.disk == DiskState::Replaced
+            && self.pulls.is_empty()
+            && !self.has_quorum(context, &self.readiness.list_partners());
+        (!context.is_ready()).then(|| match self.count_responsive_neighbors(context) {
             _ if lacks_partners => SyncingCause::ReplacedDisk,
             0 => SyncingCause::NoNeighbor,
             _ => SyncingCause::Reconciling,
         })
     }
 
-    /// Counts the neighbors that answer.
-    pub fn count_responsive_neighbors(&self) -> usize {
-        self.links
+    pub(crate) fn count_responsive_neighbors(&self, context: &Context) -> usize {
+        context
+            .links
             .values()
             .filter(|link| link.is_responsive)
             .count()
     }
 
-    /// Returns whether other members may be making changes of which this peer cannot hear.
-    pub fn is_disconnected(&self) -> bool {
-        self.count_responsive_neighbors() == 0 && !self.list_other_members().is_empty()
+    pub(crate) fn is_disconnected(&self, context: &Context) -> bool {
+        self.count_responsive_neighbors(context) == 0
+            && !self.list_other_members(context).is_empty()
     }
 
-    pub(super) fn has_quorum(&self, partners: &[Partner]) -> bool {
-        let members = self.list_other_members();
-        is_quorum(self.sync.disk, partners, &members, |peer| {
-            self.is_trusted(peer)
+    pub(super) fn has_quorum(&self, context: &Context, partners: &[Partner]) -> bool {
+        let members = self.list_other_members(context);
+        is_quorum(context.status.disk, partners, &members, |peer| {
+            context.is_trusted(peer)
         })
     }
 
     /// Lists at most one more than [`REQUIRED_PARTNER_COUNT`].
-    fn list_other_members(&self) -> Vec<PeerId> {
-        let members = self.roles.list_members();
-        (members.filter(|peer| *peer != self.peer_id()))
+    fn list_other_members(&self, context: &Context) -> Vec<PeerId> {
+        let members = context.roles.list_members();
+        (members.filter(|peer| *peer != context.peer_id()))
             .take(REQUIRED_PARTNER_COUNT + 1)
             .collect()
     }

@@ -7,12 +7,13 @@
 
 use bifrost_record::decode;
 
-use super::message::{
-    FingerprintPage, MAX_PREFIXES_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, ReferenceLists, Request,
-};
-use super::prefix::{CatalogHashes, Prefix, Reference, Salt, ShortHash};
+use super::Synchronizer;
 use super::pull::{PullError, PullId, check_response};
 use crate::Context;
+use crate::message::prefix::{CatalogHashes, Prefix, Reference, Salt, ShortHash};
+use crate::message::sync::{
+    FingerprintPage, MAX_PREFIXES_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, ReferenceLists, Request,
+};
 use crate::store::StoreReader;
 
 /// A prefix with at most this many expected winners is listed, which costs less than descending.
@@ -69,22 +70,22 @@ impl RangeReconciliation {
     }
 }
 
-impl Context {
+impl Synchronizer {
     /// Sends the next request of the reconciliation, and returns false if it has to wait.
-    pub(super) fn continue_reconciliation(&mut self, id: PullId) -> bool {
+    pub(super) fn continue_reconciliation(&mut self, context: &mut Context, id: PullId) -> bool {
         let awaits_lease =
-            (self.sync.pulls.get(&id)).is_some_and(|pull| pull.reconciliation.awaits_lease);
-        if awaits_lease && !self.is_lease_available(id) {
+            (self.pulls.get(&id)).is_some_and(|pull| pull.reconciliation.awaits_lease);
+        if awaits_lease && !self.is_lease_available(context, id) {
             return false;
         }
-        let Some((pull, download)) = self.sync.get_pull(id) else {
+        let Some((pull, download)) = self.get_pull(id) else {
             return false;
         };
         let (reconciliation, salt) = (&mut pull.reconciliation, pull.salt);
         if std::mem::take(&mut reconciliation.awaits_lease) {
             // If another pull has fetched the difference, readiness need not wait for this partner.
             let differing = list_differing_children(
-                &*self.reader,
+                &*context.reader,
                 salt,
                 &[Prefix::ROOT],
                 &reconciliation.root_hashes,
@@ -97,76 +98,89 @@ impl Context {
                 // Nothing is in progress, so this comparison covers all earlier work.
                 download.needs_another_round = false;
             }
-            self.request_fingerprints(id, salt, parents);
+            self.request_fingerprints(context, id, salt, parents);
         } else {
             let prefixes = take_prefixes(&mut reconciliation.listings);
-            self.request_references(id, salt, prefixes);
+            self.request_references(context, id, salt, prefixes);
         }
         true
     }
 
-    fn request_fingerprints(&mut self, id: PullId, salt: Salt, parents: Vec<Prefix>) {
+    fn request_fingerprints(
+        &mut self,
+        context: &mut Context,
+        id: PullId,
+        salt: Salt,
+        parents: Vec<Prefix>,
+    ) {
         let request = Request::Fingerprints {
             salt,
             parents: parents.clone(),
         };
-        self.send_pull_request(id, request, move |peer, payload| {
-            let page: FingerprintPage = decode(&payload)?;
-            check_response(page.children.len() == parents.len(), "fingerprints")?;
-            let differing = list_differing_children(
-                &*peer.reader,
-                salt,
-                &parents,
-                page.children.as_flattened(),
-            );
-            if parents == [Prefix::ROOT]
-                && !peer.should_compare_children(id, &page, differing.len())?
-            {
-                return Ok(());
-            }
-            let Some((pull, download)) = peer.sync.get_pull(id) else {
-                return Ok(());
-            };
-            pull.cursor.get_or_insert(page.position);
-            if parents == [Prefix::ROOT]
-                && CatalogHashes::from_store(salt, &*peer.reader).is_collision(page.catalog)
-                && !std::mem::replace(&mut pull.reconciliation.has_listed_catalog, true)
-            {
-                peer.metrics
-                    .add("sync_fingerprint_collisions", "catalog", 1);
-                pull.reconciliation.listings.push(Prefix::ROOT);
-                return Ok(());
-            }
-            for (child, local_count) in differing {
-                let expected_count = child.estimate_count(page.video_count);
-                if local_count <= expected_count / DOWNLOAD_RATIO {
-                    download.add_range(child.get_keys());
-                } else if expected_count > MAX_LISTED_COUNT && child.has_child_fingerprints() {
-                    pull.reconciliation.parents.push(child);
-                } else {
-                    pull.reconciliation.listings.push(child);
+        self.send_pull_request(
+            context,
+            id,
+            request,
+            move |this: &mut Self, context, payload| {
+                let page: FingerprintPage = decode(&payload)?;
+                check_response(page.children.len() == parents.len(), "fingerprints")?;
+                let differing = list_differing_children(
+                    &*context.reader,
+                    salt,
+                    &parents,
+                    page.children.as_flattened(),
+                );
+                if parents == [Prefix::ROOT]
+                    && !this.should_compare_children(context, id, &page, differing.len())?
+                {
+                    return Ok(());
                 }
-            }
-            Ok(())
-        });
+                let Some((pull, download)) = this.get_pull(id) else {
+                    return Ok(());
+                };
+                pull.cursor.get_or_insert(page.position);
+                if parents == [Prefix::ROOT]
+                    && CatalogHashes::from_store(salt, &*context.reader).is_collision(page.catalog)
+                    && !std::mem::replace(&mut pull.reconciliation.has_listed_catalog, true)
+                {
+                    context
+                        .metrics
+                        .add("sync_fingerprint_collisions", "catalog", 1);
+                    pull.reconciliation.listings.push(Prefix::ROOT);
+                    return Ok(());
+                }
+                for (child, local_count) in differing {
+                    let expected_count = child.estimate_count(page.video_count);
+                    if local_count <= expected_count / DOWNLOAD_RATIO {
+                        download.add_range(child.get_keys());
+                    } else if expected_count > MAX_LISTED_COUNT && child.has_child_fingerprints() {
+                        pull.reconciliation.parents.push(child);
+                    } else {
+                        pull.reconciliation.listings.push(child);
+                    }
+                }
+                Ok(())
+            },
+        );
     }
 
     /// Decides how to proceed from the root, of which `differing_count` children differ. A large
     /// difference is first left to another running pull, the change stream or the partner.
     fn should_compare_children(
         &mut self,
+        context: &mut Context,
         id: PullId,
         page: &FingerprintPage,
         differing_count: usize,
     ) -> Result<bool, PullError> {
         let is_large = differing_count >= LARGE_DIFFERENCE_CHILD_COUNT;
-        let has_lease = is_large && self.take_lease(id);
-        let local_count = Prefix::ROOT.get_fingerprint(&*self.reader).count;
-        let stream = self.make_recent_stream();
-        let (is_ready, is_stale) = (self.is_ready(), self.is_stale());
+        let has_lease = is_large && self.take_lease(context, id);
+        let local_count = Prefix::ROOT.get_fingerprint(&*context.reader).count;
+        let stream = self.make_recent_stream(context);
+        let (is_ready, is_stale) = (context.is_ready(), context.is_stale());
         let deferral_count =
-            (self.sync.links.get(&id.link)).map_or(0, |link| link.schedule.deferral_count);
-        let Some(pull) = self.sync.pulls.get_mut(&id) else {
+            (self.links.get(&id.link)).map_or(0, |link| link.schedule.deferral_count);
+        let Some(pull) = self.pulls.get_mut(&id) else {
             return Ok(false);
         };
         pull.remote_video_count = page.video_count;
@@ -193,44 +207,57 @@ impl Context {
         Ok(true)
     }
 
-    fn request_references(&mut self, id: PullId, salt: Salt, prefixes: Vec<Prefix>) {
+    fn request_references(
+        &mut self,
+        context: &mut Context,
+        id: PullId,
+        salt: Salt,
+        prefixes: Vec<Prefix>,
+    ) {
         let request = Request::References {
             salt,
             prefixes: prefixes.clone(),
         };
-        self.send_pull_request(id, request, move |peer, payload| {
-            let lists: ReferenceLists = decode(&payload)?;
-            let is_bounded = |list: &Vec<Reference>| list.len() <= MAX_REFERENCES_PER_PREFIX;
-            check_response(
-                lists.len() == prefixes.len() && lists.iter().flatten().all(is_bounded),
-                "references",
-            )?;
-            let Some((pull, download)) = peer.sync.get_pull(id) else {
-                return Ok(());
-            };
-            let mut listed = Vec::new();
-            for (prefix, list) in prefixes.into_iter().zip(lists) {
-                match list {
-                    Some(list) => listed.push((prefix, list)),
-                    None if prefix.has_children() => {
-                        pull.reconciliation.listings.extend(prefix.list_children());
+        self.send_pull_request(
+            context,
+            id,
+            request,
+            move |this: &mut Self, context, payload| {
+                let lists: ReferenceLists = decode(&payload)?;
+                let is_bounded = |list: &Vec<Reference>| list.len() <= MAX_REFERENCES_PER_PREFIX;
+                check_response(
+                    lists.len() == prefixes.len() && lists.iter().flatten().all(is_bounded),
+                    "references",
+                )?;
+                let Some((pull, download)) = this.get_pull(id) else {
+                    return Ok(());
+                };
+                let mut listed = Vec::new();
+                for (prefix, list) in prefixes.into_iter().zip(lists) {
+                    match list {
+                        Some(list) => listed.push((prefix, list)),
+                        None if prefix.has_children() => {
+                            pull.reconciliation.listings.extend(prefix.list_children());
+                        }
+                        None => download.add_range(prefix.get_keys()),
                     }
-                    None => download.add_range(prefix.get_keys()),
                 }
-            }
-            peer.enqueue_unknown_references(id, salt, listed);
-            Ok(())
-        });
+                this.enqueue_unknown_references(context, id, salt, listed);
+                Ok(())
+            },
+        );
     }
 
     /// Queues the listed versions that are not the local winners, with one read for each prefix.
     fn enqueue_unknown_references(
         &mut self,
+        context: &mut Context,
         id: PullId,
         salt: Salt,
         listed: Vec<(Prefix, Vec<Reference>)>,
     ) {
         self.run_pull_job(
+            context,
             id,
             move |reader| {
                 let mut unknown = Vec::new();
@@ -243,8 +270,8 @@ impl Context {
                 }
                 Ok::<_, PullError>(unknown)
             },
-            move |peer, unknown| {
-                if let Some(download) = peer.sync.downloader.get_download(id) {
+            move |this: &mut Self, _, unknown| {
+                if let Some(download) = this.downloader.get_download(id) {
                     download.add_references(unknown?);
                 }
                 Ok(())

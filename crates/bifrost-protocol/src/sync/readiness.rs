@@ -12,9 +12,10 @@ use bifrost_record::PeerId;
 
 use super::quorum::Partner;
 use super::schedule::LinkSchedule;
-use super::{SyncTimer, Timer};
-use crate::context::{DiskState, REQUIRED_PARTNER_COUNT};
+use super::{SyncTimer, Synchronizer, Timer};
+use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::links::Link;
+use crate::message::sync::DiskState;
 use crate::{Context, Instant, LinkId};
 
 /// The wait after every known address has been tried, for addresses that neighbors supply.
@@ -114,83 +115,81 @@ impl Readiness {
     }
 }
 
-impl Context {
-    /// Ends the `syncing` state on the user's word that no reachable peer has newer data.
-    pub fn assume_current(&mut self) {
-        if self.sync.readiness.phase == Phase::Reconciling {
+impl Synchronizer {
+    pub(crate) fn assume_current(&mut self, context: &mut Context) {
+        if self.readiness.phase == Phase::Reconciling {
             tracing::warn!("the user ended `syncing`; outdated versions may be shown");
-            self.start_flushing();
+            self.start_flushing(context);
         }
     }
 
     /// Enters the `syncing` state again if the earliest timer is late by a pause.
-    pub(crate) fn check_timer_delay(&mut self, delay: Duration) {
-        if delay < MIN_PAUSE_DURATION || !self.has_known_peers() {
+    pub(crate) fn check_timer_delay(&mut self, context: &mut Context, delay: Duration) {
+        if delay < MIN_PAUSE_DURATION || !context.has_known_peers() {
             return;
         }
-        self.status.is_ready = false;
-        self.sync.readiness = Readiness {
-            woken_at: self.now,
-            searching_since: self.now,
+        context.status.is_ready = false;
+        self.readiness = Readiness {
+            woken_at: context.now,
+            searching_since: context.now,
             ..Readiness::default()
         };
-        self.sync.distant_source_wait = Default::default();
-        for state in self.sync.links.values_mut() {
-            state.schedule = LinkSchedule::new(self.now);
+        self.distant_source_wait = Default::default();
+        for state in self.links.values_mut() {
+            state.schedule = LinkSchedule::new(context.now);
             state.distances = Default::default();
         }
-        self.cancel_video_fetches();
-        self.send_status_to_all();
-        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+        self.cancel_video_fetches(context);
+        context.send_status_to_all();
+        context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
-    /// Returns the state of the catch-up.
-    pub fn get_sync_progress(&self) -> SyncProgress {
-        let video_count = self.reader.get_fingerprint(0, 0).count;
-        let remaining_counts = self.sync.pulls.iter().map(|(id, pull)| {
+    pub(crate) fn get_sync_progress(&self, context: &Context) -> SyncProgress {
+        let video_count = context.reader.get_fingerprint(0, 0).count;
+        let remaining_counts = self.pulls.iter().map(|(id, pull)| {
             let absent_count = pull.remote_video_count.saturating_sub(video_count);
-            absent_count.max(self.sync.downloader.count_queued_versions(*id) as u64)
+            absent_count.max(self.downloader.count_queued_versions(*id) as u64)
         });
-        let readiness = &self.sync.readiness;
+        let readiness = &self.readiness;
         let partner_count = readiness.partners.len() + readiness.final_partners.len();
         SyncProgress {
-            is_ready: self.is_ready(),
-            disk: self.sync.disk,
+            is_ready: context.is_ready(),
+            disk: context.status.disk,
             partner_count: partner_count.min(REQUIRED_PARTNER_COUNT),
-            fetched_count: self.sync.fetched_count,
+            fetched_count: context.status.fetched_count,
             remaining_count: remaining_counts.max().unwrap_or(0),
         }
     }
 
-    /// Lists the neighbors that this peer reconciled with while it was `syncing`.
-    pub fn list_sync_partners(&self) -> Vec<PeerId> {
-        let readiness = &self.sync.readiness;
+    pub(crate) fn list_sync_partners(&self) -> Vec<PeerId> {
+        let readiness = &self.readiness;
         let partners = readiness.partners.keys().chain(&readiness.final_partners);
         partners.copied().collect()
     }
 
     pub(super) fn is_grace_period_over(&self) -> bool {
-        self.sync.readiness.grace_ended_at.is_some()
+        self.readiness.grace_ended_at.is_some()
     }
 
     /// Returns whether this peer is known to be stale and about to be current. It then serves
     /// nobody, so that no neighbor counts it as a partner too early.
     pub(super) fn is_awaiting_ready_partner(&self) -> bool {
-        let readiness = &self.sync.readiness;
+        let readiness = &self.readiness;
         readiness.phase == Phase::Reconciling
             && !readiness.partners.values().any(|partner| partner.was_ready)
-            && self.sync.pulls.values().any(|pull| pull.was_partner_ready)
+            && self.pulls.values().any(|pull| pull.was_partner_ready)
     }
 
     pub(super) fn record_reconciled_partner(
         &mut self,
+        context: &Context,
         link: LinkId,
         was_ready: bool,
         started_at: Instant,
     ) {
         let had_intact_disk = self.get_neighbor_disk(link) == Some(DiskState::Intact);
-        let readiness = &mut self.sync.readiness;
-        if let Some(state) = self.links.get(&link)
+        let readiness = &mut self.readiness;
+        if let Some(state) = context.links.get(&link)
             && readiness.phase == Phase::Reconciling
             && started_at >= readiness.woken_at
             && (was_ready || readiness.partners.len() < MAX_PARTNER_COUNT)
@@ -208,92 +207,89 @@ impl Context {
     }
 
     /// Counts the partners that were ready, and are trusted.
-    pub(super) fn count_preferred_partners(&self) -> usize {
-        (self.sync.readiness.partners.iter())
-            .filter(|(peer, partner)| partner.was_ready && self.is_trusted(peer))
+    pub(super) fn count_preferred_partners(&self, context: &Context) -> usize {
+        (self.readiness.partners.iter())
+            .filter(|(peer, partner)| partner.was_ready && context.is_trusted(peer))
             .count()
     }
 
-    fn has_ready_member_partner(&self) -> bool {
-        (self.sync.readiness.partners.values())
-            .any(|partner| partner.was_ready && self.roles.is_member(&partner.peer))
+    fn has_ready_member_partner(&self, context: &Context) -> bool {
+        (self.readiness.partners.values())
+            .any(|partner| partner.was_ready && context.roles.is_member(&partner.peer))
     }
 
     /// Starts the timeouts of the neighbor that became ready or, without one, a new search.
-    pub(super) fn end_distant_source_wait(&mut self, has_ready_neighbor: bool) {
-        self.sync.readiness.progress_at = self.now;
+    pub(super) fn end_distant_source_wait(&mut self, context: &Context, has_ready_neighbor: bool) {
+        self.readiness.progress_at = context.now;
         if !has_ready_neighbor {
-            self.sync.readiness.resume_search(self.now);
+            self.readiness.resume_search(context.now);
         }
     }
 
     /// Leaves the `syncing` state if the rule allows it, and otherwise checks again later.
-    pub(super) fn update_readiness(&mut self) {
-        if self.sync.readiness.phase != Phase::Reconciling {
+    pub(super) fn update_readiness(&mut self, context: &mut Context) {
+        if self.readiness.phase != Phase::Reconciling {
             return;
         }
-        let elapsed = self.now - std::mem::replace(&mut self.sync.readiness.evaluated_at, self.now);
-        self.update_source_distance(elapsed.min(MAX_POLL_GAP));
-        self.update_grace_period(elapsed > MAX_POLL_GAP);
-        self.update_observation_period();
+        let elapsed =
+            context.now - std::mem::replace(&mut self.readiness.evaluated_at, context.now);
+        self.update_source_distance(context, elapsed.min(MAX_POLL_GAP));
+        self.update_grace_period(context, elapsed > MAX_POLL_GAP);
+        self.update_observation_period(context);
         // A peer that knows no other has fetched nothing, so not even a full disk delays it.
-        if !self.has_known_peers() && self.sync.disk != DiskState::Replaced {
-            self.enter_ready_state();
-        } else if self.has_reconciled_enough()
-            && self.has_quorum(&self.sync.readiness.list_partners())
-            && !self.is_extended_sync_running()
-            && (!self.is_awaiting_voucher() || self.has_ready_member_partner())
+        if !context.has_known_peers() && context.status.disk != DiskState::Replaced {
+            self.enter_ready_state(context);
+        } else if self.has_reconciled_enough(context)
+            && self.has_quorum(context, &self.readiness.list_partners())
+            && !self.is_extended_sync_running(context)
+            && (!self.is_awaiting_voucher(context) || self.has_ready_member_partner(context))
         {
-            if !self.has_ready_member_partner() {
-                self.vouch_for_open_claims();
+            if !self.has_ready_member_partner(context) {
+                self.vouch_for_open_claims(context);
             }
-            self.start_flushing();
+            self.start_flushing(context);
         } else {
-            self.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
+            context.advance_timer(Timer::Sync(SyncTimer::Schedule), POLL_INTERVAL);
         }
     }
 
-    fn start_flushing(&mut self) {
-        self.sync.readiness.phase = Phase::Flushing;
-        let woken_at = self.sync.readiness.woken_at;
-        self.run_when_durable(move |peer| {
-            if peer.sync.readiness.woken_at == woken_at {
-                peer.enter_ready_state();
+    fn start_flushing(&mut self, context: &mut Context) {
+        self.readiness.phase = Phase::Flushing;
+        let woken_at = self.readiness.woken_at;
+        context.defer_until_durable(move |this: &mut Self, context| {
+            if this.readiness.woken_at == woken_at {
+                this.enter_ready_state(context);
             }
         });
     }
 
-    fn enter_ready_state(&mut self) {
-        self.sync.readiness.phase = Phase::Ready;
-        self.status.is_ready = true;
-        self.status.has_been_ready = true;
-        self.log_clock_skew();
-        let partners = std::mem::take(&mut self.sync.readiness.partners);
-        self.sync.readiness.final_partners = partners.keys().copied().collect();
+    fn enter_ready_state(&mut self, context: &mut Context) {
+        self.readiness.phase = Phase::Ready;
+        context.status.is_ready = true;
+        context.status.has_been_ready = true;
+        self.log_clock_skew(context);
+        let partners = std::mem::take(&mut self.readiness.partners);
+        self.readiness.final_partners = partners.keys().copied().collect();
         if partners.values().any(|partner| partner.was_ready) {
-            self.set_checkpoint(self.now);
+            self.set_checkpoint(context, context.now);
         }
-        self.confirm_disk_marker();
-        self.start_backfill();
-        self.on_ready();
-        self.set_anti_entropy_timer();
-        self.schedule_pulls();
+        self.confirm_disk_marker(context);
+        self.start_backfill(context);
+        context.on_ready();
+        self.set_anti_entropy_timer(context);
+        self.schedule_pulls(context);
     }
 
-    fn update_grace_period(&mut self, was_suspended: bool) {
-        let has_tried_all_addresses = self.has_tried_all_addresses();
-        let (readiness, now) = (&mut self.sync.readiness, self.now);
-        let is_delayed_locally = self
-            .sync
-            .pulls
-            .values()
-            .any(|pull| pull.is_delayed_locally());
-        if readiness.progress_count != self.sync.fetched_count || is_delayed_locally {
-            readiness.progress_count = self.sync.fetched_count;
+    fn update_grace_period(&mut self, context: &Context, was_suspended: bool) {
+        let has_tried_all_addresses = context.has_tried_all_addresses();
+        let (readiness, now) = (&mut self.readiness, context.now);
+        let is_delayed_locally = self.pulls.values().any(|pull| pull.is_delayed_locally());
+        if readiness.progress_count != context.status.fetched_count || is_delayed_locally {
+            readiness.progress_count = context.status.fetched_count;
             readiness.progress_at = now;
         }
         // The first neighbor after a time alone may know of better ones.
-        if self.links.is_empty() || was_suspended {
+        if context.links.is_empty() || was_suspended {
             readiness.resume_search(now);
         } else if has_tried_all_addresses {
             readiness.all_addresses_tried_at.get_or_insert(now);
@@ -307,35 +303,36 @@ impl Context {
     }
 
     /// Returns whether a ready, trusted neighbor has shown that the partners so far may be stale.
-    fn has_divergent_neighbor(&self, quorum_at: Instant) -> bool {
-        self.sync.pulls.iter().any(|(id, pull)| {
+    fn has_divergent_neighbor(&self, context: &Context, quorum_at: Instant) -> bool {
+        self.pulls.iter().any(|(id, pull)| {
             let timeout =
                 DIVERGENCE_TIMEOUT + DIVERGENCE_TIMEOUT_PER_WINNER.mul_f64(pull.won_count as f64);
             let is_awaited = (pull.reconciliation.is_difference_large || pull.won_count > 0)
-                && (self.now - quorum_at < timeout || pull.is_delayed_locally());
+                && (context.now - quorum_at < timeout || pull.is_delayed_locally());
             let is_unanswered = pull.received_bytes == 0
                 && pull.started_at < quorum_at
-                && self.now - quorum_at < FIRST_RESPONSE_TIMEOUT;
-            self.rank_partner(id.link) == (true, true) && (is_awaited || is_unanswered)
+                && context.now - quorum_at < FIRST_RESPONSE_TIMEOUT;
+            self.rank_partner(context, id.link) == (true, true) && (is_awaited || is_unanswered)
         })
     }
 
-    fn has_reconciled_enough(&mut self) -> bool {
-        if self.sync.distant_source_wait.is_active {
+    fn has_reconciled_enough(&mut self, context: &Context) -> bool {
+        if self.distant_source_wait.is_active {
             return false;
         }
-        let (readiness, preferred_count) = (&self.sync.readiness, self.count_preferred_partners());
+        let (readiness, preferred_count) =
+            (&self.readiness, self.count_preferred_partners(context));
         if preferred_count >= REQUIRED_PARTNER_COUNT {
-            let quorum_at = *self.sync.readiness.quorum_at.get_or_insert(self.now);
-            return !self.has_divergent_neighbor(quorum_at);
+            let quorum_at = *self.readiness.quorum_at.get_or_insert(context.now);
+            return !self.has_divergent_neighbor(context, quorum_at);
         }
         let Some(grace_ended_at) = readiness.grace_ended_at else {
             return false;
         };
-        let idle_duration = self.now - grace_ended_at.max(readiness.progress_at);
+        let idle_duration = context.now - grace_ended_at.max(readiness.progress_at);
         let is_awaited = |link: &Link| {
             let partner = readiness.partners.get(&link.peer);
-            let is_trusted = self.is_trusted(&link.peer);
+            let is_trusted = context.is_trusted(&link.peer);
             let is_preferred = is_trusted && (link.is_ready() || link.status.is_none());
             if preferred_count > 0 {
                 let has_enough = readiness.partners.len() >= REQUIRED_PARTNER_COUNT;
@@ -349,6 +346,6 @@ impl Context {
                 partner.is_none() && idle_duration < PARTNER_TIMEOUT
             }
         };
-        !readiness.partners.is_empty() && !self.links.values().any(is_awaited)
+        !readiness.partners.is_empty() && !context.links.values().any(is_awaited)
     }
 }

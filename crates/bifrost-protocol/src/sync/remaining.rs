@@ -13,24 +13,23 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::lookup::MAX_VERSION_SOURCE_COUNT;
-use super::message::{
-    FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, RESPONSE_TARGET_BYTES, Request, compress_page,
-    decompress_page,
-};
-use super::prefix::{Salt, ShortKey};
+use super::provisional::Continuation;
 use super::pull::check_response;
 use super::requests::RequestError;
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::message::Violation;
+use crate::message::prefix::{Salt, ShortKey};
+use crate::message::sync::{
+    FetchItem, HeldVersion, MAX_EDITS_PER_REQUEST, MAX_EXCLUDED_COUNT, RESPONSE_TARGET_BYTES,
+    RemainingRequest, Request, compress_page, decompress_page,
+};
 use crate::store::{Principal, StoreError, StoreReader};
 use crate::{Context, LinkId};
 
 /// A long list of videos is fetched in this many parts at once, each with one request in flight.
 const MAX_PARALLEL_PART_COUNT: usize = 4;
-/// Limit on the principals in one request. With more, neighbors answer without excluding the rest.
-const MAX_EXCLUDED_COUNT: usize = 4096;
 /// Limit on the versions of one video that are read for a neighbor, and for a moderator.
 const MAX_SERVED_VERSION_COUNT: usize = 32;
 const MAX_MODERATOR_VERSION_COUNT: usize = 4096;
@@ -41,19 +40,6 @@ const MAX_RETRY_COUNT: u32 = 20;
 /// A moderator's lookup asks no further neighbor once its unproductive requests have taken this long.
 /// The vandalism continues until it has ended.
 const MAX_UNPRODUCTIVE_DURATION: Duration = Duration::from_secs(15);
-
-/// Asks for the best valid edit of each of `items`, if it beats the held one.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct RemainingRequest {
-    pub salt: Salt,
-    /// A neighbor with a lower epoch lacks a revocation, and answers that it is busy.
-    pub epoch: u64,
-    /// What these principals signed from `excluded_from_ms` on counts as revoked. Only a moderator
-    /// may name any.
-    pub excluded: Vec<Principal>,
-    pub excluded_from_ms: u64,
-    pub items: Vec<FetchItem>,
-}
 
 /// The answer to one item. A response has one for each of a non-empty initial part of the items.
 #[derive(Serialize, Deserialize)]
@@ -75,17 +61,10 @@ pub(super) struct RemainingLookup {
     retry_count: u32,
     /// The duration of the requests that brought no edit and no certainty.
     unproductive_duration: Duration,
-    finish: Box<dyn FnOnce(&mut Context) + Send>,
+    finish: Continuation,
 }
 
 impl RemainingRequest {
-    pub(super) fn is_well_formed(&self) -> bool {
-        self.items.len() <= MAX_EDITS_PER_REQUEST
-            && self.items.iter().all(|item| item.blocks.is_none())
-            && self.excluded.len() <= MAX_EXCLUDED_COUNT
-            && self.excluded.is_sorted()
-    }
-
     pub(super) fn compute_response(
         &self,
         reader: &dyn StoreReader,
@@ -142,22 +121,23 @@ impl RemainingRequest {
     }
 }
 
-impl Context {
+impl Synchronizer {
     /// Stores, as history, the neighbors' best edits of those of `keys` for which this peer may
     /// lack the best one that is neither revoked nor in `exclusion`. `finish` may run within this
     /// call.
     pub(crate) fn fetch_remaining_edits(
         &mut self,
+        context: &mut Context,
         keys: Vec<VideoKey>,
         mut exclusion: Option<Exclusion>,
-        finish: impl FnOnce(&mut Self) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context) + Send + 'static,
     ) {
         if let Some(exclusion) = &mut exclusion {
             exclusion.principals.truncate(MAX_EXCLUDED_COUNT);
             exclusion.principals.sort_unstable();
         }
         if keys.is_empty() {
-            return finish(self);
+            return finish(self, context);
         }
         let part_length = keys
             .len()
@@ -167,88 +147,96 @@ impl Context {
         // The part that ends last holds the only reference.
         let references = std::iter::repeat_n(Arc::new(Mutex::new(finish)), parts.len());
         for (part, reference) in parts.zip(references) {
-            self.advance_remaining_lookup(RemainingLookup {
-                unasked_keys: part.iter().copied().collect(),
-                uncertain_keys: Vec::new(),
-                sources: None,
-                exclusion: exclusion.clone(),
-                retry_count: 0,
-                unproductive_duration: Duration::ZERO,
-                finish: Box::new(move |peer| {
-                    if let Some(Ok(finish)) = Arc::into_inner(reference).map(Mutex::into_inner) {
-                        finish(peer);
-                    }
-                }),
-            });
+            self.advance_remaining_lookup(
+                context,
+                RemainingLookup {
+                    unasked_keys: part.iter().copied().collect(),
+                    uncertain_keys: Vec::new(),
+                    sources: None,
+                    exclusion: exclusion.clone(),
+                    retry_count: 0,
+                    unproductive_duration: Duration::ZERO,
+                    finish: Box::new(move |this: &mut Self, context| {
+                        if let Some(Ok(finish)) = Arc::into_inner(reference).map(Mutex::into_inner)
+                        {
+                            finish(this, context);
+                        }
+                    }),
+                },
+            );
         }
     }
 
-    pub(super) fn resume_remaining_lookups(&mut self) {
-        for lookup in std::mem::take(&mut self.sync.delayed_lookups) {
-            self.advance_remaining_lookup(lookup);
+    pub(super) fn resume_remaining_lookups(&mut self, context: &mut Context) {
+        for lookup in std::mem::take(&mut self.delayed_lookups) {
+            self.advance_remaining_lookup(context, lookup);
         }
     }
 
-    fn advance_remaining_lookup(&mut self, mut lookup: RemainingLookup) {
+    fn advance_remaining_lookup(&mut self, context: &mut Context, mut lookup: RemainingLookup) {
         if lookup.unasked_keys.is_empty() {
             lookup.skip_source();
         }
         let is_overdue =
             lookup.exclusion.is_some() && lookup.unproductive_duration >= MAX_UNPRODUCTIVE_DURATION;
         if lookup.unasked_keys.is_empty() || is_overdue {
-            return (lookup.finish)(self);
+            return (lookup.finish)(self, context);
         }
-        if !self.store.is_accepting_writes() {
-            return self.delay_remaining_lookup(lookup);
+        if !context.store.is_accepting_writes() {
+            return self.delay_remaining_lookup(context, lookup);
         }
         if lookup.sources.is_none() {
-            lookup.sources = self.list_remaining_sources(lookup.exclusion.as_ref());
+            lookup.sources = self.list_remaining_sources(context, lookup.exclusion.as_ref());
         }
-        let expects_neighbor = !self.is_ready() || !self.links.is_empty();
+        let expects_neighbor = !context.is_ready() || !context.links.is_empty();
         let (link, excluded_from_ms) =
             match (lookup.sources.as_ref()).map(|sources| sources.front().copied()) {
                 Some(Some(source)) => source,
                 None if expects_neighbor && lookup.try_count_retry() => {
-                    return self.delay_remaining_lookup(lookup);
+                    return self.delay_remaining_lookup(context, lookup);
                 }
-                _ => return (lookup.finish)(self),
+                _ => return (lookup.finish)(self, context),
             };
         let mut keys = std::mem::take(&mut lookup.unasked_keys);
-        let (reader, roles) = (self.reader.clone(), self.roles.clone());
-        let (salt, exclusion) = (Salt(self.rng.random()), lookup.exclusion.clone());
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let (salt, exclusion) = (Salt(context.rng.random()), lookup.exclusion.clone());
         let list_items = move || {
             let items = take_items(&*reader, &roles, exclusion.as_ref(), salt, &mut keys);
             (keys, items)
         };
-        self.run_job(list_items, move |peer, (unasked_keys, items)| {
-            lookup.unasked_keys = unasked_keys;
-            if items.is_empty() {
-                return peer.advance_remaining_lookup(lookup);
-            }
-            let (keys, items) = items.into_iter().unzip();
-            let excluded = lookup
-                .exclusion
-                .as_ref()
-                .map(|exclusion| &exclusion.principals);
-            let request = RemainingRequest {
-                salt,
-                epoch: peer.roles.get_epoch(),
-                excluded: excluded.cloned().unwrap_or_default(),
-                excluded_from_ms,
-                items,
-            };
-            peer.send_remaining_request(link, request, keys, lookup);
-        });
+        context.spawn_job(
+            list_items,
+            move |this: &mut Self, context, (unasked_keys, items)| {
+                lookup.unasked_keys = unasked_keys;
+                if items.is_empty() {
+                    return this.advance_remaining_lookup(context, lookup);
+                }
+                let (keys, items) = items.into_iter().unzip();
+                let excluded = lookup
+                    .exclusion
+                    .as_ref()
+                    .map(|exclusion| &exclusion.principals);
+                let request = RemainingRequest {
+                    salt,
+                    epoch: context.roles.get_epoch(),
+                    excluded: excluded.cloned().unwrap_or_default(),
+                    excluded_from_ms,
+                    items,
+                };
+                this.send_remaining_request(context, link, request, keys, lookup);
+            },
+        );
     }
 
     /// A falsely dated edit passes an exclusion by date, so a second pass excludes all dates.
     fn list_remaining_sources(
         &self,
+        context: &Context,
         exclusion: Option<&Exclusion>,
     ) -> Option<VecDeque<(LinkId, u64)>> {
-        let mut links = self.list_version_sources();
+        let mut links = self.list_version_sources(context);
         if let Some(exclusion) = exclusion {
-            let get_principal = |link: &LinkId| Principal::Key(self.links[link].peer);
+            let get_principal = |link: &LinkId| Principal::Key(context.links[link].peer);
             links.sort_by_key(|link| {
                 exclusion
                     .principals
@@ -268,55 +256,62 @@ impl Context {
 
     fn send_remaining_request(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         request: RemainingRequest,
         keys: Vec<VideoKey>,
         mut lookup: RemainingLookup,
     ) {
-        let sent_at = self.now;
-        self.send_sync_request(link, Request::Remaining(request), move |peer, response| {
-            let duration = peer.now - sent_at;
-            let Ok(payload) = response else {
-                lookup.unproductive_duration += duration;
-                lookup.unasked_keys.extend(keys);
-                if response == Err(RequestError::Busy) && lookup.try_count_retry() {
-                    return peer.delay_remaining_lookup(lookup);
-                }
-                lookup.skip_source();
-                return peer.advance_remaining_lookup(lookup);
-            };
-            let community = peer.community;
-            peer.run_job(
-                move || (verify_answers(&community, &payload, &keys), keys),
-                move |peer, (result, keys)| {
-                    match result {
-                        Ok(answers) => {
-                            if !peer.store_answers(link, &keys, answers, &mut lookup) {
-                                lookup.unproductive_duration += duration;
+        let sent_at = context.now;
+        self.send_sync_request(
+            context,
+            link,
+            Request::Remaining(request),
+            move |this: &mut Self, context, response| {
+                let duration = context.now - sent_at;
+                let Ok(payload) = response else {
+                    lookup.unproductive_duration += duration;
+                    lookup.unasked_keys.extend(keys);
+                    if response == Err(RequestError::Busy) && lookup.try_count_retry() {
+                        return this.delay_remaining_lookup(context, lookup);
+                    }
+                    lookup.skip_source();
+                    return this.advance_remaining_lookup(context, lookup);
+                };
+                let community = context.community;
+                context.spawn_job(
+                    move || (verify_answers(&community, &payload, &keys), keys),
+                    move |this: &mut Self, context, (result, keys)| {
+                        match result {
+                            Ok(answers) => {
+                                if !this.store_answers(context, link, &keys, answers, &mut lookup) {
+                                    lookup.unproductive_duration += duration;
+                                }
+                            }
+                            Err(violation) => {
+                                context.push_event(PeerEvent::ViolationDetected(link, violation));
+                                lookup.unasked_keys.extend(keys);
+                                lookup.skip_source();
                             }
                         }
-                        Err(violation) => {
-                            peer.push_event(PeerEvent::ViolationDetected(link, violation));
-                            lookup.unasked_keys.extend(keys);
-                            lookup.skip_source();
-                        }
-                    }
-                    peer.advance_remaining_lookup(lookup);
-                },
-            );
-        });
+                        this.advance_remaining_lookup(context, lookup);
+                    },
+                );
+            },
+        );
     }
 
     /// Returns whether any answer had an edit, or ended the lookup of its video.
     fn store_answers(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         keys: &[VideoKey],
         answers: Vec<(Option<VerifiedEdit>, bool)>,
         lookup: &mut RemainingLookup,
     ) -> bool {
         let mut has_progress = false;
-        let is_reliable = self.rank_partner(link) == (true, true);
+        let is_reliable = self.rank_partner(context, link) == (true, true);
         lookup.unasked_keys.extend(&keys[answers.len()..]);
         for (key, (edit, mut is_certain)) in keys.iter().zip(answers) {
             if let Some(edit) = edit {
@@ -324,11 +319,11 @@ impl Context {
                     .is_some_and(|exclusion| (exclusion.is_excluded)(edit.get_headers()));
                 let is_usable = edit.key() == *key
                     && !is_excluded
-                    && self.roles.check_edit(&edit) == Validity::Valid;
+                    && context.roles.check_edit(&edit) == Validity::Valid;
                 is_certain &= is_usable;
                 if is_usable {
-                    self.metrics.add("remaining_edits", "fetched", 1);
-                    self.stage_history(&edit);
+                    context.metrics.add("remaining_edits", "fetched", 1);
+                    context.stage_history(&edit);
                     has_progress = true;
                 }
             }
@@ -340,9 +335,9 @@ impl Context {
         has_progress
     }
 
-    fn delay_remaining_lookup(&mut self, lookup: RemainingLookup) {
-        self.sync.delayed_lookups.push(lookup);
-        self.advance_timer(Timer::Sync(SyncTimer::RemainingLookups), RETRY_DELAY);
+    fn delay_remaining_lookup(&mut self, context: &mut Context, lookup: RemainingLookup) {
+        self.delayed_lookups.push(lookup);
+        context.advance_timer(Timer::Sync(SyncTimer::RemainingLookups), RETRY_DELAY);
     }
 }
 
@@ -370,7 +365,8 @@ fn take_items(
     let is_excluded =
         |headers: EditHeaders| exclusion.is_some_and(|exclusion| (exclusion.is_excluded)(headers));
     let make_item = |key| {
-        let remaining = crate::restoration::find_remaining_edit(reader, roles, key, &is_excluded);
+        let remaining =
+            bifrost_catalog::remaining::find_remaining_edit(reader, roles, key, &is_excluded);
         let remaining = remaining.ok().filter(|remaining| !remaining.is_certain)?;
         let item = FetchItem {
             key: ShortKey::from_key(key),

@@ -5,10 +5,10 @@ use std::time::Duration;
 use bifrost_record::encode;
 use bytes::Bytes;
 
-use super::message::{Request, SyncMessage};
 use super::readiness::SOLE_SOURCE_TIMEOUT;
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
 use crate::message::Message;
+use crate::message::sync::{Request, SyncMessage};
 use crate::{Channel, Context, LinkId};
 
 /// Limit on the wait for a link's oldest request: a full response from each of four neighbors
@@ -27,7 +27,8 @@ pub(super) enum RequestError {
     Unanswered,
 }
 
-type ResponseHandler = Box<dyn FnOnce(&mut Context, Result<Bytes, RequestError>) + Send>;
+type ResponseHandler =
+    Box<dyn FnOnce(&mut Synchronizer, &mut Context, Result<Bytes, RequestError>) + Send>;
 
 /// A request that was sent and not yet answered.
 pub(super) struct OutstandingRequest {
@@ -36,16 +37,17 @@ pub(super) struct OutstandingRequest {
     handler: ResponseHandler,
 }
 
-impl Context {
+impl Synchronizer {
     /// Sends `request`, and calls `handler` exactly once; within this call if `link` is closed.
     pub(super) fn send_sync_request(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         request: Request,
-        handler: impl FnOnce(&mut Self, Result<Bytes, RequestError>) + Send + 'static,
+        handler: impl FnOnce(&mut Self, &mut Context, Result<Bytes, RequestError>) + Send + 'static,
     ) {
-        let Some(state) = self.sync.links.get_mut(&link) else {
-            return handler(self, Err(RequestError::Unanswered));
+        let Some(state) = self.links.get_mut(&link) else {
+            return handler(self, context, Err(RequestError::Unanswered));
         };
         let (id, kind) = (state.next_request_id, request.get_kind());
         state.next_request_id = id.wrapping_add(1);
@@ -55,19 +57,25 @@ impl Context {
             handler: Box::new(handler),
         });
         if state.requests.len() == 1 {
-            state.waiting_since = self.now;
-            self.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT);
+            state.waiting_since = context.now;
+            context.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT);
         }
-        self.pin_link(link, PIN_DURATION);
+        context.pin_link(link, PIN_DURATION);
         let message = Message::from(SyncMessage::Request { id, request });
         let bytes = encode(&message);
-        self.metrics.add("sync_request_bytes", kind, bytes.len());
-        self.send_encoded(link, Channel::Control, message.get_kind(), &bytes);
+        context.metrics.add("sync_request_bytes", kind, bytes.len());
+        context.send_encoded(link, Channel::Control, message.get_kind(), &bytes);
     }
 
     /// An unknown `id` is ignored: its request has timed out.
-    pub(super) fn handle_sync_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
-        let Some(state) = self.sync.links.get_mut(&link) else {
+    pub(super) fn handle_sync_response(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: u32,
+        payload: Option<Bytes>,
+    ) {
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
         let index = state.requests.iter().position(|request| request.id == id);
@@ -78,50 +86,52 @@ impl Context {
         state.load.add_bytes(byte_count);
         let timer = Timer::Sync(SyncTimer::Response(link));
         if state.requests.is_empty() {
-            self.cancel_timer(timer);
+            context.cancel_timer(timer);
         } else if index == Some(0) {
-            state.waiting_since = self.now;
-            self.set_timer(timer, RESPONSE_TIMEOUT);
+            state.waiting_since = context.now;
+            context.set_timer(timer, RESPONSE_TIMEOUT);
         }
-        self.metrics
+        context
+            .metrics
             .add("sync_response_bytes", request.kind, byte_count);
-        self.charge_download(byte_count);
-        (request.handler)(self, payload.ok_or(RequestError::Busy));
+        self.charge_download(context, byte_count);
+        (request.handler)(self, context, payload.ok_or(RequestError::Busy));
     }
 
     /// Returns the response timeout on `link`. A syncing peer's only ready, trusted neighbor may be
     /// serving many others, and a repeated request would wait behind the first.
-    fn get_response_timeout(&self, link: LinkId) -> Duration {
-        let is_source = |link: &&LinkId| self.rank_partner(**link) == (true, true);
-        if !self.is_ready() && self.sync.links.keys().filter(is_source).eq([&link]) {
+    fn get_response_timeout(&self, context: &Context, link: LinkId) -> Duration {
+        let is_source = |link: &&LinkId| self.rank_partner(context, **link) == (true, true);
+        if !context.is_ready() && self.links.keys().filter(is_source).eq([&link]) {
             SOLE_SOURCE_TIMEOUT
         } else {
-            RESPONSE_TIMEOUT * self.get_timeout_factor()
+            RESPONSE_TIMEOUT * self.get_timeout_factor(context)
         }
     }
 
-    pub(super) fn handle_response_timeout(&mut self, link: LinkId) {
-        let timeout = self.get_response_timeout(link);
-        let Some(state) = self.sync.links.get_mut(&link) else {
+    pub(super) fn handle_response_timeout(&mut self, context: &mut Context, link: LinkId) {
+        let timeout = self.get_response_timeout(context, link);
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
-        if self.now - state.waiting_since < timeout {
-            return self.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT / 2);
+        if context.now - state.waiting_since < timeout {
+            return context.set_timer(Timer::Sync(SyncTimer::Response(link)), RESPONSE_TIMEOUT / 2);
         }
         let requests = std::mem::take(&mut state.requests);
-        self.record_response_timeout(link);
-        self.fail_sync_requests(link, requests);
+        self.record_response_timeout(context, link);
+        self.fail_sync_requests(context, link, requests);
     }
 
     /// Ends `requests`, which the caller has removed from `link`, as unanswered.
     pub(super) fn fail_sync_requests(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         requests: impl IntoIterator<Item = OutstandingRequest>,
     ) {
-        self.cancel_timer(Timer::Sync(SyncTimer::Response(link)));
+        context.cancel_timer(Timer::Sync(SyncTimer::Response(link)));
         for request in requests {
-            (request.handler)(self, Err(RequestError::Unanswered));
+            (request.handler)(self, context, Err(RequestError::Unanswered));
         }
     }
 }

@@ -9,12 +9,12 @@ use postcard::experimental::serialized_size;
 
 use super::edit_page::EditPageWriter;
 use super::flood_filter::remove_deferred_changes;
-use super::message::{
+use crate::message::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
+use crate::message::sync::{
     ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_CHANGES_PER_PAGE,
     MAX_EDITS_PER_REQUEST, MAX_REFERENCES_PER_PREFIX, RESPONSE_TARGET_BYTES, RangePage,
     ReferenceLists, Request, Served,
 };
-use super::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
 use crate::store::{StoreError, StoreReader};
 
 /// What a job needs in order to answer one request.

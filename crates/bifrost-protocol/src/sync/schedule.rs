@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
-use super::{SyncLink, SyncTimer, Timer};
+use super::{SyncLink, SyncTimer, Synchronizer, Timer};
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::token_bucket::TokenBucket;
@@ -161,100 +161,104 @@ impl LinkSchedule {
     }
 }
 
-impl Context {
+impl Synchronizer {
     /// Starts the pulls that are due, as far as there is room.
-    pub(super) fn schedule_pulls(&mut self) {
-        if self.is_restoring() {
-            return self.advance_timer(Timer::Sync(SyncTimer::Schedule), MIN_PULL_INTERVAL);
+    pub(super) fn schedule_pulls(&mut self, context: &mut Context) {
+        if context.is_restoring() {
+            return context.advance_timer(Timer::Sync(SyncTimer::Schedule), MIN_PULL_INTERVAL);
         }
         loop {
-            let flood_pull_time = self.get_flood_pull_time();
-            if let Some(time) = flood_pull_time.filter(|time| self.now < *time) {
-                return self.advance_timer(Timer::Sync(SyncTimer::Schedule), time - self.now);
+            let flood_pull_time = self.get_flood_pull_time(context);
+            if let Some(time) = flood_pull_time.filter(|time| context.now < *time) {
+                return context.advance_timer(Timer::Sync(SyncTimer::Schedule), time - context.now);
             }
-            let candidates = self.list_pull_candidates();
+            let candidates = self.list_pull_candidates(context);
             let Some(earliest) = candidates.iter().map(|(.., time)| *time).min() else {
                 return;
             };
-            let stall_duration = STALL_DURATION * self.get_timeout_factor();
-            let is_active =
-                |pull: &&Pull| pull.step_count == 0 || self.now - pull.progress_at < stall_duration;
-            let pulls = (self.sync.pulls.values()).filter(|pull| pull.provisional.is_none());
+            let stall_duration = STALL_DURATION * self.get_timeout_factor(context);
+            let is_active = |pull: &&Pull| {
+                pull.step_count == 0 || context.now - pull.progress_at < stall_duration
+            };
+            let pulls = (self.pulls.values()).filter(|pull| pull.provisional.is_none());
             let active_count = pulls.clone().filter(is_active).count();
             let timer = Timer::Sync(SyncTimer::Schedule);
             if active_count >= MAX_ACTIVE_PULLS || pulls.count() >= MAX_PULLS {
-                return self.advance_timer(timer, STALL_DURATION / 2);
+                return context.advance_timer(timer, STALL_DURATION / 2);
             }
             let due = candidates
                 .into_iter()
-                .filter(|(.., time)| *time <= self.now);
+                .filter(|(.., time)| *time <= context.now);
             let best = due.max_by_key(|(link, _, time)| {
                 (
-                    Reverse(flood_pull_time.map(|_| self.rank_flood_partner(*link, *time))),
-                    self.rank_partner(*link),
-                    Reverse((self.get_link_cost_ms(*link), *link)),
+                    Reverse(
+                        flood_pull_time.map(|_| self.rank_flood_partner(context, *link, *time)),
+                    ),
+                    self.rank_partner(context, *link),
+                    Reverse((self.get_link_cost_ms(context, *link), *link)),
                 )
             });
             let Some((link, scope, _)) = best else {
-                return self.advance_timer(timer, earliest - self.now);
+                return context.advance_timer(timer, earliest - context.now);
             };
-            if let Some(state) = self.sync.links.get_mut(&link) {
+            if let Some(state) = self.links.get_mut(&link) {
                 state.schedule.is_pull_due &= matches!(scope, Scope::Advertised(_));
                 state.schedule.advertised_position = None;
             }
-            self.record_pull_start(link);
-            let scope = self.limit_flood_scope(link, scope);
-            self.start_pull(link, scope, None);
+            self.record_pull_start(context, link);
+            let scope = self.limit_flood_scope(context, link, scope);
+            self.start_pull(context, link, scope, None);
         }
     }
 
-    /// Returns whether requests on `link` can be expected to yield edits that are valid here.
-    pub(super) fn is_usable_partner(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|state| state.is_usable())
-            && self.are_roles_reconciled(link)
-    }
-
     /// Orders neighbors as sources: by readiness, then by trust.
-    pub(super) fn rank_partner(&self, link: LinkId) -> (bool, bool) {
-        self.links
+    pub(super) fn rank_partner(&self, context: &Context, link: LinkId) -> (bool, bool) {
+        context
+            .links
             .get(&link)
             .map_or((false, false), |state| (state.is_ready(), state.is_trusted))
     }
 
-    pub(super) fn get_link_cost_ms(&self, link: LinkId) -> u16 {
-        self.links
+    pub(super) fn get_link_cost_ms(&self, context: &Context, link: LinkId) -> u16 {
+        context
+            .links
             .get(&link)
             .map_or(0, |state| state.get_capacity().get_cost_ms())
     }
 
     pub(super) fn is_pulling_from(&self, link: LinkId) -> bool {
-        self.sync.pulls.keys().any(|id| id.link == link)
+        self.pulls.keys().any(|id| id.link == link)
     }
 
     /// Returns whether a pull on `link` is running or due.
     pub(super) fn is_pull_pending(&self, link: LinkId) -> bool {
-        let state = self.sync.links.get(&link);
+        let state = self.links.get(&link);
         self.is_pulling_from(link) || state.is_some_and(|state| state.schedule.is_pull_due)
     }
 
     /// Lists the links on which a pull is due, each with its scope and earliest time.
-    fn list_pull_candidates(&self) -> Vec<(LinkId, Scope, Instant)> {
-        let is_eligible = |link: LinkId| match self.rank_partner(link) {
-            (is_partner_ready, _) if self.is_ready() => is_partner_ready,
+    fn list_pull_candidates(&self, context: &Context) -> Vec<(LinkId, Scope, Instant)> {
+        let is_eligible = |link: LinkId| match self.rank_partner(context, link) {
+            (is_partner_ready, _) if context.is_ready() => is_partner_ready,
             (true, true) => true,
-            (true, false) if self.sync.extended_sync_started_at.is_some() => true,
+            (true, false) if self.extended_sync_started_at.is_some() => true,
             _ => self.is_grace_period_over(),
         };
         let get_candidate = |(link, state): (&LinkId, &SyncLink)| {
-            let (scope, time) = state.schedule.get_next_pull(self.now)?;
-            (!self.is_pulling_from(*link) && self.is_usable_partner(*link) && is_eligible(*link))
+            let (scope, time) = state.schedule.get_next_pull(context.now)?;
+            (!self.is_pulling_from(*link) && context.is_usable_partner(*link) && is_eligible(*link))
                 .then_some((*link, scope, time))
         };
-        self.sync.links.iter().filter_map(get_candidate).collect()
+        self.links.iter().filter_map(get_candidate).collect()
     }
 
-    pub(super) fn end_pull(&mut self, id: PullId, result: Result<(), PullError>) {
-        let Some(pull) = self.remove_pull(id) else {
+    pub(super) fn end_pull(
+        &mut self,
+        context: &mut Context,
+        id: PullId,
+        result: Result<(), PullError>,
+    ) {
+        let Some(pull) = self.remove_pull(context, id) else {
             return;
         };
         let outcome = match (&result, pull.scope) {
@@ -263,96 +267,112 @@ impl Context {
             (Err(PullError::Deferred), _) => "deferred",
             (Err(_), _) => "failed",
         };
-        self.metrics.add("sync_pulls", outcome, 1);
-        let is_ready = self.is_ready();
-        if let Some(state) = self.sync.links.get_mut(&id.link) {
-            (state.schedule).record_result(self.now, &pull, &result, is_ready);
+        context.metrics.add("sync_pulls", outcome, 1);
+        let is_ready = context.is_ready();
+        if let Some(state) = self.links.get_mut(&id.link) {
+            (state.schedule).record_result(context.now, &pull, &result, is_ready);
         }
         if pull.is_catch_up && pull.won_count > 0 {
-            self.schedule_advertisement(None);
+            self.schedule_advertisement(context, None);
         }
         match result {
             Ok(()) if matches!(pull.scope, Scope::Advertised(_)) => {}
             Ok(()) => {
-                self.record_reconciled_partner(id.link, pull.was_partner_ready, pull.started_at);
+                self.record_reconciled_partner(
+                    context,
+                    id.link,
+                    pull.was_partner_ready,
+                    pull.started_at,
+                );
                 if is_ready && pull.was_partner_ready {
-                    self.set_checkpoint(pull.started_at);
+                    self.set_checkpoint(context, pull.started_at);
                 }
             }
             Err(PullError::Violation(violation)) => {
-                self.push_event(PeerEvent::ViolationDetected(id.link, violation))
+                context.push_event(PeerEvent::ViolationDetected(id.link, violation))
             }
             Err(PullError::Store(error)) => tracing::warn!(%error, "a pull cannot read the store"),
             Err(error) => tracing::debug!(?error, link = id.link.0, "pull ended early"),
         }
-        self.retry_refused_edits(id.link);
-        self.update_readiness();
-        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+        self.retry_refused_edits(context, id.link);
+        self.update_readiness(context);
+        context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
-    pub(super) fn record_refused_edit(&mut self, link: LinkId, edit: VerifiedEdit) {
-        self.request_role_reconciliation(link);
-        if let Some(state) = self.sync.links.get_mut(&link) {
+    pub(super) fn record_refused_edit(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        edit: VerifiedEdit,
+    ) {
+        context.push_event(PeerEvent::RoleReconciliationNeeded(link));
+        if let Some(state) = self.links.get_mut(&link) {
             let samples = &mut state.schedule.refused_samples;
-            let signer = self.roles.get_provenance(&edit).signer;
-            samples.retain(|sample| self.roles.get_provenance(sample).signer != signer);
+            let signer = context.roles.get_provenance(&edit).signer;
+            samples.retain(|sample| context.roles.get_provenance(sample).signer != signer);
             samples.push_front(edit);
             samples.truncate(MAX_REFUSED_SAMPLES);
         }
     }
 
     /// Makes a reconciliation on `link` due if edits that it supplied were refused and are now valid.
-    pub(super) fn retry_refused_edits(&mut self, link: LinkId) {
+    pub(super) fn retry_refused_edits(&mut self, context: &Context, link: LinkId) {
         let is_pulling = self.is_pulling_from(link);
-        let Some(state) = self.sync.links.get_mut(&link).filter(|_| !is_pulling) else {
+        let Some(state) = self.links.get_mut(&link).filter(|_| !is_pulling) else {
             return;
         };
         let schedule = &mut state.schedule;
         let sample_count = schedule.refused_samples.len();
-        (schedule.refused_samples).retain(|edit| self.roles.check_edit(edit) != Validity::Valid);
+        (schedule.refused_samples).retain(|edit| context.roles.check_edit(edit) != Validity::Valid);
         if schedule.refused_samples.len() < sample_count {
             schedule.is_pull_due = true;
-            schedule.not_before = self.now;
-            schedule.reconciliation_not_before = self.now;
-            self.sync.readiness.remove_partner(&state.peer);
+            schedule.not_before = context.now;
+            schedule.reconciliation_not_before = context.now;
+            self.readiness.remove_partner(&state.peer);
         }
     }
 
     /// Keeps a long backoff of a closed link, so that reconnecting does not reset it.
-    pub(super) fn save_backoff(&mut self, state: &SyncLink) {
-        let backoffs = &mut self.sync.backoffs;
-        backoffs.retain(|_, not_before| *not_before > self.now);
+    pub(super) fn save_backoff(&mut self, context: &Context, state: &SyncLink) {
+        let backoffs = &mut self.backoffs;
+        backoffs.retain(|_, not_before| *not_before > context.now);
         let not_before = (state.schedule.reconciliation_not_before).max(state.schedule.not_before);
-        if not_before > self.now + MAX_BACKOFF && backoffs.len() < MAX_SAVED_BACKOFF_COUNT {
+        if not_before > context.now + MAX_BACKOFF && backoffs.len() < MAX_SAVED_BACKOFF_COUNT {
             backoffs.insert(state.peer, not_before);
         }
     }
 
-    pub(super) fn set_anti_entropy_timer(&mut self) {
-        let delay = ANTI_ENTROPY_INTERVAL.mul_f64(self.rng.random_range(0.5..1.5));
-        self.set_timer(Timer::Sync(SyncTimer::AntiEntropy), delay);
+    pub(super) fn set_anti_entropy_timer(&mut self, context: &mut Context) {
+        let delay = ANTI_ENTROPY_INTERVAL.mul_f64(context.rng.random_range(0.5..1.5));
+        context.set_timer(Timer::Sync(SyncTimer::AntiEntropy), delay);
     }
 
-    pub(super) fn run_anti_entropy(&mut self) {
-        self.set_anti_entropy_timer();
-        self.measure_load();
-        let candidates = self.sync.links.iter().filter(|(link, state)| {
-            !state.schedule.is_pull_due && self.links.get(link).is_some_and(|link| link.is_ready())
+    pub(super) fn run_anti_entropy(&mut self, context: &mut Context) {
+        self.set_anti_entropy_timer(context);
+        self.measure_load(context);
+        let candidates = self.links.iter().filter(|(link, state)| {
+            !state.schedule.is_pull_due
+                && context.links.get(link).is_some_and(|link| link.is_ready())
         });
         // A random choice could miss the only neighbor with a winner for arbitrarily long.
         if let Some((&link, _)) = candidates.min_by_key(|(_, state)| state.schedule.last_pull_at) {
-            self.request_pull(link);
+            self.request_pull(context, link);
         }
     }
 
     /// The neighbor on `link` has winners that this peer could not take by push.
-    pub(crate) fn request_pull(&mut self, link: LinkId) {
-        self.handle_advertisement(link, None);
+    pub(crate) fn request_pull(&mut self, context: &mut Context, link: LinkId) {
+        self.handle_advertisement(context, link, None);
     }
 
-    pub(super) fn handle_advertisement(&mut self, link: LinkId, after_position: Option<u64>) {
-        let is_position_usable = self.is_ready() && self.config.sync.use_change_stream;
-        let Some(state) = self.sync.links.get_mut(&link) else {
+    pub(super) fn handle_advertisement(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        after_position: Option<u64>,
+    ) {
+        let is_position_usable = context.is_ready() && context.config.sync.use_change_stream;
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
         let schedule = &mut state.schedule;
@@ -366,6 +386,6 @@ impl Context {
             }
             None => schedule.is_pull_due = true,
         }
-        self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+        context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 }

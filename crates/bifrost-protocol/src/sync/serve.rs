@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use rand::RngExt;
 
-use super::message::{Request, SyncMessage};
+use super::Synchronizer;
 use super::responder::Responder;
 use crate::message::Violation;
+use crate::message::sync::{Request, SyncMessage};
 use crate::store::StoreError;
 use crate::{Channel, Context, LinkId};
 
@@ -33,9 +34,10 @@ pub(super) struct ServeQueue {
     job_count: usize,
 }
 
-impl Context {
+impl Synchronizer {
     pub(super) fn enqueue_request(
         &mut self,
+        context: &mut Context,
         link: LinkId,
         id: u32,
         request: Request,
@@ -44,13 +46,13 @@ impl Context {
             let kind = request.get_kind();
             return Err(Violation(format!("malformed {kind} request")));
         }
-        let queued_count = self.sync.serving.requests.get(&link).map(VecDeque::len);
-        if !self.can_answer(link, &request)
+        let queued_count = self.serving.requests.get(&link).map(VecDeque::len);
+        if !self.can_answer(context, link, &request)
             || queued_count >= Some(MAX_QUEUED_REQUESTS_PER_LINK)
             || self.is_awaiting_ready_partner()
-            || self.is_flood_budget_spent(link)
+            || self.is_flood_budget_spent(context, link)
         {
-            self.send_response(link, id, None);
+            self.send_response(context, link, id, None);
             return Ok(());
         }
         if let Request::Voucher {
@@ -58,10 +60,10 @@ impl Context {
             relay_count,
         } = request
         {
-            self.answer_voucher_request(link, id, claims, relay_count);
+            self.answer_voucher_request(context, link, id, claims, relay_count);
             return Ok(());
         }
-        let queue = &mut self.sync.serving;
+        let queue = &mut self.serving;
         if queued_count.is_none() {
             queue.rotation.push_back(link);
         }
@@ -70,84 +72,93 @@ impl Context {
             true => requests.push_front((id, request)),
             false => requests.push_back((id, request)),
         }
-        self.start_serving_jobs();
+        self.start_serving_jobs(context);
         Ok(())
     }
 
-    fn can_answer(&self, link: LinkId, request: &Request) -> bool {
+    fn can_answer(&self, context: &Context, link: LinkId, request: &Request) -> bool {
         match request {
             Request::Remaining(request) => {
                 // An exclusion's cost grows with the length of the histories, which a member can raise.
                 let is_moderator =
-                    |state: &crate::links::Link| self.roles.is_moderator(&state.peer);
-                request.epoch <= self.roles.get_epoch()
+                    |state: &crate::links::Link| context.roles.is_moderator(&state.peer);
+                request.epoch <= context.roles.get_epoch()
                     && (request.excluded.is_empty()
-                        || self.links.get(&link).is_some_and(is_moderator))
+                        || context.links.get(&link).is_some_and(is_moderator))
             }
             Request::Fingerprints { .. } | Request::References { .. } | Request::Changes { .. } => {
-                !self.is_restoring()
+                !context.is_restoring()
             }
             _ => true,
         }
     }
 
-    pub(super) fn handle_receipt(&mut self, link: LinkId, token: [u8; 4]) {
-        if let Some(responses) = self.sync.serving.unread.get_mut(&link) {
+    pub(super) fn handle_receipt(&mut self, context: &mut Context, link: LinkId, token: [u8; 4]) {
+        if let Some(responses) = self.serving.unread.get_mut(&link) {
             responses.retain(|(other, _)| *other != token);
-            self.start_serving_jobs();
+            self.start_serving_jobs(context);
         }
     }
 
     pub(super) fn drop_queued_requests(&mut self, link: LinkId) {
-        self.sync.serving.requests.remove(&link);
-        self.sync.serving.unread.remove(&link);
-        self.sync.serving.rotation.retain(|other| *other != link);
+        self.serving.requests.remove(&link);
+        self.serving.unread.remove(&link);
+        self.serving.rotation.retain(|other| *other != link);
     }
 
-    fn start_serving_jobs(&mut self) {
-        while let Some((link, id, request)) = self.sync.serving.start_next() {
-            self.run_serving_job(link, id, request);
+    fn start_serving_jobs(&mut self, context: &mut Context) {
+        while let Some((link, id, request)) = self.serving.start_next() {
+            self.run_serving_job(context, link, id, request);
         }
     }
 
-    fn run_serving_job(&mut self, link: LinkId, id: u32, request: Request) {
+    fn run_serving_job(&mut self, context: &mut Context, link: LinkId, id: u32, request: Request) {
         let mut responder = Responder {
-            reader: self.reader.clone(),
-            roles: self.roles.clone(),
-            unix_ms: self.unix_ms,
-            is_behind: self.is_behind(),
-            use_deltas: self.config.sync.use_deltas,
-            is_revalidating: self.is_revalidating(),
+            reader: context.reader.clone(),
+            roles: context.roles.clone(),
+            unix_ms: context.unix_ms,
+            is_behind: self.is_behind(context),
+            use_deltas: context.config.sync.use_deltas,
+            is_revalidating: context.is_revalidating(),
             corrupt_keys: Vec::new(),
         };
         let compute = move || (responder.answer_request(&request), responder);
-        self.run_job(compute, move |peer, (result, responder)| {
-            peer.sync.serving.job_count -= 1;
-            if let Err(error @ (StoreError::Corrupt(_) | StoreError::Io(_))) = &result {
-                tracing::warn!(%error, "cannot answer a sync request");
-            }
-            // The page may hold an edit that was revoked while the job ran.
-            let is_current = responder.roles.get_epoch() == peer.roles.get_epoch();
-            let payload = result.ok().filter(|_| is_current);
-            peer.send_response(link, id, payload.map(Bytes::from));
-            for key in responder.corrupt_keys {
-                peer.refetch_corrupt_winner(key);
-            }
-            peer.start_serving_jobs();
-        });
+        context.spawn_job(
+            compute,
+            move |this: &mut Self, context, (result, responder)| {
+                this.serving.job_count -= 1;
+                if let Err(error @ (StoreError::Corrupt(_) | StoreError::Io(_))) = &result {
+                    tracing::warn!(%error, "cannot answer a sync request");
+                }
+                // The page may hold an edit that was revoked while the job ran.
+                let is_current = responder.roles.get_epoch() == context.roles.get_epoch();
+                let payload = result.ok().filter(|_| is_current);
+                this.send_response(context, link, id, payload.map(Bytes::from));
+                for key in responder.corrupt_keys {
+                    this.refetch_corrupt_winner(context, key);
+                }
+                this.start_serving_jobs(context);
+            },
+        );
     }
 
-    pub(super) fn send_response(&mut self, link: LinkId, id: u32, payload: Option<Bytes>) {
+    pub(super) fn send_response(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: u32,
+        payload: Option<Bytes>,
+    ) {
         let byte_count = payload.as_ref().map_or(0, Bytes::len);
-        self.charge_flood_budget(link, byte_count);
+        self.charge_flood_budget(context, link, byte_count);
         let (mut channel, mut token) = (Channel::Control, None);
-        if byte_count > MAX_SMALL_RESPONSE_BYTES && self.links.contains_key(&link) {
+        if byte_count > MAX_SMALL_RESPONSE_BYTES && context.links.contains_key(&link) {
             channel = Channel::Bulk;
-            let token = *token.insert(self.rng.random());
-            let responses = self.sync.serving.unread.entry(link).or_default();
+            let token = *token.insert(context.rng.random());
+            let responses = self.serving.unread.entry(link).or_default();
             responses.push((token, byte_count));
         }
-        self.send(link, channel, SyncMessage::Response { id, payload, token });
+        context.send(link, channel, SyncMessage::Response { id, payload, token });
     }
 }
 

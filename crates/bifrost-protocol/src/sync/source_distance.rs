@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-use super::{SyncMessage, SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
 use crate::links::Link;
+use crate::message::sync::SyncMessage;
 use crate::{Channel, Context, LinkId};
 
 /// The distance of a ready neighbor that is untrusted. Any route to a trusted one is shorter, so a
@@ -33,66 +34,71 @@ pub(super) struct DistantSourceWait {
     total_duration: Duration,
 }
 
-impl Context {
-    pub(super) fn handle_source_distance(&mut self, link: LinkId, distance: Option<u8>) {
-        if !self.is_ready()
-            && let Some(state) = self.sync.links.get_mut(&link)
+impl Synchronizer {
+    pub(super) fn handle_source_distance(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        distance: Option<u8>,
+    ) {
+        if !context.is_ready()
+            && let Some(state) = self.links.get_mut(&link)
         {
             state.distances.received =
                 distance.filter(|distance| (1..MAX_SOURCE_DISTANCE).contains(distance));
-            self.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+            context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
         }
     }
 
     /// Computes this peer's distance, `elapsed` running time after the last call, and tells its
     /// syncing neighbors of a change.
-    pub(super) fn update_source_distance(&mut self, elapsed: Duration) {
-        let wait = &mut self.sync.distant_source_wait;
+    pub(super) fn update_source_distance(&mut self, context: &mut Context, elapsed: Duration) {
+        let wait = &mut self.distant_source_wait;
         if wait.is_active {
             wait.total_duration += elapsed;
         }
         let is_timed_out = wait.total_duration >= DISTANT_SOURCE_TIMEOUT;
-        let direct_distance = self.compute_direct_distance();
-        let relayed_distance = (self.compute_relayed_distance()).filter(|relayed| {
+        let direct_distance = self.compute_direct_distance(context);
+        let relayed_distance = (self.compute_relayed_distance(context)).filter(|relayed| {
             !is_timed_out && direct_distance.is_none_or(|direct| *relayed < direct)
         });
         let was_active = std::mem::replace(
-            &mut self.sync.distant_source_wait.is_active,
+            &mut self.distant_source_wait.is_active,
             relayed_distance.is_some(),
         );
         if was_active && relayed_distance.is_none() {
-            self.end_distant_source_wait(direct_distance.is_some());
+            self.end_distant_source_wait(context, direct_distance.is_some());
         }
-        self.send_source_distance(relayed_distance.or(direct_distance));
+        self.send_source_distance(context, relayed_distance.or(direct_distance));
     }
 
-    fn compute_direct_distance(&self) -> Option<u8> {
-        if self.count_preferred_partners() > 0 {
+    fn compute_direct_distance(&self, context: &Context) -> Option<u8> {
+        if self.count_preferred_partners(context) > 0 {
             return Some(1);
         }
         let get_distance = |link: &Link| match link.is_trusted {
             true => 1,
             false => UNTRUSTED_SOURCE_DISTANCE,
         };
-        let ready_links = self.links.values().filter(|link| link.is_ready());
+        let ready_links = context.links.values().filter(|link| link.is_ready());
         ready_links.map(get_distance).min()
     }
 
-    fn compute_relayed_distance(&self) -> Option<u8> {
-        (self.sync.links.iter())
-            .filter(|(link, _)| self.rank_partner(**link) == (false, true))
+    fn compute_relayed_distance(&self, context: &Context) -> Option<u8> {
+        (self.links.iter())
+            .filter(|(link, _)| self.rank_partner(context, **link) == (false, true))
             .filter_map(|(_, state)| Some(state.distances.received? + 1))
             .min()
     }
 
-    fn send_source_distance(&mut self, distance: Option<u8>) {
-        for link in self.list_link_ids() {
-            let is_syncing = (self.links[&link].status).is_some_and(|status| !status.is_ready);
+    fn send_source_distance(&mut self, context: &mut Context, distance: Option<u8>) {
+        for link in context.list_link_ids() {
+            let is_syncing = (context.links[&link].status).is_some_and(|status| !status.is_ready);
             if is_syncing
-                && let Some(state) = self.sync.links.get_mut(&link)
+                && let Some(state) = self.links.get_mut(&link)
                 && std::mem::replace(&mut state.distances.sent, distance) != distance
             {
-                self.send(
+                context.send(
                     link,
                     Channel::Control,
                     SyncMessage::SourceDistance(distance),

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::downloader::{BatchId, Candidate, INITIAL_LEASE_DURATION, Work};
-use super::message::Request;
 use super::pull::{PullError, PullId, Scope};
-use super::{SyncTimer, Timer};
+use super::{SyncTimer, Synchronizer, Timer};
+use crate::message::sync::Request;
 use crate::{Context, LinkId};
 
 /// A request for at least this many edits is worth a further round with the partner.
@@ -30,67 +30,74 @@ const UNPACED_BYTES: usize = 4096;
 /// Shorter than a lease, which each check of the download limit renews.
 const MAX_PACING_INTERVAL: Duration = Duration::from_millis(500);
 
-impl Context {
-    pub(super) fn resume_pulls_after(&mut self, delay: Duration) {
-        self.advance_timer(Timer::Sync(SyncTimer::Resume), delay);
+impl Synchronizer {
+    pub(super) fn resume_pulls_after(&mut self, context: &mut Context, delay: Duration) {
+        context.advance_timer(Timer::Sync(SyncTimer::Resume), delay);
     }
 
     /// Returns whether the pull `id` holds the lease or could take it. If not, it is resumed later.
-    pub(super) fn is_lease_available(&mut self, id: PullId) -> bool {
-        let lease = self.sync.downloader.get_lease();
+    pub(super) fn is_lease_available(&mut self, context: &mut Context, id: PullId) -> bool {
+        let lease = self.downloader.get_lease();
         let Some((holder, lease)) = lease.filter(|(holder, _)| *holder != id) else {
             return true;
         };
-        if self.rank_partner(id.link) > self.rank_partner(holder.link)
+        if self.rank_partner(context, id.link) > self.rank_partner(context, holder.link)
             && !self.is_provisional(holder)
         {
             return true;
         }
-        let remaining = lease.get_expiry(self.get_timeout_factor()) - self.now;
+        let remaining = lease.get_expiry(self.get_timeout_factor(context)) - context.now;
         if remaining.is_zero() {
-            return !self.defer_takeover();
+            return !self.defer_takeover(context);
         }
-        self.resume_pulls_after(remaining.min(INITIAL_LEASE_DURATION));
+        self.resume_pulls_after(context, remaining.min(INITIAL_LEASE_DURATION));
         false
     }
 
     /// Gives the lease to the pull `id` if it is available, and returns whether `id` holds it.
-    pub(super) fn take_lease(&mut self, id: PullId) -> bool {
-        let is_available = self.is_lease_available(id);
+    pub(super) fn take_lease(&mut self, context: &mut Context, id: PullId) -> bool {
+        let is_available = self.is_lease_available(context, id);
         if is_available {
-            self.sync.downloader.grant_lease(id, self.now);
+            self.downloader.grant_lease(id, context.now);
         }
         is_available
     }
 
-    pub(super) fn release_lease(&mut self, id: PullId) {
-        if self.sync.downloader.release_lease(id) {
-            self.resume_pulls_after(Duration::ZERO);
+    pub(super) fn release_lease(&mut self, context: &mut Context, id: PullId) {
+        if self.downloader.release_lease(id) {
+            self.resume_pulls_after(context, Duration::ZERO);
         }
     }
 
     /// Starts to fetch some of the queued work. Returns false if other pulls await all of it.
-    pub(super) fn start_transfer(&mut self, id: PullId, video_count: u64) -> bool {
+    pub(super) fn start_transfer(
+        &mut self,
+        context: &mut Context,
+        id: PullId,
+        video_count: u64,
+    ) -> bool {
         let (now, factor, rank) = (
-            self.now,
-            self.get_timeout_factor(),
-            self.rank_partner(id.link),
+            context.now,
+            self.get_timeout_factor(context),
+            self.rank_partner(context, id.link),
         );
-        let download = self.sync.downloader.get_download(id);
+        let download = self.downloader.get_download(id);
         let extension = download.map_or(Duration::ZERO, |download| {
             download.window.latency * AWAITED_LATENCY_FACTOR
         });
-        let links = self.sync.links.keys().copied();
+        let links = self.links.keys().copied();
         let awaited_sources =
-            BTreeSet::from_iter(links.filter(|link| self.rank_partner(*link) >= rank));
-        let batch = (self.sync.downloader).start_batch(id, video_count, |lease, source| {
+            BTreeSet::from_iter(links.filter(|link| self.rank_partner(context, *link) >= rank));
+        let batch = (self.downloader).start_batch(id, video_count, |lease, source| {
             now < lease.get_expiry(factor) + extension && awaited_sources.contains(&source)
         });
         let is_started = batch.is_some();
         match batch {
-            Some((batch, Work::Versions(versions))) => self.find_bases(batch, versions),
-            Some((batch, Work::Range(keys))) => self.request_range(batch, keys, video_count),
-            None => self.resume_pulls_after(AWAITED_KEY_POLL_INTERVAL),
+            Some((batch, Work::Versions(versions))) => self.find_bases(context, batch, versions),
+            Some((batch, Work::Range(keys))) => {
+                self.request_range(context, batch, keys, video_count)
+            }
+            None => self.resume_pulls_after(context, AWAITED_KEY_POLL_INTERVAL),
         }
         is_started
     }
@@ -99,71 +106,87 @@ impl Context {
     /// no answer, the work is queued again; `handler` is then called only if its response still is first.
     pub(super) fn send_transfer_request(
         &mut self,
+        context: &mut Context,
         batch: BatchId,
         request: Request,
         edit_count: usize,
-        handler: impl FnOnce(&mut Self, LinkId, Bytes) + Send + 'static,
+        handler: impl FnOnce(&mut Self, &mut Context, LinkId, Bytes) + Send + 'static,
     ) {
-        let (id, sent_at) = (batch.pull, self.now);
-        let candidates = self.list_source_candidates(id, edit_count);
-        let max_source_count = self.config.sync.max_source_count;
-        let Some(source) = (self.sync.downloader).assign_batch(batch, candidates, max_source_count)
+        let (id, sent_at) = (batch.pull, context.now);
+        let candidates = self.list_source_candidates(context, id, edit_count);
+        let max_source_count = context.config.sync.max_source_count;
+        let Some(source) = (self.downloader).assign_batch(batch, candidates, max_source_count)
         else {
             return;
         };
         self.begin_step(id);
-        self.send_sync_request(source, request, move |peer, response| {
-            let Some((pull, download)) = peer.sync.get_pull(id) else {
-                return;
-            };
-            if !download.end_request(batch) {
-                // Discarding it would make no progress on a link where every response is late.
-                if let Ok(payload) = response
-                    && download.sources.is_reassigned_work_unanswered
-                {
-                    handler(peer, source, payload);
-                    peer.advance_pull(id);
+        self.send_sync_request(
+            context,
+            source,
+            request,
+            move |this: &mut Self, context, response| {
+                let Some((pull, download)) = this.get_pull(id) else {
+                    return;
+                };
+                if !download.end_request(batch) {
+                    // Discarding it would make no progress on a link where every response is late.
+                    if let Ok(payload) = response
+                        && download.sources.is_reassigned_work_unanswered
+                    {
+                        handler(this, context, source, payload);
+                        this.advance_pull(context, id);
+                    }
+                    return;
                 }
-                return;
-            }
-            if let Ok(payload) = &response {
-                download.window.record_transfer(peer.now - sent_at);
-                download.sources.is_reassigned_work_unanswered = false;
-                if source == id.link {
-                    pull.record_response(payload.len());
+                if let Ok(payload) = &response {
+                    download.window.record_transfer(context.now - sent_at);
+                    download.sources.is_reassigned_work_unanswered = false;
+                    if source == id.link {
+                        pull.record_response(payload.len());
+                    }
                 }
-            }
-            peer.finish_step(id, |peer| {
-                match response {
-                    Ok(payload) => handler(peer, source, payload),
-                    Err(error) if source == id.link => return Err(PullError::Request(error)),
-                    Err(_) => peer.abandon_batch(batch),
-                }
-                Ok(())
-            });
-        });
+                this.finish_step(context, id, |this: &mut Self, context| {
+                    match response {
+                        Ok(payload) => handler(this, context, source, payload),
+                        Err(error) if source == id.link => return Err(PullError::Request(error)),
+                        Err(_) => this.abandon_batch(context, batch),
+                    }
+                    Ok(())
+                });
+            },
+        );
     }
 
-    pub(super) fn update_source_count(&mut self, id: PullId) {
-        let source_count = self.list_source_candidates(id, MIN_BULK_COUNT).len();
-        if let Some(download) = self.sync.downloader.get_download(id) {
+    pub(super) fn update_source_count(&mut self, context: &Context, id: PullId) {
+        let source_count = self
+            .list_source_candidates(context, id, MIN_BULK_COUNT)
+            .len();
+        if let Some(download) = self.downloader.get_download(id) {
             download.window.record_source_count(source_count);
         }
     }
 
     /// Secondary sources serve only large requests of a catch-up.
-    fn list_source_candidates(&self, id: PullId, edit_count: usize) -> Vec<Candidate> {
+    fn list_source_candidates(
+        &self,
+        context: &Context,
+        id: PullId,
+        edit_count: usize,
+    ) -> Vec<Candidate> {
         let is_parallel = edit_count >= MIN_BULK_COUNT
-            && (self.sync.pulls.get(&id))
+            && (self.pulls.get(&id))
                 .is_some_and(|pull| pull.is_catch_up && pull.scope == Scope::Catalog);
         let is_secondary = |link: LinkId| {
             is_parallel
-                && self.rank_partner(link) >= self.rank_partner(id.link).max((true, false))
-                && self.get_link_cost_ms(link)
-                    <= self.get_link_cost_ms(id.link).max(MAX_SOURCE_COST_MS)
-                && self.is_usable_partner(link)
+                && self.rank_partner(context, link)
+                    >= self.rank_partner(context, id.link).max((true, false))
+                && self.get_link_cost_ms(context, link)
+                    <= self
+                        .get_link_cost_ms(context, id.link)
+                        .max(MAX_SOURCE_COST_MS)
+                && context.is_usable_partner(link)
         };
-        (self.sync.links.iter())
+        (self.links.iter())
             .filter(|(link, _)| **link == id.link || is_secondary(**link))
             .map(|(&link, state)| Candidate {
                 link,
@@ -175,9 +198,9 @@ impl Context {
 
     /// Takes back the work of secondary sources if a pull has only been waiting for them for a
     /// while. Returns whether it did.
-    pub(super) fn abandon_slow_sources(&mut self, id: PullId) -> bool {
-        let factor = self.get_timeout_factor();
-        let Some((pull, download)) = self.sync.get_pull(id) else {
+    pub(super) fn abandon_slow_sources(&mut self, context: &mut Context, id: PullId) -> bool {
+        let factor = self.get_timeout_factor(context);
+        let Some((pull, download)) = self.get_pull(id) else {
             return false;
         };
         let batches = download.list_secondary_requests(id);
@@ -186,46 +209,45 @@ impl Context {
         }
         let timeout = (MIN_TAIL_TIMEOUT * factor * factor).max(2 * download.window.latency);
         let deadline = pull.progress_at + timeout;
-        if self.now < deadline {
-            self.resume_pulls_after(deadline - self.now);
+        if context.now < deadline {
+            self.resume_pulls_after(context, deadline - context.now);
             return false;
         }
-        if self.defer_takeover() {
+        if self.defer_takeover(context) {
             return false;
         }
-        if let Some((pull, download)) = self.sync.get_pull(id) {
+        if let Some((pull, download)) = self.get_pull(id) {
             download.sources.is_reassigned_work_unanswered = true;
             pull.step_count = 0;
-            pull.progress_at = self.now;
+            pull.progress_at = context.now;
         }
         batches
             .into_iter()
-            .for_each(|batch| self.abandon_batch(batch));
+            .for_each(|batch| self.abandon_batch(context, batch));
         true
     }
 
-    fn abandon_batch(&mut self, batch: BatchId) {
-        self.metrics.add("pull_transfers", "reassigned", 1);
+    fn abandon_batch(&mut self, context: &mut Context, batch: BatchId) {
+        context.metrics.add("pull_transfers", "reassigned", 1);
         // The partner is not at fault, and another pull would request the work a third time.
-        self.sync.downloader.renew_lease(batch.pull, self.now);
-        if let Some(download) = self.sync.downloader.get_download(batch.pull) {
+        self.downloader.renew_lease(batch.pull, context.now);
+        if let Some(download) = self.downloader.get_download(batch.pull) {
             download.abandon_batch(batch);
         }
     }
 
     /// Counts a response of `byte_count` bytes against the download limit.
-    pub(super) fn charge_download(&mut self, byte_count: usize) {
-        if let Some(bytes_per_second) = self.config.sync.download_bytes_per_second {
-            (self.sync.downloader.pacer).charge_response(self.now, byte_count, bytes_per_second);
+    pub(super) fn charge_download(&mut self, context: &Context, byte_count: usize) {
+        if let Some(bytes_per_second) = context.config.sync.download_bytes_per_second {
+            (self.downloader.pacer).charge_response(context.now, byte_count, bytes_per_second);
         }
     }
 
     /// Returns whether the download limit lets the pull `id` start no step now. If so, it is resumed later.
-    pub(super) fn pace_pull(&mut self, id: PullId) -> bool {
-        let delay = self.sync.downloader.pacer.get_delay(self.now);
-        let bytes_per_second = self.config.sync.download_bytes_per_second;
-        let Some((bytes_per_second, (pull, download))) =
-            bytes_per_second.zip(self.sync.get_pull(id))
+    pub(super) fn pace_pull(&mut self, context: &mut Context, id: PullId) -> bool {
+        let delay = self.downloader.pacer.get_delay(context.now);
+        let bytes_per_second = context.config.sync.download_bytes_per_second;
+        let Some((bytes_per_second, (pull, download))) = bytes_per_second.zip(self.get_pull(id))
         else {
             return false;
         };
@@ -236,13 +258,14 @@ impl Context {
         if delay.is_zero() {
             // Without a free step, the pull only waits, or takes work back from slow sources.
             let max_step_count = (bytes_per_second / BYTES_PER_SECOND_PER_STEP).max(1);
-            return pull.step_count as u64 >= max_step_count && !self.abandon_slow_sources(id);
+            return pull.step_count as u64 >= max_step_count
+                && !self.abandon_slow_sources(context, id);
         }
         pull.is_paced = true;
         if pull.can_extend_lease() {
-            self.sync.downloader.renew_lease(id, self.now);
+            self.downloader.renew_lease(id, context.now);
         }
-        self.resume_pulls_after(delay.min(MAX_PACING_INTERVAL));
+        self.resume_pulls_after(context, delay.min(MAX_PACING_INTERVAL));
         true
     }
 }

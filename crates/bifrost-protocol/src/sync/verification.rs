@@ -11,12 +11,13 @@ use bifrost_record::{
     verify_edits_with_cache,
 };
 
+use super::Synchronizer;
 use super::downloader::{BaseMode, BatchId, QueuedVersion, Work};
-use super::message::{Generations, apply_generation};
-use super::prefix::{Reference, ShortKey};
 use super::pull::{PullError, PullId};
 use crate::events::PeerEvent;
 use crate::message::Violation;
+use crate::message::prefix::{Reference, ShortKey};
+use crate::message::sync::{Generations, apply_generation};
 use crate::store::StoreReader;
 use crate::{Context, LinkId};
 
@@ -84,7 +85,7 @@ impl VerificationQueue {
     }
 }
 
-impl Context {
+impl Synchronizer {
     /// Queues a response from `source`, which `unpack` decodes.
     pub(super) fn enqueue_verification(
         &mut self,
@@ -92,15 +93,15 @@ impl Context {
         source: LinkId,
         unpack: impl FnOnce(&RoleTable) -> Result<UnpackedResponse, Violation> + Send + 'static,
     ) {
-        if let Some(pull) = self.sync.pulls.get_mut(&batch.pull) {
+        if let Some(pull) = self.pulls.get_mut(&batch.pull) {
             pull.step_count += 1;
             (pull.verification.waiting).push_back(((batch, source), Box::new(unpack)));
         }
     }
 
     /// Starts as many of the queued verifications as the limits allow.
-    pub(super) fn start_verifications(&mut self, id: PullId) {
-        while let Some(pull) = self.sync.pulls.get_mut(&id)
+    pub(super) fn start_verifications(&mut self, context: &mut Context, id: PullId) {
+        while let Some(pull) = self.pulls.get_mut(&id)
             && pull.verification.job_count < MAX_JOB_COUNT
             && pull.fetched.len() < MAX_FETCHED_COUNT
             && !pull.verification.waiting.is_empty()
@@ -112,7 +113,8 @@ impl Context {
             queue.job_count += 1;
             // The job takes over one of the steps.
             pull.step_count -= 1;
-            let (community, roles, keys) = (self.community, self.roles.clone(), queue.keys.clone());
+            let (community, roles, keys) =
+                (context.community, context.roles.clone(), queue.keys.clone());
             let compute = move |_: &dyn StoreReader| {
                 let responses = unpackers.into_iter().map(|unpack| unpack(&roles));
                 let mut results = verify_responses(&community, &keys, responses.collect());
@@ -126,21 +128,27 @@ impl Context {
                 }
                 sources.into_iter().zip(results)
             };
-            self.run_pull_job(id, compute, move |peer, mut results| {
-                if let Some(pull) = peer.sync.pulls.get_mut(&id) {
-                    pull.verification.job_count -= 1;
-                    pull.step_count -= response_count - 1;
-                }
-                results.try_for_each(|((batch, source), result)| {
-                    peer.add_delivery(batch, source, result)
-                })
-            });
+            self.run_pull_job(
+                context,
+                id,
+                compute,
+                move |this: &mut Self, context, mut results| {
+                    if let Some(pull) = this.pulls.get_mut(&id) {
+                        pull.verification.job_count -= 1;
+                        pull.step_count -= response_count - 1;
+                    }
+                    results.try_for_each(|((batch, source), result)| {
+                        this.add_delivery(context, batch, source, result)
+                    })
+                },
+            );
         }
     }
 
     /// Adds the result of verifying a response from `source` to the pull.
     fn add_delivery(
         &mut self,
+        context: &mut Context,
         batch: BatchId,
         source: LinkId,
         result: Result<Delivery, Violation>,
@@ -150,7 +158,7 @@ impl Context {
             Ok(delivery) => delivery,
             Err(violation) if source == id.link => return Err(PullError::Violation(violation)),
             Err(violation) => {
-                self.push_event(PeerEvent::ViolationDetected(source, violation));
+                context.push_event(PeerEvent::ViolationDetected(source, violation));
                 Delivery::default()
             }
         };
@@ -160,9 +168,9 @@ impl Context {
             ("unknown_base", delivery.unknown_base_count),
             ("false_match", delivery.false_match_count),
         ] {
-            self.metrics.add("pulled_deltas", kind, count);
+            context.metrics.add("pulled_deltas", kind, count);
         }
-        if let Some((pull, download)) = self.sync.get_pull(id) {
+        if let Some((pull, download)) = self.get_pull(id) {
             download.finish_batch(batch);
             if source != id.link && delivery.edits.len() < delivery.expected_count / 2 {
                 download.sources.exclude_source(source);

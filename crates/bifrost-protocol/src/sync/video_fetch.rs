@@ -1,13 +1,15 @@
 //! Makes one video current while the peer is `syncing`, in one round trip.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bifrost_record::{VerifiedEdit, VideoKey};
 
+use super::Synchronizer;
 use super::lookup::{Callback, MAX_LOOKUP_COUNT, MAX_VERSION_SOURCE_COUNT};
 use super::quorum::Partner;
 use crate::collections::push_bounded;
-use crate::context::{DiskState, REQUIRED_PARTNER_COUNT};
+use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::message::sync::DiskState;
 use crate::{Acceptance, Context, LinkId};
 
 /// The neighbors that are asked beyond the required ones, so that a slow one delays nothing.
@@ -19,7 +21,6 @@ const MAX_CURRENT_KEY_COUNT: usize = 256;
 pub(super) struct VideoFetches {
     running: BTreeMap<u64, VideoFetch>,
     next_number: u64,
-    current_keys: VecDeque<VideoKey>,
 }
 
 struct VideoFetch {
@@ -30,22 +31,20 @@ struct VideoFetch {
     finish: Callback<bool>,
 }
 
-impl Context {
-    /// Makes the local winner of one video current while the peer is `syncing`.
-    ///
-    /// `finish` receives true once the neighbors that the `syncing` rule requires have answered and
-    /// their highest version is on disk; the video may then be shown. It may run within this call.
-    pub fn fetch_video(
+impl Synchronizer {
+    pub(crate) fn fetch_video(
         &mut self,
+        context: &mut Context,
         key: VideoKey,
-        finish: impl FnOnce(&mut Self, bool) + Send + 'static,
+        finish: impl FnOnce(&mut Self, &mut Context, bool) + Send + 'static,
     ) {
-        let has_room = self.sync.video_fetches.running.len() < MAX_LOOKUP_COUNT;
-        let Some((sources, missing_count)) = self.select_video_sources().filter(|_| has_room)
+        let has_room = self.video_fetches.running.len() < MAX_LOOKUP_COUNT;
+        let Some((sources, missing_count)) =
+            self.select_video_sources(context).filter(|_| has_room)
         else {
-            return finish(self, false);
+            return finish(self, context, false);
         };
-        let fetches = &mut self.sync.video_fetches;
+        let fetches = &mut self.video_fetches;
         let number = fetches.next_number;
         fetches.next_number += 1;
         let fetch = VideoFetch {
@@ -56,41 +55,41 @@ impl Context {
         };
         fetches.running.insert(number, fetch);
         for link in sources {
-            self.request_winner(link, key, move |peer, answer| {
-                let is_stored =
-                    answer.is_some_and(|winner| peer.store_fetched_winner(link, winner));
-                peer.count_video_answer(number, is_stored);
-            });
+            self.request_winner(
+                context,
+                link,
+                key,
+                move |this: &mut Self, context, answer| {
+                    let is_stored = answer
+                        .is_some_and(|winner| this.store_fetched_winner(context, link, winner));
+                    this.count_video_answer(context, number, is_stored);
+                },
+            );
         }
     }
 
-    /// Returns whether the local winner of the video is at least the last one that this peer showed.
-    pub(crate) fn can_edit_video(&self, key: VideoKey) -> bool {
-        self.has_been_ready() || self.sync.video_fetches.current_keys.contains(&key)
-    }
-
     /// Discards all answers so far, because they predate a pause.
-    pub(super) fn cancel_video_fetches(&mut self) {
-        self.sync.video_fetches.current_keys.clear();
-        for fetch in std::mem::take(&mut self.sync.video_fetches.running).into_values() {
-            (fetch.finish)(self, false);
+    pub(super) fn cancel_video_fetches(&mut self, context: &mut Context) {
+        context.status.current_keys.clear();
+        for fetch in std::mem::take(&mut self.video_fetches.running).into_values() {
+            (fetch.finish)(self, context, false);
         }
     }
 
     /// Returns the neighbors to ask and the number that must answer, if there are enough.
-    fn select_video_sources(&self) -> Option<(Vec<LinkId>, usize)> {
-        let (source_count, required_count) = match self.sync.disk {
+    fn select_video_sources(&self, context: &Context) -> Option<(Vec<LinkId>, usize)> {
+        let (source_count, required_count) = match context.status.disk {
             DiskState::Replaced => (MAX_VERSION_SOURCE_COUNT, MAX_VERSION_SOURCE_COUNT),
             _ => (
                 REQUIRED_PARTNER_COUNT + SPARE_SOURCE_COUNT,
                 REQUIRED_PARTNER_COUNT,
             ),
         };
-        let mut sources = self.list_lookup_sources();
-        sources.retain(|link| self.rank_partner(*link) == (true, true));
+        let mut sources = self.list_lookup_sources(context);
+        sources.retain(|link| self.rank_partner(context, *link) == (true, true));
         sources.truncate(source_count);
         let describe_source = |link| Partner {
-            peer: self.links[link].peer,
+            peer: context.links[link].peer,
             was_ready: true,
             had_intact_disk: true,
         };
@@ -98,37 +97,48 @@ impl Context {
         let has_enough =
             sources.len() >= required_count || !sources.is_empty() && self.is_grace_period_over();
         let required_count = required_count.min(sources.len());
-        (has_enough && self.has_quorum(&partners) && !self.is_observing_neighbors())
+        (has_enough && self.has_quorum(context, &partners) && !self.is_observing_neighbors(context))
             .then_some((sources, required_count))
     }
 
     /// Returns whether the local winner is now at least `winner`. It is not if the roles that make
     /// `winner` valid, or a voucher for its generation, have yet to arrive.
-    fn store_fetched_winner(&mut self, link: LinkId, winner: Option<VerifiedEdit>) -> bool {
+    fn store_fetched_winner(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        winner: Option<VerifiedEdit>,
+    ) -> bool {
         winner.is_none_or(|winner| {
-            let acceptance = self.accept_version(link, &winner);
-            self.sync.fetched_count += u64::from(acceptance == Acceptance::Won);
+            let acceptance = self.accept_version(context, link, &winner);
+            context.status.fetched_count += u64::from(acceptance == Acceptance::Won);
             matches!(
                 acceptance,
                 Acceptance::Won | Acceptance::AlreadyWinner | Acceptance::Superseded { .. }
-            ) && self
+            ) && context
                 .get_generation(winner.key())
                 .is_ok_and(|generation| generation >= winner.generation())
         })
     }
 
-    fn count_video_answer(&mut self, number: u64, is_stored: bool) {
-        let fetches = &mut self.sync.video_fetches;
+    fn count_video_answer(&mut self, context: &mut Context, number: u64, is_stored: bool) {
+        let fetches = &mut self.video_fetches;
         let Some(mut fetch) = fetches.running.remove(&number) else {
             return;
         };
         fetch.unanswered_count -= 1;
         fetch.missing_count -= usize::from(is_stored);
         if fetch.missing_count == 0 {
-            push_bounded(&mut fetches.current_keys, fetch.key, MAX_CURRENT_KEY_COUNT);
-            self.run_when_durable(move |peer| (fetch.finish)(peer, true));
+            push_bounded(
+                &mut context.status.current_keys,
+                fetch.key,
+                MAX_CURRENT_KEY_COUNT,
+            );
+            context.defer_until_durable(move |this: &mut Self, context| {
+                (fetch.finish)(this, context, true)
+            });
         } else if fetch.unanswered_count < fetch.missing_count {
-            (fetch.finish)(self, false);
+            (fetch.finish)(self, context, false);
         } else {
             fetches.running.insert(number, fetch);
         }

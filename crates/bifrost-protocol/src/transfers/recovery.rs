@@ -12,7 +12,7 @@ use bifrost_reputation::TransferReport;
 use super::Transfers;
 use super::route::Route;
 use crate::collections::push_bounded;
-use crate::context::DiskState;
+use crate::message::sync::DiskState;
 use crate::message::transfers::{ReportMessage, ReporterKey};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Context, Instant};
@@ -53,7 +53,7 @@ impl RecoveryState {
 impl Transfers {
     /// The first link has opened.
     pub(super) fn start_recovery(&mut self, context: &mut Context) {
-        self.recovery.may_have_lost_log |= context.get_sync_progress().disk == DiskState::Replaced;
+        self.recovery.may_have_lost_log |= context.status.disk == DiskState::Replaced;
         self.schedule_first_renewal(context);
         self.resume_transfers(context);
     }

@@ -1,9 +1,9 @@
 //! Authentic records and requests that only a modified program would produce.
 
 use bifrost_protocol::Channel;
+use bifrost_protocol::message::sync::{Request, SyncMessage};
 use bifrost_protocol::restoration::GenerationClaim;
 use bifrost_protocol::store::StoreReader;
-use bifrost_protocol::sync::message::{Request, SyncMessage};
 use bifrost_record::{
     AuthorityRecord, Edit, EditDraft, EditKind, EndorsementKind, IdPage, Payload, Revocation,
     RevocationCommand, SigningContext, Target, VideoId,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bifrost_protocol::message::Message;
 use bifrost_protocol::membership::MembershipMessage;
+use bifrost_protocol::message::Message;
 use bifrost_sim::{Blueprint, Simulation};
 
 /// Returns whether peers 1 and 2, both behind NAT, become neighbors. Peer 2 learns no address from

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_protocol::message::Message;
 use bifrost_protocol::membership::{MembershipMessage, Status};
+use bifrost_protocol::message::Message;
 use bifrost_protocol::store::{Store, Table};
 use bifrost_protocol::{Channel, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES};
 use bifrost_record::{decode, encode};

@@ -19,3 +19,4 @@ impl Peer {
 }
 mod broadcast;
 mod membership;
+mod sync;

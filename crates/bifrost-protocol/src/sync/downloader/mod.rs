@@ -12,10 +12,10 @@ use std::ops::RangeInclusive;
 
 use bifrost_record::VideoKey;
 
-use super::message::MAX_EDITS_PER_REQUEST;
-use super::prefix::{Reference, ShortKey};
 use super::pull::PullId;
 use crate::LinkId;
+use crate::message::prefix::{Reference, ShortKey};
+use crate::message::sync::MAX_EDITS_PER_REQUEST;
 pub(super) use lease::{DownloadLease, INITIAL_LEASE_DURATION};
 pub(super) use sources::Candidate;
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::LinkId;
-use crate::sync::load::Load;
+use crate::message::sync::Load;
 
 /// After this many rounds with secondary sources the partner is used alone, so that the pull ends.
 const MAX_PARALLEL_ROUND_COUNT: u32 = 2;

@@ -2,9 +2,9 @@
 
 use bifrost_protocol::Channel;
 use bifrost_protocol::message::Message;
+use bifrost_protocol::message::sync::{Request, SyncMessage};
 use bifrost_protocol::restoration::GenerationClaim;
 use bifrost_protocol::store::{StoreReader, WinnerVersion};
-use bifrost_protocol::sync::message::{Request, SyncMessage};
 use bifrost_record::{EditDraft, EditKind, RecordId, Target};
 use bifrost_sim::START_UNIX_MS;
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use bifrost_protocol::broadcast::BroadcastMessage;
 use bifrost_protocol::custody::{BatchContent, CustodyMessage, SaveState};
-use bifrost_protocol::message::Message;
 use bifrost_protocol::membership::{MembershipMessage, Probe, Puzzle, Solution, SuspectReport};
+use bifrost_protocol::message::Message;
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_protocol::{Channel, Input, Output};
 use bifrost_record::{decode, encode};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc;
 
-use bifrost_protocol::sync::prefix::ShortKey;
+use bifrost_protocol::message::prefix::ShortKey;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 

@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bifrost_protocol::message::Message;
+use bifrost_protocol::message::sync::{Request, SyncMessage};
 use bifrost_protocol::store::{Store, StoreReader, Write};
-use bifrost_protocol::sync::message::{Request, SyncMessage};
 use bifrost_record::{Edit, EditKind, VerifiedEdit};
 use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
 

@@ -10,7 +10,7 @@ use crate::store::{Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, StoreReader, Winner
 /// Bits that one level of the reconciliation adds to a prefix.
 const LEVEL_BITS: u8 = 4;
 /// The number of children of a [`Prefix`].
-pub(super) const CHILD_COUNT: usize = 1 << LEVEL_BITS;
+pub(crate) const CHILD_COUNT: usize = 1 << LEVEL_BITS;
 /// Length of a [`ShortKey`]. Among 2 million videos, 2 in a million share theirs with another.
 const SHORT_KEY_BITS: u8 = 40;
 

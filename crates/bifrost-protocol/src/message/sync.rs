@@ -8,24 +8,29 @@ use bifrost_record::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::greeting::Greeting;
-use super::load::Load;
+use super::ShortId;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
-use super::remaining::RemainingRequest;
 use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT};
 pub(crate) use crate::packing::page::{
     MAX_PAGE_BYTES, RESPONSE_TARGET_BYTES, compress_page, decompress_page,
 };
 use crate::packing::{BatchedEdit, BlockHashes};
+use crate::store::Principal;
 
 /// Limit on the prefixes in one request.
-pub(super) const MAX_PREFIXES_PER_REQUEST: usize = 128;
+pub(crate) const MAX_PREFIXES_PER_REQUEST: usize = 128;
 /// Limit on the references listed for one prefix.
-pub(super) const MAX_REFERENCES_PER_PREFIX: usize = 256;
+pub(crate) const MAX_REFERENCES_PER_PREFIX: usize = 256;
 /// Limit on the edits in one request or response.
-pub(super) const MAX_EDITS_PER_REQUEST: usize = 256;
+pub(crate) const MAX_EDITS_PER_REQUEST: usize = 256;
 /// Limit on the references in one [`ChangePage`].
-pub(super) const MAX_CHANGES_PER_PAGE: usize = 4096;
+pub(crate) const MAX_CHANGES_PER_PAGE: usize = 4096;
+/// Limit on the invites of one request.
+pub(crate) const MAX_DEFERRED_INVITE_COUNT: usize = 16;
+/// Limit on the principals in one request. With more, neighbors answer without excluding the rest.
+pub(crate) const MAX_EXCLUDED_COUNT: usize = 4096;
+/// Limit on the versions that one request covers.
+pub(crate) const MAX_REQUESTED_COUNT: usize = 256;
 
 /// A message of the sync module.
 #[derive(Debug, Serialize, Deserialize)]
@@ -81,7 +86,7 @@ pub enum Request {
     /// Answered by `Option<Edit>`.
     Version(EditId),
     /// Asks for a page of a video's history.
-    Versions(Box<super::VersionsRequest>),
+    Versions(Box<VersionsRequest>),
     /// Answered by [`ChangePage`], which is empty if the whole catalog has the hash `catalog`.
     Changes {
         salt: Salt,
@@ -207,7 +212,7 @@ pub struct RangePage {
 
 impl Request {
     /// Returns whether all sizes and prefixes are within the protocol's limits.
-    pub(super) fn is_well_formed(&self) -> bool {
+    pub(crate) fn is_well_formed(&self) -> bool {
         let are_well_formed = |prefixes: &[Prefix]| {
             prefixes.len() <= MAX_PREFIXES_PER_REQUEST
                 && prefixes.iter().all(|prefix| prefix.is_well_formed())
@@ -229,13 +234,13 @@ impl Request {
             Self::Range(keys) => !keys.is_empty(),
             Self::Changes {
                 deferred_invites, ..
-            } => deferred_invites.len() <= super::flood_filter::MAX_DEFERRED_INVITE_COUNT,
+            } => deferred_invites.len() <= MAX_DEFERRED_INVITE_COUNT,
             Self::Version(_) => true,
         }
     }
 
     /// Returns the label under which metrics count the bytes of this request and its response.
-    pub(super) fn get_kind(&self) -> &'static str {
+    pub(crate) fn get_kind(&self) -> &'static str {
         match self {
             Self::Fingerprints { .. } => "fingerprints",
             Self::References { .. } => "references",
@@ -263,7 +268,7 @@ impl RangePage {
 }
 
 /// Returns `edit` under the generation that `generations` has for `index`, if any.
-pub(super) fn apply_generation(
+pub(crate) fn apply_generation(
     generations: &Generations,
     index: usize,
     edit: VerifiedEdit,
@@ -274,7 +279,7 @@ pub(super) fn apply_generation(
     }
 }
 
-pub(super) fn find_generation(generations: &Generations, index: usize) -> Option<u64> {
+pub(crate) fn find_generation(generations: &Generations, index: usize) -> Option<u64> {
     let found = generations.binary_search_by_key(&index, |(index, _)| usize::from(*index));
     Some(generations[found.ok()?].1)
 }
@@ -327,4 +332,86 @@ impl HeldVersion {
             None => self == other || self.edit_number > other.edit_number,
         }
     }
+}
+
+/// Asks for the best valid edit of each of `items`, if it beats the held one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RemainingRequest {
+    pub salt: Salt,
+    /// A neighbor with a lower epoch lacks a revocation, and answers that it is busy.
+    pub epoch: u64,
+    /// What these principals signed from `excluded_from_ms` on counts as revoked. Only a moderator
+    /// may name any.
+    pub excluded: Vec<Principal>,
+    pub excluded_from_ms: u64,
+    pub items: Vec<FetchItem>,
+}
+
+impl RemainingRequest {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.items.len() <= MAX_EDITS_PER_REQUEST
+            && self.items.iter().all(|item| item.blocks.is_none())
+            && self.excluded.len() <= MAX_EXCLUDED_COUNT
+            && self.excluded.is_sorted()
+    }
+}
+
+/// Asks for the versions of `query` other than `known_ids`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionsRequest {
+    pub query: HistoryQuery,
+    pub known_ids: Vec<ShortId>,
+}
+
+impl VersionsRequest {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.query.limit.max(self.known_ids.len()) <= MAX_REQUESTED_COUNT
+    }
+}
+
+/// Selects the highest `limit` versions of a video whose rank is below `before`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HistoryQuery {
+    pub key: VideoKey,
+    pub before: Option<Rank>,
+    pub limit: usize,
+}
+
+/// What a peer says once on each link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub disk: DiskState,
+    pub unix_ms: u64,
+    /// Differs between any two starts of a key.
+    pub process_id: u32,
+}
+
+/// The bytes that a peer has recently sent, and its time online meanwhile.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub kilobytes: u32,
+    pub seconds: u16,
+}
+
+/// The routed messages of the sync module. A peer that lacks the edit does not answer.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ArchiveMessage {
+    Request(EditId),
+    Response(Box<Edit>),
+    /// Has the number of a history lookup, which the response repeats.
+    VersionsRequest(u64, Box<VersionsRequest>),
+    VersionsResponse(u64, Bytes),
+}
+
+/// What a peer knows of its store. It is `Intact` once the peer has been ready.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    /// Nothing shows that the store lacks a version that this peer has shown.
+    #[default]
+    Intact,
+    /// The store was created for a key that had never run.
+    New,
+    /// The store is a copy, or is empty although the key has run.
+    Replaced,
 }

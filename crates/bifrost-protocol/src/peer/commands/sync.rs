@@ -1,0 +1,100 @@
+//! The commands and queries of the `sync` component.
+
+use bifrost_record::{EditId, PeerId, VerifiedEdit, VideoKey};
+
+use crate::Peer;
+use crate::message::sync::HistoryQuery;
+use crate::runtime::Callback;
+use crate::store::StoreError;
+use crate::sync::{HistoryPage, HistoryScope, SyncProgress, SyncingCause, Warning};
+
+impl Peer {
+    /// Lists the current warnings.
+    pub fn list_warnings(&self) -> Vec<Warning> {
+        self.sync.list_warnings(&self.context)
+    }
+
+    /// Passes the versions that match `query` to `finish`; never within this call.
+    pub fn fetch_history(
+        &mut self,
+        query: HistoryQuery,
+        scope: HistoryScope,
+        finish: impl FnOnce(&mut Self, Result<HistoryPage, StoreError>) + Send + 'static,
+    ) {
+        let callback = Callback::for_host(finish);
+        self.sync
+            .fetch_history(&mut self.context, query, scope, |_, context, result| {
+                callback.invoke(context, result)
+            });
+        self.route_events();
+    }
+
+    /// Asks neighbors for the edit `id`, trusted peers first, and then distant moderators. The result
+    /// is authentic, but not necessarily valid, and is not stored. `finish` may run within this call.
+    pub fn fetch_version(
+        &mut self,
+        id: EditId,
+        finish: impl FnOnce(&mut Self, Option<VerifiedEdit>) + Send + 'static,
+    ) {
+        let callback = Callback::for_host(finish);
+        self.sync
+            .fetch_version(&mut self.context, id, |_, context, result| {
+                callback.invoke(context, result)
+            });
+        self.route_events();
+    }
+
+    /// Replaces the winner of `key`, which failed its checksum, with the neighbors' copy.
+    pub fn refetch_corrupt_winner(&mut self, key: VideoKey) {
+        self.sync.refetch_corrupt_winner(&mut self.context, key);
+        self.route_events();
+    }
+
+    /// Returns `None` if the peer is ready.
+    pub fn get_syncing_cause(&self) -> Option<SyncingCause> {
+        self.sync.get_syncing_cause(&self.context)
+    }
+
+    /// Counts the neighbors that answer.
+    pub fn count_responsive_neighbors(&self) -> usize {
+        self.sync.count_responsive_neighbors(&self.context)
+    }
+
+    /// Returns whether other members may be making changes of which this peer cannot hear.
+    pub fn is_disconnected(&self) -> bool {
+        self.sync.is_disconnected(&self.context)
+    }
+
+    /// Ends the `syncing` state on the user's word that no reachable peer has newer data.
+    pub fn assume_current(&mut self) {
+        self.sync.assume_current(&mut self.context);
+        self.route_events();
+    }
+
+    /// Returns the state of the catch-up.
+    pub fn get_sync_progress(&self) -> SyncProgress {
+        self.sync.get_sync_progress(&self.context)
+    }
+
+    /// Lists the neighbors that this peer reconciled with while it was `syncing`.
+    pub fn list_sync_partners(&self) -> Vec<PeerId> {
+        self.sync.list_sync_partners()
+    }
+
+    /// Makes the local winner of one video current while the peer is `syncing`.
+    ///
+    /// `finish` receives true once the neighbors that the `syncing` rule requires have answered and
+    /// their highest version is on disk; the video may then be shown. It may run within this call.
+    pub fn fetch_video(
+        &mut self,
+        key: VideoKey,
+        finish: impl FnOnce(&mut Self, bool) + Send + 'static,
+    ) {
+        let callback = Callback::for_host(finish);
+        self.sync
+            .fetch_video(&mut self.context, key, |_, context, result| {
+                callback.invoke(context, result)
+            });
+        self.route_events();
+    }
+}
