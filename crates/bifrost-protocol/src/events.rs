@@ -14,62 +14,111 @@ use crate::{Acceptance, Context, Event, LinkId};
 
 /// A fact or a request that concerns other components. `peer/events.rs` routes each one.
 pub(crate) enum PeerEvent {
+    // For several components.
     /// The link is in the link table. Its status is still unknown.
     LinkOpened(LinkId),
     /// The link is no longer in the link table.
     LinkClosed(LinkId),
     RolesChanged,
-    /// The neighbor broke the protocol, as a check outside its message's handler found.
-    ViolationDetected(LinkId, Violation),
     /// The status or the responsiveness of the link changed.
     LinkChanged(LinkId),
     /// The peer left the `syncing` state.
     Ready,
-    /// Received bytes were spent on an endorsement, which the own report must state soon.
-    CreditSpent,
-    /// Asks for a link to the address, unless one is open or being opened.
-    DialNeeded(SocketAddr),
-    /// Asks for a connectionless ping of the address.
-    PingNeeded(SocketAddr),
-    /// The address answered a connectionless ping.
-    PongReceived(SocketAddr),
-    /// The neighbor sees this peer at the address.
-    OwnAddressObserved(LinkId, SocketAddr),
-    /// Asks to send the probe to the other end of a torrent connection.
-    ConnectionProbeNeeded(SocketAddr, ReporterKey, ConnectionProbe),
-    /// Such a probe arrived.
-    ConnectionProbeReceived(SocketAddr, ReporterKey, ConnectionProbe),
     /// [`crate::Context::find_route`] now finds the peer.
     PeerReachable(PeerId),
-    /// Asks for routes to the target, after the given number of failed searches.
-    SearchNeeded(SearchTarget, u32),
-    /// Asks to renew the route to the peer, if it still works.
-    RouteCheckNeeded(PeerId),
+    /// The edit is staged as a winner, at this position in the store.
+    /// A bulk download causes one for each record.
+    WinnerStaged(VerifiedEdit, u64),
+    /// This peer has signed, on the given parent, the fix that applies an accepted edit.
+    ReviewFixSigned(VerifiedEdit, Option<VerifiedEdit>),
+    /// A review decision on the own edit with this change id is staged.
+    OwnEditDecided(VideoKey, EditId),
+    /// The keys of a flooding invite have lost their trust.
+    InviteDistrusted,
+
+    // For the component that the content names.
     /// Content for another component arrived; the route leads back to its sender.
     RoutedContentReceived(Route, Box<RoutedContent>),
     /// A [`Callback`] has its result.
     RequestCompleted(Continuation),
-    /// The edit is staged as a winner, at this position in the store.
-    /// A bulk download causes one for each record.
-    WinnerStaged(VerifiedEdit, u64),
+
+    // For `admission`.
+    /// The own edit is not valid, and needs an endorsement or a review.
+    AdmissionNeeded(VerifiedEdit),
+    /// A retained edit is still outside the catalog after a role change.
+    RetainedEditWaiting(VerifiedEdit),
+    /// A neighbor has pushed this new winner, for which another key answers.
+    PushedEditCharged(VerifiedEdit),
+    /// The edit is about to be forwarded in this many bytes.
+    EditPacked(VerifiedEdit, usize),
+
+    // For `authoring`.
     /// Every edit of the video is revoked, and its absence is staged.
     WinnerRemoved(VideoId),
+
+    // For `authority`.
+    /// This moderator's peer must block the member, for the given reason.
+    GrantRateExceeded(PeerId, String),
+    /// The neighbor seems to have authority records that this peer lacks.
+    RoleReconciliationNeeded(LinkId),
+
+    // For `broadcast`.
+    /// The neighbor has lost its trust.
+    LinkDistrusted(LinkId),
+    /// [`crate::Context::publish_edit`] has offered the edit to the catalog.
+    EditPublished(VerifiedEdit, Acceptance),
+    /// The push should have delivered the winners with these signatures by now.
+    PushCheckNeeded(Vec<Signature>),
+    /// An edit that the neighbor claimed to publish did not arrive.
+    DeliveryMissed(LinkId),
+    /// A neighbor did not answer, so others may have failed too.
+    RelayCheckNeeded,
+
+    // For `custody`.
+    /// This peer has signed the edit, which is yet to be published and saved.
+    OwnEditSigned(VerifiedEdit),
+    /// A periodic check of the neighbors has run.
+    NeighborsChecked,
+    /// The own edit has been pushed, if it is valid.
+    CustodyNeeded {
+        edit: VerifiedEdit,
+        is_valid: bool,
+        is_in_catalog: bool,
+    },
+
+    // For `membership`.
+    /// The neighbor broke the protocol, as a check outside its message's handler found.
+    ViolationDetected(LinkId, Violation),
+    /// Asks for a link to the address, unless one is open or being opened.
+    DialNeeded(SocketAddr),
+    /// Asks for a connectionless ping of the address.
+    PingNeeded(SocketAddr),
+    /// Asks to send the probe to the other end of a torrent connection.
+    ConnectionProbeNeeded(SocketAddr, ReporterKey, ConnectionProbe),
+    /// The neighbor pushed an edit that is not valid here.
+    PushRefused(LinkId, VerifiedEdit),
+    /// The neighbor ignored a confirmed pause. The string is the label for the metrics.
+    PauseIgnored(LinkId, &'static str),
+    /// A packet to the address is about to open a NAT mapping.
+    AddressContacted(SocketAddr),
+
+    // For `moderation`.
+    /// Asks to offer the retained edit to the moderators.
+    ReviewNeeded(VerifiedEdit),
+
+    // For `routing`.
+    /// Asks for routes to the target, after the given number of failed searches.
+    SearchNeeded(SearchTarget, u32),
+    /// Asks to renew the route to the peer, if it still works.
+    RouteCheckNeeded(PeerId),
+
+    // For `sync`.
     /// Asks to store the neighbors' best edits of the videos that are neither revoked nor excluded.
     RemainingEditsNeeded(Vec<VideoKey>, Option<Exclusion>, Callback<()>),
     /// All role changes are applied to the catalog.
     RevalidationFinished {
         has_restored: bool,
     },
-    /// This moderator's peer must block the member, for the given reason.
-    GrantRateExceeded(PeerId, String),
-    /// Asks to offer the retained edit to the moderators.
-    ReviewNeeded(VerifiedEdit),
-    /// This peer has signed the edit, which is yet to be published and saved.
-    OwnEditSigned(VerifiedEdit),
-    /// The same for the fix that applies an accepted edit, with its parent.
-    ReviewFixSigned(VerifiedEdit, Option<VerifiedEdit>),
-    /// A review decision on the own edit with this change id is staged.
-    OwnEditDecided(VideoKey, EditId),
     /// Asks other peers for the edit.
     VersionNeeded(EditId, Callback<Option<VerifiedEdit>>),
     /// Asks other peers for up to `limit` versions below `before`, until one has `required_id`.
@@ -82,77 +131,41 @@ pub(crate) enum PeerEvent {
     },
     /// This peer has fetched the neighbor's authority records.
     RolesReconciled(LinkId),
-    /// The neighbor seems to have authority records that this peer lacks.
-    RoleReconciliationNeeded(LinkId),
-    /// A periodic check of the neighbors has run.
-    NeighborsChecked,
-    /// The own edit is not valid, and needs an endorsement or a review.
-    AdmissionNeeded(VerifiedEdit),
-    /// A retained edit is still outside the catalog after a role change.
-    RetainedEditWaiting(VerifiedEdit),
-    /// A neighbor has pushed this new winner, for which another key answers.
-    PushedEditCharged(VerifiedEdit),
-    /// The edit is about to be forwarded in this many bytes.
-    EditPacked(VerifiedEdit, usize),
-    /// The keys of a flooding invite have lost their trust.
-    InviteDistrusted,
-    /// The neighbor has lost its trust.
-    LinkDistrusted(LinkId),
-    /// [`crate::Context::publish_edit`] has offered the edit to the catalog.
-    EditPublished(VerifiedEdit, Acceptance),
-    /// The own edit has been pushed, if it is valid.
-    CustodyNeeded {
-        edit: VerifiedEdit,
-        is_valid: bool,
-        is_in_catalog: bool,
-    },
-    /// The push should have delivered the winners with these signatures by now.
-    PushCheckNeeded(Vec<Signature>),
-    /// An edit that the neighbor claimed to publish did not arrive.
-    DeliveryMissed(LinkId),
-    /// A neighbor did not answer, so others may have failed too.
-    RelayCheckNeeded,
-    /// The neighbor pushed an edit that is not valid here.
-    PushRefused(LinkId, VerifiedEdit),
-    /// The neighbor ignored a confirmed pause. The string is the label for the metrics.
-    PauseIgnored(LinkId, &'static str),
-    /// A packet to the address is about to open a NAT mapping.
-    AddressContacted(SocketAddr),
     /// No push brings the latest winners to the neighbors.
     AdvertisementNeeded,
     /// The neighbor has winners that no push has delivered.
     PullNeeded(LinkId),
     /// The video's stored winner is unreadable.
     CorruptWinnerFound(VideoKey),
+
+    // For `transfers`.
+    /// Received bytes were spent on an endorsement, which the own report must state soon.
+    CreditSpent,
+    /// The address answered a connectionless ping.
+    PongReceived(SocketAddr),
+    /// The neighbor sees this peer at the address.
+    OwnAddressObserved(LinkId, SocketAddr),
+    /// A probe arrived from the other end of a torrent connection.
+    ConnectionProbeReceived(SocketAddr, ReporterKey, ConnectionProbe),
 }
 
 impl Context {
-    /// `link` is now in `self.links`. Its status is still unknown.
-    pub(crate) fn on_link_opened(&mut self, link: LinkId) {
-        self.push_event(PeerEvent::LinkOpened(link));
-    }
-
-    /// The status or the responsiveness of `link` changed.
-    pub(crate) fn on_link_changed(&mut self, link: LinkId) {
-        self.push_event(PeerEvent::LinkChanged(link));
-    }
-
     /// `link` is no longer in `self.links`.
-    pub(crate) fn on_link_closed(&mut self, link: LinkId) {
+    pub(crate) fn notify_link_closed(&mut self, link: LinkId) {
         self.scheduler.remove_link(link);
         // No component may handle another event while it still knows the link.
         self.events.push_front(PeerEvent::LinkClosed(link));
     }
 
     /// The peer left the `syncing` state.
-    pub(crate) fn on_ready(&mut self) {
+    pub(crate) fn notify_ready(&mut self) {
         self.emit(Event::Ready);
         self.send_status_to_all();
         self.push_event(PeerEvent::Ready);
     }
 
     /// The role table changed.
-    pub(crate) fn on_roles_changed(&mut self) {
+    pub(crate) fn notify_roles_changed(&mut self) {
         self.emit(Event::RolesChanged);
         self.update_link_trust();
         self.update_store_archive();
@@ -160,13 +173,8 @@ impl Context {
         self.push_event(PeerEvent::RolesChanged);
     }
 
-    /// Every edit of `video` is revoked, and its absence is staged.
-    pub(crate) fn on_winner_removed(&mut self, video: VideoId) {
-        self.push_event(PeerEvent::WinnerRemoved(video));
-    }
-
     /// `edit` is staged as a winner. This runs for every record of a bulk download.
-    pub(crate) fn on_winner_staged(&mut self, edit: &VerifiedEdit) {
+    pub(crate) fn notify_winner_staged(&mut self, edit: &VerifiedEdit) {
         let position = self.reader.get_last_position();
         self.push_event(PeerEvent::WinnerStaged(edit.clone(), position));
     }

@@ -211,7 +211,7 @@ impl AuthorityComponent {
             context.defer_until_durable(move |this: &mut Self, context| {
                 this.push_authority_records(context, None, &records)
             });
-            context.on_roles_changed();
+            context.notify_roles_changed();
         }
     }
 

@@ -167,7 +167,7 @@ impl AuthorityComponent {
         }
         has_unauthorized |= !pages.is_empty();
         if !added_records.is_empty() {
-            context.on_roles_changed();
+            context.notify_roles_changed();
         }
         result?;
         Ok((added_records, has_unauthorized))

@@ -139,7 +139,7 @@ impl Context {
                     unix_ms: self.unix_ms,
                 });
                 self.metrics.add("winners", "removed", 1);
-                self.on_winner_removed(video);
+                self.push_event(PeerEvent::WinnerRemoved(video));
                 self.run_when_durable(move |peer| {
                     if peer.has_been_ready() {
                         peer.emit(Event::Removed { video, generation });
@@ -242,7 +242,7 @@ impl Context {
                 peer.emit(Event::Shown(shown));
             }
         });
-        self.on_winner_staged(&edit);
+        self.notify_winner_staged(&edit);
         edit
     }
 

@@ -27,7 +27,6 @@ use self::round_trip::RoundTripTest;
 use self::uplink::TrainReceiver;
 use crate::message::Message;
 use crate::message::membership::Status;
-use crate::token_bucket::TokenBucket;
 use crate::trust::suspects::{LinkSuspicion, compute_address_digest};
 use crate::{Channel, Context, Instant, LinkId, MAX_DATAGRAM_BYTES, Output};
 
@@ -61,8 +60,6 @@ pub(crate) struct Link {
     pub sent_at: Instant,
     /// The overlay does not close this link as surplus before this time.
     pub pinned_until: Instant,
-    /// Limits the probes that this neighbor can cause.
-    pub probe_budget: TokenBucket,
     pub suspicion: LinkSuspicion,
     pub pauses: Pauses,
     /// Encoded messages for the next datagram.
@@ -223,7 +220,6 @@ impl Context {
             received_at: self.now,
             sent_at: self.now,
             pinned_until: self.now,
-            probe_budget: TokenBucket::new(1.0, 10.0),
             pauses: Pauses::default(),
             suspicion: LinkSuspicion::new(compute_address_digest(&self.community, address)),
             datagram: Vec::new(),

@@ -13,6 +13,7 @@ use crate::events::PeerEvent;
 use crate::links::is_plausible_address;
 use crate::message::Violation;
 use crate::message::membership::{MembershipMessage, PeerLoad, Probe};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId, Output};
 
 const SAMPLE_SIZE: usize = 8;
@@ -425,9 +426,7 @@ impl Membership {
     }
 
     pub(super) fn try_take_probe_token(&mut self, context: &mut Context, link: LinkId) -> bool {
-        context
-            .links
-            .get_mut(&link)
-            .is_some_and(|state| state.probe_budget.try_take(context.now, 1.0))
+        context.links.contains_key(&link)
+            && context.try_acquire(Resource::RequestedProbes, Account::Link(link), 1.0)
     }
 }

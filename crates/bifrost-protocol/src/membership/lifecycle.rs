@@ -7,6 +7,7 @@ use bifrost_record::PeerId;
 
 use super::selection::ANSWER_LIFETIME;
 use super::{Membership, MembershipTimer};
+use crate::events::PeerEvent;
 use crate::links::Link;
 use crate::links::outbound::LinkPurpose;
 use crate::message::Violation;
@@ -103,7 +104,7 @@ impl Membership {
         context.advance_membership_timer(MembershipTimer::Liveness, Duration::from_secs(1));
         context.advance_membership_timer(MembershipTimer::Selection, MIN_LINK_LIFETIME);
         self.request_suspect_lists(context);
-        context.on_link_opened(link);
+        context.push_event(PeerEvent::LinkOpened(link));
     }
 
     /// Decides whether a new link to `peer` stays, and closes the link that it replaces.
@@ -160,7 +161,7 @@ impl Membership {
             self.record_neighbor_address(context, address, peer, round_trip);
         }
         if previous != Some(status) {
-            context.on_link_changed(link);
+            context.push_event(PeerEvent::LinkChanged(link));
         }
     }
 
@@ -179,7 +180,7 @@ impl Membership {
             state.closes_at = Some(context.now + CLOSING_DELAY);
             context.advance_membership_timer(MembershipTimer::Liveness, CLOSING_DELAY);
             context.advance_membership_timer(MembershipTimer::Selection, Duration::ZERO);
-            context.on_link_changed(link);
+            context.push_event(PeerEvent::LinkChanged(link));
         }
     }
 
@@ -206,7 +207,7 @@ impl Membership {
         self.record_former_neighbor(context, &state);
         self.delay_redial(context, state.address);
         context.advance_membership_timer(MembershipTimer::Selection, Duration::ZERO);
-        context.on_link_closed(link);
+        context.notify_link_closed(link);
     }
 
     pub(super) fn delay_redial(&mut self, context: &mut Context, address: SocketAddr) {

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use super::{Membership, MembershipTimer};
+use crate::events::PeerEvent;
 use crate::links::Link;
 use crate::message::membership::MembershipMessage;
 use crate::{Channel, CloseReason, Context, Instant, LinkId};
@@ -62,7 +63,7 @@ impl Membership {
 
         state.ping = None;
         if !std::mem::replace(&mut state.is_responsive, true) {
-            context.on_link_changed(link);
+            context.push_event(PeerEvent::LinkChanged(link));
         }
     }
 
@@ -188,7 +189,7 @@ impl Membership {
                 .is_some_and(|ping| ping.hint_count < SUFFICIENT_HINT_COUNT);
             context.metrics.add("links", "unresponsive", 1);
             context.advance_membership_timer(MembershipTimer::Selection, SLOW_PING_INTERVAL);
-            context.on_link_changed(link);
+            context.push_event(PeerEvent::LinkChanged(link));
             context.suspect_congestion();
             // In an alert, the neighbors are pinging already.
             if is_news

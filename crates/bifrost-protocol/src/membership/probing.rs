@@ -11,6 +11,7 @@ use super::selection::{
 };
 use super::{Membership, MembershipTimer};
 use crate::Context;
+use crate::backoff::Backoff;
 use crate::links::Link;
 use crate::links::address_book::Entry;
 use crate::links::outbound::{LinkPurpose, PROBE_TIMEOUT};
@@ -78,7 +79,7 @@ impl Membership {
             let backoff = match entry.failure_count {
                 _ if is_isolated => PROBE_TIMEOUT,
                 0 => MAX_PROBE_BACKOFF / 4,
-                count => (PROBE_TIMEOUT * (1 << count.min(8))).min(MAX_PROBE_BACKOFF),
+                count => Backoff::new(PROBE_TIMEOUT, MAX_PROBE_BACKOFF).compute_delay(count.into()),
             };
             entry.backoff_until <= context.now
                 && entry

@@ -50,9 +50,6 @@ impl Peer {
                 self.authoring.apply_roles_to_authoring(context);
                 self.admission.apply_roles_to_admission(context);
             }
-            PeerEvent::ViolationDetected(link, violation) => {
-                self.membership.ban_neighbor(context, link, &violation)
-            }
             PeerEvent::LinkChanged(link) => {
                 self.broadcast.update_broadcast_link(context, link);
                 self.sync.update_sync_link(context, link);
@@ -68,20 +65,6 @@ impl Peer {
                 self.authoring.resume_authoring(context);
                 self.admission.resume_admission(context);
             }
-            PeerEvent::CreditSpent => self.transfers.schedule_publication(context, true),
-            PeerEvent::DialNeeded(address) => self.membership.dial(context, address),
-            PeerEvent::PingNeeded(address) => self.membership.send_ping_probe(context, address),
-            PeerEvent::PongReceived(address) => self.transfers.handle_host_pong(context, address),
-            PeerEvent::OwnAddressObserved(link, address) => {
-                self.transfers.record_observed_address(link, address)
-            }
-            PeerEvent::ConnectionProbeNeeded(address, key, probe) => {
-                self.membership
-                    .send_probe(context, address, &Probe::Connection(key, probe))
-            }
-            PeerEvent::ConnectionProbeReceived(address, key, probe) => self
-                .transfers
-                .handle_connection_probe(context, address, key, probe),
             PeerEvent::PeerReachable(ref peer) => {
                 self.authority.redeem_invite_at(context, peer);
                 self.admission.send_endorsement_requests(context);
@@ -89,14 +72,6 @@ impl Peer {
                 self.moderation.send_moderation_backlog(context, peer);
                 self.sync.send_archive_requests(context, peer);
             }
-            PeerEvent::SearchNeeded(target, failure_count) => {
-                self.routing.start_search(context, target, failure_count)
-            }
-            PeerEvent::RouteCheckNeeded(peer) => self.routing.check_route(context, &peer),
-            PeerEvent::RoutedContentReceived(route, content) => {
-                self.handle_routed_message(&route, *content)
-            }
-            PeerEvent::RequestCompleted(continuation) => continuation(self),
             PeerEvent::WinnerStaged(ref edit, position) => {
                 self.broadcast.handle_winner_for_broadcast(context, edit);
                 self.moderation.handle_winner_for_moderation(context, edit);
@@ -105,24 +80,6 @@ impl Peer {
                 self.authoring
                     .handle_winner_for_authoring(context, edit, position);
             }
-            PeerEvent::WinnerRemoved(video) => {
-                self.authoring
-                    .handle_absence_for_authoring(context, video.compute_key());
-            }
-            PeerEvent::RemainingEditsNeeded(keys, exclusion, callback) => {
-                self.sync
-                    .fetch_remaining_edits(context, keys, exclusion, |_, context| {
-                        callback.invoke(context, ())
-                    });
-            }
-            PeerEvent::RevalidationFinished { has_restored } => self
-                .sync
-                .resume_sync_after_restoration(context, has_restored),
-            PeerEvent::GrantRateExceeded(signer, reason) => self
-                .authority
-                .block_excessive_signer(context, signer, reason),
-            PeerEvent::ReviewNeeded(edit) => self.moderation.submit_for_review(context, &edit),
-            PeerEvent::OwnEditSigned(edit) => self.custody.submit_signed_edit(context, &edit),
             PeerEvent::ReviewFixSigned(fix, parent) => {
                 self.authoring
                     .track_own_edit(context, &fix, parent.as_ref());
@@ -132,6 +89,96 @@ impl Peer {
                 self.admission.cancel_admission(&id);
                 self.authoring.examine_own_edits(context, key);
             }
+            PeerEvent::InviteDistrusted => {
+                self.broadcast.refresh_broadcast(context);
+                self.membership.replace_distrusted_neighbors(context);
+            }
+
+            PeerEvent::RoutedContentReceived(route, content) => {
+                self.handle_routed_message(&route, *content)
+            }
+            PeerEvent::RequestCompleted(continuation) => continuation(self),
+
+            PeerEvent::AdmissionNeeded(edit) => self.admission.request_admission(context, &edit),
+            PeerEvent::RetainedEditWaiting(edit) => {
+                self.admission.endorse_own_edit(context, &edit);
+            }
+            PeerEvent::PushedEditCharged(edit) => {
+                self.admission.record_allowance_use(context, &edit)
+            }
+            PeerEvent::EditPacked(edit, packed_bytes) => {
+                self.admission
+                    .record_allowance_size(context, &edit, packed_bytes)
+            }
+
+            PeerEvent::WinnerRemoved(video) => {
+                self.authoring
+                    .handle_absence_for_authoring(context, video.compute_key());
+            }
+
+            PeerEvent::GrantRateExceeded(signer, reason) => self
+                .authority
+                .block_excessive_signer(context, signer, reason),
+            PeerEvent::RoleReconciliationNeeded(link) => {
+                self.authority.request_role_reconciliation(context, link)
+            }
+
+            PeerEvent::LinkDistrusted(link) => self.broadcast.report_root_failure(context, link),
+            PeerEvent::EditPublished(edit, acceptance) => {
+                self.broadcast
+                    .push_published_edit(context, &edit, &acceptance)
+            }
+            PeerEvent::PushCheckNeeded(signatures) => {
+                self.broadcast.check_pushed_edits(context, &signatures)
+            }
+            PeerEvent::DeliveryMissed(link) => self.broadcast.add_missed_delivery(context, link),
+            PeerEvent::RelayCheckNeeded => self.broadcast.check_relay_links(context),
+
+            PeerEvent::OwnEditSigned(edit) => self.custody.submit_signed_edit(context, &edit),
+            PeerEvent::NeighborsChecked => self.custody.check_member_absence(context),
+            PeerEvent::CustodyNeeded {
+                edit,
+                is_valid,
+                is_in_catalog,
+            } => self
+                .custody
+                .request_custody(context, &edit, is_valid, is_in_catalog),
+
+            PeerEvent::ViolationDetected(link, violation) => {
+                self.membership.ban_neighbor(context, link, &violation)
+            }
+            PeerEvent::DialNeeded(address) => self.membership.dial(context, address),
+            PeerEvent::PingNeeded(address) => self.membership.send_ping_probe(context, address),
+            PeerEvent::ConnectionProbeNeeded(address, key, probe) => {
+                self.membership
+                    .send_probe(context, address, &Probe::Connection(key, probe))
+            }
+            PeerEvent::PushRefused(link, edit) => {
+                self.membership.check_refused_push(context, link, &edit)
+            }
+            PeerEvent::PauseIgnored(link, label) => {
+                self.membership.close_offending_link(context, link, label)
+            }
+            PeerEvent::AddressContacted(address) => {
+                self.membership.record_contact(context, address)
+            }
+
+            PeerEvent::ReviewNeeded(edit) => self.moderation.submit_for_review(context, &edit),
+
+            PeerEvent::SearchNeeded(target, failure_count) => {
+                self.routing.start_search(context, target, failure_count)
+            }
+            PeerEvent::RouteCheckNeeded(peer) => self.routing.check_route(context, &peer),
+
+            PeerEvent::RemainingEditsNeeded(keys, exclusion, callback) => {
+                self.sync
+                    .fetch_remaining_edits(context, keys, exclusion, |_, context| {
+                        callback.invoke(context, ())
+                    });
+            }
+            PeerEvent::RevalidationFinished { has_restored } => self
+                .sync
+                .resume_sync_after_restoration(context, has_restored),
             PeerEvent::VersionNeeded(id, callback) => {
                 self.sync.fetch_version(context, id, |_, context, edit| {
                     callback.invoke(context, edit)
@@ -160,54 +207,18 @@ impl Peer {
                 );
             }
             PeerEvent::RolesReconciled(link) => self.sync.update_sync_link(context, link),
-            PeerEvent::RoleReconciliationNeeded(link) => {
-                self.authority.request_role_reconciliation(context, link)
-            }
-            PeerEvent::NeighborsChecked => self.custody.check_member_absence(context),
-            PeerEvent::AdmissionNeeded(edit) => self.admission.request_admission(context, &edit),
-            PeerEvent::RetainedEditWaiting(edit) => {
-                self.admission.endorse_own_edit(context, &edit);
-            }
-            PeerEvent::PushedEditCharged(edit) => {
-                self.admission.record_allowance_use(context, &edit)
-            }
-            PeerEvent::EditPacked(edit, packed_bytes) => {
-                self.admission
-                    .record_allowance_size(context, &edit, packed_bytes)
-            }
-            PeerEvent::InviteDistrusted => {
-                self.broadcast.refresh_broadcast(context);
-                self.membership.replace_distrusted_neighbors(context);
-            }
-            PeerEvent::LinkDistrusted(link) => self.broadcast.report_root_failure(context, link),
-            PeerEvent::EditPublished(edit, acceptance) => {
-                self.broadcast
-                    .push_published_edit(context, &edit, &acceptance)
-            }
-            PeerEvent::CustodyNeeded {
-                edit,
-                is_valid,
-                is_in_catalog,
-            } => self
-                .custody
-                .request_custody(context, &edit, is_valid, is_in_catalog),
-            PeerEvent::PushCheckNeeded(signatures) => {
-                self.broadcast.check_pushed_edits(context, &signatures)
-            }
-            PeerEvent::DeliveryMissed(link) => self.broadcast.add_missed_delivery(context, link),
-            PeerEvent::RelayCheckNeeded => self.broadcast.check_relay_links(context),
-            PeerEvent::PushRefused(link, edit) => {
-                self.membership.check_refused_push(context, link, &edit)
-            }
-            PeerEvent::PauseIgnored(link, label) => {
-                self.membership.close_offending_link(context, link, label)
-            }
-            PeerEvent::AddressContacted(address) => {
-                self.membership.record_contact(context, address)
-            }
             PeerEvent::AdvertisementNeeded => self.sync.advertise_unpushed_winners(context),
             PeerEvent::PullNeeded(link) => self.sync.request_pull(context, link),
             PeerEvent::CorruptWinnerFound(key) => self.sync.refetch_corrupt_winner(context, key),
+
+            PeerEvent::CreditSpent => self.transfers.schedule_publication(context, true),
+            PeerEvent::PongReceived(address) => self.transfers.handle_host_pong(context, address),
+            PeerEvent::OwnAddressObserved(link, address) => {
+                self.transfers.record_observed_address(link, address)
+            }
+            PeerEvent::ConnectionProbeReceived(address, key, probe) => self
+                .transfers
+                .handle_connection_probe(context, address, key, probe),
         }
     }
 }

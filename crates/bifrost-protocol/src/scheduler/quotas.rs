@@ -28,6 +28,14 @@ pub(crate) enum Resource {
     EndorsementRequests,
     /// The refused requests after which a neighbor that ignores its waits is disconnected.
     EndorsementRefusals,
+    /// The probes that a neighbor asks this peer to send.
+    RequestedProbes,
+    /// The signature checks and replies in the broadcast that bring this peer nothing.
+    UnproductiveWork,
+    /// The answers to routed requests for versions, whose sender is not authenticated.
+    ArchiveAnswers,
+    /// One neighbor's own requests, and as many relayed ones.
+    VoucherRequests,
 }
 
 /// Those who share one budget of a resource.
@@ -70,6 +78,10 @@ impl Resource {
             (Self::SentReviewEdits, _) => (2.0, 256.0),
             (Self::EndorsementRequests, _) => (8.0, 12.0),
             (Self::EndorsementRefusals, _) => (4.0, 40.0),
+            (Self::RequestedProbes, _) => (1.0, 10.0),
+            (Self::UnproductiveWork, _) => (50.0, 500.0),
+            (Self::ArchiveAnswers, _) => (10.0, 50.0),
+            (Self::VoucherRequests, _) => (10.0, 10.0),
         };
         Quota { per_second, burst }
     }

@@ -13,38 +13,27 @@ use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::sync::ArchiveMessage;
 use crate::routes::Route;
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 
 /// The wait for a search and one request, each over up to four hops and back.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Limit on the moderators asked for one version.
 pub(super) const MAX_ASKED_COUNT: usize = 3;
-/// Limit on the routed requests that a peer answers. Their sender is not authenticated.
-const ANSWERS_PER_SECOND: f64 = 10.0;
 /// A routed page takes no further edit at this size, so that it fits the relays' burst.
 const ROUTED_PAGE_BYTES: usize = 48 * 1024;
 /// A page counts as this many answers.
 const PAGE_ANSWER_COST: f64 = 4.0;
 
 /// The versions being asked for, and the limit on answering others.
+#[derive(Default)]
 pub(super) struct ArchiveLookups {
     lookups: BTreeMap<EditId, ArchiveLookup>,
-    answer_limit: TokenBucket,
 }
 
 #[derive(Default)]
 struct ArchiveLookup {
     asked: Vec<PeerId>,
     callbacks: Vec<Callback<Option<VerifiedEdit>>>,
-}
-
-impl Default for ArchiveLookups {
-    fn default() -> Self {
-        Self {
-            lookups: BTreeMap::new(),
-            answer_limit: TokenBucket::new(ANSWERS_PER_SECOND, 5.0 * ANSWERS_PER_SECOND),
-        }
-    }
 }
 
 impl Synchronizer {
@@ -122,7 +111,7 @@ impl Synchronizer {
     ) -> Result<(), Violation> {
         match message {
             ArchiveMessage::Request(id) => {
-                if self.archives.answer_limit.try_take(context.now, 1.0)
+                if context.try_acquire(Resource::ArchiveAnswers, Account::Everyone, 1.0)
                     && let Ok(Some(edit)) = context.reader.get_edit(&id)
                 {
                     let response = ArchiveMessage::Response(Box::new(Edit::clone(&edit)));
@@ -131,7 +120,11 @@ impl Synchronizer {
             }
             ArchiveMessage::VersionsRequest(number, request) => {
                 if request.is_well_formed()
-                    && (self.archives.answer_limit).try_take(context.now, PAGE_ANSWER_COST)
+                    && context.try_acquire(
+                        Resource::ArchiveAnswers,
+                        Account::Everyone,
+                        PAGE_ANSWER_COST,
+                    )
                 {
                     let (reader, roles, route) =
                         (context.reader.clone(), context.roles.clone(), route.clone());

@@ -3,7 +3,7 @@
 //! A member's generation is taken at once. A guest's is a claim, for which this peer requests a
 //! voucher from a member, through other guests if it has no member as a neighbor.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bifrost_record::{Signed, VerifiedEdit, decode, encode};
@@ -13,7 +13,7 @@ use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
 use crate::message::sync::Request;
 use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT, Voucher};
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Acceptance, Context, Instant, LinkId};
 
 /// Limit on the guests that relay one request.
@@ -22,8 +22,6 @@ const MAX_RELAY_COUNT: u8 = 4;
 const MAX_QUEUED_CLAIM_COUNT: usize = 1 << 16;
 /// The time between two requests of this peer.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
-/// The requests that one neighbor may send: its own, and as many relayed ones.
-const SERVED_REQUESTS_PER_SECOND: f64 = 10.0;
 /// Limit on the time for which guests' claims prolong the first `syncing` state of a process.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -35,7 +33,6 @@ pub(super) struct ClaimQueue {
     /// The claims of the request in flight, and their source.
     requested: Option<(LinkId, Vec<GenerationClaim>)>,
     first_claim_at: Option<Instant>,
-    request_budgets: BTreeMap<LinkId, TokenBucket>,
 }
 
 impl ClaimQueue {
@@ -60,7 +57,6 @@ impl ClaimQueue {
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.claims.retain(|(source, _)| *source != link);
-        self.request_budgets.remove(&link);
     }
 }
 
@@ -182,10 +178,7 @@ impl Synchronizer {
                     voucher.map(|voucher| encode(&voucher).into()),
                 );
             };
-        let budget = (self.claims.request_budgets.entry(link)).or_insert_with(|| {
-            TokenBucket::new(SERVED_REQUESTS_PER_SECOND, SERVED_REQUESTS_PER_SECOND)
-        });
-        if !budget.try_take(context.now, 1.0) {
+        if !context.try_acquire(Resource::VoucherRequests, Account::Link(link), 1.0) {
             respond(self, context, None);
         } else if context.roles.is_member(&context.peer_id()) {
             if self.has_current_generations(context) {

@@ -275,7 +275,7 @@ impl Synchronizer {
         }
         self.confirm_disk_marker(context);
         self.start_backfill(context);
-        context.on_ready();
+        context.notify_ready();
         self.set_anti_entropy_timer(context);
         self.schedule_pulls(context);
     }

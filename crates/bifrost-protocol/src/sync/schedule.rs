@@ -10,6 +10,7 @@ use rand::RngExt;
 use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
 use super::{SyncLink, SyncTimer, Synchronizer, Timer};
+use crate::backoff::Backoff;
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
 use crate::token_bucket::TokenBucket;
@@ -122,7 +123,8 @@ impl LinkSchedule {
             }
             Err(PullError::Deferred) => {
                 if is_ready {
-                    delay = DEFERRAL_DELAY * 2u32.saturating_pow(self.deferral_count);
+                    delay = Backoff::new(DEFERRAL_DELAY, Duration::MAX)
+                        .compute_delay(self.deferral_count);
                 }
                 self.deferral_count += 1;
             }
@@ -130,7 +132,7 @@ impl LinkSchedule {
             Err(PullError::Request(RequestError::Busy)) if !is_ready => {}
             _ => {
                 self.failure_count = self.failure_count.saturating_add(1);
-                delay = delay.saturating_mul(2u32.saturating_pow(self.failure_count));
+                delay = Backoff::new(delay, Duration::MAX).compute_delay(self.failure_count);
             }
         }
         if is_ready && pull.won_count == 0 && !self.empty_pulls.try_take(now, 1.0) {
