@@ -15,8 +15,9 @@ enum Layer {
 
 fn get_layer(module: &str) -> Layer {
     match module {
-        "backoff" | "collections" | "config" | "errors" | "message" | "metrics"
-        | "source_route" | "time" | "token_bucket" => Layer::Base,
+        "backoff" | "collections" | "config" | "errors" | "metrics" | "time" | "token_bucket" => {
+            Layer::Base
+        }
         "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "routes"
         | "runtime" | "scheduler" | "stripes" | "signing" | "trust" => Layer::Service,
         "peer" => Layer::Peer,

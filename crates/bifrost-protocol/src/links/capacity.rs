@@ -16,23 +16,12 @@ use crate::{Channel, Context, Instant, LinkId};
 const MAX_OUTBOUND_ONLY_TRAIN_PACKET_COUNT: u8 = 2;
 /// A train goes to one of this many neighbors with the fastest links.
 const TRAIN_RECEIVER_COUNT: usize = 8;
-/// The rate that is assumed for a peer that has not measured its own.
-const DEFAULT_UPLINK_KBPS: u16 = 5000;
 /// The time between echo requests that travel with the last copy of a push.
 const BURST_TEST_INTERVAL: Duration = Duration::from_secs(8);
 /// A smaller burst takes too little time to measure.
 const MIN_BURST_BYTES: usize = 600;
 /// Processing and jitter, which say nothing about the access link.
 const IGNORED_BURST_DELAY: Duration = Duration::from_millis(40);
-/// A child typically waits for five copies of 300 bytes before its own.
-const TYPICAL_BYTES_AHEAD: usize = 1500;
-/// The same for the largest tenth of the edits, which set the tail.
-const TAIL_BYTES_AHEAD: usize = 6000;
-/// Bounds the length of routes in a community of slow peers.
-const MAX_RELAY_DELAY: Duration = Duration::from_millis(50);
-/// The range of a send delay that is not zero; about 6 Mbit/s to 190 kbit/s.
-const MIN_SEND_DELAY_MS: u16 = 2;
-const MAX_SEND_DELAY_MS: u16 = 64;
 /// Above this send delay, a peer accepts proportionally fewer inbound links.
 const FULL_LINK_COUNT_SEND_DELAY_MS: u16 = 8;
 /// The send delay at which a peer stops relaying.
@@ -40,8 +29,6 @@ const NO_RELAY_SEND_DELAY_MS: u16 = 16;
 /// After this peer has sent or received a large frame, its queue says nothing about its uplink.
 const BULK_DRAIN_TIME: Duration = Duration::from_secs(5);
 const MIN_BULK_BYTES: usize = 16 * 1024;
-/// What congestion adds to the delay of a route.
-const CONGESTION_COST_MS: u16 = 200;
 const MAX_REPLY_ALLOWANCE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -49,37 +36,6 @@ pub(crate) struct CapacityState {
     uplink: UplinkEstimator,
     burst_test_allowed_at: Instant,
     bulk_drained_at: Instant,
-}
-
-impl Capacity {
-    /// Returns the time that the uplink takes to send `size_bytes`.
-    pub(crate) fn compute_send_time(&self, size_bytes: usize) -> Duration {
-        let uplink_kbps = match self.uplink_kbps {
-            0 => DEFAULT_UPLINK_KBPS,
-            uplink_kbps => uplink_kbps,
-        };
-        Duration::from_micros(size_bytes as u64 * 8000 / u64::from(uplink_kbps))
-    }
-
-    /// Returns the delay that a relay with this capacity adds to a route.
-    pub(crate) fn get_relay_delay(&self) -> Duration {
-        self.compute_send_time(TAIL_BYTES_AHEAD)
-            .min(MAX_RELAY_DELAY)
-    }
-
-    /// Returns how long a typical push waits behind the copies for other children, if that is known
-    /// and notable.
-    fn get_send_delay_ms(&self) -> u16 {
-        match self.compute_send_time(TYPICAL_BYTES_AHEAD).as_millis() as u16 {
-            delay_ms if self.uplink_kbps == 0 || delay_ms < MIN_SEND_DELAY_MS => 0,
-            delay_ms => delay_ms.min(MAX_SEND_DELAY_MS),
-        }
-    }
-
-    /// Returns the queueing to assume for any packet from the peer with this capacity.
-    pub(crate) fn get_cost_ms(&self) -> u16 {
-        self.get_send_delay_ms() + u16::from(self.is_congested) * CONGESTION_COST_MS
-    }
 }
 
 impl Link {

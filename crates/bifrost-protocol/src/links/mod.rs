@@ -26,8 +26,8 @@ use self::ping::{HeartbeatModes, PendingPing};
 use self::round_trip::RoundTripTest;
 use self::uplink::TrainReceiver;
 use crate::message::Message;
-use crate::message::membership::Status;
-use crate::trust::suspects::{LinkSuspicion, compute_address_digest};
+use crate::message::membership::{Status, compute_address_digest};
+use crate::trust::suspects::LinkSuspicion;
 use crate::{Channel, Context, Instant, LinkId, MAX_DATAGRAM_BYTES, Output};
 
 /// An open connection to a neighbor.

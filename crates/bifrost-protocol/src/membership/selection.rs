@@ -10,8 +10,8 @@ use crate::events::PeerEvent;
 use crate::links::Link;
 use crate::links::address_book::Entry;
 use crate::links::outbound::{Dial, LinkPurpose, PROBE_TIMEOUT};
+use crate::message::membership::compute_address_digest;
 use crate::token_bucket::TokenBucket;
-use crate::trust::suspects::compute_address_digest;
 use crate::{Context, Output};
 
 pub(super) const SELECTION_INTERVAL: Duration = Duration::from_secs(5);

@@ -18,9 +18,10 @@ use super::Membership;
 use super::puzzle::{MAX_LEVEL, MIN_LEVEL, Puzzle};
 use crate::collections::push_bounded;
 use crate::links::Link;
-use crate::message::membership::{AddressDigest, AddressProof, Probe, Solution};
+use crate::message::membership::{
+    AddressDigest, AddressProof, Probe, Solution, compute_address_digest,
+};
 use crate::token_bucket::TokenBucket;
-use crate::trust::suspects::compute_address_digest;
 use crate::{Context, Output};
 
 /// A link of a ring's identity costs under 10 kB until it is closed again. At this rate, that is

@@ -6,19 +6,15 @@
 //! Suspects share a low rate of new links (`suspect_links`). They get nothing from the guest
 //! allowance, and no tolerance for ignored pauses.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
-use bifrost_record::{CommunityId, VerifiedEdit};
+use bifrost_record::VerifiedEdit;
 
 use super::{Membership, MembershipTimer};
-use crate::message::membership::{AddressDigest, MembershipMessage, SuspectReport};
+use crate::message::membership::{MembershipMessage, SUSPICION_MINUTES, SuspectReport};
 use crate::token_bucket::TokenBucket;
-use crate::trust::suspects::compute_address_digest;
 use crate::{Channel, CloseReason, Context, LinkId};
 
-/// The time for which an address stays a suspect after a report.
-const SUSPICION_MINUTES: u8 = 60;
 const MAX_SUSPECT_COUNT: usize = 4096;
 /// Limit on the long-term rate of accepted reports, which bounds the traffic of false ones.
 const REPORTS_PER_SECOND: f64 = 2.0;
@@ -214,23 +210,5 @@ impl Membership {
                 );
             }
         }
-    }
-}
-
-impl SuspectReport {
-    /// Returns a new report of `address`.
-    pub fn from_address(community: &CommunityId, address: SocketAddr) -> Self {
-        Self::from_digest(compute_address_digest(community, address))
-    }
-
-    fn from_digest(digest: AddressDigest) -> Self {
-        Self {
-            digest,
-            remaining_minutes: SUSPICION_MINUTES,
-        }
-    }
-
-    fn get_duration(self) -> Duration {
-        Duration::from_secs(60 * u64::from(self.remaining_minutes))
     }
 }

@@ -19,9 +19,9 @@ use crate::links::is_plausible_address;
 use crate::message::Violation;
 use crate::message::routing::MAX_SEARCH_KEYS;
 pub use crate::message::routing::{Presence, RoutedContent, RoutingMessage, SearchTarget};
+use crate::message::source_route::check_hop_count;
 use crate::routes::{KnownRoute, Route};
 use crate::scheduler::quotas::{Account, Resource};
-use crate::source_route::check_hop_count;
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Limit on the intermediate peers of a route.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bifrost_record::{Edit, EditId, PeerId, VerifiedEdit};
 
+use super::history_page::compute_versions_response;
 use super::lookup::Callback;
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::Context;
@@ -129,7 +130,9 @@ impl Synchronizer {
                     let (reader, roles, route) =
                         (context.reader.clone(), context.roles.clone(), route.clone());
                     context.spawn_job(
-                        move || request.compute_response(&*reader, &roles, ROUTED_PAGE_BYTES),
+                        move || {
+                            compute_versions_response(&request, &*reader, &roles, ROUTED_PAGE_BYTES)
+                        },
                         move |_: &mut Self, context, payload| {
                             if let Ok(payload) = payload {
                                 let response =

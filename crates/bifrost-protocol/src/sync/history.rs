@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::archive::MAX_ASKED_COUNT;
-use super::history_page::{HistoryPage, PageBuilder, VersionsResponse};
+use super::history_page::{HistoryPage, PageBuilder, VersionsResponse, read_history_page};
 use super::lookup::Callback;
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
@@ -92,7 +92,10 @@ impl Synchronizer {
                 this.histories.0.insert(number, lookup);
                 this.start_history_stage(context, number);
             };
-        context.spawn_job(move || query.read_versions(&*reader, &roles), start_lookup);
+        context.spawn_job(
+            move || read_history_page(&query, &*reader, &roles),
+            start_lookup,
+        );
     }
 
     /// Starts the next stage of the lookup `number`, or ends it.

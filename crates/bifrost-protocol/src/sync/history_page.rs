@@ -43,77 +43,73 @@ pub(super) struct PageBuilder {
     min_covered_rank: Option<Rank>,
 }
 
-impl HistoryQuery {
-    /// Returns the stored versions that match. Corrupt ones are left out.
-    pub(super) fn read_versions(
-        &self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-    ) -> Result<PageBuilder, StoreError> {
-        let (ranks, has_more) = self.list_ranks(reader, roles, usize::MAX)?;
-        let versions = (ranks.iter()).filter_map(|rank| reader.get_edit(&rank.id).ok()?);
-        Ok(PageBuilder {
-            query: *self,
-            versions: versions.map(|edit| (*edit.rank(), edit)).collect(),
-            min_covered_rank: ranks.last().copied().filter(|_| has_more),
-        })
-    }
-
-    /// Returns the matching ranks in descending order, and whether lower ones exist.
-    fn list_ranks(
-        &self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-        max_depth: usize,
-    ) -> Result<(Vec<Rank>, bool), StoreError> {
-        let (mut ranks, mut depth, mut has_more) = (BTreeSet::new(), 0, false);
-        reader.visit_versions(self.key, &mut |summary| {
-            depth += 1;
-            // A retained edit can be pending or a proposal, and is then no version.
-            let is_version = summary.kind != VersionKind::Retained
-                || roles.check_headers(summary.get_headers()) == Validity::Valid;
-            if is_version && self.before.is_none_or(|before| summary.rank < before) {
-                ranks.insert(summary.rank);
-            }
-            if ranks.len() > self.limit {
-                ranks.pop_first();
-                has_more = true;
-            }
-            match depth >= max_depth {
-                true => ControlFlow::Break(()),
-                false => ControlFlow::Continue(()),
-            }
-        })?;
-        Ok((ranks.into_iter().rev().collect(), has_more))
-    }
+/// Returns the stored versions that match. Corrupt ones are left out.
+pub(super) fn read_history_page(
+    query: &HistoryQuery,
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+) -> Result<PageBuilder, StoreError> {
+    let (ranks, has_more) = list_ranks(query, reader, roles, usize::MAX)?;
+    let versions = (ranks.iter()).filter_map(|rank| reader.get_edit(&rank.id).ok()?);
+    Ok(PageBuilder {
+        query: *query,
+        versions: versions.map(|edit| (*edit.rank(), edit)).collect(),
+        min_covered_rank: ranks.last().copied().filter(|_| has_more),
+    })
 }
 
-impl VersionsRequest {
-    /// Returns the payload of the response, which takes no further edit once it has `target_bytes`.
-    pub(super) fn compute_response(
-        &self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-        target_bytes: usize,
-    ) -> Result<Vec<u8>, StoreError> {
-        let (mut ranks, mut has_more) = self.query.list_ranks(reader, roles, MAX_SERVED_DEPTH)?;
-        let (mut versions, mut byte_count) = (Vec::new(), 0);
-        for (index, rank) in ranks.iter().enumerate() {
-            if byte_count >= target_bytes {
-                ranks.truncate(index);
-                has_more = true;
-                break;
-            }
-            if !self.known_ids.contains(&shorten_id(&rank.id))
-                && let Ok(Some(edit)) = reader.get_edit(&rank.id)
-            {
-                byte_count += serialized_size(&*edit).unwrap_or(0);
-                versions.push(Edit::clone(&edit));
-            }
+/// Returns the matching ranks in descending order, and whether lower ones exist.
+fn list_ranks(
+    query: &HistoryQuery,
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    max_depth: usize,
+) -> Result<(Vec<Rank>, bool), StoreError> {
+    let (mut ranks, mut depth, mut has_more) = (BTreeSet::new(), 0, false);
+    reader.visit_versions(query.key, &mut |summary| {
+        depth += 1;
+        // A retained edit can be pending or a proposal, and is then no version.
+        let is_version = summary.kind != VersionKind::Retained
+            || roles.check_headers(summary.get_headers()) == Validity::Valid;
+        if is_version && query.before.is_none_or(|before| summary.rank < before) {
+            ranks.insert(summary.rank);
         }
-        let last_id = ranks.last().filter(|_| has_more).map(|rank| rank.id);
-        Ok(compress_page(&VersionsResponse { versions, last_id }))
+        if ranks.len() > query.limit {
+            ranks.pop_first();
+            has_more = true;
+        }
+        match depth >= max_depth {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    })?;
+    Ok((ranks.into_iter().rev().collect(), has_more))
+}
+
+/// Returns the payload of the response, which takes no further edit once it has `target_bytes`.
+pub(super) fn compute_versions_response(
+    request: &VersionsRequest,
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    target_bytes: usize,
+) -> Result<Vec<u8>, StoreError> {
+    let (mut ranks, mut has_more) = list_ranks(&request.query, reader, roles, MAX_SERVED_DEPTH)?;
+    let (mut versions, mut byte_count) = (Vec::new(), 0);
+    for (index, rank) in ranks.iter().enumerate() {
+        if byte_count >= target_bytes {
+            ranks.truncate(index);
+            has_more = true;
+            break;
+        }
+        if !request.known_ids.contains(&shorten_id(&rank.id))
+            && let Ok(Some(edit)) = reader.get_edit(&rank.id)
+        {
+            byte_count += serialized_size(&*edit).unwrap_or(0);
+            versions.push(Edit::clone(&edit));
+        }
     }
+    let last_id = ranks.last().filter(|_| has_more).map(|rank| rank.id);
+    Ok(compress_page(&VersionsResponse { versions, last_id }))
 }
 
 impl VersionsResponse<VerifiedEdit> {

@@ -13,8 +13,6 @@ use crate::{Context, Instant};
 const HORIZON: Duration = Duration::from_secs(1800);
 /// A longer time between two updates was spent asleep.
 const MAX_UPDATE_INTERVAL: Duration = Duration::from_secs(60);
-/// Added to a neighbor's time online, so that its first seconds do not make its rate erratic.
-const PRIOR_SECONDS: f64 = 120.0;
 
 /// The exponentially weighted sums behind this peer's own [`Load`].
 #[derive(Default)]
@@ -23,19 +21,6 @@ pub(super) struct LoadMeter {
     seconds: f64,
     /// The time and the byte counter of the last update.
     previous: Option<(Instant, u64)>,
-}
-
-impl Load {
-    /// Returns the bytes per second that the peer has sent once it has served `added_bytes` more.
-    pub fn project_rate(self, added_bytes: usize) -> u64 {
-        let bytes = f64::from(self.kilobytes) * 1000.0 + added_bytes as f64;
-        (bytes / (f64::from(self.seconds) + PRIOR_SECONDS)) as u64
-    }
-
-    /// Accounts for a response of `byte_count` since the report.
-    pub fn add_bytes(&mut self, byte_count: usize) {
-        self.kilobytes = self.kilobytes.saturating_add((byte_count / 1000) as u32);
-    }
 }
 
 impl Synchronizer {

@@ -47,9 +47,9 @@ use bifrost_record::PeerId;
 pub use crate::config::SyncConfig;
 pub use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::message::Violation;
+pub use crate::message::sync::DiskState;
 pub use crate::message::sync::{
-    ArchiveMessage, DiskState, Greeting, HistoryQuery, Load, RemainingRequest, SyncMessage,
-    VersionsRequest,
+    ArchiveMessage, Greeting, HistoryQuery, Load, RemainingRequest, SyncMessage, VersionsRequest,
 };
 use crate::runtime::{SyncTimer, Timer};
 use crate::store::StoreError;

@@ -64,61 +64,59 @@ pub(super) struct RemainingLookup {
     finish: Continuation,
 }
 
-impl RemainingRequest {
-    pub(super) fn compute_response(
-        &self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-    ) -> Result<Vec<u8>, StoreError> {
-        let (mut answers, mut byte_count) = (Vec::new(), 0);
-        for item in &self.items {
-            let answer = match self.answer_item(reader, roles, item) {
-                Err(StoreError::Corrupt(_)) => None,
-                result => result?,
-            };
-            let answer = answer.unwrap_or(Answer {
-                edit: None,
-                is_certain: false,
-            });
-            byte_count += serialized_size(&answer).unwrap_or(0);
-            answers.push(answer);
-            if byte_count >= RESPONSE_TARGET_BYTES {
-                break;
-            }
-        }
-        Ok(compress_page(&answers))
-    }
-
-    fn answer_item(
-        &self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-        item: &FetchItem,
-    ) -> Result<Option<Answer>, StoreError> {
-        let [winner] = reader.list_winners(item.key.get_keys(), 2)?[..] else {
-            return Ok(None);
+pub(super) fn compute_remaining_response(
+    request: &RemainingRequest,
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+) -> Result<Vec<u8>, StoreError> {
+    let (mut answers, mut byte_count) = (Vec::new(), 0);
+    for item in &request.items {
+        let answer = match answer_item(request, reader, roles, item) {
+            Err(StoreError::Corrupt(_)) => None,
+            result => result?,
         };
-        let is_excluded = |headers: EditHeaders| {
-            crate::store::list_dated_principals(headers).any(|(principal, date_ms)| {
-                date_ms >= self.excluded_from_ms && self.excluded.binary_search(&principal).is_ok()
-            })
-        };
-        let limit = match self.excluded.is_empty() {
-            true => MAX_SERVED_VERSION_COUNT,
-            false => MAX_MODERATOR_VERSION_COUNT,
-        };
-        let remaining =
-            search_versions(reader, roles, winner.key, Some(&is_excluded), false, limit)?;
-        let best = remaining.best.filter(|best| {
-            let version = HeldVersion::from_rank(self.salt, &best.rank);
-            !item.held.is_some_and(|held| held.is_at_least(&version))
+        let answer = answer.unwrap_or(Answer {
+            edit: None,
+            is_certain: false,
         });
-        Ok(Some(Answer {
-            edit: (best.map(|best| read_version(reader, &best)).transpose()?)
-                .map(|edit| Edit::clone(&edit)),
-            is_certain: remaining.is_certain,
-        }))
+        byte_count += serialized_size(&answer).unwrap_or(0);
+        answers.push(answer);
+        if byte_count >= RESPONSE_TARGET_BYTES {
+            break;
+        }
     }
+    Ok(compress_page(&answers))
+}
+
+fn answer_item(
+    request: &RemainingRequest,
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    item: &FetchItem,
+) -> Result<Option<Answer>, StoreError> {
+    let [winner] = reader.list_winners(item.key.get_keys(), 2)?[..] else {
+        return Ok(None);
+    };
+    let is_excluded = |headers: EditHeaders| {
+        crate::store::list_dated_principals(headers).any(|(principal, date_ms)| {
+            date_ms >= request.excluded_from_ms
+                && request.excluded.binary_search(&principal).is_ok()
+        })
+    };
+    let limit = match request.excluded.is_empty() {
+        true => MAX_SERVED_VERSION_COUNT,
+        false => MAX_MODERATOR_VERSION_COUNT,
+    };
+    let remaining = search_versions(reader, roles, winner.key, Some(&is_excluded), false, limit)?;
+    let best = remaining.best.filter(|best| {
+        let version = HeldVersion::from_rank(request.salt, &best.rank);
+        !item.held.is_some_and(|held| held.is_at_least(&version))
+    });
+    Ok(Some(Answer {
+        edit: (best.map(|best| read_version(reader, &best)).transpose()?)
+            .map(|edit| Edit::clone(&edit)),
+        is_certain: remaining.is_certain,
+    }))
 }
 
 impl Synchronizer {

@@ -9,6 +9,8 @@ use postcard::experimental::serialized_size;
 
 use super::edit_page::EditPageWriter;
 use super::flood_filter::remove_deferred_changes;
+use super::history_page::compute_versions_response;
+use super::remaining::compute_remaining_response;
 use crate::message::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
 use crate::message::sync::{
     ChangePage, ChangeStart, FetchItem, FingerprintPage, MAX_CHANGES_PER_PAGE,
@@ -46,11 +48,16 @@ impl Responder {
                 accepts_model,
             } => self.pack_edits(*salt, items, *has_backlog, *accepts_model)?,
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
-            Request::Versions(request) => {
-                request.compute_response(&*self.reader, &self.roles, RESPONSE_TARGET_BYTES)?
-            }
+            Request::Versions(request) => compute_versions_response(
+                request,
+                &*self.reader,
+                &self.roles,
+                RESPONSE_TARGET_BYTES,
+            )?,
             Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
-            Request::Remaining(request) => request.compute_response(&*self.reader, &self.roles)?,
+            Request::Remaining(request) => {
+                compute_remaining_response(request, &*self.reader, &self.roles)?
+            }
             Request::Voucher { .. } => unreachable!("a voucher request is never queued"),
             Request::Changes {
                 salt,

@@ -84,7 +84,7 @@ impl Transfers {
         walk: &mut Walk,
         introduction: Introduction,
     ) {
-        let (key, route) = (walk.key, walk.get_route(0));
+        let (key, route) = (walk.key, Route::from_walk(walk, 0));
         let registration = Registration {
             key,
             introduction,

@@ -7,12 +7,12 @@
 use bifrost_record::encode;
 
 use super::Transfers;
+use crate::message::source_route::{SourceRoute, check_hop_count};
 use crate::message::transfers::{
-    KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage,
+    KeyPrefix, ReportMessage, ReporterKey, RoutedReportMessage, TransfersMessage, Walk,
 };
 use crate::message::{Message, Violation};
 use crate::scheduler::quotas::{Account, Resource};
-use crate::source_route::{SourceRoute, check_hop_count};
 use crate::{Channel, Context, LinkId};
 
 /// Limit on the peers of a walk, and so of a route.
@@ -152,5 +152,15 @@ impl Transfers {
             _ => Channel::Datagram,
         };
         self.send_within_budget(context, link, channel, TransfersMessage::Routed(message));
+    }
+}
+
+impl Route {
+    /// Returns the route from the receiver of `walk` back to `visited[index]`.
+    pub fn from_walk(walk: &Walk, index: u8) -> Self {
+        Self {
+            peers: walk.visited[index.into()..].to_vec(),
+            is_trusted: walk.is_trusted,
+        }
     }
 }

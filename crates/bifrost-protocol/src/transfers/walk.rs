@@ -57,38 +57,6 @@ struct Subscription {
 #[derive(Default)]
 pub(super) struct SubscriptionTable(BTreeMap<(ReporterKey, KeyPrefix), Subscription>);
 
-impl Walk {
-    pub(super) fn new(
-        key: ReporterKey,
-        purpose: WalkPurpose,
-        version: ReportVersion,
-        target_count: u8,
-    ) -> Self {
-        Self {
-            key,
-            purpose,
-            version,
-            visited: Vec::new(),
-            target_count,
-            next_relay: None,
-            unreachable: Vec::new(),
-            is_trusted: true,
-        }
-    }
-
-    fn is_at_target(&self) -> bool {
-        self.next_relay.is_none()
-    }
-
-    /// Returns the route from the receiver back to `visited[index]`.
-    pub(super) fn get_route(&self, index: u8) -> Route {
-        Route {
-            peers: self.visited[index.into()..].to_vec(),
-            is_trusted: self.is_trusted,
-        }
-    }
-}
-
 impl Transfers {
     pub(super) fn handle_walk(
         &mut self,
@@ -117,7 +85,7 @@ impl Transfers {
                     )));
                 }
                 if walk.is_at_target() && self.get_stored_version(walk.key) < walk.version {
-                    self.fetch_replica(context, walk.get_route(source_index), walk);
+                    self.fetch_replica(context, Route::from_walk(&walk, source_index), walk);
                 } else {
                     self.continue_replication(context, walk);
                 }
@@ -145,7 +113,7 @@ impl Transfers {
         let is_too_long = walk.visited.len() == MAX_ROUTE_LENGTH;
         let missed_count = failure_count.saturating_add(u8::from(is_too_long) * walk.target_count);
         let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
-        let (key, version, route) = (walk.key, walk.version, walk.get_route(0));
+        let (key, version, route) = (walk.key, walk.version, Route::from_walk(&walk, 0));
         self.return_displaced_report(context, key, route.clone());
         if !self.forward_walk(context, walk) && is_success {
             self.send_on_route(context, key, route, ReportMessage::Replicated(version));
@@ -268,7 +236,7 @@ impl Transfers {
             self.send_on_route(
                 context,
                 walk.key,
-                walk.get_route(0),
+                Route::from_walk(walk, 0),
                 ReportMessage::Offer(version),
             );
         }
@@ -299,7 +267,7 @@ impl Transfers {
         };
         if is_allowed {
             let subscription = Subscription {
-                route: walk.get_route(0),
+                route: Route::from_walk(walk, 0),
                 known_version: walk.version,
                 expires_at: context.now + lifetime,
             };

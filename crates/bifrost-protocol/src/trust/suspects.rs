@@ -1,9 +1,5 @@
 //! The addresses of untrusted neighbors that broke a rule. The `membership` component records them.
 
-use std::net::SocketAddr;
-
-use bifrost_record::{CommunityId, encode};
-
 use crate::message::membership::AddressDigest;
 use crate::{Context, Instant, LinkId};
 
@@ -38,15 +34,6 @@ impl LinkSuspicion {
             has_requested_list: false,
         }
     }
-}
-
-pub(crate) fn compute_address_digest(
-    community: &CommunityId,
-    address: SocketAddr,
-) -> AddressDigest {
-    let address = SocketAddr::new(address.ip().to_canonical(), address.port());
-    let hash = blake3::keyed_hash(&community.0, &encode(&address));
-    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 impl Context {

@@ -163,3 +163,27 @@ pub struct Introduction {
     /// A keyed hash of the whole socket address.
     pub checksum: [u8; 8],
 }
+
+impl Walk {
+    pub fn new(
+        key: ReporterKey,
+        purpose: WalkPurpose,
+        version: ReportVersion,
+        target_count: u8,
+    ) -> Self {
+        Self {
+            key,
+            purpose,
+            version,
+            visited: Vec::new(),
+            target_count,
+            next_relay: None,
+            unreachable: Vec::new(),
+            is_trusted: true,
+        }
+    }
+
+    pub fn is_at_target(&self) -> bool {
+        self.next_relay.is_none()
+    }
+}

@@ -2,15 +2,16 @@
 
 use std::ops::RangeInclusive;
 
+use bifrost_catalog::store::{
+    Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, StoreReader, WinnerSummary,
+};
 use bifrost_record::VideoKey;
 use serde::{Deserialize, Serialize};
-
-use crate::store::{Fingerprint, MAX_FINGERPRINT_PREFIX_BITS, StoreReader, WinnerSummary};
 
 /// Bits that one level of the reconciliation adds to a prefix.
 const LEVEL_BITS: u8 = 4;
 /// The number of children of a [`Prefix`].
-pub(crate) const CHILD_COUNT: usize = 1 << LEVEL_BITS;
+pub const CHILD_COUNT: usize = 1 << LEVEL_BITS;
 /// Length of a [`ShortKey`]. Among 2 million videos, 2 in a million share theirs with another.
 const SHORT_KEY_BITS: u8 = 40;
 

@@ -11,6 +11,7 @@ pub mod moderation;
 pub mod names;
 pub mod prefix;
 pub mod routing;
+pub mod source_route;
 pub mod sync;
 pub mod transfers;
 pub mod voucher;
@@ -25,12 +26,13 @@ use self::custody::CustodyMessage;
 use self::membership::MembershipMessage;
 use self::names::NamesMessage;
 use self::routing::RoutingMessage;
+pub use self::source_route::SourceRoute;
 use self::sync::SyncMessage;
 use self::transfers::TransfersMessage;
 
 /// The version of the wire format. The transport's handshake requires equal versions.
 pub const WIRE_FORMAT_VERSION: u8 = 4;
-/// Limit on a payload on [`crate::Channel::Datagram`].
+/// Limit on a datagram's payload.
 pub const MAX_DATAGRAM_BYTES: usize = 1350;
 /// Limit on a payload on a reliable channel.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;

@@ -2,6 +2,11 @@
 
 use std::ops::RangeInclusive;
 
+pub use bifrost_catalog::packing::page::{
+    MAX_PAGE_BYTES, RESPONSE_TARGET_BYTES, compress_page, decompress_page,
+};
+use bifrost_catalog::packing::{BatchedEdit, BlockHashes};
+use bifrost_catalog::store::Principal;
 use bifrost_record::{
     AnchorRank, Edit, EditId, InviteId, Rank, RecordError, VerifiedEdit, VideoKey,
 };
@@ -10,27 +15,22 @@ use serde::{Deserialize, Serialize};
 
 use super::ShortId;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
-use crate::message::voucher::{GenerationClaim, MAX_CLAIM_COUNT};
-pub(crate) use crate::packing::page::{
-    MAX_PAGE_BYTES, RESPONSE_TARGET_BYTES, compress_page, decompress_page,
-};
-use crate::packing::{BatchedEdit, BlockHashes};
-use crate::store::Principal;
+use crate::voucher::{GenerationClaim, MAX_CLAIM_COUNT};
 
 /// Limit on the prefixes in one request.
-pub(crate) const MAX_PREFIXES_PER_REQUEST: usize = 128;
+pub const MAX_PREFIXES_PER_REQUEST: usize = 128;
 /// Limit on the references listed for one prefix.
-pub(crate) const MAX_REFERENCES_PER_PREFIX: usize = 256;
+pub const MAX_REFERENCES_PER_PREFIX: usize = 256;
 /// Limit on the edits in one request or response.
-pub(crate) const MAX_EDITS_PER_REQUEST: usize = 256;
+pub const MAX_EDITS_PER_REQUEST: usize = 256;
 /// Limit on the references in one [`ChangePage`].
-pub(crate) const MAX_CHANGES_PER_PAGE: usize = 4096;
+pub const MAX_CHANGES_PER_PAGE: usize = 4096;
 /// Limit on the invites of one request.
-pub(crate) const MAX_DEFERRED_INVITE_COUNT: usize = 16;
+pub const MAX_DEFERRED_INVITE_COUNT: usize = 16;
 /// Limit on the principals in one request. With more, neighbors answer without excluding the rest.
-pub(crate) const MAX_EXCLUDED_COUNT: usize = 4096;
+pub const MAX_EXCLUDED_COUNT: usize = 4096;
 /// Limit on the versions that one request covers.
-pub(crate) const MAX_REQUESTED_COUNT: usize = 256;
+pub const MAX_REQUESTED_COUNT: usize = 256;
 
 /// A message of the sync module.
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ pub enum Request {
     Fingerprints { salt: Salt, parents: Vec<Prefix> },
     /// Answered by [`ReferenceLists`].
     References { salt: Salt, prefixes: Vec<Prefix> },
-    /// Answered by the frame of a [`crate::packing::BatchWriter`] with an [`EditPage`].
+    /// Answered by the frame of a [`bifrost_catalog::packing::BatchWriter`] with an [`EditPage`].
     Edits {
         salt: Salt,
         items: Vec<FetchItem>,
@@ -97,7 +97,7 @@ pub enum Request {
     },
     /// Asks for the edits that replace revoked winners.
     Remaining(RemainingRequest),
-    /// Answered by a signed [`crate::restoration::Voucher`] for the videos in `claims`.
+    /// Answered by a signed [`crate::voucher::Voucher`] for the videos in `claims`.
     Voucher {
         claims: Vec<GenerationClaim>,
         /// The guests that have relayed the request.
@@ -212,7 +212,7 @@ pub struct RangePage {
 
 impl Request {
     /// Returns whether all sizes and prefixes are within the protocol's limits.
-    pub(crate) fn is_well_formed(&self) -> bool {
+    pub fn is_well_formed(&self) -> bool {
         let are_well_formed = |prefixes: &[Prefix]| {
             prefixes.len() <= MAX_PREFIXES_PER_REQUEST
                 && prefixes.iter().all(|prefix| prefix.is_well_formed())
@@ -240,7 +240,7 @@ impl Request {
     }
 
     /// Returns the label under which metrics count the bytes of this request and its response.
-    pub(crate) fn get_kind(&self) -> &'static str {
+    pub fn get_kind(&self) -> &'static str {
         match self {
             Self::Fingerprints { .. } => "fingerprints",
             Self::References { .. } => "references",
@@ -268,7 +268,7 @@ impl RangePage {
 }
 
 /// Returns `edit` under the generation that `generations` has for `index`, if any.
-pub(crate) fn apply_generation(
+pub fn apply_generation(
     generations: &Generations,
     index: usize,
     edit: VerifiedEdit,
@@ -279,7 +279,7 @@ pub(crate) fn apply_generation(
     }
 }
 
-pub(crate) fn find_generation(generations: &Generations, index: usize) -> Option<u64> {
+pub fn find_generation(generations: &Generations, index: usize) -> Option<u64> {
     let found = generations.binary_search_by_key(&index, |(index, _)| usize::from(*index));
     Some(generations[found.ok()?].1)
 }
@@ -348,7 +348,7 @@ pub struct RemainingRequest {
 }
 
 impl RemainingRequest {
-    pub(crate) fn is_well_formed(&self) -> bool {
+    pub fn is_well_formed(&self) -> bool {
         self.items.len() <= MAX_EDITS_PER_REQUEST
             && self.items.iter().all(|item| item.blocks.is_none())
             && self.excluded.len() <= MAX_EXCLUDED_COUNT
@@ -364,7 +364,7 @@ pub struct VersionsRequest {
 }
 
 impl VersionsRequest {
-    pub(crate) fn is_well_formed(&self) -> bool {
+    pub fn is_well_formed(&self) -> bool {
         self.query.limit.max(self.known_ids.len()) <= MAX_REQUESTED_COUNT
     }
 }
@@ -414,4 +414,20 @@ pub enum DiskState {
     New,
     /// The store is a copy, or is empty although the key has run.
     Replaced,
+}
+
+/// Added to a neighbor's time online, so that its first seconds do not make its rate erratic.
+pub const PRIOR_SECONDS: f64 = 120.0;
+
+impl Load {
+    /// Returns the bytes per second that the peer has sent once it has served `added_bytes` more.
+    pub fn project_rate(self, added_bytes: usize) -> u64 {
+        let bytes = f64::from(self.kilobytes) * 1000.0 + added_bytes as f64;
+        (bytes / (f64::from(self.seconds) + PRIOR_SECONDS)) as u64
+    }
+
+    /// Accounts for a response of `byte_count` since the report.
+    pub fn add_bytes(&mut self, byte_count: usize) {
+        self.kilobytes = self.kilobytes.saturating_add((byte_count / 1000) as u32);
+    }
 }

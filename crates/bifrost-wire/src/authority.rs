@@ -124,10 +124,10 @@ impl Payload for Redemption {
 }
 
 /// A range splits into `2^SPLIT_BITS` parts.
-pub(crate) const SPLIT_BITS: u8 = 4;
+pub const SPLIT_BITS: u8 = 4;
 
 impl Summary {
-    pub(crate) fn from_table(roles: &RoleTable) -> Self {
+    pub fn from_table(roles: &RoleTable) -> Self {
         Self {
             record_count: roles.get_records().len() as u32,
             hash: roles.get_digest().to_be_bytes(),
@@ -137,7 +137,7 @@ impl Summary {
 }
 
 impl IdRange {
-    pub(crate) fn from_short_id(id: ShortId) -> Self {
+    pub fn from_short_id(id: ShortId) -> Self {
         Self {
             prefix_bits: 64,
             prefix: u64::from_be_bytes(id),
@@ -145,10 +145,7 @@ impl IdRange {
         }
     }
 
-    pub(crate) fn list_records(
-        self,
-        roles: &RoleTable,
-    ) -> impl Iterator<Item = &VerifiedAuthority> {
+    pub fn list_records(self, roles: &RoleTable) -> impl Iterator<Item = &VerifiedAuthority> {
         let prefix_bits = u32::from(self.prefix_bits.min(64));
         let first_prefix = self.prefix.unbounded_shl(64 - prefix_bits);
         let last_prefix = first_prefix | u64::MAX.unbounded_shr(prefix_bits);
@@ -166,7 +163,7 @@ impl IdRange {
             .map(|(_, record)| record)
     }
 
-    pub(crate) fn list_parts(self) -> impl Iterator<Item = Self> {
+    pub fn list_parts(self) -> impl Iterator<Item = Self> {
         (0..1 << SPLIT_BITS).map(move |index| Self {
             prefix_bits: self.prefix_bits.saturating_add(SPLIT_BITS),
             prefix: self.prefix << SPLIT_BITS | index,
@@ -174,7 +171,7 @@ impl IdRange {
         })
     }
 
-    pub(crate) fn compute_digest(self, roles: &RoleTable, salt: PullSalt) -> RangeDigest {
+    pub fn compute_digest(self, roles: &RoleTable, salt: PullSalt) -> RangeDigest {
         let ids: Vec<_> = self.list_records(roles).map(|record| record.id()).collect();
         RangeDigest {
             count: ids.len() as u32,
@@ -184,7 +181,7 @@ impl IdRange {
 }
 
 impl PullSalt {
-    pub(crate) fn hash_ids(self, ids: impl IntoIterator<Item = RecordId>) -> [u8; 8] {
+    pub fn hash_ids(self, ids: impl IntoIterator<Item = RecordId>) -> [u8; 8] {
         let salt = RecordId(std::array::from_fn(|index| self.0[index % self.0.len()]));
         (hash_record_ids(std::iter::once(salt).chain(ids)) as u64).to_be_bytes()
     }

@@ -37,9 +37,9 @@ impl Payload for Nickname {
 }
 
 /// The number of children of a [`KeyRange`]: one per hex digit.
-pub(crate) const FANOUT: usize = 16;
+pub const FANOUT: usize = 16;
 
-pub(crate) const MAX_DIGIT_COUNT: u8 = 15;
+pub const MAX_DIGIT_COUNT: u8 = 15;
 
 /// The messages of the names module.
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,12 +69,12 @@ pub struct KeyRange {
 }
 
 impl KeyRange {
-    pub(crate) fn is_valid(self) -> bool {
+    pub fn is_valid(self) -> bool {
         self.digit_count <= MAX_DIGIT_COUNT && self.prefix >> (4 * self.digit_count) == 0
     }
 
     /// Returns `None` for a range of the greatest depth.
-    pub(crate) fn split(self) -> Option<[Self; FANOUT]> {
+    pub fn split(self) -> Option<[Self; FANOUT]> {
         (self.digit_count < MAX_DIGIT_COUNT).then(|| {
             std::array::from_fn(|digit| Self {
                 digit_count: self.digit_count + 1,
@@ -84,7 +84,7 @@ impl KeyRange {
     }
 
     /// Returns the lowest key of the range for `fill_byte` 0, and the highest for 0xff.
-    pub(crate) fn get_bound(self, fill_byte: u8) -> PeerId {
+    pub fn get_bound(self, fill_byte: u8) -> PeerId {
         let bit_count = 4 * u32::from(self.digit_count);
         let suffix = u64::from_be_bytes([fill_byte; 8]) >> bit_count;
         let mut key = [fill_byte; 32];

@@ -4,7 +4,7 @@ use bifrost_record::{Payload, PeerId, RecordError, RecordKind, VideoKey};
 use serde::{Deserialize, Serialize};
 
 /// Limit on the claims in one voucher or request.
-pub(crate) const MAX_CLAIM_COUNT: usize = 256;
+pub const MAX_CLAIM_COUNT: usize = 256;
 
 /// A video, and a generation that some peer has for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use bifrost_catalog::packing::AddressedEdit;
 use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
 use super::ShortId;
-use crate::packing::AddressedEdit;
 
 /// The messages between neighbors.
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,14 +84,14 @@ pub type QuotaEntry = ([u8; 8], u16);
 /// Limit on a packed edit that the reduced allowance of an attack pays for. Each such edit goes to
 /// every peer, and so does the edit that undoes it: at 12 whole rewrites a minute, that would be a
 /// third of all traffic. Over 90% of honest edits are below the limit.
-pub(crate) const MAX_ATTACK_EDIT_BYTES: usize = 512;
+pub const MAX_ATTACK_EDIT_BYTES: usize = 512;
 
-pub(crate) fn exceeds_attack_limit(edit: &AddressedEdit) -> bool {
+pub fn exceeds_attack_limit(edit: &AddressedEdit) -> bool {
     encode(edit).len() > MAX_ATTACK_EDIT_BYTES
 }
 
 /// Automatic retries end this long after the first refusal.
-pub(crate) const RETRY_PERIOD: Duration = Duration::from_secs(300);
+pub const RETRY_PERIOD: Duration = Duration::from_secs(300);
 
 /// The amounts that decay with time. All zero means an unused allowance.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use super::sync::ArchiveMessage;
 use crate::SourceRoute;
 
 /// Limit on the keys that one search looks for.
-pub(crate) const MAX_SEARCH_KEYS: usize = 16;
+pub const MAX_SEARCH_KEYS: usize = 16;
 
 /// The messages that find and use routes.
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ impl Payload for Presence {
 
 impl SearchTarget {
     /// Returns the target that matches the first [`MAX_SEARCH_KEYS`] of `keys`.
-    pub(crate) fn from_keys(keys: &[PeerId]) -> Self {
+    pub fn from_keys(keys: &[PeerId]) -> Self {
         let get_prefix = |key: &PeerId| std::array::from_fn(|index| key.0[index]);
         Self::KeyPrefixes(keys.iter().take(MAX_SEARCH_KEYS).map(get_prefix).collect())
     }

@@ -1,9 +1,8 @@
 //! The messages of the `broadcast` component.
 
+use bifrost_catalog::packing::AddressedEdit;
 use bifrost_record::Signature;
 use serde::{Deserialize, Serialize};
-
-use crate::packing::AddressedEdit;
 
 /// The number of trees. With 8 regions, the chance that one has no root is 0.15%.
 pub const STRIPE_COUNT: usize = 64;

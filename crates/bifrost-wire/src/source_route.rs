@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::Violation;
+use crate::Violation;
 
 /// A search finds hops that are link ids, and a walk finds hops that are key prefixes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,20 +25,17 @@ impl<Hop> SourceRoute<Hop> {
     }
 
     /// Moves on to `path[index]`, skipping any nearer hops, and records `return_hop`.
-    pub(crate) fn advance_to(&mut self, index: usize, return_hop: Hop) {
+    pub fn advance_to(&mut self, index: usize, return_hop: Hop) {
         self.path.truncate(index);
         self.return_path.push(return_hop);
     }
 
-    pub(crate) fn check_length(&self, max_hop_count: usize) -> Result<(), Violation> {
+    pub fn check_length(&self, max_hop_count: usize) -> Result<(), Violation> {
         check_hop_count(self.path.len() + self.return_path.len(), 0..=max_hop_count)
     }
 }
 
-pub(crate) fn check_hop_count(
-    hop_count: usize,
-    limits: RangeInclusive<usize>,
-) -> Result<(), Violation> {
+pub fn check_hop_count(hop_count: usize, limits: RangeInclusive<usize>) -> Result<(), Violation> {
     if limits.contains(&hop_count) {
         return Ok(());
     }

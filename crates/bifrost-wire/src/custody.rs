@@ -1,9 +1,8 @@
 //! The messages of the `custody` component.
 
+use bifrost_catalog::packing::AddressedEdit;
 use bifrost_record::{Edit, EditId, Signature};
 use serde::{Deserialize, Serialize};
-
-use crate::packing::AddressedEdit;
 
 /// The number that an author gives to a batch. It has no meaning to other peers.
 pub type BatchNumber = u64;

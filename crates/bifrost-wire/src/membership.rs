@@ -1,14 +1,15 @@
 //! The messages of the `membership` component.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use bifrost_record::{Payload, PeerId, RecordKind, Signed};
+use bifrost_record::{CommunityId, Payload, PeerId, RecordKind, Signed, encode};
 use serde::{Deserialize, Serialize};
 
 use super::transfers::{ConnectionProbe, ReporterKey};
 
 /// With 4 parts, a solution takes over 4 times its mean in 1 of 10,000 cases; with 1, in 1 of 55.
-pub(crate) const SOLUTION_PART_COUNT: usize = 4;
+pub const SOLUTION_PART_COUNT: usize = 4;
 
 /// The kinds of request that have separate pauses.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -178,3 +179,81 @@ impl Payload for AddressProof {
 
 /// Distinct counters, the one with the lowest hash first.
 pub type Solution = [u64; SOLUTION_PART_COUNT];
+
+/// The rate that is assumed for a peer that has not measured its own.
+pub const DEFAULT_UPLINK_KBPS: u16 = 5000;
+
+/// The same for the largest tenth of the edits, which set the tail.
+pub const TAIL_BYTES_AHEAD: usize = 6000;
+
+/// Bounds the length of routes in a community of slow peers.
+pub const MAX_RELAY_DELAY: Duration = Duration::from_millis(50);
+
+/// A child typically waits for five copies of 300 bytes before its own.
+pub const TYPICAL_BYTES_AHEAD: usize = 1500;
+
+/// The range of a send delay that is not zero; about 6 Mbit/s to 190 kbit/s.
+pub const MIN_SEND_DELAY_MS: u16 = 2;
+
+pub const MAX_SEND_DELAY_MS: u16 = 64;
+
+/// What congestion adds to the delay of a route.
+pub const CONGESTION_COST_MS: u16 = 200;
+
+impl Capacity {
+    /// Returns the time that the uplink takes to send `size_bytes`.
+    pub fn compute_send_time(&self, size_bytes: usize) -> Duration {
+        let uplink_kbps = match self.uplink_kbps {
+            0 => DEFAULT_UPLINK_KBPS,
+            uplink_kbps => uplink_kbps,
+        };
+        Duration::from_micros(size_bytes as u64 * 8000 / u64::from(uplink_kbps))
+    }
+
+    /// Returns the delay that a relay with this capacity adds to a route.
+    pub fn get_relay_delay(&self) -> Duration {
+        self.compute_send_time(TAIL_BYTES_AHEAD)
+            .min(MAX_RELAY_DELAY)
+    }
+
+    /// Returns how long a typical push waits behind the copies for other children, if that is known
+    /// and notable.
+    pub fn get_send_delay_ms(&self) -> u16 {
+        match self.compute_send_time(TYPICAL_BYTES_AHEAD).as_millis() as u16 {
+            delay_ms if self.uplink_kbps == 0 || delay_ms < MIN_SEND_DELAY_MS => 0,
+            delay_ms => delay_ms.min(MAX_SEND_DELAY_MS),
+        }
+    }
+
+    /// Returns the queueing to assume for any packet from the peer with this capacity.
+    pub fn get_cost_ms(&self) -> u16 {
+        self.get_send_delay_ms() + u16::from(self.is_congested) * CONGESTION_COST_MS
+    }
+}
+
+/// The time for which an address stays a suspect after a report.
+pub const SUSPICION_MINUTES: u8 = 60;
+
+impl SuspectReport {
+    /// Returns a new report of `address`.
+    pub fn from_address(community: &CommunityId, address: SocketAddr) -> Self {
+        Self::from_digest(compute_address_digest(community, address))
+    }
+
+    pub fn from_digest(digest: AddressDigest) -> Self {
+        Self {
+            digest,
+            remaining_minutes: SUSPICION_MINUTES,
+        }
+    }
+
+    pub fn get_duration(self) -> Duration {
+        Duration::from_secs(60 * u64::from(self.remaining_minutes))
+    }
+}
+
+pub fn compute_address_digest(community: &CommunityId, address: SocketAddr) -> AddressDigest {
+    let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+    let hash = blake3::keyed_hash(&community.0, &encode(&address));
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}

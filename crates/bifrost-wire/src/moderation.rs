@@ -62,7 +62,7 @@ impl Payload for ReviewDecision {
 impl ReviewDecision {
     /// Of two decisions on one edit, the higher stands. An acceptance has published the text, so
     /// it replaces a rejection.
-    pub(crate) fn get_precedence(&self) -> (bool, u64, PeerId) {
+    pub fn get_precedence(&self) -> (bool, u64, PeerId) {
         (
             self.accepted_as.is_some(),
             self.timestamp_ms,
@@ -71,7 +71,7 @@ impl ReviewDecision {
     }
 }
 
-pub(crate) fn check_reason(reason: &str) -> Result<(), RecordError> {
+pub fn check_reason(reason: &str) -> Result<(), RecordError> {
     match reason.len() {
         ..=MAX_REASON_BYTES => Ok(()),
         size => Err(RecordError::TooLarge {
