@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use bifrost_record::{Charter, Identity, Verified};
 use bifrost_sim::store::Snapshot;
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{SimulationConfig, Simulation};
 
 /// The indexes of the peers in [`describe_community`] that the targets use.
 pub const OWNER: usize = 0;
@@ -34,6 +34,6 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
 });
 
 /// Describes 2 moderators, 4 members and 2 guests.
-pub fn describe_community() -> Blueprint {
-    Blueprint::with_roles(1, 2, 4, 2).with_catalog(20)
+pub fn describe_community() -> SimulationConfig {
+    SimulationConfig::with_roles(1, 2, 4, 2).with_catalog(20)
 }

@@ -77,10 +77,10 @@ pub(crate) fn remove_messages(
 
 /// Returns whether `message` serves catalog content other than the edits tagged `own_tags`.
 pub(crate) fn is_foreign_content(message: &Message, own_tags: &[Tag]) -> bool {
-    use BroadcastMessage::{Flood, Push, PushToRoot, Repair};
+    use BroadcastMessage::{Push, PushToRoot, Repair, UnroutedPush};
     match message {
         Message::Broadcast(
-            Push { edit, .. } | PushToRoot { edit, .. } | Flood(edit) | Repair { edit, .. },
+            Push { edit, .. } | PushToRoot { edit, .. } | UnroutedPush(edit) | Repair { edit, .. },
         ) => !own_tags.contains(&Tag::from_signature(&edit.edit.signature)),
         Message::Sync(SyncMessage::Response { .. }) => true,
         _ => false,

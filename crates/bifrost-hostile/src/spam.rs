@@ -49,7 +49,7 @@ impl Host {
         {
             let mut packed = AddressedEdit::pack_whole(&edit);
             packed.edit.signature.0[1][0] ^= 1;
-            self.send_to_neighbors(1, false, BroadcastMessage::Flood(packed));
+            self.send_to_neighbors(1, false, BroadcastMessage::UnroutedPush(packed));
             self.shared.add_count("invalid_signatures");
         }
         Ok(edit.id())
@@ -108,7 +108,7 @@ impl Host {
             content: BatchContent::Packed(Box::new(packed.clone())),
         };
         self.send_to_neighbors(REQUIRED_ACKNOWLEDGEMENTS, false, request);
-        self.send_to_neighbors(1, false, BroadcastMessage::Flood(packed));
+        self.send_to_neighbors(1, false, BroadcastMessage::UnroutedPush(packed));
         self.shared.add_count("injected_edits");
         Ok(edit)
     }

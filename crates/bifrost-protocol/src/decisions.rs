@@ -3,10 +3,10 @@
 use bifrost_record::{EditId, Rank, Signed, VerifiedEdit, decode};
 
 use crate::Context;
-use crate::message::ShortId;
+use crate::message::IdPrefix64;
 use crate::message::moderation::{ModerationMessage, ReviewDecision};
 use crate::message::routing::RoutedContent;
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::store::{StoreError, StoreReader, Table};
 
 pub(crate) const DECISION_PREFIX: u8 = 1;
@@ -56,7 +56,7 @@ impl Context {
     }
 
     /// Sends the decision on `id`, and returns whether there is one.
-    pub(crate) fn answer_with_decision(&mut self, route: &Route, id: &ShortId) -> bool {
+    pub(crate) fn answer_with_decision(&mut self, route: &PeerRoute, id: &IdPrefix64) -> bool {
         let Ok(Some(decision)) = read_signed_decision(&*self.reader, id) else {
             return false;
         };

@@ -8,7 +8,7 @@ use bifrost_record::{EditId, PeerId, Rank, Signature, VerifiedEdit, VideoId, Vid
 use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::transfers::{ConnectionProbe, ReporterKey};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::runtime::{Callback, Continuation};
 use crate::{Acceptance, Context, Event, LinkId};
 
@@ -38,7 +38,7 @@ pub(crate) enum PeerEvent {
 
     // For the component that the content names.
     /// Content for another component arrived; the route leads back to its sender.
-    RoutedContentReceived(Route, Box<RoutedContent>),
+    RoutedContentReceived(PeerRoute, Box<RoutedContent>),
     /// A [`Callback`] has its result.
     RequestCompleted(Continuation),
 

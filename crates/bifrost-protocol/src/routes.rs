@@ -21,7 +21,7 @@ pub(crate) const ROUTE_LIFETIME: Duration = Duration::from_secs(300);
 
 /// A way to reach one peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Route {
+pub(crate) struct PeerRoute {
     pub link: LinkId,
     pub path: Vec<u64>,
 }
@@ -29,7 +29,7 @@ pub(crate) struct Route {
 /// A route that a search found.
 pub(crate) struct KnownRoute {
     pub peer: PeerId,
-    pub route: Route,
+    pub route: PeerRoute,
     /// The time of the last answer along the route, and how long that answer took.
     pub confirmed_at: Instant,
     pub round_trip: Duration,
@@ -38,7 +38,7 @@ pub(crate) struct KnownRoute {
     pub checked_at: Option<Instant>,
 }
 
-impl Route {
+impl PeerRoute {
     /// Returns the route to the neighbor on `link`.
     pub fn from_link(link: LinkId) -> Self {
         Self {
@@ -55,11 +55,11 @@ impl Route {
 
 impl Context {
     /// Returns the link to `peer`, or else the route that a recent search found.
-    pub(crate) fn find_route(&self, peer: &PeerId) -> Option<Route> {
+    pub(crate) fn find_route(&self, peer: &PeerId) -> Option<PeerRoute> {
         let link = self
             .find_link(peer)
             .filter(|link| self.links[link].is_responsive);
-        link.map(Route::from_link)
+        link.map(PeerRoute::from_link)
             .or_else(|| Some(self.find_known_route(peer)?.route.clone()))
     }
 
@@ -77,7 +77,7 @@ impl Context {
     }
 
     /// Returns the measured round-trip time of `route`, or else one that it is unlikely to exceed.
-    pub(crate) fn estimate_round_trip(&self, route: &Route) -> Duration {
+    pub(crate) fn estimate_round_trip(&self, route: &PeerRoute) -> Duration {
         let mut routes = self.routes.iter();
         if let Some(known) = routes.find(|known| known.route == *route && !route.is_direct()) {
             return known.round_trip;
@@ -95,7 +95,7 @@ impl Context {
     }
 
     /// Sends `content` along `route`, without acknowledgement.
-    pub(crate) fn send_routed(&mut self, route: &Route, content: RoutedContent) {
+    pub(crate) fn send_routed(&mut self, route: &PeerRoute, content: RoutedContent) {
         let message = RoutingMessage::Forward {
             route: SourceRoute::new(route.path.clone()),
             content,
@@ -104,7 +104,7 @@ impl Context {
     }
 
     /// Reports `violation`, unless the neighbor on `route` only relayed the content.
-    pub(crate) fn report_routed_violation(&mut self, route: &Route, violation: Violation) {
+    pub(crate) fn report_routed_violation(&mut self, route: &PeerRoute, violation: Violation) {
         if route.is_direct() {
             self.push_event(PeerEvent::ViolationDetected(route.link, violation));
         }

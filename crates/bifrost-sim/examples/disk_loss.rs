@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bifrost_protocol::authoring::{Change, EditRequest};
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 use clap::Parser;
 
 /// When a wiped peer starts, in milliseconds after the heal.
@@ -38,12 +38,13 @@ struct Outcomes {
 
 fn main() {
     let arguments = Arguments::parse();
-    let mut blueprint = Blueprint::with_members(arguments.seed, arguments.peers).with_catalog(100);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+    let mut config =
+        SimulationConfig::with_members(arguments.seed, arguments.peers).with_catalog(100);
+    for (index, spec) in config.peers.iter_mut().enumerate() {
         spec.inbound = index % 3 == 0;
     }
-    blueprint.config.sync.disk_marker = Some(1);
-    let mut simulation = Simulation::new(blueprint);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     let mut outcomes = [Outcomes::default(); START_OFFSETS_MS.len()];
     for round in 0..arguments.rounds {

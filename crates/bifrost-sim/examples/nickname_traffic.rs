@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_protocol::names::Nickname;
 use bifrost_protocol::store::{Store, StoreReader, Table, Write};
 use bifrost_record::encode;
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 const ONLINE_COUNT: usize = 60;
 /// This peer starts without nicknames.
@@ -54,11 +54,11 @@ fn main() {
     let member_count = std::env::args()
         .nth(1)
         .map_or(40_000, |text| text.parse().unwrap());
-    let mut blueprint = Blueprint::with_members(1, member_count);
-    for peer in &mut blueprint.peers[ONLINE_COUNT..] {
+    let mut config = SimulationConfig::with_members(1, member_count);
+    for peer in &mut config.peers[ONLINE_COUNT..] {
         peer.online = false;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     store_nicknames(&mut simulation);
     let started_at = simulation.get_time();

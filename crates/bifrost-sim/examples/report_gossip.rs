@@ -16,7 +16,7 @@ use std::time::Duration;
 use bifrost_protocol::store::{Store, Table};
 use bifrost_protocol::transfers::{HostIdentity, TorrentConnection};
 use bifrost_reputation::{ReportVersion, Transfer};
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 use bifrost_trace::Role;
 use clap::Parser;
 use rand::distr::weighted::WeightedIndex;
@@ -97,9 +97,9 @@ impl Run {
     fn new(options: Options) -> Self {
         let [mut trade_rng, mut churn_rng] =
             [options.seed, !options.seed].map(ChaCha8Rng::seed_from_u64);
-        let mut blueprint = Blueprint::with_members(options.seed, options.peers);
-        blueprint.thread_count = options.threads;
-        for peer in blueprint.peers.iter_mut().skip(1) {
+        let mut config = SimulationConfig::with_members(options.seed, options.peers);
+        config.thread_count = options.threads;
+        for peer in config.peers.iter_mut().skip(1) {
             peer.inbound = churn_rng.random_ratio(1, 3);
             peer.online = churn_rng.random_bool(ONLINE_SHARE);
             if churn_rng.random_ratio(1, 5) {
@@ -112,7 +112,7 @@ impl Run {
         let activity =
             WeightedIndex::new((0..options.peers).map(draw_activity)).expect("positive weights");
         Self {
-            simulation: Simulation::new(blueprint),
+            simulation: Simulation::new(config),
             trade_rng,
             churn_rng,
             activity,

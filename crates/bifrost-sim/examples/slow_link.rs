@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bifrost_protocol::authoring::{Change, EditRequest};
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 use clap::Parser;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -46,11 +46,11 @@ fn main() {
 
 /// Returns the time until the returning peer is ready, and the bytes that it received.
 fn measure_catch_up(arguments: &Arguments, seed: u64) -> (Duration, u64) {
-    let mut blueprint = Blueprint::with_members(seed, PEER_COUNT).with_catalog(50);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(seed, PEER_COUNT).with_catalog(50);
+    for (index, peer) in config.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(60));
     simulation.stop(RETURNING_PEER);

@@ -8,7 +8,7 @@ use bifrost_record::{CommunityId, VideoKey};
 use crate::codec::Effort;
 use crate::database::Database;
 use crate::engine::{Batch, Engine};
-use crate::frame::{Frame, PackedEdit, ShortId, WinnerEntry, shorten_id};
+use crate::frame::{CompressedEdit, Frame, IdPrefix128, WinnerEntry, shorten_id};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
 use crate::pack::{PACKS_PER_COMMIT, Pack, pack_history};
@@ -42,7 +42,7 @@ enum Decision {
     Copy(Frame),
     /// Removes the version that was stored at `position` from the history.
     Evict {
-        edit: PackedEdit,
+        edit: CompressedEdit,
         position: u64,
     },
     /// Removes the versions of a pack from the history.
@@ -268,7 +268,7 @@ fn apply_decision(
             for StoredEdit { edit, .. } in &versions {
                 let ids = list_ids(edit).map(|id| shorten_id(&id));
                 release_ids(batch, pack.key, ids, location, || {
-                    PackedEdit::pack(edit, codec, Effort::Normal)
+                    CompressedEdit::pack(edit, codec, Effort::Normal)
                 })?;
             }
         }
@@ -282,9 +282,9 @@ fn apply_decision(
 fn release_ids(
     batch: &mut Batch,
     key: VideoKey,
-    ids: impl Iterator<Item = ShortId>,
+    ids: impl Iterator<Item = IdPrefix128>,
     location: Location,
-    pack_edit: impl FnOnce() -> PackedEdit,
+    pack_edit: impl FnOnce() -> CompressedEdit,
 ) -> Result<(), StoreError> {
     let winner = batch
         .transaction

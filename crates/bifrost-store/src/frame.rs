@@ -19,25 +19,25 @@ use crate::pack::Pack;
 use crate::short_version::ShortVersion;
 
 /// The first half of an edit id.
-pub(crate) type ShortId = [u8; 16];
+pub(crate) type IdPrefix128 = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {
     Winner {
-        edit: PackedEdit,
+        edit: CompressedEdit,
         position: u64,
         stored_at_ms: u64,
         previous: Option<WinnerEntry>,
     },
     History {
-        edit: PackedEdit,
+        edit: CompressedEdit,
         position: u64,
         stored_at_ms: u64,
         /// The history epoch of a relocated version. `None` means the current one.
         epoch: Option<u64>,
     },
     Retained {
-        edit: PackedEdit,
+        edit: CompressedEdit,
         previous: Option<Location>,
     },
     Metadata {
@@ -56,7 +56,7 @@ pub(crate) enum Frame {
     /// Retains a winner or a version in the history without a second copy. Instead of evicting
     /// that version, the cleaner turns it into a `Retained` frame.
     Pin {
-        id: ShortId,
+        id: IdPrefix128,
         previous: Option<Location>,
     },
     /// Takes the position of a winner, and holds the generation of a video without a valid edit.
@@ -80,7 +80,7 @@ pub(crate) enum Frame {
 
 /// An edit with a compressed body.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PackedEdit {
+pub(crate) struct CompressedEdit {
     pub header: Signed<EditHeader>,
     carried: Vec<CarriedHeader>,
     endorsement: Option<Box<Signed<Endorsement>>>,
@@ -107,7 +107,7 @@ pub(crate) struct WinnerEntry {
 
 impl Frame {
     /// Returns the edit, its position and its `stored_at_ms`; `None` for a pin or an absence.
-    pub fn into_edit(self) -> Result<Option<(PackedEdit, u64, u64)>, StoreError> {
+    pub fn into_edit(self) -> Result<Option<(CompressedEdit, u64, u64)>, StoreError> {
         match self {
             Self::Winner {
                 edit,
@@ -138,7 +138,7 @@ impl Frame {
     ) -> Option<Self> {
         Some(match write {
             Write::Winner { edit, unix_ms } => Self::Winner {
-                edit: PackedEdit::pack(edit, codec, effort),
+                edit: CompressedEdit::pack(edit, codec, effort),
                 position,
                 stored_at_ms: *unix_ms,
                 previous: None,
@@ -155,13 +155,13 @@ impl Frame {
                 previous: None,
             },
             Write::History { edit, unix_ms } => Self::History {
-                edit: PackedEdit::pack(edit, codec, effort),
+                edit: CompressedEdit::pack(edit, codec, effort),
                 position,
                 stored_at_ms: *unix_ms,
                 epoch: None,
             },
             Write::Retain { edit } => Self::Retained {
-                edit: PackedEdit::pack(edit, codec, effort),
+                edit: CompressedEdit::pack(edit, codec, effort),
                 previous: None,
             },
             Write::Metadata { table, key, value } => {
@@ -186,7 +186,7 @@ impl Frame {
     }
 }
 
-impl PackedEdit {
+impl CompressedEdit {
     pub fn pack(edit: &VerifiedEdit, codec: &BodyCodec, effort: Effort) -> Self {
         Self {
             header: edit.header.clone(),
@@ -266,7 +266,7 @@ impl PackedEdit {
         })
     }
 
-    pub fn compute_id(&self, community: &CommunityId) -> ShortId {
+    pub fn compute_id(&self, community: &CommunityId) -> IdPrefix128 {
         shorten_id(&self.header.payload.compute_id(community))
     }
 
@@ -293,6 +293,6 @@ impl WinnerEntry {
     }
 }
 
-pub(crate) fn shorten_id(id: &EditId) -> ShortId {
+pub(crate) fn shorten_id(id: &EditId) -> IdPrefix128 {
     std::array::from_fn(|index| id.0[index])
 }

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::directory::list_numbered_entries;
 use crate::engine::MAX_MEMTABLE_BYTES;
 use crate::error::{convert_decode_error, convert_io_error};
-use crate::frame::ShortId;
+use crate::frame::IdPrefix128;
 use crate::log::{Location, prefetch_range};
 use crate::principals::PrincipalTag;
 
@@ -55,7 +55,7 @@ pub(crate) enum Key<'a> {
     /// [`ChangeEntry`] of the current winner that was stored at a position.
     Change(u64),
     /// [`Location`] of a winner or of a version in the history, by its edit id or restoration id.
-    Edit(ShortId),
+    Edit(IdPrefix128),
     /// [`HistoryEntry`] of the version that was stored at a position.
     History(VideoKey, u64),
     /// [`Location`] of a table's value.
@@ -65,9 +65,9 @@ pub(crate) enum Key<'a> {
     /// No value. The last field is the low half of the copy's position, or 0 for retained edits.
     Principal(PrincipalTag, VideoKey, u32),
     /// [`Location`] of a retained edit, or of its pin.
-    Retained(ShortId),
+    Retained(IdPrefix128),
     /// No value. It sorts between the video's `History` keys of the positions 0 and 1.
-    RetainedByVideo(VideoKey, ShortId),
+    RetainedByVideo(VideoKey, IdPrefix128),
     /// [`crate::frame::WinnerEntry`].
     Winner(VideoKey),
 }
@@ -76,7 +76,7 @@ pub(crate) enum Key<'a> {
 pub(crate) struct ChangeEntry {
     pub key: VideoKey,
     /// The id of the version, or zeros for an absence.
-    pub id: ShortId,
+    pub id: IdPrefix128,
     pub stored_at_seconds: u64,
 }
 

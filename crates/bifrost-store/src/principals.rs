@@ -6,7 +6,7 @@ use bifrost_catalog::store::{Principal, StoreError, list_dated_principals};
 use bifrost_record::{CommunityId, VideoKey};
 
 use crate::StoredEdit;
-use crate::frame::{Frame, PackedEdit};
+use crate::frame::{CompressedEdit, Frame};
 use crate::index::{Index, Key, get_key_suffix};
 use crate::pack::Pack;
 
@@ -26,7 +26,7 @@ pub(crate) fn list_frame_keys(frame: &Frame, community: &CommunityId) -> Vec<Key
 
 /// Lists the index keys of the principals of the copy of `edit` that was stored at `position`.
 pub(crate) fn list_copy_keys(
-    edit: &PackedEdit,
+    edit: &CompressedEdit,
     community: &CommunityId,
     position: u64,
 ) -> Vec<Key<'static>> {

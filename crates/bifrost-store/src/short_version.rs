@@ -4,10 +4,10 @@ use bifrost_catalog::store::WinnerVersion;
 use bifrost_record::{AnchorRank, FixRank, Rank, RecordId};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{ShortId, shorten_id};
+use crate::frame::{IdPrefix128, shorten_id};
 
 /// The term, fix number, protection, timestamp and id of a fix of record format 1.
-type LegacyAnchor = (u64, u64, bool, u64, ShortId);
+type LegacyAnchor = (u64, u64, bool, u64, IdPrefix128);
 
 /// A generation and a rank, with short ids.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub(crate) struct ShortVersion {
     prefix: Prefix,
     edit_number: u64,
     timestamp_ms: u64,
-    id: ShortId,
+    id: IdPrefix128,
 }
 
 /// All that precedes the edit's own group. The first two variants are format 3's `Option`.
@@ -25,10 +25,10 @@ enum Prefix {
     Legacy(LegacyAnchor),
     Full {
         generation: u64,
-        restoration_id: Option<ShortId>,
+        restoration_id: Option<IdPrefix128>,
         anchor: Option<Anchor>,
         /// The fix number and the id.
-        fix: Option<(u64, ShortId)>,
+        fix: Option<(u64, IdPrefix128)>,
     },
     /// The video has no winner, and the edit's group is zero.
     Absent {
@@ -39,7 +39,7 @@ enum Prefix {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Anchor {
     Legacy(LegacyAnchor),
-    Protected { fix_time: u64, id: ShortId },
+    Protected { fix_time: u64, id: IdPrefix128 },
 }
 
 impl ShortVersion {
@@ -66,17 +66,17 @@ impl ShortVersion {
             prefix: Prefix::Absent { generation },
             edit_number: 0,
             timestamp_ms: 0,
-            id: ShortId::default(),
+            id: IdPrefix128::default(),
         }
     }
 
     /// Returns the id under which the version is shown, or `None` for an absence.
-    pub fn get_version_id(&self) -> Option<ShortId> {
+    pub fn get_version_id(&self) -> Option<IdPrefix128> {
         self.list_ids().last()
     }
 
     /// Lists the id of the edit, and then that of its restoration, as far as they exist.
-    pub fn list_ids(&self) -> impl Iterator<Item = ShortId> + use<> {
+    pub fn list_ids(&self) -> impl Iterator<Item = IdPrefix128> + use<> {
         let ids = match self.prefix {
             Prefix::Absent { .. } => [None, None],
             Prefix::Full { restoration_id, .. } => [Some(self.id), restoration_id],
@@ -144,6 +144,6 @@ impl Anchor {
     }
 }
 
-fn pad_id(id: ShortId) -> RecordId {
+fn pad_id(id: IdPrefix128) -> RecordId {
     RecordId(std::array::from_fn(|index| *id.get(index).unwrap_or(&0)))
 }

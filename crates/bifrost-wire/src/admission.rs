@@ -6,7 +6,7 @@ use bifrost_catalog::packing::AddressedEdit;
 use bifrost_record::{Endorsement, Signed, encode};
 use serde::{Deserialize, Serialize};
 
-use super::ShortId;
+use super::IdPrefix64;
 
 /// The messages between neighbors.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,13 +45,13 @@ pub enum AdmissionMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum EndorsementMessage {
     Request {
-        id: ShortId,
+        id: IdPrefix64,
         edit: Box<AddressedEdit>,
         /// Whether the edit was first refused during an attack. It then competes only for the
         /// reduced allowance, so that the backlog of an attack is not admitted afterwards.
         is_from_attack: bool,
     },
-    Answer(ShortId, Answer),
+    Answer(IdPrefix64, Answer),
 }
 
 /// A member's decision.

@@ -6,7 +6,7 @@ use bifrost_record::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ShortId;
+use super::IdPrefix64;
 
 /// The messages that replicate authority records.
 #[derive(Debug, Serialize, Deserialize)]
@@ -14,9 +14,9 @@ pub enum AuthorityMessage {
     /// The digest of the sender's role table.
     Summary(Summary),
     /// The sender has these new records.
-    Announce(Vec<ShortId>),
+    Announce(Vec<IdPrefix64>),
     /// Asks for announced records.
-    Request(Vec<ShortId>),
+    Request(Vec<IdPrefix64>),
     /// Pushed or requested records.
     Records(Vec<AuthorityRecord>),
     /// One step of a reconciliation.
@@ -137,7 +137,7 @@ impl Summary {
 }
 
 impl IdRange {
-    pub fn from_short_id(id: ShortId) -> Self {
+    pub fn from_short_id(id: IdPrefix64) -> Self {
         Self {
             prefix_bits: 64,
             prefix: u64::from_be_bytes(id),

@@ -23,7 +23,7 @@ pub enum BroadcastMessage {
         edit: AddressedEdit,
     },
     /// An edit that spreads by gossip, because no stripe may carry it.
-    Flood(AddressedEdit),
+    UnroutedPush(AddressedEdit),
     /// The answer to `Pull` or `PullWhole`, and its copies for the receiver's descendants. `stripe` is
     /// [`STRIPE_COUNT`] for an edit that came by gossip.
     Repair {

@@ -96,9 +96,9 @@ impl Message {
 }
 
 /// The first 8 bytes of a record id.
-pub type ShortId = [u8; 8];
+pub type IdPrefix64 = [u8; 8];
 
 /// Returns the first 8 bytes of `id`.
-pub fn shorten_id(id: &RecordId) -> ShortId {
+pub fn shorten_id(id: &RecordId) -> IdPrefix64 {
     id.get_prefix().to_be_bytes()
 }

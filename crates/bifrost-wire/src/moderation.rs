@@ -5,15 +5,15 @@ use bifrost_record::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::ShortId;
+use super::IdPrefix64;
 
 /// The messages of this module. All travel along routes, and their senders repeat them.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ModerationMessage {
     /// The change ids of edits that await review, each with whether its author is a member.
-    Offer(Vec<(ShortId, bool)>),
+    Offer(Vec<(IdPrefix64, bool)>),
     /// A moderator asks for offered edits.
-    Request(Vec<ShortId>),
+    Request(Vec<IdPrefix64>),
     Submit(Box<Edit>),
     Decision(Box<Signed<ReviewDecision>>),
     /// Sent only to a neighbor, and reliably.

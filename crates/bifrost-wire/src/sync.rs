@@ -13,7 +13,7 @@ use bifrost_record::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::ShortId;
+use super::IdPrefix64;
 use super::prefix::{CHILD_COUNT, CatalogHashes, Prefix, Reference, Salt, ShortHash, ShortKey};
 use crate::voucher::{GenerationClaim, MAX_CLAIM_COUNT};
 
@@ -360,7 +360,7 @@ impl RemainingRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VersionsRequest {
     pub query: HistoryQuery,
-    pub known_ids: Vec<ShortId>,
+    pub known_ids: Vec<IdPrefix64>,
 }
 
 impl VersionsRequest {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bifrost_protocol::store::{Store, StoreReader, WinnerSummary, Write};
 use bifrost_record::{EditKind, VideoKey};
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{SimulationConfig, START_UNIX_MS, Simulation, make_body, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
@@ -32,8 +32,8 @@ const UNSAFE_SYMBOL_BYTES: usize = 9 + 4 + 1;
 fn main() {
     let argument = std::env::args().nth(1);
     let video_count = argument.map_or(2_000_000, |text| text.parse().expect("a video count"));
-    let blueprint = Blueprint::with_members(1, SOURCE_COUNT + 1).with_catalog(video_count);
-    let mut simulation = Simulation::new(blueprint);
+    let config = SimulationConfig::with_members(1, SOURCE_COUNT + 1).with_catalog(video_count);
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.set_bandwidth(SUBJECT, 20_000_000);
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::body::PackedBody;
 use super::header::{Lineage, SignerReference};
-use super::{AddressedEdit, PackedEdit};
+use super::{AddressedEdit, DeltaEdit};
 
 const HAS_BASE: u8 = 1 << 0;
 const IS_REVERT: u8 = 1 << 1;
@@ -97,7 +97,7 @@ impl<'de> Visitor<'de> for FieldVisitor {
         Ok(AddressedEdit {
             base,
             is_revert: has_flag(IS_REVERT),
-            edit: PackedEdit {
+            edit: DeltaEdit {
                 signature,
                 lineage: lineage.unwrap_or(Lineage::Successor),
                 author,

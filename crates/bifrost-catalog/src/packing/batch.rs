@@ -15,7 +15,7 @@ use super::body::{flatten, unflatten};
 use super::header::{Ancestry, Lineage, SignerReference};
 use super::page::{compress_page, decompress_page};
 use super::script::EditScript;
-use super::{PackedEdit, PackedEndorsement, get_base_timestamp};
+use super::{DeltaEdit, PackedEndorsement, get_base_timestamp};
 
 const TEXT_COMPRESSION_LEVEL: i32 = 9;
 /// A batch with more text uses zstd, because the text model, at 5 MB/s, would need more than one core
@@ -78,7 +78,7 @@ pub struct BatchReader {
 impl BatchWriter {
     pub fn pack_edit(&mut self, edit: &Edit, base: DeltaBase, roles: &RoleTable) -> BatchedEdit {
         let text = flatten(&edit.body);
-        let pack_header = |base| PackedEdit::pack_header(edit, base, Some(roles), ());
+        let pack_header = |base| DeltaEdit::pack_header(edit, base, Some(roles), ());
         let (header, base_bytes, matches) = match base {
             DeltaBase::Absent => (pack_header(None), 0, Vec::new()),
             DeltaBase::Known(base) => {
@@ -94,7 +94,7 @@ impl BatchWriter {
                 salt,
                 ancestry,
             } => {
-                let header = PackedEdit {
+                let header = DeltaEdit {
                     lineage: Lineage::infer(edit, ancestry),
                     ..pack_header(None)
                 };
@@ -165,7 +165,7 @@ impl BatchReader {
         self.timestamp_ms = self.timestamp_ms.wrapping_add_signed(edit.timestamp_ms);
         let insertions = self.take_text(edit.script.count_inserted_bytes())?;
         let summary = self.take_text(edit.summary_bytes.into())?;
-        let header = PackedEdit {
+        let header = DeltaEdit {
             signature: self.signatures.next()?,
             lineage: edit.lineage,
             author: edit.author,

@@ -4,7 +4,7 @@
 //! from a version that it holds (the *base*), the hashes and counters from the body and the base,
 //! and a member's key and grant from a prefix. A short reference that resolves to the wrong thing
 //! makes the signature check fail, so a collision, chosen or not, costs one retry with
-//! [`PackedEdit::pack_whole`].
+//! [`DeltaEdit::pack_whole`].
 
 mod addressed;
 mod batch;
@@ -32,7 +32,7 @@ pub use references::References;
 
 /// An edit, less what the receiver can derive from a base and its role table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PackedEdit<B = PackedBody> {
+pub struct DeltaEdit<B = PackedBody> {
     /// The signature of the header.
     pub signature: Signature,
     lineage: Lineage,
@@ -59,7 +59,7 @@ pub struct AddressedEdit {
     base: Option<([u8; 4], [u8; 2])>,
     /// Whether the body is packed against that of the base's parent.
     is_revert: bool,
-    pub edit: PackedEdit,
+    pub edit: DeltaEdit,
 }
 
 /// Why a packed edit did not yield a verified one.
@@ -73,7 +73,7 @@ pub enum UnpackError {
     Invalid(String),
 }
 
-impl<B> PackedEdit<B> {
+impl<B> DeltaEdit<B> {
     fn pack_header(
         edit: &Edit,
         base: Option<&VerifiedEdit>,
@@ -158,7 +158,7 @@ impl<B> PackedEdit<B> {
     }
 }
 
-impl PackedEdit {
+impl DeltaEdit {
     /// Packs `edit` for a receiver that holds `base`, any version of the same video. With `roles`,
     /// members' keys become prefixes.
     pub fn pack(edit: &Edit, base: Option<&VerifiedEdit>, roles: Option<&RoleTable>) -> Self {
@@ -205,7 +205,7 @@ impl AddressedEdit {
         Self {
             base: base.map(get_prefixes),
             is_revert: false,
-            edit: PackedEdit::pack(edit, base, roles),
+            edit: DeltaEdit::pack(edit, base, roles),
         }
     }
 
@@ -214,7 +214,7 @@ impl AddressedEdit {
         Self {
             base: None,
             is_revert: false,
-            edit: PackedEdit::pack_whole(edit),
+            edit: DeltaEdit::pack_whole(edit),
         }
     }
 
@@ -335,7 +335,7 @@ mod tests {
             let (mut writer, mut page, mut batched_pairs) = (BatchWriter::default(), Vec::new(), Vec::new());
             for edit in &versions {
                 for base in versions.iter().map(Some).chain([None]) {
-                    let unpacked = PackedEdit::pack(edit, base, Some(&roles)).unpack(&COMMUNITY, base, &roles);
+                    let unpacked = DeltaEdit::pack(edit, base, Some(&roles)).unpack(&COMMUNITY, base, &roles);
                     prop_assert_eq!(unpacked.as_ref(), Some(&**edit));
                     let addressed = AddressedEdit { is_revert: edit.body.deleted, ..AddressedEdit::pack(edit, base, Some(&roles)) };
                     prop_assert_eq!(bifrost_record::decode::<AddressedEdit>(&encode(&addressed)).unwrap(), addressed);

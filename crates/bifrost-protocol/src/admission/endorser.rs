@@ -18,9 +18,9 @@ use crate::message::admission::{
     exceeds_attack_limit,
 };
 use crate::message::membership::RequestKind;
-use crate::message::{ShortId, Violation, shorten_id};
+use crate::message::{IdPrefix64, Violation, shorten_id};
 use crate::packing::{AddressedEdit, UnpackError};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::trust::allowance_meter::Applicant;
 use crate::trust::flows::DEFERRAL_COUNTER_STEP;
@@ -98,8 +98,8 @@ impl Admission {
     pub(super) fn handle_endorsement_request(
         &mut self,
         context: &mut Context,
-        route: &Route,
-        id: ShortId,
+        route: &PeerRoute,
+        id: IdPrefix64,
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<(), Violation> {
@@ -132,7 +132,7 @@ impl Admission {
     fn decide_endorsement(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         edit: &AddressedEdit,
         is_from_attack: bool,
     ) -> Result<Answer, Violation> {

@@ -16,7 +16,7 @@ pub use crate::message::admission::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, QuotaEntry, Wait,
 };
 use crate::message::routing::RoutedContent;
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::runtime::AdmissionTimer;
 use crate::scheduler::quotas::{Quota, Resource};
 pub use crate::trust::allowance::AllowanceStatus;
@@ -43,7 +43,7 @@ impl Admission {
     ) -> Result<(), Violation> {
         match message {
             AdmissionMessage::Endorsement(message) => {
-                self.handle_endorsement_message(context, &Route::from_link(link), message)?
+                self.handle_endorsement_message(context, &PeerRoute::from_link(link), message)?
             }
             AdmissionMessage::AttackNotice => self.handle_attack_notice(context, link),
             AdmissionMessage::Demand => self.record_refused_demand(context, link),
@@ -73,7 +73,7 @@ impl Admission {
     pub(crate) fn handle_endorsement_message(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         message: EndorsementMessage,
     ) -> Result<(), Violation> {
         match message {
@@ -117,7 +117,7 @@ impl Admission {
     fn send_endorsement_message(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         message: EndorsementMessage,
     ) {
         if route.is_direct() {

@@ -13,7 +13,7 @@ use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::membership::RequestKind;
 use crate::message::routing::{MAX_SEARCH_KEYS, SearchTarget};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::{Context, Instant, LinkId};
 
@@ -132,7 +132,10 @@ impl Admission {
 
     /// Returns the nearest reachable member that may hold unspent bytes from this peer. Searches
     /// for one if none is reachable.
-    pub(super) fn find_payable_member(&mut self, context: &mut Context) -> Option<(PeerId, Route)> {
+    pub(super) fn find_payable_member(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<(PeerId, PeerRoute)> {
         let now = context.now;
         let mut members = self.list_payable_members(context);
         let nearest = self.list_payment_routes(context).into_iter().next();
@@ -157,7 +160,7 @@ impl Admission {
     }
 
     /// Lists the reachable payable members, the nearest first.
-    fn list_payment_routes(&self, context: &Context) -> Vec<(PeerId, Route)> {
+    fn list_payment_routes(&self, context: &Context) -> Vec<(PeerId, PeerRoute)> {
         let members = self.list_payable_members(context).into_iter();
         let mut routes: Vec<_> = members
             .filter_map(|member| Some((member, context.find_route(&member)?)))

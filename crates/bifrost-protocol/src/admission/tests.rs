@@ -8,7 +8,7 @@ fn member_endorses_a_guests_edit_only_when_ready() {
     for is_ready in [false, true] {
         let mut fixture = Fixture::new(MEMBER, Admission::default());
         fixture.context.status.is_ready = is_ready;
-        let route = Route::from_link(fixture.add_link(GUEST));
+        let route = PeerRoute::from_link(fixture.add_link(GUEST));
         let edit = fixture.sign_edit(GUEST, None, "pending");
         let token_count = fixture.context.get_allowance_status().available_tokens;
         let request = EndorsementMessage::Request {

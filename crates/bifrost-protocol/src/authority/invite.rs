@@ -18,7 +18,7 @@ use crate::message::authority::{
     AuthorityMessage, InviteMessage, InviteProof, InviteRefusal, Redemption,
 };
 use crate::message::routing::{RoutedContent, SearchTarget};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::store::{StoreError, Table, visit_metadata};
 use crate::{Channel, Context};
@@ -171,7 +171,7 @@ impl AuthorityComponent {
     pub(crate) fn handle_invite_message(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         message: InviteMessage,
     ) -> Result<(), Violation> {
         let (proof, redemption) = match message {

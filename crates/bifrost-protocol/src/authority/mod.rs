@@ -32,7 +32,7 @@ pub use crate::message::authority::{
     AuthorityMessage, IdRange, InviteMessage, InviteProof, InviteRefusal, PullRequest, PullSalt,
     RangeDigest, Redemption, Summary,
 };
-pub use crate::message::{ShortId, shorten_id};
+pub use crate::message::{IdPrefix64, shorten_id};
 use crate::runtime::AuthorityTimer;
 pub use crate::store::load_role_table;
 use crate::store::{StoreError, Table};

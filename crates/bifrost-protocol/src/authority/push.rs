@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bifrost_record::{AuthorityRecord, VerifiedAuthority, encode};
 
-use super::{AuthorityComponent, AuthorityTimer, MAX_BATCH_COUNT, ShortId, shorten_id};
+use super::{AuthorityComponent, AuthorityTimer, IdPrefix64, MAX_BATCH_COUNT, shorten_id};
 use crate::message::authority::{AuthorityMessage, IdRange};
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
@@ -29,12 +29,12 @@ pub(super) struct PushState {
     /// The budgets of grants and of all other records.
     flood_limits: [TokenBucket; 2],
     /// The records to announce, each with the links that are known to have it.
-    unannounced: BTreeMap<ShortId, Vec<LinkId>>,
+    unannounced: BTreeMap<IdPrefix64, Vec<LinkId>>,
     /// Whether there were too many records to announce, so that neighbors get a summary.
     has_overflowed: bool,
     next_announcement_at: Instant,
     /// The time of each outstanding request, and the links that announced the record.
-    requests: BTreeMap<ShortId, (Instant, Vec<LinkId>)>,
+    requests: BTreeMap<IdPrefix64, (Instant, Vec<LinkId>)>,
 }
 
 impl Default for PushState {
@@ -144,7 +144,7 @@ impl AuthorityComponent {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        ids: Vec<ShortId>,
+        ids: Vec<IdPrefix64>,
     ) {
         let mut requested_ids = Vec::new();
         for id in ids {
@@ -186,7 +186,7 @@ impl AuthorityComponent {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        ids: &[ShortId],
+        ids: &[IdPrefix64],
     ) {
         let records = ids.iter().filter_map(|id| {
             IdRange::from_short_id(*id)

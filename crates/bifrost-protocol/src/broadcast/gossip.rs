@@ -76,6 +76,6 @@ impl Broadcast {
             },
             1,
         );
-        self.send_edit(context, tag, links, BroadcastMessage::Flood);
+        self.send_edit(context, tag, links, BroadcastMessage::UnroutedPush);
     }
 }

@@ -193,7 +193,7 @@ impl Membership {
     /// Lets the neighbor on the closed `link` return, if it has earned that.
     pub(super) fn record_former_neighbor(&mut self, context: &Context, link: &Link) {
         if !link.is_trusted
-            && !link.suspicion.has_offended
+            && !link.suspicion.has_violation
             && context.now - link.opened_at >= MIN_CLEAN_LINK_AGE
         {
             let digests = &mut self.suspect_links.former_digests;

@@ -54,11 +54,11 @@ impl Membership {
         let is_author = (context.links.get(&link))
             .is_some_and(|link| !link.is_trusted && link.peer == edit.author());
         if is_author && edit.endorsement.is_none() && context.is_attack_assumed(link) {
-            self.close_offending_link(context, link, "unendorsed_push");
+            self.close_violating_link(context, link, "unendorsed_push");
         }
     }
 
-    pub(crate) fn close_offending_link(
+    pub(crate) fn close_violating_link(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -74,7 +74,7 @@ impl Membership {
         let Some(state) = context.links.get_mut(&link) else {
             return;
         };
-        state.suspicion.has_offended = true;
+        state.suspicion.has_violation = true;
         let report = SuspectReport::from_digest(state.suspicion.digest);
         if self.is_report_new(context, report) {
             self.insert_suspect(context, report);

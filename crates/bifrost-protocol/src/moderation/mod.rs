@@ -28,7 +28,7 @@ use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
 use crate::message::routing::{RoutedContent, SearchTarget};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::runtime::ModerationTimer;
 use crate::store::StoreError;
 pub use decision::MergeInput;
@@ -61,7 +61,7 @@ impl Moderation {
     pub(crate) fn handle_moderation_message(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         message: ModerationMessage,
     ) -> Result<(), Violation> {
         let check_count = |count: usize| match count {
@@ -121,7 +121,7 @@ impl Moderation {
     fn send_moderation_message(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         message: ModerationMessage,
     ) {
         context.send_routed(route, RoutedContent::Moderation(message));

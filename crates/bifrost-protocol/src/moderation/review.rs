@@ -12,8 +12,8 @@ use crate::Context;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::errors::CommandError;
 use crate::message::moderation::ModerationMessage;
-use crate::message::{ShortId, Violation, shorten_id};
-use crate::routes::Route;
+use crate::message::{IdPrefix64, Violation, shorten_id};
+use crate::routes::PeerRoute;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreError, Table, visit_metadata};
 
@@ -66,7 +66,7 @@ pub struct ReviewPage {
 #[derive(Default)]
 pub(super) struct ReviewQueue {
     /// By change id, so that an edit and its reapplications are reviewed once.
-    entries: BTreeMap<ShortId, Entry>,
+    entries: BTreeMap<IdPrefix64, Entry>,
 }
 
 struct Entry {
@@ -84,7 +84,7 @@ impl ReviewQueue {
         self.entries.is_empty()
     }
 
-    pub fn list_offers(&self) -> impl Iterator<Item = (ShortId, bool)> {
+    pub fn list_offers(&self) -> impl Iterator<Item = (IdPrefix64, bool)> {
         self.entries
             .iter()
             .map(|(id, entry)| (*id, entry.author_class == AuthorClass::Member))
@@ -179,7 +179,7 @@ impl Moderation {
     pub(super) fn read_queued_edit(
         &self,
         context: &Context,
-        id: &ShortId,
+        id: &IdPrefix64,
     ) -> Result<Option<VerifiedEdit>, StoreError> {
         let Some(entry) = self.queue.entries.get(id) else {
             return Ok(None);
@@ -195,8 +195,8 @@ impl Moderation {
     pub(super) fn handle_review_offer(
         &mut self,
         context: &mut Context,
-        route: &Route,
-        items: &[(ShortId, bool)],
+        route: &PeerRoute,
+        items: &[(IdPrefix64, bool)],
     ) {
         if !context.roles.is_moderator(&context.peer_id()) {
             return;

@@ -18,8 +18,8 @@ use crate::backoff::Backoff;
 use crate::collections::push_bounded;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::message::moderation::ModerationMessage;
-use crate::message::{ShortId, shorten_id};
-use crate::routes::Route;
+use crate::message::{IdPrefix64, shorten_id};
+use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreError, Table, visit_metadata};
@@ -226,8 +226,8 @@ impl Moderation {
     pub(super) fn handle_review_request(
         &mut self,
         context: &mut Context,
-        route: &Route,
-        ids: &[ShortId],
+        route: &PeerRoute,
+        ids: &[IdPrefix64],
     ) {
         for id in ids {
             let state = &mut self.submissions;

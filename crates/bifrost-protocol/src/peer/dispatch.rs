@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use crate::message::routing::RoutedContent;
 use crate::message::{Message, Violation};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::{CloseReason, LinkId, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Peer};
 
@@ -183,7 +183,7 @@ impl Peer {
         }
     }
 
-    pub(super) fn handle_routed_message(&mut self, route: &Route, content: RoutedContent) {
+    pub(super) fn handle_routed_message(&mut self, route: &PeerRoute, content: RoutedContent) {
         let context = &mut self.context;
         let result = match content {
             RoutedContent::Invite(message) => self

@@ -157,7 +157,7 @@ impl Peer {
                 self.membership.check_refused_push(context, link, &edit)
             }
             PeerEvent::PauseIgnored(link, label) => {
-                self.membership.close_offending_link(context, link, label)
+                self.membership.close_violating_link(context, link, label)
             }
             PeerEvent::AddressContacted(address) => {
                 self.membership.record_contact(context, address)

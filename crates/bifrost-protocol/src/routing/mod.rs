@@ -20,7 +20,7 @@ use crate::message::Violation;
 use crate::message::routing::MAX_SEARCH_KEYS;
 pub use crate::message::routing::{Presence, RoutedContent, RoutingMessage, SearchTarget};
 use crate::message::source_route::check_hop_count;
-use crate::routes::{KnownRoute, Route};
+use crate::routes::{KnownRoute, PeerRoute};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
 
@@ -109,7 +109,7 @@ impl Routing {
             RoutingMessage::Forward { mut route, content } => {
                 route.check_length(MAX_HOP_COUNT)?;
                 let Some(&next_link) = route.path.last() else {
-                    let route = Route {
+                    let route = PeerRoute {
                         link,
                         path: route.return_path,
                     };
@@ -137,7 +137,7 @@ impl Routing {
     fn handle_routed_content(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         content: RoutedContent,
     ) -> Result<(), Violation> {
         match content {
@@ -186,7 +186,7 @@ impl Routing {
         if is_target && !self.answered_nonces.contains(&nonce) {
             push_bounded(&mut self.answered_nonces, nonce, MAX_CACHED_COUNT);
             let path = return_path.clone();
-            self.send_presence(context, &Route { link, path }, nonce);
+            self.send_presence(context, &PeerRoute { link, path }, nonce);
         }
         if return_path.len() < MAX_HOP_COUNT && (budget > 0 || !is_target) {
             return_path.push(link.0);
@@ -194,7 +194,7 @@ impl Routing {
         }
     }
 
-    fn send_presence(&mut self, context: &mut Context, route: &Route, nonce: [u8; 8]) {
+    fn send_presence(&mut self, context: &mut Context, route: &PeerRoute, nonce: [u8; 8]) {
         let peer = context.peer_id();
         let address = (context.get_public_address()).filter(|_| context.roles.is_member(&peer));
         let presence = Presence {
@@ -249,7 +249,7 @@ impl Routing {
     fn handle_presence(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         presence: Signed<Presence>,
     ) -> Result<(), Violation> {
         let Presence {

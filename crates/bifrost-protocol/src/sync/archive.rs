@@ -13,7 +13,7 @@ use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::sync::ArchiveMessage;
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::scheduler::quotas::{Account, Resource};
 
 /// The wait for a search and one request, each over up to four hops and back.
@@ -107,7 +107,7 @@ impl Synchronizer {
     pub(crate) fn handle_archive_message(
         &mut self,
         context: &mut Context,
-        route: &Route,
+        route: &PeerRoute,
         message: ArchiveMessage,
     ) -> Result<(), Violation> {
         match message {

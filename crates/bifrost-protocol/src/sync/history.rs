@@ -17,7 +17,7 @@ use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
 use crate::message::routing::RoutedContent;
 use crate::message::sync::{ArchiveMessage, HistoryQuery, Request};
-use crate::routes::Route;
+use crate::routes::PeerRoute;
 use crate::store::StoreError;
 use crate::{Context, LinkId};
 
@@ -147,7 +147,7 @@ impl Synchronizer {
         &mut self,
         context: &mut Context,
         peer: &PeerId,
-        route: &Route,
+        route: &PeerRoute,
     ) {
         let mut messages = Vec::new();
         for (number, lookup) in &mut self.histories.0 {

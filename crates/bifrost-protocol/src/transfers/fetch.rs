@@ -8,7 +8,7 @@ use bifrost_record::{CommunityId, PeerId, RecordError, encode};
 use bifrost_reputation::{ReportDigest, ReportVersion};
 use rand::RngExt;
 
-use super::route::Route;
+use super::route::ReportRoute;
 use super::serve::DIAL_COST_BYTES;
 use super::storage::{PreparedReport, read_report};
 use super::{Transfers, TransfersTimer};
@@ -44,7 +44,7 @@ const MAJOR_UPDATE_FACTOR: f64 = 1.25;
 #[derive(Clone)]
 struct Source {
     version: ReportVersion,
-    route: Route,
+    route: ReportRoute,
     accepts_delta: bool,
     accepts_redirect: bool,
     is_dialed: bool,
@@ -94,7 +94,7 @@ impl Default for FetchState {
 
 impl Fetch {
     /// Adds a source behind the others of the same trust. It replaces one at the same peer.
-    fn add_source(&mut self, version: ReportVersion, route: Route) {
+    fn add_source(&mut self, version: ReportVersion, route: ReportRoute) {
         self.sources.retain(|old| {
             old.route.peers[0] != route.peers[0] || old.route.is_trusted && !route.is_trusted
         });
@@ -116,7 +116,7 @@ impl Transfers {
         context: &mut Context,
         key: ReporterKey,
         version: ReportVersion,
-        route: Route,
+        route: ReportRoute,
     ) {
         if self.is_report_needed(context, key) && self.is_version_useful(context, key, version) {
             let fetch = self.fetch.fetches.entry(key).or_default();
@@ -126,7 +126,7 @@ impl Transfers {
     }
 
     /// Fetches the version of `walk` along `route`, and then continues `walk`.
-    pub(super) fn fetch_replica(&mut self, context: &mut Context, route: Route, walk: Walk) {
+    pub(super) fn fetch_replica(&mut self, context: &mut Context, route: ReportRoute, walk: Walk) {
         let (key, fetches) = (walk.key, &mut self.fetch.fetches);
         if fetches.len() >= MAX_FETCH_COUNT / if walk.is_trusted { 1 } else { 4 } {
             return;

@@ -10,7 +10,7 @@ use bifrost_record::Signed;
 use bifrost_reputation::TransferReport;
 
 use super::Transfers;
-use super::route::Route;
+use super::route::ReportRoute;
 use crate::collections::push_bounded;
 use crate::message::sync::DiskState;
 use crate::message::transfers::{ReportMessage, ReporterKey};
@@ -76,7 +76,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         key: ReporterKey,
-        route: Route,
+        route: ReportRoute,
     ) {
         let reports = &mut self.recovery.displaced_reports;
         let index = (reports.iter()).position(|report| key == (&report.payload.reporter).into());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_reputation::ReportVersion;
 
 use super::Transfers;
-use super::route::Route;
+use super::route::ReportRoute;
 use crate::collections::push_bounded;
 use crate::message::transfers::{Introduction, ReportMessage, ReporterKey, Walk, WalkPurpose};
 use crate::{Context, Instant};
@@ -31,7 +31,7 @@ const MAX_MATCH_COUNT: usize = 3;
 struct Registration {
     key: ReporterKey,
     introduction: Introduction,
-    route: Route,
+    route: ReportRoute,
     expires_at: Instant,
 }
 
@@ -84,7 +84,7 @@ impl Transfers {
         walk: &mut Walk,
         introduction: Introduction,
     ) {
-        let (key, route) = (walk.key, Route::from_walk(walk, 0));
+        let (key, route) = (walk.key, ReportRoute::from_walk(walk, 0));
         let registration = Registration {
             key,
             introduction,

@@ -26,7 +26,7 @@ pub(super) const QUERY_COST_BYTES: usize = 500;
 
 /// A way to reach a peer, and the trust of the work that is done for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Route {
+pub(super) struct ReportRoute {
     /// The destination first, and a neighbor last.
     pub peers: Vec<KeyPrefix>,
     pub is_trusted: bool,
@@ -41,7 +41,7 @@ impl Transfers {
         &mut self,
         context: &mut Context,
         key: ReporterKey,
-        route: Route,
+        route: ReportRoute,
         content: ReportMessage,
     ) {
         self.forward_on_route(
@@ -69,7 +69,7 @@ impl Transfers {
             return Ok(());
         }
         let key = message.key;
-        let route = Route {
+        let route = ReportRoute {
             peers: message.route.return_path,
             is_trusted: message.is_trusted,
         };
@@ -155,7 +155,7 @@ impl Transfers {
     }
 }
 
-impl Route {
+impl ReportRoute {
     /// Returns the route from the receiver of `walk` back to `visited[index]`.
     pub fn from_walk(walk: &Walk, index: u8) -> Self {
         Self {

@@ -4,7 +4,7 @@ use bifrost_record::encode;
 use bifrost_reputation::ReportDelta;
 
 use super::Transfers;
-use super::route::{PACKET_OVERHEAD_BYTES, Route};
+use super::route::{PACKET_OVERHEAD_BYTES, ReportRoute};
 use super::storage::read_report;
 use crate::Context;
 use crate::message::transfers::{FetchAnswer, FetchRequest, ReportMessage, ReporterKey};
@@ -23,7 +23,7 @@ impl Transfers {
         context: &mut Context,
         key: ReporterKey,
         request: FetchRequest,
-        route: Route,
+        route: ReportRoute,
     ) {
         let FetchRequest {
             fetch_id,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_reputation::ReportVersion;
 
 use super::Transfers;
-use super::route::{MAX_ROUTE_LENGTH, Route, check_route_length};
+use super::route::{MAX_ROUTE_LENGTH, ReportRoute, check_route_length};
 use crate::collections::push_bounded;
 use crate::message::Violation;
 use crate::message::transfers::{
@@ -47,7 +47,7 @@ struct UnconfirmedStep {
 pub(super) struct UnconfirmedSteps(VecDeque<UnconfirmedStep>);
 
 struct Subscription {
-    route: Route,
+    route: ReportRoute,
     /// The newest version that the subscriber holds or was offered.
     known_version: ReportVersion,
     expires_at: Instant,
@@ -85,7 +85,7 @@ impl Transfers {
                     )));
                 }
                 if walk.is_at_target() && self.get_stored_version(walk.key) < walk.version {
-                    self.fetch_replica(context, Route::from_walk(&walk, source_index), walk);
+                    self.fetch_replica(context, ReportRoute::from_walk(&walk, source_index), walk);
                 } else {
                     self.continue_replication(context, walk);
                 }
@@ -113,7 +113,7 @@ impl Transfers {
         let is_too_long = walk.visited.len() == MAX_ROUTE_LENGTH;
         let missed_count = failure_count.saturating_add(u8::from(is_too_long) * walk.target_count);
         let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
-        let (key, version, route) = (walk.key, walk.version, Route::from_walk(&walk, 0));
+        let (key, version, route) = (walk.key, walk.version, ReportRoute::from_walk(&walk, 0));
         self.return_displaced_report(context, key, route.clone());
         if !self.forward_walk(context, walk) && is_success {
             self.send_on_route(context, key, route, ReportMessage::Replicated(version));
@@ -236,7 +236,7 @@ impl Transfers {
             self.send_on_route(
                 context,
                 walk.key,
-                Route::from_walk(walk, 0),
+                ReportRoute::from_walk(walk, 0),
                 ReportMessage::Offer(version),
             );
         }
@@ -267,7 +267,7 @@ impl Transfers {
         };
         if is_allowed {
             let subscription = Subscription {
-                route: Route::from_walk(walk, 0),
+                route: ReportRoute::from_walk(walk, 0),
                 known_version: walk.version,
                 expires_at: context.now + lifetime,
             };

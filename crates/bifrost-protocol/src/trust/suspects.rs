@@ -22,7 +22,7 @@ pub(crate) struct Payments {
 pub(crate) struct LinkSuspicion {
     /// Of the address at the handshake. The neighbor can later change `Link::address`.
     pub(crate) digest: AddressDigest,
-    pub(crate) has_offended: bool,
+    pub(crate) has_violation: bool,
     pub has_requested_list: bool,
 }
 
@@ -30,7 +30,7 @@ impl LinkSuspicion {
     pub(crate) fn new(digest: AddressDigest) -> Self {
         Self {
             digest,
-            has_offended: false,
+            has_violation: false,
             has_requested_list: false,
         }
     }

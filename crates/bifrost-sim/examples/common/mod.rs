@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bifrost_protocol::store::{Store, Write};
 use bifrost_record::EditKind;
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig, make_body, make_video};
 use rayon::prelude::*;
 
 /// Gives every peer of `side` a new version of the videos with these `numbers`.
@@ -48,13 +48,13 @@ pub fn start_community(
     video_count: u64,
     thread_count: usize,
 ) -> Simulation {
-    let mut blueprint = Blueprint::with_members(seed, peer_count).with_catalog(video_count);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(seed, peer_count).with_catalog(video_count);
+    for (index, spec) in config.peers.iter_mut().enumerate() {
         spec.inbound = index % 3 == 0;
     }
-    blueprint.network = network;
-    blueprint.thread_count = thread_count;
-    let mut simulation = Simulation::new(blueprint);
+    config.network = network;
+    config.thread_count = thread_count;
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(60));
     simulation

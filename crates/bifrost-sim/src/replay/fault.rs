@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Simulation;
-use crate::blueprint::derive_seed;
+use crate::config::derive_seed;
 
 /// The interval at which a lying member repeats its routes.
 const FALSE_ROUTE_INTERVAL_US: u64 = 1_000_000;

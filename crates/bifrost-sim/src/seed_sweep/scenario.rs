@@ -14,9 +14,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::editing::make_unique_body;
 use super::{Checker, Coverage, Violation};
-use crate::blueprint::derive_seed;
+use crate::config::derive_seed;
 use crate::store::Snapshot;
-use crate::{Blueprint, PeerRole, Simulation, make_video};
+use crate::{PeerRole, Simulation, SimulationConfig, make_video};
 
 /// The promised time until convergence.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -91,22 +91,22 @@ impl Scenario {
         let max_member_count = *[2, 6, 6, 20]
             .choose(&mut rng)
             .expect("the list is not empty");
-        let mut blueprint = Blueprint::with_roles(
+        let mut config = SimulationConfig::with_roles(
             seed,
             rng.random_range(1..=3),
             rng.random_range(1..=max_member_count),
             rng.random_range(0..=3),
         );
-        blueprint.catalog = (0..[0, 3, 3, 300][rng.random_range(0..4)])
+        config.catalog = (0..[0, 3, 3, 300][rng.random_range(0..4)])
             .map(|number| (make_video(number), make_unique_body(&format!("v{number}"))))
             .collect();
         // Without a marker, a peer cannot detect the loss of its disk.
-        blueprint.config.sync.disk_marker = rng.random_bool(0.6).then_some(0);
-        blueprint.leaks_member_invite = true;
-        blueprint.timing.fsync = draw_duration(&mut rng, 1..=200);
-        blueprint.timing.job = draw_duration(&mut rng, 0..=50);
+        config.peer_config.sync.disk_marker = rng.random_bool(0.6).then_some(0);
+        config.leaks_member_invite = true;
+        config.timing.fsync = draw_duration(&mut rng, 1..=200);
+        config.timing.job = draw_duration(&mut rng, 0..=50);
         let outbound_only_share = rng.random_range(0.0..0.8);
-        for spec in &mut blueprint.peers[1..] {
+        for spec in &mut config.peers[1..] {
             spec.site = rng.random_range(0..SITE_COUNT);
             spec.inbound = !rng.random_bool(outbound_only_share);
             spec.online = rng.random_bool(0.85);
@@ -116,13 +116,9 @@ impl Scenario {
         }
         let mut fault_kinds = FaultKind::value_variants().to_vec();
         fault_kinds.retain(|kind| rng.random_bool(0.5) && !excluded_kinds.contains(kind));
-        tracing::info!(
-            "{fault_kinds:?}, {:?}, {:?}",
-            blueprint.timing,
-            blueprint.peers
-        );
-        blueprint.lists_owner_in_tickets = true;
-        let simulation = Simulation::new(blueprint);
+        tracing::info!("{fault_kinds:?}, {:?}, {:?}", config.timing, config.peers);
+        config.lists_owner_in_tickets = true;
+        let simulation = Simulation::new(config);
         Self {
             checker: Checker::new(&simulation),
             video_count: [1, 2, 3, 6, 12][rng.random_range(0..5)],

@@ -8,7 +8,7 @@ use bifrost_protocol::broadcast::BroadcastMessage;
 use bifrost_protocol::message::Message;
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Edit, VerifiedEdit};
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -16,11 +16,11 @@ const PEER_COUNT: usize = 120;
 
 /// Starts members, two thirds of them outbound-only, and lets the routes settle.
 fn start_community(seed: u64) -> Simulation {
-    let mut blueprint = Blueprint::with_members(seed, PEER_COUNT).with_catalog(50);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(seed, PEER_COUNT).with_catalog(50);
+    for (index, peer) in config.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(60));
     simulation
@@ -124,7 +124,7 @@ fn replayed_old_edit_is_not_forwarded() {
     simulation.run_for(Duration::from_secs(60));
     let accepted_count = sum_counter(&simulation, "pushes", "accepted");
     let neighbor = simulation.list_neighbors(1)[0];
-    let message = BroadcastMessage::Flood(AddressedEdit::pack_whole(&edit));
+    let message = BroadcastMessage::UnroutedPush(AddressedEdit::pack_whole(&edit));
     assert!(simulation.inject_message(1, neighbor, Channel::Control, message));
     simulation.run_for(Duration::from_secs(2));
     assert_eq!(
@@ -141,7 +141,7 @@ fn neighbor_that_pushes_an_altered_edit_is_disconnected() {
     let mut altered = Edit::clone(&original);
     altered.body.title = "Altered".to_owned();
     let neighbor = simulation.list_neighbors(1)[0];
-    let message = BroadcastMessage::Flood(AddressedEdit::pack_whole(&altered));
+    let message = BroadcastMessage::UnroutedPush(AddressedEdit::pack_whole(&altered));
     assert!(simulation.inject_message(1, neighbor, Channel::Control, message));
     simulation.run_for(Duration::from_secs(30));
     assert!(!simulation.list_neighbors(neighbor).contains(&1));
@@ -182,12 +182,12 @@ fn peers_learn_whether_they_accept_inbound_links_and_keep_a_partial_view() {
 
 #[test]
 fn region_that_comes_online_after_all_stripes_are_taken_gets_a_root() {
-    let mut blueprint = Blueprint::with_members(8, PEER_COUNT).with_catalog(50);
+    let mut config = SimulationConfig::with_members(8, PEER_COUNT).with_catalog(50);
     let late_peers: Vec<_> = (7..PEER_COUNT).step_by(8).collect();
     for index in &late_peers {
-        blueprint.peers[*index].online = false;
+        config.peers[*index].online = false;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(60));
     late_peers.iter().for_each(|index| simulation.start(*index));
     simulation.run_for(Duration::from_secs(60));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_protocol::broadcast::{BroadcastMessage, RouteEntry};
 use bifrost_protocol::message::Message;
 use bifrost_sim::replay::{FaultOptions, ReplayFault, ReplayOptions, Report, replay_trace};
-use bifrost_sim::{Blueprint, NetworkKind, Simulation};
+use bifrost_sim::{NetworkKind, Simulation, SimulationConfig};
 use bifrost_trace::workload::{WorkloadOptions, generate_trace};
 
 use crate::broadcast::{edit_title, sum_counter};
@@ -48,8 +48,8 @@ fn assert_staleness(report: &Report, index: usize, max_p99_ms: f64, max_ms: f64)
     );
 }
 
-fn start_settled(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint.with_catalog(50));
+fn start_settled(config: SimulationConfig) -> Simulation {
+    let mut simulation = Simulation::new(config.with_catalog(50));
     simulation.run_for(Duration::from_secs(60));
     simulation
 }
@@ -78,7 +78,7 @@ fn routes_recover_from_a_member_that_claims_false_delays() {
 
 #[test]
 fn slow_peers_become_roots_only_once_the_fast_ones_are_gone() {
-    let mut simulation = Simulation::new(Blueprint::with_members(1, 32));
+    let mut simulation = Simulation::new(SimulationConfig::with_members(1, 32));
     (0..32).for_each(|index| simulation.set_bandwidth(index, [30_000_000, 1_500_000][index / 16]));
     let list_roots = |simulation: &Simulation| -> Vec<_> {
         (simulation.list_active_peers())
@@ -100,11 +100,11 @@ fn slow_peers_become_roots_only_once_the_fast_ones_are_gone() {
 fn edit_takes_another_stripe_or_endorser_if_the_nearest_root_withholds_it() {
     // Peers 16 and 24 are at the site of the roots 0 and 8.
     for author in [16, 24] {
-        let mut blueprint = Blueprint::with_roles(2, 1, 23, 1);
-        blueprint.peers[16..]
+        let mut config = SimulationConfig::with_roles(2, 1, 23, 1);
+        config.peers[16..]
             .iter_mut()
             .for_each(|spec| spec.inbound = false);
-        let mut simulation = start_settled(blueprint);
+        let mut simulation = start_settled(config);
         let first_hop = std::sync::OnceLock::new();
         simulation.set_filter(move |envelope, message| match message {
             Message::Broadcast(BroadcastMessage::PushToRoot { .. }) | Message::Admission(_)
@@ -138,7 +138,7 @@ fn edit_takes_another_stripe_or_endorser_if_the_nearest_root_withholds_it() {
 
 #[test]
 fn lost_withdrawal_does_not_revive_a_retired_stripe() {
-    let mut simulation = start_settled(Blueprint::with_members(3, 24));
+    let mut simulation = start_settled(SimulationConfig::with_members(3, 24));
     let routes = simulation.get_peer(5).list_routes();
     let index = routes
         .iter()

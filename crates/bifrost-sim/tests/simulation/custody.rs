@@ -16,13 +16,13 @@ use bifrost_protocol::custody::{
 use bifrost_protocol::message::Message;
 use bifrost_record::{Edit, EditKind, Rate, Role, Signature, VerifiedEdit};
 use bifrost_reputation::Transfer;
-use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_body, make_video};
 
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONG_TIMEOUT: Duration = Duration::from_secs(120);
 
-fn start_simulation(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint);
+fn start_simulation(config: SimulationConfig) -> Simulation {
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(20));
     simulation
@@ -89,7 +89,7 @@ fn block_spreading(simulation: &mut Simulation) {
 
 #[test]
 fn edit_is_saved_after_one_round_trip_to_the_third_nearest_member() {
-    let mut simulation = start_simulation(Blueprint::with_members(1, 30).with_catalog(5));
+    let mut simulation = start_simulation(SimulationConfig::with_members(1, 30).with_catalog(5));
     let neighbors = simulation.get_peer(7).list_neighbors();
     let mut round_trips: Vec<_> = neighbors
         .iter()
@@ -112,7 +112,7 @@ fn edit_is_saved_after_one_round_trip_to_the_third_nearest_member() {
 #[test]
 fn no_peer_reports_an_edit_before_its_fsync() {
     for full_peer in [1, 2] {
-        let mut simulation = start_simulation(Blueprint::with_members(2, 4));
+        let mut simulation = start_simulation(SimulationConfig::with_members(2, 4));
         simulation.set_disk_full(full_peer, true);
         let edit = submit_edit(&mut simulation, 1, 0);
         simulation.run_for(Duration::from_secs(30));
@@ -131,7 +131,7 @@ fn no_peer_reports_an_edit_before_its_fsync() {
 
 #[test]
 fn silent_custodians_are_replaced() {
-    let mut simulation = start_simulation(Blueprint::with_members(3, 8));
+    let mut simulation = start_simulation(SimulationConfig::with_members(3, 8));
     let first_edit = submit_edit(&mut simulation, 1, 0);
     let first_custodians = wait_until_saved(&mut simulation, SHORT_TIMEOUT, 1, &first_edit);
     for custodian in &first_custodians {
@@ -148,7 +148,7 @@ fn silent_custodians_are_replaced() {
 
 #[test]
 fn edits_are_saved_despite_packet_loss() {
-    let mut simulation = start_simulation(Blueprint::with_members(4, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_members(4, 4));
     for index in 0..4 {
         simulation.set_loss(index, 0.2);
     }
@@ -165,7 +165,7 @@ fn edits_are_saved_despite_packet_loss() {
 
 #[test]
 fn queued_edits_are_retried_after_a_crash() {
-    let mut simulation = start_simulation(Blueprint::with_members(5, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_members(5, 4));
     simulation.kill(3);
     // More than fit in memory at once.
     let edits: Vec<_> = (0..2500)
@@ -186,7 +186,7 @@ fn queued_edits_are_retried_after_a_crash() {
 
 #[test]
 fn edit_of_an_author_that_died_before_sending_spreads_on_its_return() {
-    let mut simulation = start_simulation(Blueprint::with_members(6, 10));
+    let mut simulation = start_simulation(SimulationConfig::with_members(6, 10));
     simulation.set_filter(|envelope, _| envelope.source != 1);
     let edit = submit_edit(&mut simulation, 1, 0);
     simulation.run_for(Duration::from_millis(100));
@@ -201,7 +201,7 @@ fn edit_of_an_author_that_died_before_sending_spreads_on_its_return() {
 
 /// Saves an edit that no other peer learns of, kills its holders, and starts one custodian again.
 fn restart_last_custodian(author: usize) -> (Simulation, VerifiedEdit) {
-    let mut simulation = start_simulation(Blueprint::with_roles(7, 1, 10, 1));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(7, 1, 10, 1));
     simulation.stop(0);
     block_spreading(&mut simulation);
     let edit = submit_edit(&mut simulation, author, 0);
@@ -241,12 +241,12 @@ fn last_custodian_offers_an_unendorsed_edit_for_review() {
 
 #[test]
 fn pending_edit_is_shown_once_its_author_becomes_a_member() {
-    let mut blueprint = Blueprint::with_roles(16, 1, 4, 1);
-    blueprint.policy.guest_allowance = Rate {
+    let mut config = SimulationConfig::with_roles(16, 1, 4, 1);
+    config.policy.guest_allowance = Rate {
         per_minute: 0,
         burst: 0,
     };
-    let mut simulation = start_simulation(blueprint);
+    let mut simulation = start_simulation(config);
     let edit = submit_edit(&mut simulation, 5, 0);
     wait_until_saved(&mut simulation, SHORT_TIMEOUT, 5, &edit);
     simulation.run_for(Duration::from_secs(600));
@@ -267,7 +267,7 @@ fn pending_edit_is_shown_once_its_author_becomes_a_member() {
 
 #[test]
 fn superseded_edit_reaches_the_archive_when_its_custodian_returns() {
-    let mut simulation = start_simulation(Blueprint::with_members(8, 9));
+    let mut simulation = start_simulation(SimulationConfig::with_members(8, 9));
     simulation.stop(0);
     block_spreading(&mut simulation);
     let edit = submit_edit(&mut simulation, 1, 0);
@@ -292,7 +292,7 @@ fn superseded_edit_reaches_the_archive_when_its_custodian_returns() {
 
 #[test]
 fn guests_alone_do_not_save_an_edit_while_a_member_is_reachable() {
-    let mut simulation = start_simulation(Blueprint::with_roles(9, 1, 1, 6));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(9, 1, 1, 6));
     simulation.set_filter(|envelope, message| {
         envelope.source != 0 || !matches!(message, Message::Custody(_))
     });
@@ -306,7 +306,7 @@ fn guests_alone_do_not_save_an_edit_while_a_member_is_reachable() {
 #[test]
 fn guests_alone_save_an_edit_only_after_a_search_for_members_that_excludes_sleep() {
     const AUTHOR: usize = 1;
-    let mut simulation = start_simulation(Blueprint::with_roles(19, 1, 1, 6));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(19, 1, 1, 6));
     simulation.stop(0);
     for video_number in 0..2 {
         simulation.run_for(Duration::from_secs(3));
@@ -322,7 +322,7 @@ fn guests_alone_save_an_edit_only_after_a_search_for_members_that_excludes_sleep
 
 #[test]
 fn guests_share_one_custody_rate_that_spares_members_and_recovers() {
-    let mut simulation = start_simulation(Blueprint::with_roles(10, 1, 1, 3));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(10, 1, 1, 3));
     let edits: Vec<_> = (0..900)
         .map(|number| submit_edit(&mut simulation, 2 + number as usize % 3, number))
         .collect();
@@ -341,7 +341,7 @@ fn guests_share_one_custody_rate_that_spares_members_and_recovers() {
 
 #[test]
 fn forged_acknowledgement_does_not_count() {
-    let mut simulation = start_simulation(Blueprint::with_members(11, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_members(11, 4));
     simulation.set_disk_full(3, true);
     let edit = submit_edit(&mut simulation, 1, 0);
     let signature = Signature([[9; 32]; 2]);
@@ -357,7 +357,7 @@ fn forged_acknowledgement_does_not_count() {
 
 #[test]
 fn altered_edit_is_not_retained() {
-    let mut simulation = start_simulation(Blueprint::with_members(12, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_members(12, 4));
     let community = simulation.get_community();
     let edit = (simulation.get_identity(3))
         .sign_edit(
@@ -385,7 +385,7 @@ fn altered_edit_is_not_retained() {
 
 #[test]
 fn loser_of_concurrent_edits_is_told_and_can_reapply() {
-    let mut simulation = start_simulation(Blueprint::with_members(13, 6).with_catalog(1));
+    let mut simulation = start_simulation(SimulationConfig::with_members(13, 6).with_catalog(1));
     let create_patch = |title: Option<&str>, tag: Option<&str>| {
         let change = Change::Patch {
             title: title.map(str::to_owned),
@@ -432,12 +432,12 @@ fn loser_of_concurrent_edits_is_told_and_can_reapply() {
 
 #[test]
 fn member_paces_itself_to_its_grant() {
-    let mut blueprint = Blueprint::with_members(14, 4);
-    blueprint.policy.member_rate = Rate {
+    let mut config = SimulationConfig::with_members(14, 4);
+    config.policy.member_rate = Rate {
         per_minute: 60,
         burst: 5,
     };
-    let mut simulation = start_simulation(blueprint);
+    let mut simulation = start_simulation(config);
     for number in 0..5 {
         submit_edit(&mut simulation, 1, number);
     }
@@ -478,7 +478,7 @@ fn wait_for_empty_outbox(simulation: &mut Simulation, author: usize) {
 #[test]
 fn import_is_saved_by_id_whether_neighbors_are_online_or_return_later() {
     for offline_peers in [&[][..], &[1, 2, 3, 4]] {
-        let mut simulation = start_simulation(Blueprint::with_members(15, 5));
+        let mut simulation = start_simulation(SimulationConfig::with_members(15, 5));
         offline_peers
             .iter()
             .for_each(|index| simulation.stop(*index));
@@ -498,7 +498,7 @@ fn import_is_saved_by_id_whether_neighbors_are_online_or_return_later() {
 
 #[test]
 fn import_is_sent_whole_if_anti_entropy_does_not_deliver_it() {
-    let mut simulation = start_simulation(Blueprint::with_members(17, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_members(17, 4));
     block_spreading(&mut simulation);
     import_batches(&mut simulation, 10);
     wait_for_empty_outbox(&mut simulation, 0);
@@ -512,7 +512,7 @@ fn import_is_sent_whole_if_anti_entropy_does_not_deliver_it() {
 #[test]
 fn attack_limits_custody_of_unendorsed_edits_only() {
     let (honest_guest, ring) = (6, 7..47);
-    let mut simulation = start_simulation(Blueprint::with_roles(18, 1, 5, 41));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(18, 1, 5, 41));
     let mut video_numbers = 0..;
     let mut run_attack = |simulation: &mut Simulation, seconds| {
         for _ in 0..seconds * 2 {

@@ -10,7 +10,7 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::broadcast::{BroadcastMessage, RouteEntry, RouteUpdate, STRIPE_COUNT, Tag};
 use bifrost_protocol::message::Message;
 use bifrost_record::VerifiedEdit;
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 use bifrost_trace::Role;
 
 const HONEST_COUNT: usize = 16;
@@ -22,24 +22,24 @@ const EDIT_INTERVAL: Duration = Duration::from_millis(20);
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Offline members make the community a large one. With `Role::Sybil`, they came by the invite too.
-fn describe_community(offline_role: Role) -> Blueprint {
-    let mut blueprint = Blueprint::with_members(1, 161).with_catalog(3000);
-    blueprint.leaks_member_invite = true;
-    for spec in &mut blueprint.peers[INVITED] {
+fn describe_community(offline_role: Role) -> SimulationConfig {
+    let mut config = SimulationConfig::with_members(1, 161).with_catalog(3000);
+    config.leaks_member_invite = true;
+    for spec in &mut config.peers[INVITED] {
         spec.role = Role::Sybil;
     }
-    for spec in &mut blueprint.peers[INVITED.end..] {
+    for spec in &mut config.peers[INVITED.end..] {
         (spec.role, spec.online) = (offline_role, false);
     }
-    blueprint
+    config
 }
 
 fn start_community(offline_role: Role) -> Simulation {
-    start_blueprint(describe_community(offline_role))
+    start_with_config(describe_community(offline_role))
 }
 
-fn start_blueprint(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint);
+fn start_with_config(config: SimulationConfig) -> Simulation {
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(40));
     simulation
 }
@@ -127,10 +127,13 @@ fn check_honest_edits_during_flood(mut simulation: Simulation, hash_count: usize
     let honest_tags = Arc::new(Mutex::new(HashSet::new()));
     let withheld_tags = honest_tags.clone();
     simulation.set_filter(move |envelope, message| {
-        use BroadcastMessage::{Flood, Push, PushToRoot, Repair};
+        use BroadcastMessage::{Push, PushToRoot, Repair, UnroutedPush};
         match message {
             Message::Broadcast(
-                Push { edit, .. } | PushToRoot { edit, .. } | Flood(edit) | Repair { edit, .. },
+                Push { edit, .. }
+                | PushToRoot { edit, .. }
+                | UnroutedPush(edit)
+                | Repair { edit, .. },
             ) if INVITED.contains(&envelope.source) => {
                 let tag = Tag::from_signature(&edit.edit.signature);
                 !withheld_tags.lock().unwrap().contains(&tag.0)
@@ -238,15 +241,15 @@ fn mass_edit_by_one_member_does_not_affect_the_others_of_its_invite() {
 #[test]
 fn guests_within_the_allowance_do_not_make_an_honest_invite_distrusted() {
     let guests = 161..191;
-    let mut blueprint = Blueprint::with_roles(1, 1, 160, guests.len()).with_catalog(100);
-    blueprint.leaks_member_invite = true;
-    for spec in &mut blueprint.peers[INVITED] {
+    let mut config = SimulationConfig::with_roles(1, 1, 160, guests.len()).with_catalog(100);
+    config.leaks_member_invite = true;
+    for spec in &mut config.peers[INVITED] {
         spec.role = Role::Sybil;
     }
-    for spec in &mut blueprint.peers[INVITED.end..guests.start] {
+    for spec in &mut config.peers[INVITED.end..guests.start] {
         spec.online = false;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(40));
     for number in 0..200 {
         submit_text(
@@ -278,8 +281,8 @@ fn short_burst_of_twelve_members_does_not_make_their_invite_distrusted() {
 #[test]
 fn routes_that_a_guest_makes_up_are_not_passed_on() {
     const GUEST: usize = HONEST_COUNT;
-    let blueprint = Blueprint::with_roles(1, 1, HONEST_COUNT - 1, 1).with_catalog(100);
-    let mut simulation = Simulation::new(blueprint);
+    let config = SimulationConfig::with_roles(1, 1, HONEST_COUNT - 1, 1).with_catalog(100);
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(40));
     simulation.set_filter(|envelope, message| {
         envelope.source != GUEST || !matches!(message, Message::Broadcast(_))
@@ -311,13 +314,13 @@ fn routes_that_a_guest_makes_up_are_not_passed_on() {
 
 #[test]
 fn honest_member_of_a_leaked_invite_becomes_ready_during_the_flood() {
-    let mut blueprint = describe_community(Role::Member);
+    let mut config = describe_community(Role::Member);
     // The member lacks more than its neighbors serve a flooding invite in that time.
-    for (number, (_, body)) in blueprint.catalog[2000..].iter_mut().enumerate() {
+    for (number, (_, body)) in config.catalog[2000..].iter_mut().enumerate() {
         let hash_index = |index| blake3::hash(format!("{number} {index}").as_bytes()).to_string();
         body.synopsis = (0..200).map(hash_index).collect();
     }
-    let mut simulation = start_blueprint(blueprint);
+    let mut simulation = start_with_config(config);
     let (member, ring) = (INVITED.start, INVITED.start + 1..INVITED.end);
     simulation.wipe(member);
     simulation.configure(member, |config, _| config.broadcast.throttle_floods = true);
@@ -350,9 +353,9 @@ fn rewrite_videos(simulation: &mut Simulation, video_numbers: Range<usize>) {
 #[test]
 fn flood_is_deferred_until_it_ends_and_outranks_no_honest_edit() {
     const GUEST: usize = HONEST_COUNT - 1;
-    let mut blueprint = describe_community(Role::Member);
-    blueprint.peers[GUEST].role = Role::Guest;
-    let mut simulation = start_blueprint(blueprint);
+    let mut config = describe_community(Role::Member);
+    config.peers[GUEST].role = Role::Guest;
+    let mut simulation = start_with_config(config);
     rewrite_videos(&mut simulation, 0..3000);
     let list_unchanged = |simulation: &Simulation, index| -> Vec<u64> {
         let get_author = |number| {

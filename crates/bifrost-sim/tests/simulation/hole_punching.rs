@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use bifrost_protocol::membership::MembershipMessage;
 use bifrost_protocol::message::Message;
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 /// Returns whether peers 1 and 2, both behind NAT, become neighbors. Peer 2 learns no address from
 /// samples or reachability tests, so it probes peer 1 only if a hole punch asks it to.
 fn run_punch_scenario(seed: u64, forwards_punch_requests: bool) -> bool {
-    let mut blueprint = Blueprint::with_members(seed, 3);
-    blueprint.peers[1].inbound = false;
-    blueprint.peers[2].inbound = false;
-    let mut simulation = Simulation::new(blueprint);
+    let mut config = SimulationConfig::with_members(seed, 3);
+    config.peers[1].inbound = false;
+    config.peers[2].inbound = false;
+    let mut simulation = Simulation::new(config);
     simulation.set_filter(move |envelope, message| match message {
         Message::Membership(MembershipMessage::SampleRequest) => envelope.source != 2,
         Message::Membership(MembershipMessage::ReachabilityRequest) => false,

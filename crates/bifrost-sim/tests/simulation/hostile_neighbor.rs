@@ -8,7 +8,7 @@ use bifrost_protocol::message::Message;
 use bifrost_protocol::store::{Store, Table};
 use bifrost_protocol::{Channel, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES};
 use bifrost_record::{decode, encode};
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 type StoredAddress = (SocketAddr, bool, Option<u16>);
 
@@ -16,7 +16,8 @@ const MEMBER: usize = 29;
 const GUEST: usize = 30;
 
 fn start_community() -> Simulation {
-    let mut simulation = Simulation::new(Blueprint::with_roles(1, 1, 29, 1).with_catalog(100));
+    let mut simulation =
+        Simulation::new(SimulationConfig::with_roles(1, 1, 29, 1).with_catalog(100));
     simulation.run_for(Duration::from_secs(40));
     simulation
 }

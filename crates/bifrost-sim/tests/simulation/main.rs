@@ -3,6 +3,7 @@
 mod attribution;
 mod broadcast;
 mod broadcast_repair;
+mod corruption_recovery;
 mod custody;
 mod flood;
 mod hole_punching;
@@ -11,7 +12,6 @@ mod moderation;
 mod names;
 mod overload;
 mod packing;
-mod repair;
 mod scenarios;
 mod seed_sweep;
 mod simulator;

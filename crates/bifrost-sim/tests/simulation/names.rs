@@ -7,12 +7,12 @@ use bifrost_protocol::message::Message;
 use bifrost_protocol::names::{KeyRange, NamesMessage, Nickname, RangeContent};
 use bifrost_protocol::store::{StoreReader, Table};
 use bifrost_record::{Signed, decode};
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-fn start_simulation(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint);
+fn start_simulation(config: SimulationConfig) -> Simulation {
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation
 }
@@ -52,7 +52,7 @@ fn sum_sent_bytes(simulation: &Simulation) -> u64 {
 
 #[test]
 fn nicknames_reach_returning_peers_while_their_members_are_offline() {
-    let mut simulation = start_simulation(Blueprint::with_roles(1, 1, 19, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(1, 1, 19, 4));
     for index in 0..20 {
         set_nickname(&mut simulation, index, &format!("member {index}"));
     }
@@ -80,7 +80,7 @@ fn nicknames_reach_returning_peers_while_their_members_are_offline() {
 #[test]
 fn nickname_of_a_guest_or_with_an_altered_text_is_not_stored() {
     for (sender, text) in [(1, "altered"), (2, "signed")] {
-        let mut simulation = start_simulation(Blueprint::with_roles(2, 1, 1, 1));
+        let mut simulation = start_simulation(SimulationConfig::with_roles(2, 1, 1, 1));
         simulation.run_for(Duration::from_secs(10));
         simulation.set_filter(|_, message| !matches!(message, Message::Names(_)));
         let nickname = Nickname {

@@ -7,7 +7,7 @@ use bifrost_protocol::broadcast::BroadcastMessage;
 use bifrost_protocol::custody::SaveState;
 use bifrost_protocol::message::Message;
 use bifrost_record::VerifiedEdit;
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 
 fn submit_title(
     simulation: &mut Simulation,
@@ -28,10 +28,10 @@ fn submit_title(
 
 #[test]
 fn fixes_overtake_5000_edits_a_minute_while_a_neighbor_stops_reading() {
-    let mut blueprint = Blueprint::with_members(1, 12).with_catalog(600);
+    let mut config = SimulationConfig::with_members(1, 12).with_catalog(600);
     // Less than one copy of the edit stream needs: 83 edits a second, each above 100 bytes.
-    blueprint.config.broadcast.push_bytes_per_second = 5000;
-    let mut simulation = Simulation::new(blueprint);
+    config.peer_config.broadcast.push_bytes_per_second = 5000;
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(60));
     simulation.pause(11);
     let mut last_fix = None;
@@ -69,19 +69,21 @@ fn fixes_overtake_5000_edits_a_minute_while_a_neighbor_stops_reading() {
 #[test]
 fn peer_stays_current_and_saves_edits_while_guests_fill_every_inbound_slot() {
     const MEMBER_COUNT: usize = 8;
-    let mut blueprint = Blueprint::with_roles(1, 1, MEMBER_COUNT - 1, 60).with_catalog(20);
-    blueprint.config.overlay.max_inbound_link_count = 8;
-    for spec in &mut blueprint.peers[MEMBER_COUNT..] {
+    let mut config = SimulationConfig::with_roles(1, 1, MEMBER_COUNT - 1, 60).with_catalog(20);
+    config.peer_config.overlay.max_inbound_link_count = 8;
+    for spec in &mut config.peers[MEMBER_COUNT..] {
         (spec.inbound, spec.site) = (false, 3);
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     // The guests keep their links, offer routes and acknowledge custody, but send no edit.
     simulation.set_filter(|envelope, message| {
-        use BroadcastMessage::{Flood, Push, PushToRoot, Repair};
+        use BroadcastMessage::{Push, PushToRoot, Repair, UnroutedPush};
         let is_withheld = matches!(
             message,
             Message::Sync(_)
-                | Message::Broadcast(Push { .. } | PushToRoot { .. } | Flood(_) | Repair { .. })
+                | Message::Broadcast(
+                    Push { .. } | PushToRoot { .. } | UnroutedPush(_) | Repair { .. }
+                )
         );
         envelope.source < MEMBER_COUNT || !is_withheld
     });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::broadcast::BroadcastMessage;
 use bifrost_protocol::message::Message;
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 
 const AUTHOR: usize = 1;
 const RECEIVER: usize = 5;
@@ -17,7 +17,7 @@ const SYNOPSIS: &str = "A retired teacher inherits a small hotel on the coast, a
     roof, and each of them has a different story to tell about the summer when the owner vanished.";
 
 fn start_community() -> Simulation {
-    let mut simulation = Simulation::new(Blueprint::with_members(1, 8).with_catalog(1));
+    let mut simulation = Simulation::new(SimulationConfig::with_members(1, 8).with_catalog(1));
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(60));
     simulation

@@ -7,14 +7,14 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::custody::{EditStatus, SaveState, Visibility};
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Role, VerifiedEdit};
-use bifrost_sim::{Blueprint, Simulation, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
 
 const DAY_MS: i64 = 86_400_000;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn start_community(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint.with_catalog(50));
+fn start_community(config: SimulationConfig) -> Simulation {
+    let mut simulation = Simulation::new(config.with_catalog(50));
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(60));
     simulation
@@ -64,7 +64,7 @@ fn wait_until_saved(simulation: &mut Simulation, author: usize, edit: &VerifiedE
 #[test]
 fn peer_with_a_clock_four_months_off_receives_and_spreads_edits() {
     for offset_ms in [120 * DAY_MS, -120 * DAY_MS] {
-        let mut simulation = start_community(Blueprint::with_members(1, 12));
+        let mut simulation = start_community(SimulationConfig::with_members(1, 12));
         for (phase, offset_ms) in [offset_ms, 0].into_iter().enumerate() {
             simulation.set_clock_offset(5, offset_ms);
             for author in [5, 6, 5] {
@@ -88,11 +88,11 @@ fn peer_with_a_clock_four_months_off_receives_and_spreads_edits() {
 fn twenty_peers_converge_after_a_partition_that_outlasts_every_timeout() {
     for (seed, duration_s, is_one_way) in [(1, 1800, false), (2, 1800, true), (3, 12 * 3600, false)]
     {
-        let mut blueprint = Blueprint::with_members(seed, 20);
-        for spec in blueprint.peers.iter_mut().skip(6) {
+        let mut config = SimulationConfig::with_members(seed, 20);
+        for spec in config.peers.iter_mut().skip(6) {
             spec.inbound = false;
         }
-        let mut simulation = start_community(blueprint);
+        let mut simulation = start_community(config);
         let sides = [0, 1].map(|first| (first..20).step_by(2).collect::<Vec<_>>());
         match is_one_way {
             true => simulation.partition_one_way(&sides),
@@ -116,9 +116,9 @@ fn twenty_peers_converge_after_a_partition_that_outlasts_every_timeout() {
 
 #[test]
 fn outbound_only_peer_redials_within_seconds_of_waking_on_a_new_address() {
-    let mut blueprint = Blueprint::with_members(1, 12);
-    blueprint.peers[11].inbound = false;
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_members(1, 12);
+    config.peers[11].inbound = false;
+    let mut simulation = start_community(config);
     simulation.pause(11);
     let missed_edit = submit_title(&mut simulation, 3, 0, "While asleep");
     simulation.run_for(Duration::from_secs(1800));
@@ -133,9 +133,9 @@ fn outbound_only_peer_redials_within_seconds_of_waking_on_a_new_address() {
 
 #[test]
 fn newcomer_joins_through_another_address_while_the_issuer_is_offline() {
-    let mut blueprint = Blueprint::with_roles(1, 1, 5, 2);
-    (blueprint.peers[6].online, blueprint.peers[7].online) = (false, false);
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_roles(1, 1, 5, 2);
+    (config.peers[6].online, config.peers[7].online) = (false, false);
+    let mut simulation = start_community(config);
     let invitation = simulation
         .call(0, |peer| peer.create_invite(Role::Member, 1))
         .unwrap();
@@ -171,7 +171,7 @@ fn newcomer_joins_through_another_address_while_the_issuer_is_offline() {
 
 #[test]
 fn edit_spreads_a_day_after_its_author_died_before_sending_the_body() {
-    let mut simulation = start_community(Blueprint::with_members(1, 8));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 8));
     // Announcements are shorter than a signature, and any form of the edit is longer.
     simulation.set_filter(|envelope, _| envelope.source != 3 || envelope.size_bytes < 64);
     let edit = submit_title(&mut simulation, 3, 0, "Announced only");
@@ -192,7 +192,7 @@ fn edit_spreads_a_day_after_its_author_died_before_sending_the_body() {
 
 #[test]
 fn founder_and_member_with_a_deleted_store_refill_before_they_show_anything() {
-    let mut simulation = start_community(Blueprint::with_members(1, 8));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 8));
     for index in [0, 4] {
         let own_edit = submit_title(&mut simulation, index, index as u64, "Before the loss");
         simulation.wait_until_shown(DELIVERY_TIMEOUT, &own_edit);
@@ -213,7 +213,7 @@ fn founder_and_member_with_a_deleted_store_refill_before_they_show_anything() {
 
 #[test]
 fn author_of_a_losing_concurrent_edit_is_told_and_can_reapply_it() {
-    let mut simulation = start_community(Blueprint::with_members(1, 8));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 8));
     simulation.partition(&[vec![2], vec![0, 1, 3, 4, 5, 6, 7]]);
     let tags = vec!["restored".to_owned()];
     let tag_edit = submit_patch(&mut simulation, 2, 0, None, Some(tags.clone()));
@@ -245,7 +245,7 @@ fn author_of_a_losing_concurrent_edit_is_told_and_can_reapply_it() {
 
 #[test]
 fn peer_with_a_full_disk_acknowledges_nothing_and_resumes_unaided() {
-    let mut simulation = start_community(Blueprint::with_members(1, 4));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 4));
     simulation.set_disk_full(3, true);
     let edit = submit_title(&mut simulation, 1, 0, "While the disk is full");
     simulation.run_for(Duration::from_secs(120));

@@ -6,13 +6,13 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::store::{Store, Write};
 use bifrost_record::VerifiedEdit;
 use bifrost_sim::seed_sweep::{Checker, Coverage, Promise, run_seed};
-use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_body, make_video};
 use rayon::prelude::*;
 
 const SETTLING_TIME: Duration = Duration::from_secs(20);
 
 fn start_community() -> (Simulation, Checker) {
-    let mut simulation = Simulation::new(Blueprint::with_members(1, 4));
+    let mut simulation = Simulation::new(SimulationConfig::with_members(1, 4));
     simulation.run_for(SETTLING_TIME);
     let mut checker = Checker::new(&simulation);
     checker.check_observations(&mut simulation).unwrap();

@@ -9,7 +9,7 @@ use bifrost_record::{
 };
 use bifrost_sim::replay::{ReplayOptions, apply_setting, replay_trace};
 use bifrost_sim::store::{MemoryStore, SeedCatalog};
-use bifrost_sim::{Blueprint, Simulation, make_body, make_video};
+use bifrost_sim::{Simulation, SimulationConfig, make_body, make_video};
 use bifrost_trace::Action;
 use bifrost_trace::workload::{WorkloadOptions, generate_trace};
 
@@ -139,9 +139,9 @@ fn store_on_a_seed_catalog_reads_like_one_that_holds_all_writes() {
 
 #[test]
 fn link_has_the_round_trip_of_its_sites() {
-    let mut blueprint = Blueprint::with_members(1, 2);
-    blueprint.peers[1].site = 4;
-    let mut simulation = Simulation::new(blueprint);
+    let mut config = SimulationConfig::with_members(1, 2);
+    config.peers[1].site = 4;
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     assert_eq!(
         simulation.get_peer(1).list_neighbors()[0]
@@ -154,7 +154,7 @@ fn link_has_the_round_trip_of_its_sites() {
 #[test]
 fn download_over_a_capped_lossy_link_takes_at_least_its_transfer_time() {
     let bits_per_second = 200_000;
-    let mut simulation = Simulation::new(Blueprint::with_members(1, 2).with_catalog(2000));
+    let mut simulation = Simulation::new(SimulationConfig::with_members(1, 2).with_catalog(2000));
     simulation.wipe(1);
     simulation.set_bandwidth(1, bits_per_second);
     simulation.set_loss(0, 0.05);
@@ -171,9 +171,9 @@ fn download_over_a_capped_lossy_link_takes_at_least_its_transfer_time() {
 
 #[test]
 fn outbound_only_peer_receives_nothing_unsolicited() {
-    let mut blueprint = Blueprint::with_members(1, 2);
-    blueprint.peers[0].inbound = false;
-    let mut simulation = Simulation::new(blueprint);
+    let mut config = SimulationConfig::with_members(1, 2);
+    config.peers[0].inbound = false;
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(60));
     assert!(simulation.get_traffic(1).sent_bytes > 0);
     assert_eq!(simulation.get_traffic(0).received_bytes, 0);

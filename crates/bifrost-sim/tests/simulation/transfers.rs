@@ -15,7 +15,7 @@ use bifrost_record::PeerId;
 use bifrost_reputation::{
     Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport, Votes,
 };
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 const GIGABYTE: u64 = 1_000_000_000;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,11 +28,11 @@ const VIEWER: usize = 1;
 
 /// Starts `peer_count` members, of which two thirds accept no inbound connection.
 pub fn start_cluster(seed: u64, peer_count: usize) -> Simulation {
-    let mut blueprint = Blueprint::with_members(seed, peer_count);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(seed, peer_count);
+    for (index, peer) in config.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(20));
     simulation
@@ -142,7 +142,8 @@ fn lookups_are_rerouted_around_a_reporter_that_has_just_failed_silently() {
     const REPORTER: usize = 2;
     const GUESTS: std::ops::Range<usize> = 3..15;
     for seed in SEEDS {
-        let mut simulation = Simulation::new(Blueprint::with_roles(seed, 1, 2, GUESTS.len()));
+        let mut simulation =
+            Simulation::new(SimulationConfig::with_roles(seed, 1, 2, GUESTS.len()));
         simulation.wait_until_ready();
         record_download(&mut simulation, REPORTER, SOURCE, GIGABYTE);
         simulation.run_for(Duration::from_secs(20));
@@ -374,7 +375,7 @@ fn large_report_is_relayed_if_its_holder_cannot_be_dialed() {
 #[test]
 fn flood_of_walks_from_a_guest_is_bounded_and_delays_no_member() {
     const GUEST: usize = 59;
-    let mut simulation = Simulation::new(Blueprint::with_roles(1, 1, GUEST - 1, 1));
+    let mut simulation = Simulation::new(SimulationConfig::with_roles(1, 1, GUEST - 1, 1));
     simulation.wait_until_ready();
     simulation.run_for(Duration::from_secs(20));
     let relay = simulation.list_neighbors(GUEST)[0];
@@ -493,7 +494,7 @@ fn make_false_offer(simulation: &mut Simulation) -> [u8; 4] {
 }
 
 fn start_full_mesh() -> Simulation {
-    let mut simulation = Simulation::new(Blueprint::with_members(1, 5));
+    let mut simulation = Simulation::new(SimulationConfig::with_members(1, 5));
     simulation.wait_until(Duration::from_secs(60), "a full mesh", |simulation| {
         (0..5).all(|index| simulation.list_neighbors(index).len() == 4)
     });
@@ -544,7 +545,7 @@ fn forged_report_is_rejected_and_its_sender_disconnected() {
 fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
     const SUBJECT: usize = 2;
     const GUEST: usize = 5;
-    let mut simulation = Simulation::new(Blueprint::with_roles(1, 1, 4, 1));
+    let mut simulation = Simulation::new(SimulationConfig::with_roles(1, 1, 4, 1));
     simulation.wait_until(Duration::from_secs(60), "all links", |simulation| {
         simulation.list_neighbors(VIEWER).len() == 5
     });

@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn archive_gets_the_loser_of_a_partition_that_closed_no_link() {
-    let mut simulation = start_simulation(Blueprint::with_members(1, 8));
+    let mut simulation = start_simulation(SimulationConfig::with_members(1, 8));
     simulation.set_filter(|envelope, message| {
         (envelope.source < 4) == (envelope.destination < 4)
             || matches!(message, Message::Membership(_))
@@ -27,7 +27,7 @@ fn archive_gets_the_loser_of_a_partition_that_closed_no_link() {
 
 #[test]
 fn returning_archive_fetches_the_versions_that_it_missed() {
-    let mut simulation = start_simulation(Blueprint::with_members(2, 3).with_catalog(40));
+    let mut simulation = start_simulation(SimulationConfig::with_members(2, 3).with_catalog(40));
     simulation.stop(0);
     // No holder offers anything, as in a large community.
     simulation.set_filter(|_, message| !matches!(message, Message::Custody(_)));

@@ -36,12 +36,12 @@ fn count_retained_bytes(simulation: &Simulation, index: usize, edits: &[Verified
 #[test]
 fn guest_cannot_fill_a_disk_by_custody() {
     const CUSTODIAN: usize = 1;
-    let mut blueprint = Blueprint::with_roles(1, 1, 3, 2);
-    blueprint.policy.guest_allowance = Rate {
+    let mut config = SimulationConfig::with_roles(1, 1, 3, 2);
+    config.policy.guest_allowance = Rate {
         per_minute: 0,
         burst: 0,
     };
-    let mut simulation = start_simulation(blueprint);
+    let mut simulation = start_simulation(config);
     let mut edits = Vec::new();
     for number in 0..240 {
         edits.extend(submit_large_edits(
@@ -73,7 +73,7 @@ fn guest_cannot_fill_a_disk_by_custody() {
 
 #[test]
 fn endorsed_edits_do_not_use_up_the_total_for_unendorsed_ones() {
-    let mut simulation = start_simulation(Blueprint::with_roles(2, 1, 2, 1));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(2, 1, 2, 1));
     let edits = submit_large_edits(&mut simulation, 3, 0..60);
     wait_for_empty_outbox(&mut simulation, 3);
     assert!(count_retained_bytes(&simulation, 1, &edits) > 900_000);
@@ -86,12 +86,12 @@ fn endorsed_edits_do_not_use_up_the_total_for_unendorsed_ones() {
 
 #[test]
 fn restart_does_not_refill_the_burst_of_a_member() {
-    let mut blueprint = Blueprint::with_members(3, 4);
-    blueprint.policy.member_rate = Rate {
+    let mut config = SimulationConfig::with_members(3, 4);
+    config.policy.member_rate = Rate {
         per_minute: 1,
         burst: 5,
     };
-    let mut simulation = start_simulation(blueprint);
+    let mut simulation = start_simulation(config);
     (0..5).for_each(|number| drop(submit_edit(&mut simulation, 1, number)));
     simulation.stop(1);
     simulation.run_for(Duration::from_secs(60));

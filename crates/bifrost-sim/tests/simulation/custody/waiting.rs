@@ -10,9 +10,9 @@ fn count_holders(simulation: &Simulation, edit: &VerifiedEdit) -> usize {
 
 /// Saves a proposal of peer 1 while the only moderator is offline, and returns it with its custodians.
 fn save_proposal(peer_count: usize) -> (Simulation, VerifiedEdit, Vec<usize>) {
-    let mut blueprint = Blueprint::with_members(1, peer_count).with_catalog(1);
-    blueprint.config.sync.disk_marker = Some(1);
-    let mut simulation = start_simulation(blueprint);
+    let mut config = SimulationConfig::with_members(1, peer_count).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_simulation(config);
     let fix = submit_edit(&mut simulation, 0, 0);
     simulation.wait_until_shown(SHORT_TIMEOUT, &fix);
     simulation.stop(0);
@@ -70,7 +70,7 @@ fn holders_add_a_bounded_number_of_copies_as_a_proposal_ages() {
 
 #[test]
 fn guest_custodian_gets_the_edit_of_an_offline_author_endorsed() {
-    let mut simulation = start_simulation(Blueprint::with_roles(2, 1, 3, 4));
+    let mut simulation = start_simulation(SimulationConfig::with_roles(2, 1, 3, 4));
     (0..4).for_each(|index| simulation.stop(index));
     let edit = submit_edit(&mut simulation, 4, 0);
     wait_until_saved(&mut simulation, LONG_TIMEOUT, 4, &edit);
@@ -84,12 +84,12 @@ fn guest_custodian_gets_the_edit_of_an_offline_author_endorsed() {
 #[test]
 fn member_custodian_gets_an_edit_endorsed_only_from_the_allowance() {
     for burst in [0, 300] {
-        let mut blueprint = Blueprint::with_roles(3, 1, 4, 1);
-        blueprint.policy.guest_allowance = Rate {
+        let mut config = SimulationConfig::with_roles(3, 1, 4, 1);
+        config.policy.guest_allowance = Rate {
             per_minute: burst,
             burst,
         };
-        let mut simulation = start_simulation(blueprint);
+        let mut simulation = start_simulation(config);
         block_spreading(&mut simulation);
         let edit = submit_edit(&mut simulation, 5, 0);
         wait_until_saved(&mut simulation, SHORT_TIMEOUT, 5, &edit);

@@ -9,7 +9,7 @@ use bifrost_protocol::custody::{BatchContent, CustodyMessage, SaveState, Visibil
 use bifrost_protocol::packing::AddressedEdit;
 use bifrost_record::{Basis, EndorsementKind};
 use bifrost_reputation::Transfer;
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 use super::*;
 
@@ -69,7 +69,7 @@ pub fn record_upload(
 
 #[test]
 fn guest_edit_costs_one_request_with_no_moderator_online() {
-    let mut simulation = start_community(Blueprint::with_roles(1, 1, 30, 5).with_catalog(5));
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 1, 30, 5).with_catalog(5));
     simulation.stop(0);
     simulation.run_for(seconds(5));
     for number in 0..5 {
@@ -83,7 +83,7 @@ fn guest_edit_costs_one_request_with_no_moderator_online() {
 
 #[test]
 fn guest_asks_another_member_after_silence_and_waits_while_none_is_online() {
-    let mut simulation = start_community(Blueprint::with_roles(2, 1, 4, 3).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(2, 1, 4, 3).with_catalog(2));
     for index in 0..4 {
         simulation.kill(index);
     }
@@ -103,7 +103,7 @@ fn guest_asks_another_member_after_silence_and_waits_while_none_is_online() {
 
 #[test]
 fn attack_gets_a_tenth_of_the_allowance_which_then_recovers() {
-    let mut simulation = start_community(Blueprint::with_roles(3, 1, 39, 61));
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 1, 39, 61));
     let spam_count = submit_steadily(&mut simulation, 41..101, 5000, seconds(60), "Spam");
     simulation.kill(7);
     simulation.start(7);
@@ -171,9 +171,9 @@ fn ask_all_neighbors(simulation: &mut Simulation, authors: Range<usize>) -> usiz
 
 #[test]
 fn ring_that_asks_every_member_at_once_stays_near_the_allowance() {
-    let mut blueprint = Blueprint::with_roles(4, 1, 99, 40);
-    blueprint.policy.guest_allowance.burst = 100;
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_roles(4, 1, 99, 40);
+    config.policy.guest_allowance.burst = 100;
+    let mut simulation = start_community(config);
     let mut request_count = 0;
     for _ in 0..36 {
         request_count += ask_all_neighbors(&mut simulation, 100..140);
@@ -186,12 +186,12 @@ fn ring_that_asks_every_member_at_once_stays_near_the_allowance() {
 
 #[test]
 fn only_designated_members_endorse_in_a_community_far_larger_than_the_burst() {
-    let mut blueprint = Blueprint::with_roles(10, 1, 599, 100).with_catalog(10);
-    blueprint.policy.guest_allowance.burst = 20;
-    for (index, spec) in blueprint.peers.iter_mut().enumerate().take(600) {
+    let mut config = SimulationConfig::with_roles(10, 1, 599, 100).with_catalog(10);
+    config.policy.guest_allowance.burst = 20;
+    for (index, spec) in config.peers.iter_mut().enumerate().take(600) {
         spec.online = index % 5 < 2;
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     for number in 0..10 {
         let edit = submit_edit(&mut simulation, 600 + number as usize, number, "Honest");
         simulation.wait_until_shown(seconds(1), &edit);
@@ -207,7 +207,7 @@ fn only_designated_members_endorse_in_a_community_far_larger_than_the_burst() {
 
 #[test]
 fn slow_ring_gets_the_allowance_and_no_more() {
-    let mut simulation = start_community(Blueprint::with_roles(5, 1, 39, 40));
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 1, 39, 40));
     submit_steadily(&mut simulation, 40..80, 600, seconds(240), "Spam");
     let shown_count = count_shown(&simulation, "Spam");
     assert!(
@@ -218,7 +218,7 @@ fn slow_ring_gets_the_allowance_and_no_more() {
 
 #[test]
 fn honest_tenfold_burst_is_no_attack() {
-    let mut simulation = start_community(Blueprint::with_roles(6, 1, 39, 40));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 39, 40));
     let mut edit_count = 0;
     for step in 0..12 {
         edit_count += submit_steadily(&mut simulation, 40..80, 570, seconds(5), "Honest");
@@ -236,7 +236,7 @@ fn honest_tenfold_burst_is_no_attack() {
 
 #[test]
 fn one_guests_bulk_edit_is_no_attack() {
-    let mut simulation = start_community(Blueprint::with_roles(7, 1, 9, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(7, 1, 9, 1));
     for number in 0..200 {
         submit_edit(&mut simulation, 10, number, "Honest");
     }
@@ -246,11 +246,11 @@ fn one_guests_bulk_edit_is_no_attack() {
 
 #[test]
 fn uploads_pay_once_even_at_a_distant_member_and_across_restarts() {
-    let mut blueprint = Blueprint::with_roles(8, 1, 199, 1);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_roles(8, 1, 199, 1);
+    for (index, spec) in config.peers.iter_mut().enumerate() {
         spec.inbound = index % 3 == 0;
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     let guest = 200;
     let neighbors = simulation.list_neighbors(guest);
     let member = (1..200)
@@ -308,7 +308,7 @@ fn uploads_pay_once_even_at_a_distant_member_and_across_restarts() {
 
 #[test]
 fn uploader_gets_through_an_attack_and_second_hand_claims_buy_nothing() {
-    let mut simulation = start_community(Blueprint::with_roles(9, 1, 39, 41));
+    let mut simulation = start_community(SimulationConfig::with_roles(9, 1, 39, 41));
     record_upload(&mut simulation, 40, 17, 10 * PRICE_BYTES);
     record_upload(&mut simulation, 41, 18, 4 * PRICE_BYTES);
     for index in 42..81 {
@@ -345,7 +345,7 @@ pub fn submit_large_edit(simulation: &mut Simulation, index: usize, title: &str)
 
 #[test]
 fn attack_admits_a_large_edit_only_against_payment() {
-    let mut simulation = start_community(Blueprint::with_roles(11, 1, 19, 42));
+    let mut simulation = start_community(SimulationConfig::with_roles(11, 1, 19, 42));
     record_upload(&mut simulation, 20, 7, PRICE_BYTES);
     let edit = submit_large_edit(&mut simulation, 22, "Before the attack");
     simulation.wait_until_shown(seconds(1), &edit);
@@ -364,7 +364,7 @@ fn attack_admits_a_large_edit_only_against_payment() {
 #[test]
 fn uploader_links_to_its_member_during_an_attack() {
     const UPLOADER: usize = 60;
-    let mut simulation = start_community(Blueprint::with_roles(12, 1, 59, 31));
+    let mut simulation = start_community(SimulationConfig::with_roles(12, 1, 59, 31));
     let neighbors = simulation.list_neighbors(UPLOADER);
     let member = (1..60).find(|index| !neighbors.contains(index)).unwrap();
     record_upload(&mut simulation, UPLOADER, member, PRICE_BYTES);
@@ -382,7 +382,7 @@ fn uploader_links_to_its_member_during_an_attack() {
 #[test]
 fn guest_that_ignores_custody_refusals_is_disconnected() {
     const GUEST: usize = 5;
-    let mut simulation = start_community(Blueprint::with_roles(13, 1, 4, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(13, 1, 4, 1));
     let custodian = simulation.list_neighbors(GUEST)[0];
     let edit = submit_edit(&mut simulation, GUEST, 0, "By a guest");
     let unendorsed_edit = bifrost_record::Edit::clone(&edit);
@@ -404,7 +404,7 @@ fn guest_that_ignores_custody_refusals_is_disconnected() {
 #[test]
 fn honest_guests_pending_edit_is_saved_during_an_attack() {
     const GUEST: usize = 10;
-    let mut simulation = start_community(Blueprint::with_roles(14, 1, 9, 61));
+    let mut simulation = start_community(SimulationConfig::with_roles(14, 1, 9, 61));
     submit_steadily(&mut simulation, 11..71, 5000, seconds(70), "Spam");
     let edit = submit_large_edit(&mut simulation, GUEST, "By a guest");
     submit_steadily(&mut simulation, 11..71, 5000, seconds(1), "Spam");
@@ -418,7 +418,7 @@ fn honest_guests_pending_edit_is_saved_during_an_attack() {
 
 #[test]
 fn retries_end_five_minutes_after_the_first_refusal_even_across_a_restart() {
-    let mut simulation = start_community(Blueprint::with_roles(15, 1, 9, 30));
+    let mut simulation = start_community(SimulationConfig::with_roles(15, 1, 9, 30));
     submit_steadily(&mut simulation, 10..40, 5000, seconds(20), "Spam");
     let count_at_end = count_shown(&simulation, "Spam");
     simulation.run_for(seconds(200));
@@ -438,7 +438,7 @@ fn retries_end_five_minutes_after_the_first_refusal_even_across_a_restart() {
 
 #[test]
 fn run_of_large_edits_pauses_the_allowance_for_large_edits_only() {
-    let mut simulation = start_community(Blueprint::with_roles(16, 1, 19, 41));
+    let mut simulation = start_community(SimulationConfig::with_roles(16, 1, 19, 41));
     // 18 a second are below the rate that pauses the whole allowance.
     for author in 21..61 {
         submit_large_edit(&mut simulation, author, "Large");

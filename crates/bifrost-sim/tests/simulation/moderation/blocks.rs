@@ -4,7 +4,7 @@ use bifrost_record::{
     Authority, AuthorityRecord, Basis, EditKind, Grant, Policy, Rate, Revocation,
     RevocationCommand, Role, SigningContext, Target, UNBOUNDED_MS,
 };
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig};
 
 use super::*;
 
@@ -23,10 +23,11 @@ fn get_permutation(mut rank: usize) -> Vec<usize> {
 /// members or guests.
 fn run_all_orders(seed: u64, are_members: bool, is_edit_on_fix: bool) {
     let (member_count, guest_count) = if are_members { (50, 1) } else { (2, 49) };
-    let mut blueprint = Blueprint::with_roles(seed, 1, member_count, guest_count).with_catalog(1);
+    let mut config =
+        SimulationConfig::with_roles(seed, 1, member_count, guest_count).with_catalog(1);
     let vandal = 51;
-    blueprint.peers[vandal].online = false;
-    let mut simulation = start_community(blueprint);
+    config.peers[vandal].online = false;
+    let mut simulation = start_community(config);
     let (community, owner) = (
         simulation.get_community(),
         simulation.get_identity(0).clone(),
@@ -154,7 +155,7 @@ fn all_orders_converge_among_guests() {
 
 #[test]
 fn new_peer_gets_the_earlier_winners_of_a_blocked_member() {
-    let mut simulation = start_community(Blueprint::with_roles(5, 1, 6, 3).with_catalog(5));
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 1, 6, 3).with_catalog(5));
     let edits: Vec<_> = (3..8)
         .map(|number| submit_edit(&mut simulation, 2, number, "Before the block"))
         .collect();
@@ -189,7 +190,7 @@ pub(crate) fn diverge_from_role_change(
 
 #[test]
 fn versions_that_only_guests_show_are_superseded() {
-    let mut simulation = start_community(Blueprint::with_roles(6, 1, 7, 2).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 7, 2).with_catalog(2));
     diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Blocked, |simulation| {
         submit_edit(simulation, 1, 0, "Defaced");
         submit_edit(simulation, 1, 50, "Defaced");
@@ -223,7 +224,7 @@ fn versions_that_only_guests_show_are_superseded() {
 
 #[test]
 fn unlisted_fix_of_a_removed_moderator_is_revoked_with_no_moderator_online() {
-    let mut simulation = start_community(Blueprint::with_roles(7, 2, 20, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(7, 2, 20, 1).with_catalog(1));
     diverge_from_role_change(&mut simulation, &[1, 21, 22], Role::Guest, |simulation| {
         submit_fix(simulation, 1, 0, "Defaced", true);
     });
@@ -241,7 +242,7 @@ fn unlisted_fix_of_a_removed_moderator_is_revoked_with_no_moderator_online() {
 
 #[test]
 fn edit_under_a_removed_moderators_unlisted_grant_is_superseded() {
-    let mut simulation = start_community(Blueprint::with_roles(8, 2, 6, 2).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 2, 6, 2).with_catalog(1));
     diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Guest, |simulation| {
         let key = simulation.get_peer_id(9);
         simulation
@@ -259,7 +260,8 @@ fn edit_under_a_removed_moderators_unlisted_grant_is_superseded() {
 #[test]
 fn version_on_a_valid_fix_that_only_guests_have_seen_is_superseded() {
     for (seed, is_fix_kept) in [(11, true), (12, false)] {
-        let mut simulation = start_community(Blueprint::with_roles(seed, 1, 7, 2).with_catalog(1));
+        let mut simulation =
+            start_community(SimulationConfig::with_roles(seed, 1, 7, 2).with_catalog(1));
         diverge_from_role_change(&mut simulation, &[1, 8, 9], Role::Blocked, |simulation| {
             let basis = Basis::Fix {
                 anchor: None,
@@ -293,12 +295,12 @@ fn version_on_a_valid_fix_that_only_guests_have_seen_is_superseded() {
 
 #[test]
 fn moderator_blocks_a_clear_overrun_but_not_a_catch_up() {
-    let mut blueprint = Blueprint::with_members(10, 8);
-    blueprint.policy.member_rate = Rate {
+    let mut config = SimulationConfig::with_members(10, 8);
+    config.policy.member_rate = Rate {
         per_minute: 60,
         burst: 40,
     };
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     simulation.pause(0);
     for number in 0..400 {
         submit_edit(&mut simulation, 1, number, "Within the rate");

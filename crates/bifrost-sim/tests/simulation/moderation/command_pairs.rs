@@ -169,9 +169,9 @@ impl Case {
 
 impl Run {
     fn new(seed: u64) -> Self {
-        let mut blueprint = Blueprint::with_roles(seed, 2, 7, 1).with_catalog(GUEST_VIDEO + 1);
-        blueprint.config.sync.disk_marker = Some(1);
-        let simulation = Simulation::new(blueprint);
+        let mut config = SimulationConfig::with_roles(seed, 2, 7, 1).with_catalog(GUEST_VIDEO + 1);
+        config.peer_config.sync.disk_marker = Some(1);
+        let simulation = Simulation::new(config);
         let checker = Checker::new(&simulation);
         let mut run = Self {
             simulation,

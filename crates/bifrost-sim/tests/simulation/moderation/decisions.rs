@@ -23,7 +23,7 @@ fn decide_review(
 #[test]
 fn members_that_were_offline_obey_a_rejection_without_any_moderator() {
     let (guest, returning_members) = (8, [4, 5, 6, 7]);
-    let mut simulation = start_community(Blueprint::with_roles(1, 1, 7, 4).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 1, 7, 4).with_catalog(1));
     returning_members
         .into_iter()
         .for_each(|index| simulation.stop(index));
@@ -53,7 +53,7 @@ fn members_that_were_offline_obey_a_rejection_without_any_moderator() {
 
 #[test]
 fn another_moderator_accepts_a_rejected_proposal() {
-    let mut simulation = start_community(Blueprint::with_roles(2, 2, 6, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(2, 2, 6, 0).with_catalog(1));
     set_title(&mut simulation, 0, "Protected");
     let proposal = add_tag(&mut simulation, 2, "noir");
     simulation.run_for(seconds(20));
@@ -84,7 +84,7 @@ fn another_moderator_accepts_a_rejected_proposal() {
 
 #[test]
 fn accepting_merges_and_refuses_an_overlap() {
-    let mut simulation = start_community(Blueprint::with_roles(3, 1, 6, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 1, 6, 0).with_catalog(1));
     set_title(&mut simulation, 0, "Wrong title");
     let tag_proposals = [
         add_tag(&mut simulation, 1, "noir"),
@@ -110,7 +110,7 @@ fn accepting_merges_and_refuses_an_overlap() {
 
 #[test]
 fn accepting_without_the_base_version_is_refused() {
-    let mut simulation = start_community(Blueprint::with_roles(4, 2, 4, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 4, 0).with_catalog(1));
     simulation.stop(1);
     set_title(&mut simulation, 0, "Wrong title");
     let proposal = add_tag(&mut simulation, 2, "noir");

@@ -3,7 +3,7 @@
 use bifrost_protocol::custody::{SubmitError, Visibility};
 
 use bifrost_record::{Basis, EndorsementKind, RecordError, Role, Target, Validity};
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 use super::rollback::{make_rollback, start_rollback_at};
 use super::*;
@@ -18,7 +18,7 @@ fn submit_record(
 
 #[test]
 fn fix_and_rollback_outrank_the_largest_counters() {
-    let mut simulation = start_community(Blueprint::with_roles(1, 2, 8, 0).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 8, 0).with_catalog(2));
     for video_number in 0..2 {
         let basis = Basis::Ordinary {
             anchor: None,
@@ -48,7 +48,7 @@ fn fix_and_rollback_outrank_the_largest_counters() {
 
 #[test]
 fn edit_on_the_losing_concurrent_fix_does_not_displace_the_winning_one() {
-    let mut simulation = start_community(Blueprint::with_roles(2, 2, 8, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(2, 2, 8, 0).with_catalog(1));
     let protected_fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
     let unprotected_fix = submit_fix(&mut simulation, 1, 0, "Unprotected", false);
     let basis = Basis::Ordinary {
@@ -66,7 +66,7 @@ fn edit_on_the_losing_concurrent_fix_does_not_displace_the_winning_one() {
 
 #[test]
 fn anchor_of_another_video_is_rejected() {
-    let mut simulation = start_community(Blueprint::with_roles(3, 1, 5, 0).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 1, 5, 0).with_catalog(2));
     let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
     submit_fix(&mut simulation, 0, 1, "First", false);
     let other_fix = submit_fix(&mut simulation, 0, 1, "Second", false);
@@ -85,9 +85,9 @@ fn anchor_of_another_video_is_rejected() {
 
 #[test]
 fn removed_moderator_keeps_its_earlier_records_and_signs_no_new_fix() {
-    let mut blueprint = Blueprint::with_roles(4, 2, 6, 3).with_catalog(3);
-    blueprint.peers[10].online = false;
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_roles(4, 2, 6, 3).with_catalog(3);
+    config.peers[10].online = false;
+    let mut simulation = start_community(config);
     set_role(&mut simulation, 1, 9, Role::Member);
     let fix = submit_fix(&mut simulation, 1, 0, "Protected", true);
     let open_fix = submit_fix(&mut simulation, 1, 1, "Unprotected", false);
@@ -152,7 +152,7 @@ fn removed_moderator_keeps_its_earlier_records_and_signs_no_new_fix() {
 
 #[test]
 fn returning_peer_with_old_roles_changes_no_role_or_protection() {
-    let mut simulation = start_community(Blueprint::with_roles(5, 2, 8, 0).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 8, 0).with_catalog(2));
     let stale_peers = vec![1, 8, 9];
     simulation.partition(&[stale_peers.clone(), vec![0, 2, 3, 4, 5, 6, 7]]);
     let key = simulation.get_peer_id(1);
@@ -178,7 +178,7 @@ fn endorsers_refuse_a_counter_that_jumps() {
     use bifrost_protocol::admission::{AdmissionMessage, EndorsementMessage};
     use bifrost_protocol::packing::AddressedEdit;
 
-    let mut simulation = start_community(Blueprint::with_roles(6, 1, 4, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 4, 1).with_catalog(1));
     let member = simulation.list_neighbors(5)[0];
     for (edit_number, expected_title) in
         [(u64::MAX, "Video 0"), (1000, "Video 0"), (2, "By a guest")]
@@ -212,7 +212,7 @@ fn endorsers_refuse_a_counter_that_jumps() {
 
 #[test]
 fn edit_of_a_protected_description_is_a_proposal() {
-    let mut simulation = start_community(Blueprint::with_roles(7, 1, 4, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(7, 1, 4, 1).with_catalog(1));
     let fix = submit_edit(&mut simulation, 0, 0, "Fixed");
     simulation.wait_until_shown(seconds(2), &fix);
     for index in [2, 5] {

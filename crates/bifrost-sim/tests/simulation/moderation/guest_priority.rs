@@ -16,7 +16,7 @@ const RING: Range<usize> = GUEST + 1..GUEST + 21;
 
 /// Starts the members, the guest, the ring, and `extra_count` further guests.
 fn start_with_ring(seed: u64, extra_count: usize) -> Simulation {
-    start_community(Blueprint::with_roles(
+    start_community(SimulationConfig::with_roles(
         seed,
         1,
         MEMBER_COUNT - 1,

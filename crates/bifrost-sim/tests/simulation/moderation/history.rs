@@ -49,7 +49,7 @@ fn edit_repeatedly(simulation: &mut Simulation, edit_count: usize) -> Vec<EditId
 
 #[test]
 fn returning_peer_pages_through_the_versions_that_it_skipped() {
-    let mut simulation = start_community(Blueprint::with_members(1, 6).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 6).with_catalog(1));
     simulation.stop(5);
     let expected_ids = edit_repeatedly(&mut simulation, 300);
     simulation.stop(0);
@@ -70,11 +70,11 @@ fn returning_peer_pages_through_the_versions_that_it_skipped() {
 
 #[test]
 fn distant_archive_supplies_what_no_neighbor_has() {
-    let mut blueprint = Blueprint::with_members(2, 12).with_catalog(1);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(2, 12).with_catalog(1);
+    for (index, spec) in config.peers.iter_mut().enumerate() {
         spec.online = index < 4;
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     let expected_ids = edit_repeatedly(&mut simulation, 150);
     (1..4).for_each(|index| simulation.stop(index));
     (4..12).for_each(|index| simulation.start(index));

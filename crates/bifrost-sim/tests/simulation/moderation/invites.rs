@@ -3,7 +3,7 @@
 use bifrost_protocol::authority::InviteRefusal;
 use bifrost_protocol::message::Message;
 use bifrost_record::{Role, Target, Ticket, encode};
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 use super::*;
 
@@ -14,13 +14,13 @@ pub fn start_without_newcomers(
     newcomer_count: usize,
     is_owner_inbound: bool,
 ) -> Simulation {
-    let mut blueprint =
-        Blueprint::with_roles(seed, 2, member_count - 1, newcomer_count).with_catalog(300);
-    blueprint.peers[1].inbound = is_owner_inbound;
-    for spec in &mut blueprint.peers[member_count + 1..] {
+    let mut config =
+        SimulationConfig::with_roles(seed, 2, member_count - 1, newcomer_count).with_catalog(300);
+    config.peers[1].inbound = is_owner_inbound;
+    for spec in &mut config.peers[member_count + 1..] {
         spec.online = false;
     }
-    start_community(blueprint)
+    start_community(config)
 }
 
 pub fn create_invite(simulation: &mut Simulation, issuer: usize, uses: u32) -> Ticket {
@@ -153,11 +153,11 @@ fn blocked_invite_admits_nobody_and_one_key_can_be_readmitted() {
 
 #[test]
 fn three_hundred_peers_join_a_lone_owner_within_a_minute() {
-    let mut blueprint = Blueprint::with_roles(7, 1, 0, 300);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate().skip(1) {
+    let mut config = SimulationConfig::with_roles(7, 1, 0, 300);
+    for (index, spec) in config.peers.iter_mut().enumerate().skip(1) {
         (spec.online, spec.inbound) = (false, index % 3 == 0);
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     let ticket = create_invite(&mut simulation, 0, 300);
     for index in 1..=300 {
         join_with_ticket(&mut simulation, index, &ticket);

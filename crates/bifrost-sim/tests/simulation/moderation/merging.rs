@@ -15,7 +15,8 @@ const LEFT: [usize; 5] = [0, 2, 3, 4, 5];
 const RIGHT: [usize; 5] = [1, 6, 7, 8, 9];
 
 fn start_partition(seed: u64) -> Simulation {
-    let mut simulation = start_community(Blueprint::with_roles(seed, 2, 8, 0).with_catalog(1));
+    let mut simulation =
+        start_community(SimulationConfig::with_roles(seed, 2, 8, 0).with_catalog(1));
     simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
     simulation
 }
@@ -166,7 +167,7 @@ fn successors_on_the_losing_side_keep_their_effect() {
 
 #[test]
 fn returning_author_fetches_history_only_if_its_text_is_gone() {
-    let mut simulation = start_community(Blueprint::with_members(5, 8).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 8).with_catalog(1));
     let edit = set_title(&mut simulation, 2, "Corrected");
     for (title, expected_outcome) in [
         ("Corrected", Outcome::Included),
@@ -301,7 +302,7 @@ fn edit_that_loses_to_a_protected_fix_becomes_a_proposal() {
 
 #[test]
 fn guests_pending_edits_merge_and_its_last_words_win() {
-    let mut simulation = start_community(Blueprint::with_roles(11, 1, 4, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(11, 1, 4, 1).with_catalog(1));
     simulation.partition(&[vec![5], (0..5).collect()]);
     add_tag(&mut simulation, 5, "a");
     let overridden = change_body(&mut simulation, 5, |body| {
@@ -403,7 +404,7 @@ fn imported_edits_are_tracked_only_once_they_lose() {
 #[test]
 fn busy_video_keeps_every_separate_change() {
     const EDIT_COUNT: usize = 300;
-    let mut simulation = start_community(Blueprint::with_members(14, 24).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(14, 24).with_catalog(1));
     change_body(&mut simulation, 1, |body| {
         body.synopsis = (0..EDIT_COUNT)
             .map(|number| format!("line {number} old\n"))
@@ -438,7 +439,7 @@ fn busy_video_keeps_every_separate_change() {
 
 #[test]
 fn restarted_author_gets_an_event_when_its_edit_is_superseded() {
-    let mut simulation = start_community(Blueprint::with_members(15, 5).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(15, 5).with_catalog(1));
     let edit = set_title(&mut simulation, 2, "Corrected");
     simulation.stop(2);
     simulation.start(2);

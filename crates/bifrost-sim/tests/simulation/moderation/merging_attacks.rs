@@ -88,7 +88,8 @@ fn assert_included_or_listed(simulation: &Simulation, edits: &[VerifiedEdit]) {
 /// The attacker signs one edit during a partition, and `repeat_count` more after it.
 fn check_attack(attack: Attack, has_unknown_parent: bool, repeat_count: usize) {
     for (seed, restarts_authors) in [(1, false), (2, true)] {
-        let mut simulation = start_community(Blueprint::with_roles(seed, 1, 7, 1).with_catalog(1));
+        let mut simulation =
+            start_community(SimulationConfig::with_roles(seed, 1, 7, 1).with_catalog(1));
         let base = get_body(&simulation, 0);
         simulation.partition(&[vec![ATTACKER], HONEST_PEERS.to_vec()]);
         submit_spam(&mut simulation, |draft| set_edit_number(draft, 10), false);

@@ -59,7 +59,8 @@ fn run_schedule(simulation: &mut Simulation, seed: u64) -> Vec<(usize, VerifiedE
 fn each_change_is_shown_or_listed_after_random_faults() {
     let mut counts = BTreeMap::<String, usize>::new();
     for seed in (0..10).chain([95, 1511]) {
-        let mut simulation = start_community(Blueprint::with_roles(seed, 1, 7, 2).with_catalog(1));
+        let mut simulation =
+            start_community(SimulationConfig::with_roles(seed, 1, 7, 2).with_catalog(1));
         let edits = run_schedule(&mut simulation, seed);
         assert!(simulation.is_converged(), "seed {seed}");
         let tags = get_body(&simulation, 0).tags;

@@ -27,7 +27,7 @@ use bifrost_protocol::Event;
 use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Basis, Edit, EditHeader, Role, VerifiedEdit};
-use bifrost_sim::{Blueprint, ObservationKind, Simulation, make_body, make_video};
+use bifrost_sim::{ObservationKind, Simulation, SimulationConfig, make_body, make_video};
 
 /// 2099-01-01 in Unix milliseconds.
 const YEAR_2099_MS: u64 = 4_070_908_800_000;
@@ -36,9 +36,9 @@ fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// Starts `blueprint`, and waits until the overlay has settled.
-fn start_community(blueprint: Blueprint) -> Simulation {
-    settle_community(Simulation::new(blueprint))
+/// Starts `config`, and waits until the overlay has settled.
+fn start_community(config: SimulationConfig) -> Simulation {
+    settle_community(Simulation::new(config))
 }
 
 fn settle_community(mut simulation: Simulation) -> Simulation {

@@ -58,7 +58,7 @@ fn sign_chain(
 
 #[test]
 fn own_import_changes_the_outcome_of_an_own_edit() {
-    let mut simulation = start_community(Blueprint::with_members(1, 4).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 4).with_catalog(1));
     let edit = set_title(&mut simulation, AUTHOR, "Edited");
     import_title(&mut simulation, "Imported");
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
@@ -66,7 +66,7 @@ fn own_import_changes_the_outcome_of_an_own_edit() {
 
 #[test]
 fn undone_rollback_reapplies_an_import_that_was_outranked_meanwhile() {
-    let mut simulation = start_community(Blueprint::with_members(2, 4).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(2, 4).with_catalog(1));
     import_title(&mut simulation, "Imported");
     let target = Target::Key(simulation.get_peer_id(AUTHOR));
     let id = start_rollback(&mut simulation, &make_rollback(target, false)).unwrap();
@@ -82,9 +82,9 @@ fn undone_rollback_reapplies_an_import_that_was_outranked_meanwhile() {
 #[test]
 fn crash_at_any_write_of_an_examination_loses_no_change() {
     for kept_count in 0..8 {
-        let mut blueprint = Blueprint::with_members(3, 3).with_catalog(1);
-        (blueprint.timing.fsync, blueprint.timing.job) = (seconds(1), Duration::from_millis(100));
-        let mut simulation = start_community(blueprint);
+        let mut config = SimulationConfig::with_members(3, 3).with_catalog(1);
+        (config.timing.fsync, config.timing.job) = (seconds(1), Duration::from_millis(100));
+        let mut simulation = start_community(config);
         simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
         submit_edit(&mut simulation, AUTHOR, 0, "Corrected");
         // The edit is durable, and the result of its examination is staged.
@@ -105,7 +105,7 @@ fn crash_at_any_write_of_an_examination_loses_no_change() {
 #[test]
 fn partly_changed_edit_is_a_conflict_if_a_winner_without_history_lacks_the_rest() {
     for (has_tag, expected) in [(false, Outcome::Conflict), (true, Outcome::Changed)] {
-        let mut simulation = start_community(Blueprint::with_members(4, 3).with_catalog(1));
+        let mut simulation = start_community(SimulationConfig::with_members(4, 3).with_catalog(1));
         let first = simulation.get_shown(0, make_video(0)).unwrap();
         let edit = change_body(&mut simulation, AUTHOR, |body| {
             body.title = "Corrected".to_owned();
@@ -123,7 +123,7 @@ fn partly_changed_edit_is_a_conflict_if_a_winner_without_history_lacks_the_rest(
 
 #[test]
 fn accepted_proposal_stays_listed_if_the_accepting_fix_is_lost() {
-    let mut simulation = start_community(Blueprint::with_roles(5, 2, 2, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 2, 0).with_catalog(1));
     let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
     simulation.wait_until_shown(seconds(5), &fix);
     let proposal = add_tag(&mut simulation, AUTHOR, "noir");
@@ -154,7 +154,7 @@ fn accepted_proposal_stays_listed_if_the_accepting_fix_is_lost() {
 
 #[test]
 fn later_pending_edit_prevails_although_the_clock_was_set_back() {
-    let mut simulation = start_community(Blueprint::with_roles(6, 1, 1, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 1, 1).with_catalog(1));
     simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
     simulation.set_clock_offset(AUTHOR, 3_600_000);
     let first = set_title(&mut simulation, AUTHOR, "First");
@@ -168,7 +168,7 @@ fn later_pending_edit_prevails_although_the_clock_was_set_back() {
 
 #[test]
 fn higher_generation_does_not_end_the_wait_of_a_pending_edit() {
-    let mut simulation = start_community(Blueprint::with_roles(7, 1, 1, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(7, 1, 1, 1).with_catalog(1));
     let target = Target::Key(simulation.get_peer_id(1));
     start_rollback(&mut simulation, &make_rollback(target, false)).unwrap();
     simulation.run_for(seconds(2));
@@ -187,7 +187,7 @@ fn higher_generation_does_not_end_the_wait_of_a_pending_edit() {
 
 #[test]
 fn import_is_reapplied_although_the_common_ancestor_was_stored_after_it() {
-    let mut simulation = start_community(Blueprint::with_members(8, 3).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(8, 3).with_catalog(1));
     let ancestor = add_tag(&mut simulation, AUTHOR, "noir");
     simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
     import_title(&mut simulation, "Imported");
@@ -204,7 +204,7 @@ fn import_is_reapplied_although_the_common_ancestor_was_stored_after_it() {
 
 #[test]
 fn decision_on_a_later_edit_leaves_the_conflict_of_an_earlier_one() {
-    let mut simulation = start_community(Blueprint::with_members(9, 3).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(9, 3).with_catalog(1));
     simulation.partition(&[vec![0], vec![1], vec![AUTHOR]]);
     let first = set_title(&mut simulation, AUTHOR, "Corrected");
     let second = add_tag(&mut simulation, AUTHOR, "noir");
@@ -224,7 +224,7 @@ fn decision_on_a_later_edit_leaves_the_conflict_of_an_earlier_one() {
 
 #[test]
 fn guest_does_not_reapply_a_change_that_its_pending_successor_undid() {
-    let mut simulation = start_community(Blueprint::with_roles(10, 1, 1, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(10, 1, 1, 1).with_catalog(1));
     simulation.partition(&[vec![0], vec![1, AUTHOR]]);
     let first = set_title(&mut simulation, AUTHOR, "Mistake");
     simulation.wait_until(seconds(60), "the endorsement", |simulation| {
@@ -240,9 +240,9 @@ fn guest_does_not_reapply_a_change_that_its_pending_successor_undid() {
 
 #[test]
 fn first_import_is_reapplied_after_a_crash_that_kept_only_its_winner() {
-    let mut blueprint = Blueprint::with_members(11, 3).with_catalog(1);
-    blueprint.timing.fsync = seconds(3);
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_members(11, 3).with_catalog(1);
+    config.timing.fsync = seconds(3);
+    let mut simulation = start_community(config);
     simulation.partition(&[vec![0, 1], vec![AUTHOR]]);
     import_title(&mut simulation, "Imported");
     let store = simulation.get_store(AUTHOR).clone();
@@ -262,7 +262,7 @@ fn first_import_is_reapplied_after_a_crash_that_kept_only_its_winner() {
 
 #[test]
 fn change_that_the_lower_of_two_successors_undid_is_not_reapplied() {
-    let mut simulation = start_community(Blueprint::with_members(12, 3).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(12, 3).with_catalog(1));
     simulation.partition(&[vec![0], vec![1], vec![AUTHOR]]);
     let edit = add_tag(&mut simulation, AUTHOR, "mistake");
     let fix = submit_fix(&mut simulation, 0, 0, "Fixed", false);

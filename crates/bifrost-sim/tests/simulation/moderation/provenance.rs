@@ -21,10 +21,10 @@ const INVITED: usize = 7;
 const GUEST: usize = 8;
 
 fn start_small_community() -> Simulation {
-    let mut blueprint = Blueprint::with_roles(1, 1, 7, 1).with_catalog(VIDEO_COUNT);
-    blueprint.leaks_member_invite = true;
-    blueprint.peers[INVITED].role = bifrost_trace::Role::Sybil;
-    start_community(blueprint)
+    let mut config = SimulationConfig::with_roles(1, 1, 7, 1).with_catalog(VIDEO_COUNT);
+    config.leaks_member_invite = true;
+    config.peers[INVITED].role = bifrost_trace::Role::Sybil;
+    start_community(config)
 }
 
 fn get_context(simulation: &Simulation, signer: usize) -> SigningContext {
@@ -63,7 +63,7 @@ fn push_edit(simulation: &mut Simulation, sender: usize, edit: &Edit) {
     let neighbors = simulation.list_neighbors(sender);
     assert!(!neighbors.is_empty());
     for neighbor in neighbors {
-        let message = BroadcastMessage::Flood(AddressedEdit::pack_whole(edit));
+        let message = BroadcastMessage::UnroutedPush(AddressedEdit::pack_whole(edit));
         simulation.inject_message(sender, neighbor, Channel::Control, message);
     }
     simulation.run_for(Duration::from_millis(300));
@@ -153,15 +153,15 @@ fn endorsement_of_a_members_edit_does_not_put_it_in_the_endorsers_rollback() {
 #[test]
 fn endorsements_by_new_keys_do_not_hide_a_flood() {
     let invited = 16..64;
-    let mut blueprint = Blueprint::with_members(1, 161).with_catalog(1500);
-    blueprint.leaks_member_invite = true;
-    for spec in &mut blueprint.peers[invited.clone()] {
+    let mut config = SimulationConfig::with_members(1, 161).with_catalog(1500);
+    config.leaks_member_invite = true;
+    for spec in &mut config.peers[invited.clone()] {
         spec.role = bifrost_trace::Role::Sybil;
     }
-    for spec in &mut blueprint.peers[invited.end..] {
+    for spec in &mut config.peers[invited.end..] {
         spec.online = false;
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.run_for(seconds(40));
     for (number, author) in (0..1500u64).zip(invited.clone().cycle()) {
         let hash_index = |index| blake3::hash(format!("{number} {index}").as_bytes());

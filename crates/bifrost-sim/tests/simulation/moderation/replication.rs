@@ -4,7 +4,7 @@ use bifrost_protocol::Channel;
 use bifrost_protocol::authority::{AuthorityMessage, CommandError};
 use bifrost_protocol::message::Message;
 use bifrost_record::{AuthorityRecord, Grant, PeerId, Policy, Role};
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 use super::*;
 
@@ -52,7 +52,7 @@ fn sign_grant(simulation: &Simulation, issuer: usize, member: PeerId) -> Authori
 
 #[test]
 fn every_role_change_reaches_all_peers_and_survives_a_restart() {
-    let mut simulation = start_community(Blueprint::with_roles(1, 2, 20, 3));
+    let mut simulation = start_community(SimulationConfig::with_roles(1, 2, 20, 3));
     for role in [
         Role::Member,
         Role::Moderator,
@@ -76,7 +76,7 @@ fn every_role_change_reaches_all_peers_and_survives_a_restart() {
 
 #[test]
 fn commands_need_the_right_role() {
-    let mut simulation = start_community(Blueprint::with_roles(2, 2, 2, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(2, 2, 2, 1));
     let (owner, guest) = (simulation.get_peer_id(0), simulation.get_peer_id(4));
     assert_eq!(
         simulation.call(2, |peer| peer.set_role(guest, Role::Member)),
@@ -112,7 +112,7 @@ fn commands_need_the_right_role() {
 
 #[test]
 fn forged_grant_is_rejected_and_its_sender_disconnected() {
-    let mut simulation = start_community(Blueprint::with_roles(3, 1, 3, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 1, 3, 1));
     let AuthorityRecord::Grant(mut grant) = sign_grant(&simulation, 0, make_key(1)) else {
         unreachable!()
     };
@@ -135,7 +135,7 @@ fn forged_grant_is_rejected_and_its_sender_disconnected() {
 
 #[test]
 fn reconciliation_cost_follows_the_difference_with_forty_thousand_grants() {
-    let mut simulation = start_community(Blueprint::with_members(4, 4));
+    let mut simulation = start_community(SimulationConfig::with_members(4, 4));
     for index in 1..4 {
         simulation.stop(index);
     }
@@ -172,7 +172,7 @@ fn reconciliation_cost_follows_the_difference_with_forty_thousand_grants() {
 
 #[test]
 fn burst_of_grants_crosses_each_peer_about_once() {
-    let mut simulation = start_community(Blueprint::with_members(5, 60));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 60));
     let key = make_key(u32::MAX);
     simulation
         .call(0, |peer| peer.set_role(key, Role::Member))
@@ -193,7 +193,7 @@ fn burst_of_grants_crosses_each_peer_about_once() {
 
 #[test]
 fn records_spread_when_every_push_is_lost() {
-    let mut simulation = start_community(Blueprint::with_roles(6, 1, 12, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 12, 1));
     simulation.set_filter(|_, message| {
         !matches!(
             message,
@@ -209,7 +209,7 @@ fn records_spread_when_every_push_is_lost() {
 
 #[test]
 fn neighbor_that_withholds_pulled_records_does_not_stall_a_new_peer() {
-    let mut simulation = start_community(Blueprint::with_members(7, 8));
+    let mut simulation = start_community(SimulationConfig::with_members(7, 8));
     grant_keys(&mut simulation, 0, 0..100);
     wait_until_converged(&mut simulation);
     simulation.set_filter(|envelope, message| {
@@ -228,7 +228,7 @@ fn neighbor_that_withholds_pulled_records_does_not_stall_a_new_peer() {
 
 #[test]
 fn grant_is_pushed_only_once_it_is_durable() {
-    let mut simulation = start_community(Blueprint::with_roles(8, 1, 4, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 1, 4, 1));
     let key = simulation.get_peer_id(5);
     simulation.set_disk_full(0, true);
     simulation

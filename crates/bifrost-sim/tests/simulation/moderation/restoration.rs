@@ -55,7 +55,8 @@ fn wait_until_restored(simulation: &mut Simulation, edit: &VerifiedEdit, generat
 
 #[test]
 fn peers_derive_one_restoration_without_a_message_and_later_edits_sign_its_generation() {
-    let mut simulation = start_community(Blueprint::with_roles(1, 1, 5, 2).with_catalog(300));
+    let mut simulation =
+        start_community(SimulationConfig::with_roles(1, 1, 5, 2).with_catalog(300));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     store_successors(&simulation, VANDAL, 0..8, 0..300);
     let spam = store_successors(&simulation, VANDAL, 0..8, 0..300);
@@ -92,7 +93,7 @@ fn peers_derive_one_restoration_without_a_message_and_later_edits_sign_its_gener
 
 #[test]
 fn video_without_a_valid_edit_leaves_the_digest_and_keeps_its_generation() {
-    let mut simulation = start_community(Blueprint::with_members(2, 5).with_catalog(3));
+    let mut simulation = start_community(SimulationConfig::with_members(2, 5).with_catalog(3));
     let initial_checksum = simulation.get_store(0).get_checksum();
     store_successors(&simulation, VANDAL, 0..5, 3..4);
     roll_back_vandal(&mut simulation);
@@ -117,7 +118,7 @@ fn kill_after_any_write_of_a_revalidation_gives_the_same_versions() {
     const VICTIM: usize = 3;
     let mut resumed_count = 0;
     for kept_count in 0.. {
-        let mut simulation = start_community(Blueprint::with_members(3, 4).with_catalog(4));
+        let mut simulation = start_community(SimulationConfig::with_members(3, 4).with_catalog(4));
         store_successors(&simulation, VANDAL, 0..4, 0..6);
         simulation.set_disk_full(VICTIM, true);
         roll_back_vandal(&mut simulation);
@@ -160,7 +161,7 @@ fn kill_after_any_write_of_a_revalidation_gives_the_same_versions() {
 
 #[test]
 fn peer_that_missed_the_spam_and_a_newcomer_have_the_generation_once_they_are_ready() {
-    let mut simulation = start_community(Blueprint::with_members(4, 8).with_catalog(200));
+    let mut simulation = start_community(SimulationConfig::with_members(4, 8).with_catalog(200));
     simulation.stop(6);
     simulation.wipe(7);
     store_successors(&simulation, VANDAL, 0..6, 0..100);
@@ -179,7 +180,7 @@ fn peer_that_missed_the_spam_and_a_newcomer_have_the_generation_once_they_are_re
 
 #[test]
 fn peer_that_lacks_the_best_remaining_edit_shows_nothing_older() {
-    let mut simulation = start_community(Blueprint::with_members(5, 6).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 6).with_catalog(1));
     // Peer 5 lacks the honest edit of an old video and of a new one.
     let honest = store_successors(&simulation, 2, 0..5, 0..2);
     store_successors(&simulation, VANDAL, 0..6, 0..2);
@@ -196,7 +197,7 @@ fn peer_that_lacks_the_best_remaining_edit_shows_nothing_older() {
 #[test]
 fn second_rollback_during_a_lookup_makes_no_peer_show_an_older_edit() {
     for delay_ms in (0..200).step_by(10) {
-        let mut simulation = start_community(Blueprint::with_members(5, 6).with_catalog(1));
+        let mut simulation = start_community(SimulationConfig::with_members(5, 6).with_catalog(1));
         // Peer 5 lacks the honest edit and the first vandal's.
         let honest = store_successors(&simulation, 2, 0..5, 0..1).remove(0);
         store_successors(&simulation, 3, 0..5, 0..1);
@@ -223,7 +224,7 @@ fn second_rollback_during_a_lookup_makes_no_peer_show_an_older_edit() {
 
 #[test]
 fn revoked_winner_is_withheld_until_silent_neighbors_time_out() {
-    let mut simulation = start_community(Blueprint::with_members(6, 4).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(6, 4).with_catalog(1));
     let honest = store_successors(&simulation, 2, 0..3, 0..1).remove(0);
     store_successors(&simulation, VANDAL, 0..4, 0..1);
     simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
@@ -246,7 +247,7 @@ fn revoked_winner_is_withheld_until_silent_neighbors_time_out() {
 
 #[test]
 fn restoration_does_not_bury_a_higher_edit_from_the_other_side_of_a_partition() {
-    let mut simulation = start_community(Blueprint::with_members(7, 6).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(7, 6).with_catalog(1));
     simulation.partition(&[vec![0, 1, 2], vec![3, 4, 5]]);
     let honest = submit_edit(&mut simulation, 3, 0, "Honest");
     for _ in 0..3 {
@@ -261,7 +262,7 @@ fn restoration_does_not_bury_a_higher_edit_from_the_other_side_of_a_partition() 
 
 #[test]
 fn generation_that_only_a_guest_derived_converges_at_the_epoch() {
-    let mut simulation = start_community(Blueprint::with_roles(8, 1, 2, 2).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 1, 2, 2).with_catalog(1));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     simulation.partition(&[vec![0, 1, 2, 3], vec![4]]);
     store_successors(&simulation, VANDAL, [4], 0..1);
@@ -273,7 +274,8 @@ fn generation_that_only_a_guest_derived_converges_at_the_epoch() {
 
 #[test]
 fn guest_without_a_member_as_a_neighbor_gets_a_voucher_through_another_guest() {
-    let mut simulation = start_community(Blueprint::with_roles(9, 1, 1, 2).with_catalog(600));
+    let mut simulation =
+        start_community(SimulationConfig::with_roles(9, 1, 1, 2).with_catalog(600));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     simulation.stop(3);
     store_successors(&simulation, VANDAL, 0..3, 0..600);
@@ -291,7 +293,7 @@ fn guest_without_a_member_as_a_neighbor_gets_a_voucher_through_another_guest() {
 
 #[test]
 fn claims_of_a_guest_change_a_version_once_in_an_epoch() {
-    let mut simulation = start_community(Blueprint::with_roles(10, 1, 1, 1).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(10, 1, 1, 1).with_catalog(2));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     roll_back_vandal(&mut simulation);
     // A member serves no guest just after a revocation.
@@ -318,7 +320,7 @@ fn claims_of_a_guest_change_a_version_once_in_an_epoch() {
 
 #[test]
 fn signed_generation_counts_only_once_the_epoch_has_reached_it() {
-    let mut simulation = start_community(Blueprint::with_members(11, 5));
+    let mut simulation = start_community(SimulationConfig::with_members(11, 5));
     let edits = [(0, 5), (1, u64::MAX)].map(|(number, generation)| {
         let draft = EditDraft::new(
             make_video(number),
@@ -351,7 +353,7 @@ fn signed_generation_counts_only_once_the_epoch_has_reached_it() {
 
 #[test]
 fn revoked_winner_that_is_corrupt_is_replaced_by_the_restoration_of_the_neighbors() {
-    let mut simulation = start_community(Blueprint::with_members(12, 5).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(12, 5).with_catalog(1));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     store_successors(&simulation, VANDAL, 0..5, 0..1);
     simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
@@ -366,7 +368,8 @@ fn revoked_winner_that_is_corrupt_is_replaced_by_the_restoration_of_the_neighbor
 fn wiped_peer_whose_partner_is_a_guest_has_the_generation_once_it_is_ready() {
     // Peer 2 is a member and peer 4 a guest. Each reaches only the guest 3.
     for index in [2, 4] {
-        let mut simulation = start_community(Blueprint::with_roles(13, 1, 2, 2).with_catalog(1));
+        let mut simulation =
+            start_community(SimulationConfig::with_roles(13, 1, 2, 2).with_catalog(1));
         let original = simulation.get_shown(0, make_video(0)).unwrap();
         store_successors(&simulation, VANDAL, 0..5, 0..1);
         roll_back_vandal(&mut simulation);
@@ -383,7 +386,7 @@ fn wiped_peer_whose_partner_is_a_guest_has_the_generation_once_it_is_ready() {
 
 #[test]
 fn silent_neighbors_delay_the_signing_of_a_rollback_by_a_bounded_time() {
-    let mut simulation = start_community(Blueprint::with_members(14, 9).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(14, 9).with_catalog(1));
     // The moderator lacks the parent of the vandal's edit.
     store_successors(&simulation, 2, 1..9, 0..1);
     store_successors(&simulation, VANDAL, (0..9).rev(), 0..1);
@@ -396,7 +399,7 @@ fn silent_neighbors_delay_the_signing_of_a_rollback_by_a_bounded_time() {
 
 #[test]
 fn wiped_member_that_reaches_only_a_guest_is_ready_with_the_epoch() {
-    let mut simulation = start_community(Blueprint::with_roles(15, 1, 2, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(15, 1, 2, 1).with_catalog(1));
     let original = simulation.get_shown(0, make_video(0)).unwrap();
     store_successors(&simulation, VANDAL, 0..4, 0..1);
     roll_back_vandal(&mut simulation);

@@ -3,7 +3,7 @@
 use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::moderation::{ReviewFilter, ReviewItem};
 use bifrost_record::Target;
-use bifrost_sim::{Blueprint, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 use super::*;
 
@@ -34,11 +34,11 @@ fn wait_until_queued(
 }
 
 fn start_with_protected_video(seed: u64) -> Simulation {
-    let mut blueprint = Blueprint::with_roles(seed, 3, 90, 5).with_catalog(2);
-    for (index, spec) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_roles(seed, 3, 90, 5).with_catalog(2);
+    for (index, spec) in config.peers.iter_mut().enumerate() {
         spec.inbound = index % 3 == 0;
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
     simulation.wait_until_shown(seconds(2), &fix);
     simulation
@@ -183,7 +183,7 @@ fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
     use bifrost_protocol::routing::{RoutedContent, RoutingMessage};
     use bifrost_record::{Authority, EditKind, Identity, SigningContext};
 
-    let mut simulation = start_community(Blueprint::with_roles(5, 1, 1, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 1, 1, 1).with_catalog(1));
     let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
     simulation.wait_until_shown(seconds(2), &fix);
     let proposal = submit_edit(&mut simulation, 1, 0, "Proposed");
@@ -215,7 +215,8 @@ fn full_queue_drops_guests_edits_and_keeps_a_members_proposal() {
 
 #[test]
 fn burst_of_proposals_is_queued_at_the_moderators_request_rate() {
-    let mut simulation = start_community(Blueprint::with_roles(20, 1, 18, 0).with_catalog(1));
+    let mut simulation =
+        start_community(SimulationConfig::with_roles(20, 1, 18, 0).with_catalog(1));
     let fix = submit_fix(&mut simulation, 0, 0, "Protected", true);
     simulation.wait_until_shown(seconds(2), &fix);
     for number in 0..1800 {

@@ -49,7 +49,7 @@ fn submit_edits(simulation: &mut Simulation, author: usize, video_count: usize, 
 
 #[test]
 fn block_after_an_unblock_keeps_the_new_edits_and_not_the_reverted_ones() {
-    let mut simulation = start_community(Blueprint::with_members(1, 6).with_catalog(3));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 6).with_catalog(3));
     let target = get_target(&simulation, 2);
     submit_chain(&mut simulation, 0, &[(2, "Spam")]);
     simulation.set_clock_offset(2, 3_600_000);
@@ -77,7 +77,7 @@ fn block_after_an_unblock_keeps_the_new_edits_and_not_the_reverted_ones() {
 
 #[test]
 fn large_rollback_needs_a_confirmation_and_another_moderator_can_undo_it() {
-    let mut simulation = start_community(Blueprint::with_roles(2, 2, 3, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(2, 2, 3, 0).with_catalog(1));
     let video_count = MAX_UNCONFIRMED_VIDEO_COUNT + 1;
     submit_edits(&mut simulation, 2, video_count, "Imported");
     let mut request = make_rollback(get_target(&simulation, 2), true);
@@ -112,7 +112,7 @@ fn large_rollback_needs_a_confirmation_and_another_moderator_can_undo_it() {
 
 #[test]
 fn only_the_owner_rolls_back_the_owner_or_undoes_a_removal() {
-    let mut simulation = start_community(Blueprint::with_roles(3, 3, 3, 0).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 3, 3, 0).with_catalog(2));
     let request = RollbackRequest {
         since_ms: get_unix_ms(&simulation),
         ..make_rollback(get_target(&simulation, 0), false)
@@ -144,7 +144,7 @@ fn only_the_owner_rolls_back_the_owner_or_undoes_a_removal() {
 
 #[test]
 fn rollback_of_a_moderator_undoes_its_fixes_grants_and_rollbacks() {
-    let mut simulation = start_community(Blueprint::with_roles(4, 2, 4, 1).with_catalog(3));
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 4, 1).with_catalog(3));
     submit_chain(&mut simulation, 0, &[(2, "Honest")]);
     set_role(&mut simulation, 1, 6, Role::Member);
     submit_chain(&mut simulation, 1, &[(6, "By an accomplice")]);
@@ -165,7 +165,7 @@ fn rollback_of_a_moderator_undoes_its_fixes_grants_and_rollbacks() {
 
 #[test]
 fn preview_names_the_later_edits_that_kept_revoked_text() {
-    let mut simulation = start_community(Blueprint::with_members(5, 5).with_catalog(3));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 5).with_catalog(3));
     submit_chain(
         &mut simulation,
         0,
@@ -193,7 +193,7 @@ fn preview_names_the_later_edits_that_kept_revoked_text() {
 
 #[test]
 fn rollbacks_and_edits_in_one_partition_lose_to_a_protected_fix_in_another() {
-    let mut simulation = start_community(Blueprint::with_roles(6, 2, 6, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 2, 6, 0).with_catalog(1));
     simulation.partition(&[vec![1, 2, 3, 4], vec![0, 5, 6, 7]]);
     simulation.run_for(seconds(30));
     submit_fix(&mut simulation, 1, 0, "Protected", true);
@@ -217,7 +217,7 @@ fn rollbacks_and_edits_in_one_partition_lose_to_a_protected_fix_in_another() {
 
 #[test]
 fn guests_edit_whose_endorser_is_blocked_elsewhere_goes_to_review() {
-    let mut simulation = start_community(Blueprint::with_roles(7, 1, 4, 3).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(7, 1, 4, 3).with_catalog(1));
     simulation.partition(&[vec![0, 2, 3, 4], vec![1, 5, 6, 7]]);
     simulation.run_for(seconds(30));
     let id = submit_edit(&mut simulation, 5, 0, "Honest").id();
@@ -244,7 +244,7 @@ fn guests_edit_whose_endorser_is_blocked_elsewhere_goes_to_review() {
 
 #[test]
 fn removal_keeps_stored_fixes_while_its_pages_are_missing() {
-    let mut simulation = start_community(Blueprint::with_roles(8, 2, 3, 0).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 2, 3, 0).with_catalog(1));
     let video_count = MAX_IDS_PER_PAGE + 200;
     submit_edits(&mut simulation, 1, video_count, "Kept");
     simulation.set_filter(|_, message| match message {
@@ -281,7 +281,7 @@ fn removal_keeps_stored_fixes_while_its_pages_are_missing() {
 
 #[test]
 fn stale_owners_policy_change_leaves_roles_and_other_fields_unchanged() {
-    let mut simulation = start_community(Blueprint::with_roles(9, 2, 4, 0));
+    let mut simulation = start_community(SimulationConfig::with_roles(9, 2, 4, 0));
     let fields = PolicyFields {
         endorsement_price_bytes: Some(7),
         ..PolicyFields::default()
@@ -357,7 +357,7 @@ fn closed_invite_admits_nobody_and_a_direct_grant_outlasts_its_block() {
 
 #[test]
 fn pending_edit_is_shown_once_its_author_becomes_a_member() {
-    let mut simulation = start_community(Blueprint::with_roles(11, 1, 3, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(11, 1, 3, 1).with_catalog(1));
     simulation
         .call(0, |peer| peer.block_target(Target::GuestAllowance, ""))
         .unwrap();
@@ -371,7 +371,7 @@ fn pending_edit_is_shown_once_its_author_becomes_a_member() {
 
 #[test]
 fn traffic_returns_to_idle_although_a_blocked_peer_holds_refused_edits() {
-    let mut simulation = start_community(Blueprint::with_members(12, 4).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(12, 4).with_catalog(1));
     let measure_sync_bytes = |simulation: &mut Simulation| {
         simulation.run_for(seconds(60));
         let initial_bytes = sum_received_bytes(simulation, "sync");
@@ -403,7 +403,7 @@ fn traffic_returns_to_idle_although_a_blocked_peer_holds_refused_edits() {
 
 #[test]
 fn moderator_lifts_a_block_of_an_appointee_only_as_far_as_membership() {
-    let mut simulation = start_community(Blueprint::with_roles(40, 3, 1, 0));
+    let mut simulation = start_community(SimulationConfig::with_roles(40, 3, 1, 0));
     let key = simulation.get_peer_id(2);
     let roles = simulation.get_peer(0).get_roles();
     let appointment = Target::Appointment(roles.list_appointments(&key).next().unwrap());
@@ -419,7 +419,7 @@ fn moderator_lifts_a_block_of_an_appointee_only_as_far_as_membership() {
 
 #[test]
 fn moderator_under_a_concurrent_block_signs_nothing_that_is_revoked() {
-    let mut simulation = start_community(Blueprint::with_roles(41, 2, 1, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(41, 2, 1, 1));
     let key = simulation.get_peer_id(2);
     (simulation.call(0, |peer| peer.set_role(key, Role::Moderator))).unwrap();
     (simulation.call(1, |peer| peer.set_role(key, Role::Blocked))).unwrap();
@@ -439,7 +439,7 @@ fn moderator_under_a_concurrent_block_signs_nothing_that_is_revoked() {
 #[test]
 fn crash_at_any_write_of_a_block_leaves_no_revocation_without_its_pages() {
     for kept_count in 0..6 {
-        let mut simulation = start_community(Blueprint::with_members(42, 3));
+        let mut simulation = start_community(SimulationConfig::with_members(42, 3));
         let edit = submit_edit(&mut simulation, 1, 0, "Kept");
         simulation.wait_until_shown(seconds(5), &edit);
         simulation.run_for(seconds(5));
@@ -454,7 +454,7 @@ fn crash_at_any_write_of_a_block_leaves_no_revocation_without_its_pages() {
 
 #[test]
 fn paid_endorsement_that_awaited_the_disk_replaces_no_revoked_one() {
-    let mut simulation = start_community(Blueprint::with_roles(43, 1, 1, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(43, 1, 1, 1).with_catalog(1));
     let transfers = [bifrost_reputation::Transfer {
         partner: simulation.get_peer_id(2),
         uploaded_bytes: 0,

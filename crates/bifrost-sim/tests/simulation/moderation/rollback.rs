@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::authority::{RollbackPreview, RollbackRequest};
 use bifrost_record::{RecordId, Role, Target};
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_video};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -157,7 +157,7 @@ fn one_command_blocks_a_leaked_invite_and_restores_every_description() {
 
 #[test]
 fn rollback_fetches_the_versions_that_the_moderator_skipped() {
-    let mut simulation = start_community(Blueprint::with_members(2, 8).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(2, 8).with_catalog(1));
     simulation.stop(0);
     for (index, title) in [(1, "Improved"), (2, "Spam"), (2, "More spam")] {
         let edit = submit_edit(&mut simulation, index, 0, title);
@@ -174,7 +174,7 @@ fn rollback_fetches_the_versions_that_the_moderator_skipped() {
 
 /// Returns a community whose isolated owner has deleted video 0, because it lacks the history.
 fn roll_back_without_history() -> Simulation {
-    let mut simulation = start_community(Blueprint::with_members(5, 8).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 8).with_catalog(1));
     simulation.wipe(0);
     for (index, title) in [(1, "Improved"), (2, "Spam"), (2, "More spam")] {
         let edit = submit_edit(&mut simulation, index, 0, title);
@@ -213,7 +213,7 @@ fn description_that_a_rollback_deleted_is_restored_after_a_restart_of_the_modera
 
 #[test]
 fn rollback_without_a_block_spares_earlier_and_later_edits() {
-    let mut simulation = start_community(Blueprint::with_members(3, 6).with_catalog(3));
+    let mut simulation = start_community(SimulationConfig::with_members(3, 6).with_catalog(3));
     submit_edit(&mut simulation, 2, 0, "Earlier");
     submit_edit(&mut simulation, 2, 1, "Earlier");
     simulation.run_for(seconds(60));
@@ -247,7 +247,7 @@ fn rollback_without_a_block_spares_earlier_and_later_edits() {
 
 #[test]
 fn closing_the_allowance_reverts_what_it_admitted() {
-    let mut simulation = start_community(Blueprint::with_roles(4, 1, 5, 3).with_catalog(4));
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 1, 5, 3).with_catalog(4));
     for number in 0..3 {
         let edit = submit_edit(&mut simulation, 6 + number as usize, number, "By a guest");
         simulation.wait_until_shown(seconds(2), &edit);
@@ -272,7 +272,7 @@ fn closing_the_allowance_reverts_what_it_admitted() {
 /// Peer 2 edits videos 0 and 1 before the period, and videos 1 and 2 within it. The moderator has
 /// missed all of that.
 fn miss_start_of_period(stop_moderator: StopPeer) -> (Simulation, RollbackRequest) {
-    let mut simulation = start_community(Blueprint::with_members(6, 8).with_catalog(3));
+    let mut simulation = start_community(SimulationConfig::with_members(6, 8).with_catalog(3));
     stop_moderator(&mut simulation, 0);
     simulation.run_for(seconds(60));
     submit_chain(&mut simulation, 0, &[(2, "Earlier")]);
@@ -328,7 +328,7 @@ fn backdating_does_not_help_if_the_moderator_was_current_when_the_period_began()
 }
 
 fn roll_back_backdated_edits(is_blocking: bool) {
-    let mut simulation = start_community(Blueprint::with_members(7, 8).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_members(7, 8).with_catalog(2));
     submit_chain(&mut simulation, 1, &[(2, "Earlier")]);
     simulation.run_for(seconds(60));
     let request = RollbackRequest {
@@ -376,7 +376,7 @@ fn backdating_does_not_help_a_key_that_joined_within_the_period() {
 #[test]
 fn long_chain_of_spam_is_reverted_in_one_step_with_or_without_its_history() {
     for is_moderator_wiped in [false, true] {
-        let mut simulation = start_community(Blueprint::with_members(9, 6).with_catalog(1));
+        let mut simulation = start_community(SimulationConfig::with_members(9, 6).with_catalog(1));
         if is_moderator_wiped {
             simulation.wipe(0);
         }
@@ -402,7 +402,7 @@ fn long_chain_of_spam_is_reverted_in_one_step_with_or_without_its_history() {
 
 #[test]
 fn honest_edit_that_the_moderator_missed_between_spam_versions_is_restored() {
-    let mut simulation = start_community(Blueprint::with_members(10, 6).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_members(10, 6).with_catalog(1));
     submit_chain(&mut simulation, 0, &[(2, "Spam")]);
     simulation.run_for(seconds(1));
     simulation.stop(0);
@@ -416,7 +416,7 @@ fn honest_edit_that_the_moderator_missed_between_spam_versions_is_restored() {
 
 #[test]
 fn many_descriptions_that_an_isolated_moderator_deleted_are_restored_together() {
-    let mut simulation = start_community(Blueprint::with_members(11, 6).with_catalog(300));
+    let mut simulation = start_community(SimulationConfig::with_members(11, 6).with_catalog(300));
     simulation.wipe(0);
     for number in 0..900 {
         submit_edit(&mut simulation, 2, number % 300, "Spam");
@@ -437,7 +437,7 @@ fn many_descriptions_that_an_isolated_moderator_deleted_are_restored_together() 
 fn rollback_sends_text_only_to_a_peer_that_lacks_it() {
     const VIDEO_COUNT: u64 = 100;
     const SYNOPSIS_BYTES: u64 = 2000;
-    let mut simulation = start_community(Blueprint::with_members(12, 6));
+    let mut simulation = start_community(SimulationConfig::with_members(12, 6));
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     simulation.stop(5);
     for number in 0..VIDEO_COUNT {
@@ -501,7 +501,8 @@ fn roll_back_key(simulation: &mut Simulation, target: usize) -> String {
 fn restored_text_of_a_target_is_reverted() {
     // Peer 1 is blocked before the restoration, and peer 2 after it.
     for vandal in [1, 2] {
-        let mut simulation = start_community(Blueprint::with_roles(21, 1, 7, 2).with_catalog(1));
+        let mut simulation =
+            start_community(SimulationConfig::with_roles(21, 1, 7, 2).with_catalog(1));
         submit_chain(&mut simulation, 0, &[(3, "Improved"), (vandal, "Spam")]);
         cause_restoration(&mut simulation);
         assert_eq!(roll_back_key(&mut simulation, vandal), "Improved");
@@ -510,7 +511,7 @@ fn restored_text_of_a_target_is_reverted() {
 
 #[test]
 fn rollback_restores_the_text_that_another_keys_plain_block_kept() {
-    let mut simulation = start_community(Blueprint::with_roles(22, 1, 7, 2).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(22, 1, 7, 2).with_catalog(1));
     submit_chain(&mut simulation, 0, &[(3, "Improved"), (1, "Spam")]);
     cause_restoration(&mut simulation);
     let vandal = 2;
@@ -521,7 +522,7 @@ fn rollback_restores_the_text_that_another_keys_plain_block_kept() {
 
 #[test]
 fn restored_text_of_another_member_is_not_reverted() {
-    let mut simulation = start_community(Blueprint::with_roles(23, 1, 7, 2).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(23, 1, 7, 2).with_catalog(1));
     submit_chain(&mut simulation, 0, &[(1, "Spam"), (3, "Improved")]);
     let restoration = cause_restoration(&mut simulation);
     assert_eq!(roll_back_key(&mut simulation, 1), "Improved");
@@ -530,7 +531,7 @@ fn restored_text_of_another_member_is_not_reverted() {
 
 #[test]
 fn guest_that_claims_to_be_an_archive_does_not_hide_an_honest_version() {
-    let mut simulation = start_community(Blueprint::with_roles(24, 1, 5, 1).with_catalog(1));
+    let mut simulation = start_community(SimulationConfig::with_roles(24, 1, 5, 1).with_catalog(1));
     let (vandal, guest) = (2, 6);
     simulation.stop(0);
     simulation.stop(guest);

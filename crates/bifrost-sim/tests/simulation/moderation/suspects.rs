@@ -23,11 +23,11 @@ fn start_with_guests(seed: u64, guest_count: usize) -> Simulation {
 
 /// The same, but only the first `solver_count` guests solve puzzles, each on a core of its own.
 fn start_with_solvers(seed: u64, guest_count: usize, solver_count: usize) -> Simulation {
-    let mut blueprint = Blueprint::with_roles(seed, 1, MEMBER_COUNT - 1, guest_count);
-    for (rank, spec) in blueprint.peers[MEMBER_COUNT..].iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_roles(seed, 1, MEMBER_COUNT - 1, guest_count);
+    for (rank, spec) in config.peers[MEMBER_COUNT..].iter_mut().enumerate() {
         (spec.inbound, spec.online) = (false, rank < solver_count);
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     for index in MEMBER_COUNT + solver_count..MEMBER_COUNT + guest_count {
         simulation.configure(index, |config, _| {
             config.overlay.puzzle_batch_interval_ms = None
@@ -138,7 +138,7 @@ fn unendorsed_push_closes_the_link_only_during_an_attack() {
     let push_spam = |simulation: &mut Simulation| {
         let edit = AddressedEdit::pack_whole(&sign_spam(simulation, guest));
         let member = simulation.list_neighbors(guest).into_iter().min().unwrap();
-        let message = BroadcastMessage::Flood(edit);
+        let message = BroadcastMessage::UnroutedPush(edit);
         simulation.inject_message(guest, member, Channel::Datagram, message);
         simulation.run_for(seconds(1));
         sum_counter(simulation, "links", "unendorsed_push")

@@ -10,7 +10,7 @@ use super::*;
 
 #[test]
 fn winners_that_were_never_pushed_reach_every_peer() {
-    let mut simulation = start_community(Blueprint::with_members(1, 60).with_catalog(1000));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 60).with_catalog(1000));
     let edits = sign_successors(&simulation, 7, 7, 900..1100);
     write_winners(&simulation, 7, &edits);
     simulation.wait_until(seconds(120), "the first pull", |simulation| {
@@ -22,7 +22,7 @@ fn winners_that_were_never_pushed_reach_every_peer() {
 
 #[test]
 fn both_sides_of_a_long_partition_converge() {
-    let mut simulation = start_community(Blueprint::with_members(2, 20).with_catalog(2000));
+    let mut simulation = start_community(SimulationConfig::with_members(2, 20).with_catalog(2000));
     simulation.partition(&[(0..10).collect(), (10..20).collect()]);
     simulation.run_for(seconds(900));
     for (side, videos) in [(0..10, 0..1000), (10..20, 500..2500)] {
@@ -36,9 +36,9 @@ fn both_sides_of_a_long_partition_converge() {
 
 #[test]
 fn newer_winners_of_a_returning_outbound_only_peer_spread() {
-    let mut blueprint = Blueprint::with_members(3, 12).with_catalog(500);
-    blueprint.peers[11].inbound = false;
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_members(3, 12).with_catalog(500);
+    config.peers[11].inbound = false;
+    let mut simulation = start_community(config);
     simulation.stop(11);
     let edits = sign_successors(&simulation, 11, 11, 0..3);
     write_winners(&simulation, 11, &edits);
@@ -49,7 +49,7 @@ fn newer_winners_of_a_returning_outbound_only_peer_spread() {
 
 #[test]
 fn neighbor_with_ten_thousand_refused_edits_costs_idle_traffic() {
-    let mut simulation = start_community(Blueprint::with_roles(4, 1, 3, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 1, 3, 1));
     let unendorsed_edits = sign_successors(&simulation, 4, 4, 0..10_000);
     write_winners(&simulation, 4, &unendorsed_edits);
     simulation.run_for(seconds(600));
@@ -65,7 +65,7 @@ fn neighbor_with_ten_thousand_refused_edits_costs_idle_traffic() {
 
 #[test]
 fn neighbor_that_serves_a_forged_edit_is_disconnected() {
-    let mut simulation = start_community(Blueprint::with_members(5, 4));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 4));
     let edit = corrupt_signature(&simulation, &sign_successors(&simulation, 0, 0, 0..1)[0]);
     write_winners(&simulation, 3, &[edit]);
     simulation.wait_until(seconds(600), "the disconnection", |simulation| {
@@ -78,7 +78,7 @@ fn neighbor_that_serves_a_forged_edit_is_disconnected() {
 
 #[test]
 fn refused_edits_are_fetched_once_their_author_is_a_member() {
-    let mut simulation = start_community(Blueprint::with_roles(6, 1, 3, 1));
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 3, 1));
     // The author serves its edits as valid, because only it has the grant.
     simulation.set_filter(|envelope, message| {
         !matches!(message, Message::Authority(_))
@@ -130,7 +130,7 @@ fn refused_edits_are_fetched_once_their_author_is_a_member() {
 
 #[test]
 fn neighbors_of_a_woken_peer_do_not_descend_against_it() {
-    let mut simulation = start_community(Blueprint::with_members(7, 8).with_catalog(20_000));
+    let mut simulation = start_community(SimulationConfig::with_members(7, 8).with_catalog(20_000));
     simulation.pause(7);
     simulation.run_for(seconds(900));
     edit_on_active_peers(&simulation, 0..3000);
@@ -149,7 +149,7 @@ fn neighbors_of_a_woken_peer_do_not_descend_against_it() {
 
 #[test]
 fn neighbor_that_confirms_no_response_is_sent_a_bounded_amount() {
-    let mut simulation = start_community(Blueprint::with_members(8, 2).with_catalog(1000));
+    let mut simulation = start_community(SimulationConfig::with_members(8, 2).with_catalog(1000));
     simulation
         .set_filter(|_, message| !matches!(message, Message::Sync(SyncMessage::Receipt { .. })));
     let initial_bytes = simulation.get_traffic(0).sent_bytes;
@@ -164,7 +164,7 @@ fn neighbor_that_confirms_no_response_is_sent_a_bounded_amount() {
 
 #[test]
 fn malformed_request_closes_the_link() {
-    let mut simulation = start_community(Blueprint::with_members(9, 2));
+    let mut simulation = start_community(SimulationConfig::with_members(9, 2));
     let request = Request::Range(VideoKey(1)..=VideoKey(0));
     simulation.inject_message(
         1,
@@ -179,7 +179,7 @@ fn malformed_request_closes_the_link() {
 
 #[test]
 fn ready_peer_pulls_from_each_neighbor_in_turn() {
-    let mut simulation = start_community(Blueprint::with_members(10, 7));
+    let mut simulation = start_community(SimulationConfig::with_members(10, 7));
     let partners = Arc::new(Mutex::new(Vec::new()));
     let recorded_partners = partners.clone();
     simulation.set_filter(move |envelope, message| {

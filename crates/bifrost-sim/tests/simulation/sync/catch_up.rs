@@ -11,7 +11,7 @@ use super::*;
 
 #[test]
 fn killed_wiped_and_restored_peers_are_current_when_ready() {
-    let mut simulation = start_community(Blueprint::with_members(1, 8).with_catalog(2000));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 8).with_catalog(2000));
     let snapshot = simulation.take_snapshot(7);
     let mut edits = edit_on_active_peers(&simulation, 0..500);
     simulation.kill(5);
@@ -27,7 +27,7 @@ fn killed_wiped_and_restored_peers_are_current_when_ready() {
 
 #[test]
 fn cost_follows_the_difference_and_not_the_catalog() {
-    let mut simulation = start_community(Blueprint::with_members(2, 5).with_catalog(20_000));
+    let mut simulation = start_community(SimulationConfig::with_members(2, 5).with_catalog(20_000));
     simulation.stop(4);
     let edits = edit_on_active_peers(&simulation, 0..20);
     simulation.start(4);
@@ -37,7 +37,7 @@ fn cost_follows_the_difference_and_not_the_catalog() {
 
 #[test]
 fn interrupted_download_resumes() {
-    let mut simulation = start_community(Blueprint::with_members(3, 5).with_catalog(10_000));
+    let mut simulation = start_community(SimulationConfig::with_members(3, 5).with_catalog(10_000));
     simulation.wipe(4);
     simulation.set_bandwidth(4, 4_000_000);
     simulation.start(4);
@@ -55,7 +55,7 @@ fn interrupted_download_resumes() {
 
 #[test]
 fn download_continues_after_its_partners_crash() {
-    let mut simulation = start_community(Blueprint::with_members(4, 6).with_catalog(10_000));
+    let mut simulation = start_community(SimulationConfig::with_members(4, 6).with_catalog(10_000));
     simulation.wipe(5);
     simulation.set_bandwidth(5, 4_000_000);
     simulation.start(5);
@@ -70,7 +70,7 @@ fn download_continues_after_its_partners_crash() {
 
 #[test]
 fn requested_video_is_fetched_ahead_of_the_download() {
-    let mut simulation = start_community(Blueprint::with_members(5, 5).with_catalog(10_000));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 5).with_catalog(10_000));
     simulation.wipe(4);
     simulation.set_bandwidth(4, 1_000_000);
     simulation.start(4);
@@ -91,7 +91,7 @@ fn requested_video_is_fetched_ahead_of_the_download() {
 
 #[test]
 fn old_version_is_fetched_from_the_one_neighbor_that_has_it() {
-    let mut simulation = start_community(Blueprint::with_members(6, 6));
+    let mut simulation = start_community(SimulationConfig::with_members(6, 6));
     let old_edits = sign_successors(&simulation, 1, 1, 0..2);
     write_winners(&simulation, 3, &old_edits[..1]);
     let new_edits = sign_successors(&simulation, 1, 3, 0..1);
@@ -109,7 +109,7 @@ fn old_version_is_fetched_from_the_one_neighbor_that_has_it() {
 
 #[test]
 fn lookup_of_an_unknown_version_takes_one_timeout_when_all_neighbors_withhold_responses() {
-    let mut simulation = start_community(Blueprint::with_members(6, 12));
+    let mut simulation = start_community(SimulationConfig::with_members(6, 12));
     let id = sign_successors(&simulation, 1, 1, 0..1)[0].id();
     simulation.set_filter(|_, message| !matches!(message, Message::Sync(_)));
     let (sender, receiver) = mpsc::channel();
@@ -122,7 +122,7 @@ fn lookup_of_an_unknown_version_takes_one_timeout_when_all_neighbors_withhold_re
 
 #[test]
 fn old_version_is_fetched_from_an_archive_that_is_no_neighbor() {
-    let mut simulation = start_community(Blueprint::with_members(7, 80));
+    let mut simulation = start_community(SimulationConfig::with_members(7, 80));
     let old_edits = sign_successors(&simulation, 1, 1, 0..1);
     write_winners(&simulation, 0, &old_edits);
     edit_on_active_peers(&simulation, 0..1);
@@ -138,7 +138,7 @@ fn old_version_is_fetched_from_an_archive_that_is_no_neighbor() {
 
 #[test]
 fn each_missed_video_is_fetched_once_as_a_delta_from_several_neighbors() {
-    let mut simulation = start_community(Blueprint::with_members(8, 6).with_catalog(20_000));
+    let mut simulation = start_community(SimulationConfig::with_members(8, 6).with_catalog(20_000));
     simulation.stop(5);
     edit_on_active_peers(&simulation, 0..2000);
     let edits = edit_on_active_peers(&simulation, 0..5000);
@@ -163,7 +163,8 @@ fn each_missed_video_is_fetched_once_as_a_delta_from_several_neighbors() {
 fn wrong_clocks_cost_bytes_but_no_winner() {
     const FOUR_MONTHS_MS: i64 = 120 * 86_400_000;
     for offset_ms in [-FOUR_MONTHS_MS, FOUR_MONTHS_MS] {
-        let mut simulation = start_community(Blueprint::with_members(9, 5).with_catalog(5000));
+        let mut simulation =
+            start_community(SimulationConfig::with_members(9, 5).with_catalog(5000));
         simulation.stop(4);
         let edits = edit_on_active_peers(&simulation, 4000..5500);
         simulation.run_for(seconds(600));
@@ -175,7 +176,7 @@ fn wrong_clocks_cost_bytes_but_no_winner() {
 
 #[test]
 fn stale_and_withholding_secondary_sources_cost_no_winner() {
-    let mut simulation = start_community(Blueprint::with_members(10, 7).with_catalog(8000));
+    let mut simulation = start_community(SimulationConfig::with_members(10, 7).with_catalog(8000));
     simulation.stop(6);
     let edits = sign_successors(&simulation, 0, 0, 0..6000);
     (0..4).for_each(|index| write_winners(&simulation, index, &edits));
@@ -203,9 +204,9 @@ fn videos_that_share_a_short_key_are_both_updated() {
         Some([numbers_by_key.insert(short_key, number)?, number])
     };
     let numbers = (0..).find_map(find_collision).unwrap();
-    let mut blueprint = Blueprint::with_members(11, 5).with_catalog(500);
-    (blueprint.catalog).extend(numbers.map(|number| (make_video(number), make_body("Twin"))));
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_members(11, 5).with_catalog(500);
+    (config.catalog).extend(numbers.map(|number| (make_video(number), make_body("Twin"))));
+    let mut simulation = start_community(config);
     simulation.stop(4);
     let edits = numbers.map(|number| edit_on_active_peers(&simulation, number..number + 1));
     simulation.start(4);
@@ -214,9 +215,9 @@ fn videos_that_share_a_short_key_are_both_updated() {
 
 #[test]
 fn half_of_the_community_returns_at_once() {
-    let mut blueprint = Blueprint::with_members(12, 40).with_catalog(3000);
-    (1..40).for_each(|index| blueprint.peers[index].inbound = index % 3 == 0);
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_members(12, 40).with_catalog(3000);
+    (1..40).for_each(|index| config.peers[index].inbound = index % 3 == 0);
+    let mut simulation = start_community(config);
     simulation.run_for(seconds(120));
     (20..40).for_each(|index| simulation.kill(index));
     let edits = edit_on_active_peers(&simulation, 0..1500);
@@ -233,7 +234,8 @@ fn half_of_the_community_returns_at_once() {
 
 #[test]
 fn download_on_a_slow_link_fetches_little_twice() {
-    let mut simulation = start_community(Blueprint::with_members(13, 6).with_catalog(20_000));
+    let mut simulation =
+        start_community(SimulationConfig::with_members(13, 6).with_catalog(20_000));
     simulation.wipe(5);
     simulation.set_bandwidth(5, 200_000);
     simulation.start(5);
@@ -243,7 +245,7 @@ fn download_on_a_slow_link_fetches_little_twice() {
 
 #[test]
 fn peers_that_share_one_slow_source_are_current_when_ready() {
-    let mut simulation = start_community(Blueprint::with_members(14, 16).with_catalog(3000));
+    let mut simulation = start_community(SimulationConfig::with_members(14, 16).with_catalog(3000));
     (1..16).for_each(|index| simulation.stop(index));
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let (community, identity) = (simulation.get_community(), simulation.get_identity(0));
@@ -282,7 +284,8 @@ fn peers_that_share_one_slow_source_are_current_when_ready() {
 #[test]
 fn download_limit_paces_a_catch_up_that_still_ends_current() {
     const BYTES_PER_SECOND: u64 = 100_000;
-    let mut simulation = start_community(Blueprint::with_members(12, 6).with_catalog(20_000));
+    let mut simulation =
+        start_community(SimulationConfig::with_members(12, 6).with_catalog(20_000));
     simulation.configure(5, |config, _| {
         config.sync.download_bytes_per_second = Some(BYTES_PER_SECOND);
     });

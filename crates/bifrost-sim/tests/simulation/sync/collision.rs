@@ -83,7 +83,7 @@ fn list_pairs(node: &Node, (_, left, right): Candidate) -> Vec<(VerifiedEdit, Ve
 
 #[test]
 fn catalogs_with_equal_fingerprints_converge() {
-    let mut simulation = start_community(Blueprint::with_members(1, 2));
+    let mut simulation = start_community(SimulationConfig::with_members(1, 2));
     // Reconciliation compares the children of the root, so all videos are in the first child.
     let videos = (0..)
         .map(make_video)

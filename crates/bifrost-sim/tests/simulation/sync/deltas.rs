@@ -31,7 +31,8 @@ fn sign_long_edits(simulation: &Simulation, word: &str, fix_interval: u64) -> Ve
 
 #[test]
 fn sources_that_lack_the_base_send_only_the_changed_blocks() {
-    let mut simulation = start_community(Blueprint::with_members(1, 5).with_catalog(VIDEO_COUNT));
+    let mut simulation =
+        start_community(SimulationConfig::with_members(1, 5).with_catalog(VIDEO_COUNT));
     simulation.stop(4);
     write_winners(&simulation, 4, &sign_long_edits(&simulation, "first", 7));
     let edits = sign_long_edits(&simulation, "second", 10);

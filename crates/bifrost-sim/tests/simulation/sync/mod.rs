@@ -14,15 +14,15 @@ use bifrost_protocol::message::Message;
 use bifrost_protocol::message::sync::{Request, SyncMessage};
 use bifrost_protocol::store::{Store, StoreReader, Write};
 use bifrost_record::{Edit, EditKind, VerifiedEdit};
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig, make_body, make_video};
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
-/// Starts `blueprint`, and waits until the overlay has settled.
-fn start_community(blueprint: Blueprint) -> Simulation {
-    let mut simulation = Simulation::new(blueprint);
+/// Starts `config`, and waits until the overlay has settled.
+fn start_community(config: SimulationConfig) -> Simulation {
+    let mut simulation = Simulation::new(config);
     simulation.wait_until_ready();
     simulation.run_for(seconds(10));
     simulation

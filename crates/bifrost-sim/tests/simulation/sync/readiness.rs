@@ -11,7 +11,7 @@ const MASS_RETURN_PEER_COUNT: usize = 60;
 #[test]
 fn small_communities_become_ready_after_restarting_together() {
     for peer_count in [1, 2, 4] {
-        let mut simulation = start_community(Blueprint::with_members(1, peer_count));
+        let mut simulation = start_community(SimulationConfig::with_members(1, peer_count));
         (0..peer_count).for_each(|index| simulation.stop(index));
         let edits = sign_successors(&simulation, 0, 0, 0..50);
         write_winners(&simulation, peer_count - 1, &edits);
@@ -23,7 +23,7 @@ fn small_communities_become_ready_after_restarting_together() {
 
 #[test]
 fn peer_that_reaches_no_known_neighbor_stays_syncing() {
-    let mut simulation = start_community(Blueprint::with_members(2, 2));
+    let mut simulation = start_community(SimulationConfig::with_members(2, 2));
     simulation.stop(0);
     simulation.stop(1);
     simulation.start(1);
@@ -36,7 +36,8 @@ fn peer_that_reaches_no_known_neighbor_stays_syncing() {
 #[test]
 fn restored_peers_do_not_confirm_each_other_while_a_current_peer_is_reachable() {
     for seed in 0..10 {
-        let mut simulation = start_community(Blueprint::with_members(seed, 7).with_catalog(300));
+        let mut simulation =
+            start_community(SimulationConfig::with_members(seed, 7).with_catalog(300));
         (1..7).for_each(|index| simulation.stop(index));
         let edits = edit_on_active_peers(&simulation, 0..400);
         simulation.set_bandwidth(0, 200_000);
@@ -52,7 +53,7 @@ fn restored_peers_do_not_confirm_each_other_while_a_current_peer_is_reachable() 
 
 #[test]
 fn stale_guests_do_not_confirm_a_wiped_peer_while_a_member_is_reachable() {
-    let mut simulation = start_community(Blueprint::with_roles(3, 1, 1, 6));
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 1, 1, 6));
     simulation.wipe(1);
     // The guests stay stale, because only the wiped peer can pull from the owner.
     simulation.set_filter(|envelope, message| {
@@ -67,7 +68,7 @@ fn stale_guests_do_not_confirm_a_wiped_peer_while_a_member_is_reachable() {
 
 #[test]
 fn neighbors_that_withhold_responses_delay_readiness_briefly() {
-    let mut simulation = start_community(Blueprint::with_members(4, 6).with_catalog(100));
+    let mut simulation = start_community(SimulationConfig::with_members(4, 6).with_catalog(100));
     simulation.stop(5);
     let edits = edit_on_active_peers(&simulation, 0..200);
     simulation.set_filter(|envelope, message| {
@@ -79,7 +80,7 @@ fn neighbors_that_withhold_responses_delay_readiness_briefly() {
 
 #[test]
 fn peer_with_a_full_disk_stays_syncing_until_the_fetched_winners_are_durable() {
-    let mut simulation = start_community(Blueprint::with_members(5, 5));
+    let mut simulation = start_community(SimulationConfig::with_members(5, 5));
     simulation.stop(4);
     let edits = edit_on_active_peers(&simulation, 0..3000);
     simulation.set_disk_full(4, true);
@@ -93,7 +94,8 @@ fn peer_with_a_full_disk_stays_syncing_until_the_fetched_winners_are_durable() {
 #[test]
 fn three_stale_members_do_not_confirm_a_peer_that_has_reached_a_current_one() {
     for seed in 0..8 {
-        let mut simulation = start_community(Blueprint::with_members(seed, 5).with_catalog(100));
+        let mut simulation =
+            start_community(SimulationConfig::with_members(seed, 5).with_catalog(100));
         simulation.wipe(4);
         simulation.set_filter(|envelope, message| {
             !matches!(message, Message::Sync(_))
@@ -111,7 +113,8 @@ fn three_stale_members_do_not_confirm_a_peer_that_has_reached_a_current_one() {
 #[test]
 fn peer_with_a_detected_disk_loss_finds_its_only_current_neighbor() {
     for seed in 0..12 {
-        let mut simulation = start_community(Blueprint::with_members(seed, 9).with_catalog(100));
+        let mut simulation =
+            start_community(SimulationConfig::with_members(seed, 9).with_catalog(100));
         simulation.configure(8, |config, _| config.sync.disk_marker = Some(1));
         simulation.stop(8);
         simulation.start(8);
@@ -137,11 +140,11 @@ fn peer_with_a_detected_disk_loss_finds_its_only_current_neighbor() {
 #[test]
 fn whole_community_recovers_from_a_cold_start() {
     const PEER_COUNT: usize = 150;
-    let mut blueprint = Blueprint::with_roles(1, 3, 97, 50).with_catalog(2000);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_roles(1, 3, 97, 50).with_catalog(2000);
+    for (index, peer) in config.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     simulation.run_for(seconds(120));
     // The peers stop in three groups, so that each group has other winners.
     let mut edits_by_group = Vec::new();
@@ -180,11 +183,11 @@ fn whole_community_recovers_from_a_cold_start() {
 /// Starts 60 members, of which only the first is current and has 4 slots, after the others missed
 /// 1,000 edits.
 fn start_mass_return(seed: u64) -> Simulation {
-    let mut blueprint = Blueprint::with_members(seed, MASS_RETURN_PEER_COUNT).with_catalog(300);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(seed, MASS_RETURN_PEER_COUNT).with_catalog(300);
+    for (index, peer) in config.peers.iter_mut().enumerate() {
         peer.inbound = index % 3 == 0;
     }
-    let mut simulation = start_community(blueprint);
+    let mut simulation = start_community(config);
     (0..MASS_RETURN_PEER_COUNT).for_each(|index| simulation.stop(index));
     simulation.configure(0, |config, _| config.overlay.max_inbound_link_count = 4);
     (0..2).for_each(|index| simulation.start(index));
@@ -222,7 +225,8 @@ fn returning_peers_stop_waiting_when_the_only_current_peer_leaves() {
 /// Restarts 6 members and a guest, has `liar` claim a route to a ready peer while it cannot become
 /// ready itself, and returns the time until peer 0 is ready.
 fn measure_cold_start_with_false_distance(liar: usize) -> Duration {
-    let mut simulation = start_community(Blueprint::with_roles(1, 1, 5, 1).with_catalog(100));
+    let mut simulation =
+        start_community(SimulationConfig::with_roles(1, 1, 5, 1).with_catalog(100));
     (0..7).for_each(|index| simulation.stop(index));
     simulation.set_filter(move |envelope, message| match message {
         Message::Sync(SyncMessage::SourceDistance(_)) => envelope.source != liar,
@@ -257,7 +261,7 @@ fn false_source_distance_of_a_guest_is_ignored() {
 /// Wipes and starts peer 8 of 9, and drops the sync messages between all other peers.
 fn restart_with_an_empty_disk(seed: u64, video_count: u64, is_new_identity: bool) -> Simulation {
     let mut simulation =
-        start_community(Blueprint::with_members(seed, 9).with_catalog(video_count));
+        start_community(SimulationConfig::with_members(seed, 9).with_catalog(video_count));
     simulation.wipe(8);
     simulation.configure(8, |config, _| {
         config.sync.disk_marker = Some(1);

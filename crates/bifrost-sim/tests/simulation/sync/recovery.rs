@@ -9,9 +9,9 @@ use bifrost_protocol::message::Message;
 use super::*;
 
 fn start_with_disk_markers(peer_count: usize) -> Simulation {
-    let mut blueprint = Blueprint::with_members(1, peer_count).with_catalog(20);
-    blueprint.config.sync.disk_marker = Some(10);
-    start_community(blueprint)
+    let mut config = SimulationConfig::with_members(1, peer_count).with_catalog(20);
+    config.peer_config.sync.disk_marker = Some(10);
+    start_community(config)
 }
 
 /// Returns whether peer `index` may show the video, and the time that it took to find out.
@@ -176,7 +176,7 @@ fn restored_backup_from_before_the_first_report_counts_no_transfer_twice() {
 #[test]
 fn peer_requests_addresses_again_after_its_links_were_silent() {
     for silence_s in [2, 4, 6, 8] {
-        let mut simulation = Simulation::new(Blueprint::with_members(2, 3));
+        let mut simulation = Simulation::new(SimulationConfig::with_members(2, 3));
         simulation.wait_until_ready();
         simulation.partition(&[vec![0, 1], vec![2]]);
         simulation.run_for(seconds(silence_s));

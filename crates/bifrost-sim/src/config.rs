@@ -23,7 +23,7 @@ const LEAKED_INVITE: InviteId = InviteId([1; 16]);
 
 /// All that determines a run. The fields are public: change them before [`crate::Simulation::new`].
 #[derive(Clone, Debug)]
-pub struct Blueprint {
+pub struct SimulationConfig {
     pub seed: u64,
     /// Peer 0 is the owner. Every disk starts with all appointments and grants.
     pub peers: Vec<PeerSpec>,
@@ -31,7 +31,7 @@ pub struct Blueprint {
     pub catalog: Vec<(VideoId, Body)>,
     pub policy: Policy,
     /// The settings of every peer, apart from `local_address`.
-    pub config: Config,
+    pub peer_config: Config,
     pub network: NetworkKind,
     pub timing: Timing,
     /// Whether every ticket has the owner's address, which in a large community overloads it.
@@ -63,7 +63,7 @@ impl Default for Timing {
     }
 }
 
-impl Blueprint {
+impl SimulationConfig {
     /// Describes an owner and `peer_count - 1` members.
     pub fn with_members(seed: u64, peer_count: usize) -> Self {
         Self::with_roles(seed, 1, peer_count - 1, 0)
@@ -101,7 +101,7 @@ impl Blueprint {
             peers,
             catalog: Vec::new(),
             policy: Policy::default(),
-            config: make_default_config(),
+            peer_config: make_default_config(),
             network: NetworkKind::Ring,
             timing: Timing::default(),
             lists_owner_in_tickets: false,
@@ -127,23 +127,23 @@ pub(crate) struct Genesis {
 }
 
 impl Genesis {
-    /// Signs the records of `blueprint`, and takes its catalog.
-    pub fn create(blueprint: &mut Blueprint) -> Self {
-        let identities: Vec<_> = (0..blueprint.peers.len())
-            .map(|index| Identity::from_seed(derive_seed(blueprint.seed, "identity", index)))
+    /// Signs the records of `config`, and takes its catalog.
+    pub fn create(config: &mut SimulationConfig) -> Self {
+        let identities: Vec<_> = (0..config.peers.len())
+            .map(|index| Identity::from_seed(derive_seed(config.seed, "identity", index)))
             .collect();
         let (owner, timestamp_ms) = (&identities[0], START_UNIX_MS - SEED_AGE_MS);
         let charter = (owner.sign_charter("Simulated community", timestamp_ms))
             .expect("the name is within the size limit");
         let community = charter.community_id();
         let list_keys = |role: Role| {
-            (blueprint.peers.iter().zip(&identities).skip(1))
+            (config.peers.iter().zip(&identities).skip(1))
                 .filter(move |(spec, _)| spec.role == role)
                 .map(|(_, identity)| identity.peer_id())
         };
         let policy = PolicyChange {
             owner: owner.peer_id(),
-            fields: blueprint.policy.into(),
+            fields: config.policy.into(),
             reason: String::new(),
             timestamp_ms,
         };
@@ -157,7 +157,7 @@ impl Genesis {
             };
             owner.sign(&community, appointment).map(Into::into)
         });
-        let sybils = list_keys(Role::Sybil).filter(|_| blueprint.leaks_member_invite);
+        let sybils = list_keys(Role::Sybil).filter(|_| config.leaks_member_invite);
         let members = (list_keys(Role::Member).map(|member| (member, None)))
             .chain(sybils.map(|member| (member, Some(LEAKED_INVITE))));
         let grants = members.map(|(member, invite)| {
@@ -166,7 +166,7 @@ impl Genesis {
                 authority: Authority::Charter,
                 member,
                 invite,
-                rate: blueprint.policy.member_rate,
+                rate: config.policy.member_rate,
                 reason: String::new(),
                 timestamp_ms,
             };
@@ -175,7 +175,7 @@ impl Genesis {
         let records: Result<_, _> = grants.chain(appointments).chain([policy]).collect();
         let roles =
             RoleTable::from_records(owner.peer_id(), records.expect("the owner is the signer"));
-        let winners = std::mem::take(&mut blueprint.catalog)
+        let winners = std::mem::take(&mut config.catalog)
             .into_par_iter()
             .map(|(video, body)| {
                 owner

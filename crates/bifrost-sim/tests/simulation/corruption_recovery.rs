@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bifrost_protocol::store::{Store, StoreError, StoreReader, Write};
 use bifrost_record::{EditKind, VerifiedEdit};
-use bifrost_sim::{Blueprint, START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig, make_body, make_video};
 
 const VICTIM: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn start_community() -> (Simulation, VerifiedEdit) {
-    let mut simulation = Simulation::new(Blueprint::with_roles(1, 1, 7, 0).with_catalog(10));
+    let mut simulation = Simulation::new(SimulationConfig::with_roles(1, 1, 7, 0).with_catalog(10));
     simulation.wait_until_ready();
     let winner = simulation.get_shown(VICTIM, make_video(0)).unwrap();
     (simulation, winner)
