@@ -93,7 +93,9 @@ pub(super) fn check_final_ranks(
     report: &mut AuditReport,
 ) {
     let mut has_revocation = false;
-    for entry in entries {
+    // An endorsement or a reapplication can still follow the reads of the final winners.
+    let is_earlier = |entry: &&Entry| !matches!(entry.fact, Fact::FinalWinner { .. });
+    for entry in entries.iter().take_while(is_earlier) {
         has_revocation |= matches!(entry.fact, Fact::Revocation { .. });
         let Fact::Shown { version, .. } = &entry.fact else {
             continue;

@@ -99,6 +99,13 @@ impl Audit {
             outcomes.push((edit_id, get_text(&status, "outcome")));
         }
         listed_ids.extend(list_unsettled_ids().await?);
+        // An edit is listed only once its author's peer has fetched the history that it missed.
+        for (edit_id, outcome) in &outcomes {
+            ensure!(
+                outcome != "waiting" || listed_ids.contains(edit_id),
+                "edit {edit_id} of peer {peer} is waiting, and is not listed"
+            );
+        }
         let facts = outcomes
             .into_iter()
             .map(|(edit_id, outcome)| Fact::Outcome {
