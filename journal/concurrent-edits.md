@@ -43,3 +43,11 @@ A guest that was offline when its edit was rejected got an endorsement from a me
 Asking a moderator first would stop all endorsements while the moderators are offline, and a revocation for each rejection
 would grow every peer's role table for good. Members instead replicate a bounded set of signed decisions, and compare one
 digest per day on each new link. The alternatives were not measured.
+
+## Conflicts that merge later
+
+At first every new winner retried the newest conflicts. The audit's rule `change_lost` reported 7 saved reverts and deletions in three
+runs of 32 processes that a reapplication had replaced: two edits overlapped, someone reverted the winner, and the loser then merged
+cleanly, although the reverting user had never seen it. An overlap with a branch of the same parent now stays a conflict, unless a
+revocation removes the winner. If the loser's peer examines its edit only after the revert, the texts still merge: a three-way merge
+cannot tell a reverted text from an unchanged one.

@@ -73,6 +73,24 @@ impl From<StoreError> for ExaminationError {
     }
 }
 
+impl Transition<'_> {
+    /// Returns whether `own` stays in conflict even if it would merge now: its reapplication would
+    /// replace a revert or a deletion whose author has not seen it. A revocation permits another
+    /// attempt, and so does a parent that lost too and may have been reapplied since.
+    fn keeps_overlap(&mut self, own: &OwnEdit) -> bool {
+        matches!(own.entry.state, State::Conflict(ConflictCause::Overlap(_)))
+            && self.previous.is_some()
+            && !own.is_included_in(self.winner)
+            && own.parent.as_ref().is_none_or(|parent| {
+                let is_sibling = |node: &Node| node.parent == Some(parent.id());
+                matches!(
+                    self.ancestry.find_ancestor(parent.rank(), is_sibling),
+                    Descent::Found(_)
+                )
+            })
+    }
+}
+
 impl Examiner<'_> {
     pub fn examine_video(&self) -> Result<Examination, ExaminationError> {
         let record = read_examined_rank(self.reader, self.key)?;
@@ -308,6 +326,7 @@ impl Examiner<'_> {
                 child: Box::new(child),
                 min_rank: Box::new(previous.map_or(*rank, |previous| *previous.rank())),
             },
+            (None, _) if transition.keeps_overlap(own) => return Ok(state.clone()),
             (None, _) => return Ok(transition.rebase.add_edit(own, previous, later_edits)),
         };
         if !self.fetched.is_exhausted {

@@ -129,6 +129,25 @@ fn conflict_is_listed_until_it_is_dismissed() {
 }
 
 #[test]
+fn conflict_does_not_replace_a_later_revert_or_deletion() {
+    let mut simulation = start_partition(2);
+    let losers = [0, 1].map(|number| submit_edit(&mut simulation, 2, number, "Left"));
+    let base = simulation.get_shown(6, make_video(0)).unwrap().body.clone();
+    simulation.run_for(seconds(2));
+    for number in [0, 1] {
+        submit_edit(&mut simulation, 6, number, "Right");
+    }
+    heal_partition(&mut simulation);
+    for (loser, change) in losers.iter().zip([base.into(), Change::Delete]) {
+        let request = EditRequest::new(loser.video(), change);
+        let edit = (simulation.call(7, |peer| peer.submit_edit(request))).unwrap();
+        simulation.run_for(seconds(60));
+        simulation.wait_until_shown(seconds(0), &edit);
+        assert_eq!(get_outcome(&simulation, loser), Outcome::Conflict);
+    }
+}
+
+#[test]
 fn chain_of_own_edits_is_reapplied_as_one_edit() {
     let mut simulation = start_partition(3);
     let mut edits = Vec::from_iter(
