@@ -196,30 +196,35 @@ fn peer_that_lacks_the_best_remaining_edit_shows_nothing_older() {
 
 #[test]
 fn second_rollback_during_a_lookup_makes_no_peer_show_an_older_edit() {
-    for delay_ms in (0..200).step_by(10) {
-        let mut simulation = start_community(SimulationConfig::with_members(5, 6).with_catalog(1));
-        // Peer 5 lacks the honest edit and the first vandal's.
-        let honest = store_successors(&simulation, 2, 0..5, 0..1).remove(0);
-        store_successors(&simulation, 3, 0..5, 0..1);
-        store_successors(&simulation, VANDAL, 0..6, 0..1);
-        for vandal in [VANDAL, 3] {
-            let request = make_rollback(Target::Key(simulation.get_peer_id(vandal)), true);
-            simulation.call(0, |peer| {
-                peer.start_rollback(request, |id| assert!(id.is_ok()))
-            });
-            simulation.run_for(Duration::from_millis(delay_ms));
-        }
-        wait_until_converged(&mut simulation);
-        simulation.run_for(seconds(10));
-        assert_eq!(
-            simulation.get_shown(5, honest.video()).unwrap().id(),
-            honest.id()
-        );
-        assert!(
-            list_shown(&simulation).all(|(_, edit)| edit.rank() >= honest.rank()),
-            "delay_ms is {delay_ms}"
-        );
+    let mut simulation = start_community(SimulationConfig::with_members(5, 6).with_catalog(1));
+    // Peer 5 lacks the honest edit and that of peer 3, which is a vandal too.
+    let honest = store_successors(&simulation, 2, 0..5, 0..1).remove(0);
+    store_successors(&simulation, 3, 0..5, 0..1);
+    store_successors(&simulation, VANDAL, 0..6, 0..1);
+    // No neighbor is certain of this video, so the lookup continues after its first answer.
+    let basis = Basis::Ordinary {
+        anchor: None,
+        edit_number: 50,
+    };
+    let edit = sign_with_basis(&simulation, VANDAL, 1, basis, None, "Spam");
+    let edits = [edit.verify(&simulation.get_community()).unwrap()];
+    (0..6).for_each(|index| write_winners(&simulation, index, &edits));
+    for vandal in [VANDAL, 3] {
+        let request = make_rollback(Target::Key(simulation.get_peer_id(vandal)), true);
+        simulation.call(0, |peer| {
+            peer.start_rollback(request, |id| assert!(id.is_ok()))
+        });
+        simulation.wait_until(seconds(30), "the first answer", |simulation| {
+            simulation.get_counter(5, "remaining_edits", "fetched") > 0
+        });
     }
+    simulation.run_for(seconds(30));
+    wait_until_converged(&mut simulation);
+    assert_eq!(
+        simulation.get_shown(5, honest.video()).unwrap().id(),
+        honest.id()
+    );
+    assert!(list_shown(&simulation).all(|(_, edit)| edit.rank() >= honest.rank()));
 }
 
 #[test]
