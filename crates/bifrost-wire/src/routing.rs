@@ -50,7 +50,7 @@ pub enum RoutedContent {
 }
 
 /// The answer to a search.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Presence {
     pub peer: PeerId,
     pub nonce: [u8; 8],

@@ -6,6 +6,7 @@
 
 #[cfg(test)]
 mod tests;
+mod verification;
 
 use std::collections::VecDeque;
 
@@ -13,6 +14,7 @@ use bifrost_record::{PeerId, Signed, encode};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use self::verification::verify_content;
 use crate::collections::push_bounded;
 use crate::events::PeerEvent;
 use crate::links::is_plausible_address;
@@ -109,6 +111,7 @@ impl Routing {
             RoutingMessage::Forward { mut route, content } => {
                 route.check_length(MAX_HOP_COUNT)?;
                 let Some(&next_link) = route.path.last() else {
+                    verify_content(context, link, &content)?;
                     let route = PeerRoute {
                         link,
                         path: route.return_path,
@@ -119,10 +122,11 @@ impl Routing {
                     return Ok(());
                 };
                 route.advance_to(route.path.len() - 1, link.0);
-                let message = RoutingMessage::Forward { route, content };
-                let cost_bytes = encode(&message).len() as f64 + SEARCH_BYTES_PER_PEER;
+                let cost_bytes = encode(&(&route, &content)).len() as f64 + SEARCH_BYTES_PER_PEER;
                 let account = get_relay_account(context, link);
                 if context.try_acquire(Resource::RoutedBytes, account, cost_bytes) {
+                    verify_content(context, link, &content)?;
+                    let message = RoutingMessage::Forward { route, content };
                     context.send(LinkId(next_link), Channel::Datagram, message);
                 }
                 Ok(())

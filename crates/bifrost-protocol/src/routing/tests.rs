@@ -1,7 +1,13 @@
+use bifrost_record::Edit;
+
 use super::*;
+use crate::SourceRoute;
 use crate::fixture::{Fixture, GUEST, MEMBER, OWNER};
 use crate::message::Message;
+use crate::message::admission::EndorsementMessage;
+use crate::message::moderation::ModerationMessage;
 use crate::message::routing::MAX_SEARCH_KEYS;
+use crate::packing::AddressedEdit;
 
 fn deliver_messages(sender: &mut Fixture<Routing>, receiver: &mut Fixture<Routing>, link: LinkId) {
     for (_, message) in sender.run_until_idle() {
@@ -56,4 +62,32 @@ fn search_for_too_many_keys_is_a_violation() {
             .handle_routing_message(&mut fixture.context, link, search)
             .is_err()
     );
+}
+
+#[test]
+fn relay_forwards_only_valid_signatures() {
+    for is_valid in [true, false] {
+        let mut relay = Fixture::new(MEMBER, Routing::default());
+        let (source, destination) = (relay.add_link(GUEST), relay.add_link(OWNER));
+        let mut edit = Edit::clone(&relay.sign_edit(GUEST, None, "routed"));
+        edit.header.signature.0[1][0] ^= u8::from(!is_valid);
+        let request = EndorsementMessage::Request {
+            id: [0; 8],
+            edit: Box::new(AddressedEdit::pack_whole(&edit)),
+            is_from_attack: false,
+        };
+        for content in [
+            RoutedContent::Endorsement(request),
+            RoutedContent::Moderation(ModerationMessage::Submit(Box::new(edit))),
+        ] {
+            let route = SourceRoute::new(vec![destination.0]);
+            let result = relay.component.handle_routing_message(
+                &mut relay.context,
+                source,
+                RoutingMessage::Forward { route, content },
+            );
+            assert_eq!(result.is_ok(), is_valid);
+            assert_eq!(relay.run_until_idle().len(), usize::from(is_valid));
+        }
+    }
 }

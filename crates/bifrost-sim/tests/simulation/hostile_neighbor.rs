@@ -5,10 +5,14 @@ use std::time::Duration;
 
 use bifrost_protocol::membership::{MembershipMessage, Status};
 use bifrost_protocol::message::Message;
+use bifrost_protocol::message::moderation::ModerationMessage;
+use bifrost_protocol::message::routing::{RoutedContent, RoutingMessage};
 use bifrost_protocol::store::{Store, Table};
-use bifrost_protocol::{Channel, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES};
-use bifrost_record::{decode, encode};
-use bifrost_sim::{Simulation, SimulationConfig};
+use bifrost_protocol::{Channel, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, SourceRoute};
+use bifrost_record::{Edit, decode, encode};
+use bifrost_sim::{Simulation, SimulationConfig, make_video};
+
+use crate::broadcast::sum_counter;
 
 type StoredAddress = (SocketAddr, bool, Option<u16>);
 
@@ -94,4 +98,24 @@ fn one_neighbor_cannot_replace_the_address_book() {
     let (own_count, other_count) = count_verified_addresses(&mut simulation, victim);
     assert_eq!(own_count, 1);
     assert!(other_count >= other_count_before);
+}
+
+#[test]
+fn invalid_signatures_on_a_claimed_route_are_limited() {
+    // The victim is the destination of a direct route, that of a claimed one, and a relay.
+    for (path, return_path) in [(vec![], vec![]), (vec![], vec![1]), (vec![1], vec![1])] {
+        let mut simulation = start_community();
+        let victim = simulation.list_neighbors(GUEST)[0];
+        let mut edit = Edit::clone(&simulation.get_shown(victim, make_video(1)).unwrap());
+        edit.header.signature.0[1][0] ^= 1;
+        let message = RoutingMessage::Forward {
+            route: SourceRoute { path, return_path },
+            content: RoutedContent::Moderation(ModerationMessage::Submit(Box::new(edit))),
+        };
+        assert!(simulation.inject_message(GUEST, victim, Channel::Control, message));
+        simulation.run_for(Duration::from_secs(5));
+        assert!(!simulation.list_neighbors(victim).contains(&GUEST));
+        assert_eq!(simulation.get_counter(victim, "links", "violation"), 1);
+        assert_eq!(sum_counter(&simulation, "links", "violation"), 1);
+    }
 }
