@@ -32,3 +32,29 @@ The first base cost of a record-carrying message, 100 µs, was too high: a guest
 - With `endorsement_price_bytes` of 1, the trust threshold rounded to 0, and every guest was trusted.
 - A datagram key had no limits. It now changes every 2^20 packets, without a message, because the counter selects it. Closing the link
   instead would have cut a busy parent off every 6 hours. A link closes after 2^20 failed tags.
+
+## Invalid signatures on a claimed route
+
+A routed message counted against the neighbor only if its return path was empty, and any sender can claim a path. Blaming the neighbor for
+every violation would let a sender disconnect honest relays, and so would a budget of failures per link. Now each relay and the destination
+run the same check, which needs only the community id. Delta edits cannot be checked that way, since their result depends on the stored
+base. They and history pages remain bounded by the link's quota alone.
+
+## Every kind of message at the highest rate
+
+`cargo test --workspace --test simulation message_flood -- --nocapture` prints these simulated figures, for one seed. It captures one sample
+of each variant that a busy community sends, lengthens the lists in some, and has a guest and a member repeat each for 2 s. The victim has
+20 Mbit/s, and is the only path between an author and a reader. The work stayed within the quota for every sample, but two other costs did not:
+
+| Flood by a member | Before | After | Change |
+|---|---|---|---|
+| One custody request | 53,569 writes | 24 | An edit that is already held is not written again |
+| One sync request with a response under 4 kB | 10.3 MB sent, 9.5 MB of heap | 1.1 MB, 2.5 MB | Small responses need receipts beyond a quota; before, nothing limited their queue |
+
+Without a flood, the same 2 s have 18 writes. The first version of the test gave the victim no bandwidth cap, and so found the same 73 ms of
+staleness for every sample. With the cap, even heartbeats raise it to 113 ms (member) and 149 ms (guest), in the queue of the victim's
+downlink. That is now the baseline. Requests for catalog or role data also fill the uplink, as an honest catch-up does: up to 279 ms.
+
+The test does not show the real time on the event loop or on worker threads, since the simulator charges none per message. A role pull
+may still take 16 MB on each new link, and a neighbor that sends receipts may use the whole uplink. My first bound on sync bytes
+overlooked the latter.

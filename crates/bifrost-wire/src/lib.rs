@@ -46,6 +46,9 @@ macro_rules! define_messages {
         }
 
         impl Message {
+            /// Every result of [`Self::get_kind`].
+            pub const KINDS: &[&str] = &[$($name,)*];
+
             /// Returns the label under which metrics count this message's bytes.
             pub fn get_kind(&self) -> &'static str {
                 match self {

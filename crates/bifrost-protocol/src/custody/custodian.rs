@@ -310,13 +310,18 @@ impl Custody {
             self.refuse_custody(context, link, batch, pause);
             return Ok(());
         }
-        self.update_custody_totals(context, &payer, byte_count as i64);
+        if byte_count > 0 {
+            self.update_custody_totals(context, &payer, byte_count as i64);
+        }
         // While syncing, the roles may be outdated; the review on becoming ready accepts these.
         let are_in_catalog: Vec<bool> = (edits.iter())
             .map(|edit| context.is_ready() && self.accept_custody_edit(context, edit))
             .collect();
         let holding = self.create_holding(context, payer, &edits[0]);
-        self.hold_edits(context, &edits, &are_in_catalog, holding);
+        // A repeated request is acknowledged again, but causes no write.
+        if byte_count > 0 || !self.is_held_unchanged(context, &edits, &are_in_catalog) {
+            self.hold_edits(context, &edits, &are_in_catalog, holding);
+        }
         context
             .metrics
             .add("custody_edits", "retained", edits.len());
@@ -359,5 +364,26 @@ impl Custody {
             retry_after_ms: u32::try_from(pause.as_millis()).unwrap_or(u32::MAX),
         };
         context.send(link, Channel::Datagram, message);
+    }
+
+    /// Returns whether the listed `edits` are readable with the same endorsements, and are listed
+    /// as `are_in_catalog` requires.
+    fn is_held_unchanged(
+        &self,
+        context: &Context,
+        edits: &[VerifiedEdit],
+        are_in_catalog: &[bool],
+    ) -> bool {
+        read_edits(&*context.reader, &list_ids(edits)).is_some_and(|copies| {
+            copies
+                .iter()
+                .zip(edits)
+                .all(|(copy, edit)| copy.endorsement == edit.endorsement)
+        }) && edits
+            .iter()
+            .zip(are_in_catalog)
+            .all(|(edit, is_in_catalog)| {
+                self.read_holding(context, &edit.id()).is_none() == *is_in_catalog
+            })
     }
 }

@@ -17,6 +17,8 @@ pub(crate) enum Resource {
     /// What a neighbor's searches and routed messages cause in the network.
     RoutedBytes,
     ServedRoleBytes,
+    /// The small sync responses that need no receipt.
+    UnconfirmedSyncBytes,
     /// The edits that a moderator requests for review.
     RequestedReviewEdits,
     /// The edits that arrive for review, since a sender need not wait for a request.
@@ -75,6 +77,7 @@ impl Resource {
             (Self::ServedRoleBytes, _) => (100e3, 16e6),
             (Self::RequestedReviewEdits | Self::ReceivedReviewEdits, false) => (0.5, 200.0),
             (Self::RequestedReviewEdits | Self::ReceivedReviewEdits, true) => (10.0, 200.0),
+            (Self::UnconfirmedSyncBytes, _) => (50e3, 500e3),
             (Self::SentReviewEdits, _) => (2.0, 256.0),
             (Self::EndorsementRequests, _) => (8.0, 12.0),
             (Self::EndorsementRefusals, _) => (4.0, 40.0),

@@ -9,6 +9,7 @@ use super::Synchronizer;
 use super::responder::Responder;
 use crate::message::Violation;
 use crate::message::sync::{Request, SyncMessage};
+use crate::scheduler::quotas::{Account, Resource};
 use crate::store::StoreError;
 use crate::{Channel, Context, LinkId};
 
@@ -16,7 +17,7 @@ use crate::{Channel, Context, LinkId};
 const MAX_QUEUED_REQUESTS_PER_LINK: usize = 80;
 /// Limit on the requests being answered at once, so that serving cannot occupy every thread.
 const MAX_SERVING_JOBS: usize = 4;
-/// Responses up to this size overtake bulk data, and need no receipt.
+/// Responses up to this size overtake bulk data, and need no receipt within their quota.
 const MAX_SMALL_RESPONSE_BYTES: usize = 4096;
 /// A link's requests wait while this many bytes lack a receipt: 25 MB/s at a 100 ms round trip.
 const MAX_UNREAD_BYTES_PER_LINK: usize = 2_500_000;
@@ -151,12 +152,21 @@ impl Synchronizer {
     ) {
         let byte_count = payload.as_ref().map_or(0, Bytes::len);
         self.charge_flood_budget(context, link, byte_count);
-        let (mut channel, mut token) = (Channel::Control, None);
-        if byte_count > MAX_SMALL_RESPONSE_BYTES && context.links.contains_key(&link) {
-            channel = Channel::Bulk;
+        let is_small = byte_count <= MAX_SMALL_RESPONSE_BYTES;
+        let channel = if is_small {
+            Channel::Control
+        } else {
+            Channel::Bulk
+        };
+        let mut token = None;
+        let (resource, account) = (Resource::UnconfirmedSyncBytes, Account::Link(link));
+        if context.links.contains_key(&link)
+            && !(is_small && context.try_acquire(resource, account, byte_count as f64))
+        {
             let token = *token.insert(context.rng.random());
             let responses = self.serving.unread.entry(link).or_default();
-            responses.push((token, byte_count));
+            // The minimum size bounds the length of `responses`.
+            responses.push((token, byte_count.max(MAX_SMALL_RESPONSE_BYTES)));
         }
         context.send(link, channel, SyncMessage::Response { id, payload, token });
     }

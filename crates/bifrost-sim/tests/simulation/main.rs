@@ -8,6 +8,7 @@ mod custody;
 mod flood;
 mod hole_punching;
 mod hostile_neighbor;
+mod message_flood;
 mod moderation;
 mod names;
 mod overload;
