@@ -406,3 +406,33 @@ fn verify_answers(
     };
     flags.into_iter().map(attach_edit).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn response_may_end_early_only_at_the_target_size() {
+        let is_accepted = |answer_count: usize, key_count: usize| {
+            let make_answer = |_| Answer {
+                edit: None,
+                is_certain: true,
+            };
+            let payload = compress_page(&Vec::from_iter((0..answer_count).map(make_answer)));
+            verify_answers(
+                &CommunityId([1; 32]),
+                &payload,
+                &vec![VideoKey(0); key_count],
+            )
+            .is_ok()
+        };
+        assert!(is_accepted(128, 128));
+        for answer_count in [0, 1, 127, 129] {
+            assert!(!is_accepted(answer_count, 128), "{answer_count} answers");
+        }
+        // An empty answer has two bytes, and the length of the list up to three.
+        let full_count = RESPONSE_TARGET_BYTES / 2;
+        assert!(is_accepted(full_count, full_count + 1));
+        assert!(!is_accepted(full_count - 2, full_count + 1));
+    }
+}
