@@ -20,6 +20,8 @@ const PROBATION_DURATION: Duration = Duration::from_secs(15);
 /// The time that a new tree takes to reach everyone and settle.
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(12);
 const UNSETTLED_COST_MS: u32 = 20;
+const FORMING_COST_MS: u32 = 100;
+const FORMATION_TIME: Duration = Duration::from_secs(2);
 const FAILED_COST_MS: u32 = 40;
 /// Longer than any neighbor keeps offering a route of a retired generation.
 const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
@@ -27,6 +29,8 @@ const RETIREMENT_DURATION: Duration = Duration::from_secs(30);
 const UNTRUSTED_COST_US: u32 = 500_000;
 /// A longer route is the result of a loop.
 pub(crate) const MAX_DELAY_MS: u16 = 1000;
+/// A syncing peer shows nothing, so a quick repair would only take time from its catch-up.
+const SYNCING_PULL_DELAY: Duration = Duration::from_secs(1);
 const MIN_PULL_DELAY: Duration = Duration::from_millis(3);
 /// Allowance for jitter and processing before a receipt is overdue.
 const RECEIPT_GRACE: Duration = Duration::from_millis(25);
@@ -197,6 +201,12 @@ impl Stripe {
     pub fn get_risk_ms(&self, now: Instant) -> u32 {
         u32::from(now < self.settled_at) * UNSETTLED_COST_MS
             + u32::from(now < self.avoided_until) * FAILED_COST_MS
+            + u32::from(self.is_forming(now)) * FORMING_COST_MS
+    }
+
+    /// Returns whether the stripe is too young to have reached all peers.
+    pub fn is_forming(&self, now: Instant) -> bool {
+        self.get_age(now) < FORMATION_TIME
     }
 
     pub fn get_retired_generation(&self, now: Instant) -> u32 {
@@ -314,7 +324,10 @@ impl Context {
 
     /// Returns how much later than their routes' delays pushes may arrive.
     pub(crate) fn get_pull_delay(&self) -> Duration {
-        MIN_PULL_DELAY + self.status.pull_delay + 4 * self.get_scheduling_delay()
+        MIN_PULL_DELAY
+            + self.status.pull_delay
+            + 4 * self.get_scheduling_delay()
+            + SYNCING_PULL_DELAY * u32::from(!self.is_ready())
     }
 
     /// Returns how much later than its route's delay an edit of `size_bytes` may return from a root.

@@ -60,6 +60,7 @@ impl Broadcast {
             .filter(|link| link.is_trusted)
             .count();
         context.config.broadcast.use_backup_parents
+            && context.is_ready()
             && context.is_reliable_reporter()
             && (context.has_recent_loss() || lossy_neighbors.count() * 4 > trusted_count)
     }
@@ -105,10 +106,10 @@ impl Broadcast {
         index: usize,
         tag: Tag,
     ) {
+        // Made-up tags end in failed pulls, which count as missed deliveries.
         if let Some(routes) = context.neighbor_routes.get(&link)
             && let Some(state) = context.links.get(&link).filter(|state| state.is_trusted)
-// Made-up tags end in failed pulls, which count as missed deliveries.
-&& routes.count_missed_deliveries(context.now) <= 2
+            && routes.count_missed_deliveries(context.now) <= 2
         {
             let to_duration = |delay_ms: u16| Duration::from_millis(delay_ms.into());
             let notice_delay = to_duration(routes.offers[index].delay_ms) + state.round_trip / 2;

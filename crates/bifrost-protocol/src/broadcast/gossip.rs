@@ -3,6 +3,8 @@
 //! It needs no routes, so it works while roots are being replaced. It costs each relay several
 //! copies, and ends wherever a stripe has already delivered the edit.
 
+use std::time::Duration;
+
 use rand::seq::SliceRandom;
 
 use super::Broadcast;
@@ -14,6 +16,8 @@ use crate::{Context, LinkId};
 const RELAY_FAN_OUT: usize = 3;
 /// The same for the peer that starts the gossip.
 const FIRST_FAN_OUT: usize = 6;
+/// A peer that waits longer for a processor sends no redundant copies.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(10);
 
 impl Broadcast {
     /// Sends a recent edit, which came from `source`, to some relays, and to the neighbors whose
@@ -30,6 +34,7 @@ impl Broadcast {
         let min_uplink_kbps = context.compute_fast_uplink_kbps() / 3;
         let fan_out = match source {
             None => FIRST_FAN_OUT,
+            _ if !context.is_ready() || context.get_scheduling_delay() > MAX_SCHEDULING_DELAY => 0,
             _ if context.accepts_inbound()
                 && context.get_capacity().uplink_kbps >= min_uplink_kbps =>
             {

@@ -69,7 +69,8 @@ impl Broadcast {
         let round_trip = context.links.get(&link).map(|state| state.round_trip);
         let answer_due_at = context.now + round_trip.unwrap_or_default() + MIN_SECOND_PULL_GAIN;
         if let Some(edit) = self.add_holder(context, link, tag)
-            && (edit.attempt_count == 0 || answer_due_at < edit.answer_due_at)
+            && (edit.attempt_count == 0
+                || edit.unresolved_path.is_none() && answer_due_at < edit.answer_due_at)
         {
             let delay = push_delay + context.get_pull_delay();
             self.advance_broadcast_timer(context, BroadcastTimer::Pull(tag), delay);
@@ -147,8 +148,9 @@ impl Broadcast {
             1 => context.now + state.map(|state| state.round_trip).unwrap_or_default(),
             _ => Instant(u64::MAX),
         };
+        let is_delta = edit.unresolved_path.is_none();
         let timeout = state.map(|state| match pull_count {
-            1 => self.get_retransmission_timeout(context, state),
+            1 if is_delta => self.get_retransmission_timeout(context, state),
             _ => context.get_reply_timeout(state) * pull_count.into(),
         });
         context.metrics.add("pulls", "sent", 1);
@@ -280,6 +282,8 @@ impl Broadcast {
         let stripe = &mut context.stripes[index];
         if stripe.parent == Some(link) && stripe.probation_ends_at.is_some() {
             stripe.probation_ends_at = Some(context.now);
+        } else if stripe.probation_ends_at > Some(context.now) && self.recent.get(tag).is_none() {
+            self.record_missed_delivery(context, link, index, tag);
         }
         self.alert.record_push();
         let was_pull_premature = self.cancel_missed_delivery(context, link, tag)

@@ -24,8 +24,6 @@ const MIN_REMOTE_DELAY_MS: u16 = 150;
 const MIN_DIRECT_COPY_GAIN: Duration = Duration::from_millis(15);
 /// The direct copies of one edit occupy the uplink for at most this time.
 const MAX_DIRECT_SEND_TIME: Duration = Duration::from_millis(5);
-/// A younger stripe has not reached all peers.
-const STRIPE_FORMATION_TIME: Duration = Duration::from_secs(2);
 
 /// An edit that awaits a receipt.
 pub(super) struct Publication {
@@ -61,7 +59,7 @@ impl Broadcast {
         let Some(index) = self.send_on_new_stripe(context, tag, None) else {
             return self.gossip_edit(context, tag, None);
         };
-        let is_forming = context.stripes[index].get_age(context.now) < STRIPE_FORMATION_TIME;
+        let is_forming = context.stripes[index].is_forming(context.now);
         if is_forming || self.is_failure_spreading(context) {
             self.gossip_edit(context, tag, None);
         }

@@ -122,7 +122,11 @@ impl UplinkEstimator {
         let is_close =
             |first: u16, second: u16| first.max(second) / CHANGE_FACTOR < first.min(second);
         let samples = &mut self.samples_kbps;
-        if samples.is_empty() && is_close(sample_kbps, self.rate_kbps) {
+        // Other traffic at a slow receiver only lowers samples, so a smaller increase counts.
+        if samples.is_empty()
+            && is_close(sample_kbps, self.rate_kbps)
+            && sample_kbps / 5 * 4 <= self.rate_kbps
+        {
             return true;
         }
         samples.push(sample_kbps);
