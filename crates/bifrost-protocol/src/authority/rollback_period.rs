@@ -128,7 +128,9 @@ impl PeriodRecords {
         };
         let mut scope = RevocationScope::new(self.target, from_ms..until_ms);
         for (id, (position, timestamp_ms)) in self.records {
-            let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod);
+            // `period_ms` ends at the signing, which is later than `Period::requested_at_ms`.
+            let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod)
+                || period_ms.contains(&timestamp_ms);
             // An unblock shortens the interval, which must not reinstate a future-dated record.
             if is_in_period && !(from_ms..period_ms.end).contains(&timestamp_ms) {
                 scope.revoked_ids.push(id);

@@ -562,3 +562,35 @@ fn guest_that_claims_to_be_an_archive_does_not_hide_an_honest_version() {
     simulation.run_for(seconds(5));
     assert_eq!(get_title(&simulation, 4, 0), "Improved");
 }
+
+#[test]
+fn rollback_revokes_a_losing_edit_from_between_its_request_and_its_signing() {
+    let mut blueprint = Blueprint::with_members(1, 4).with_catalog(1);
+    blueprint.timing.job = Duration::from_millis(200);
+    let mut simulation = start_community(blueprint);
+    let parent = simulation.get_shown(0, make_video(0));
+    submit_chain(&mut simulation, 0, &[(1, "Second"), (1, "Third")]);
+    simulation.run_for(seconds(120));
+    let request = RollbackRequest {
+        since_ms: get_unix_ms(&simulation) - 10_000,
+        ..make_rollback(Target::Key(simulation.get_peer_id(2)), true)
+    };
+    simulation.call(0, |peer| {
+        peer.start_rollback(request, |result| assert!(result.is_ok()))
+    });
+    simulation.run_for(Duration::from_millis(50));
+    let edit = (simulation.get_identity(2))
+        .sign_edit(
+            &simulation.get_community(),
+            make_video(0),
+            parent.as_ref(),
+            bifrost_record::EditKind::Ordinary,
+            make_body("Spam"),
+            simulation.get_signing_context(2, get_unix_ms(&simulation)),
+        )
+        .unwrap();
+    (simulation.call(0, |peer| peer.submit_foreign_edit(Edit::clone(&edit)))).unwrap();
+    simulation.run_for(seconds(30));
+    let validity = simulation.get_peer(0).get_roles().check_edit(&edit);
+    assert_eq!(validity, bifrost_record::Validity::Revoked);
+}
