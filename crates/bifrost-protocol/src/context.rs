@@ -64,8 +64,8 @@ pub(crate) struct LocalStatus {
     /// Whether the peer has been ready since its start. No later winner can then be lower than one
     /// that it has shown.
     pub has_been_ready: bool,
-    /// Whether no report includes any byte of the stored transfer log.
-    pub is_log_unpublished: bool,
+    /// The id of the stored transfer log, while no report includes any byte of it.
+    pub unpublished_log_id: Option<PeerId>,
     /// The time at which a member's last report of an attack expires.
     pub attack_reported_until: Instant,
     /// The refusals of this peer's requests for endorsement.

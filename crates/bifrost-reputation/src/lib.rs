@@ -31,6 +31,8 @@ pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT};
 pub use counters::Counters;
 pub use delta::{ReportDelta, ReportDigest};
 pub use log::{MAX_TOTAL_BYTES, Transfer, TransferError, TransferLog};
-pub use report::{CLIENT_TOTALS_ID, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport};
+pub use report::{
+    CLIENT_TOTALS_ID, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport, make_log_id,
+};
 pub use reputation::{DEFAULT_MEMORY_BUDGET_BYTES, Reputation};
 pub use verdict::{FAIR_BACKING_BYTES, Judgement, NeighborPoll, Reason, Verdict, Votes};

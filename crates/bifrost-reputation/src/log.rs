@@ -1,11 +1,12 @@
 //! The first-hand transfer log.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::PeerId;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::report::{MAX_LOG_ID_COUNT, is_log_id};
 use crate::{
     CLIENT_TOTALS_ID, Counters, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport,
 };
@@ -39,6 +40,8 @@ pub enum TransferError {
     PartnerIsSelf { index: usize },
     #[error("transfer {index} would raise this peer's total above {MAX_TOTAL_BYTES} bytes")]
     TotalTooLarge { index: usize },
+    #[error("the partner of transfer {index} is a reserved id, not a peer's key")]
+    PartnerIsReserved { index: usize },
 }
 
 /// The cumulative bytes that this peer traded with each partner. Nothing is ever pruned from it.
@@ -52,18 +55,24 @@ pub struct TransferLog {
     /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
     totals: Entry,
     client_totals: Entry,
+    /// The logs whose bytes this one includes. See [`crate::make_log_id`].
+    log_ids: BTreeSet<PeerId>,
+    /// The log that [`Entry::unpublished`] belongs to.
+    unpublished_id: Option<PeerId>,
 }
 
 /// Counters, split at the start of this process so that recovery counts no byte twice.
 #[derive(Clone, Copy, Debug, Default)]
 struct Entry {
     earlier_runs: Counters,
+    /// Stored bytes that no report includes, unless the store is a restored backup.
+    unpublished: Counters,
     current_run: Counters,
 }
 
 impl Entry {
     fn get_counters(&self) -> Counters {
-        self.earlier_runs.saturating_add(self.current_run)
+        (self.earlier_runs.saturating_add(self.unpublished)).saturating_add(self.current_run)
     }
 }
 
@@ -92,18 +101,22 @@ impl TransferLog {
             entries: BTreeMap::new(),
             totals: Entry::default(),
             client_totals: Entry::default(),
+            log_ids: BTreeSet::new(),
+            unpublished_id: None,
         };
         log.merge_earlier_run(pairs, totals);
         log
     }
 
-    /// Builds a log from stored `pairs` that no report includes, so that they stay on top of a
-    /// recovered one.
-    pub fn from_unpublished(owner: PeerId, run_id: u32, pairs: Vec<Pair>) -> Self {
-        let mut log = Self::new(owner, run_id, [], Counters::default());
-        for pair in pairs {
-            log.add_increment(pair.partner, pair.counters);
+    /// Builds the log `log_id` from `pairs` that were stored before its first report. They stay on
+    /// top of a recovered report, unless that lists `log_id`.
+    pub fn from_unpublished(owner: PeerId, run_id: u32, log_id: PeerId, pairs: Vec<Pair>) -> Self {
+        let mut log = Self::new(owner, run_id, pairs, Counters::default());
+        for entry in log.iter_entries_mut() {
+            entry.unpublished = std::mem::take(&mut entry.earlier_runs);
         }
+        log.insert_log_id(log_id);
+        log.unpublished_id = Some(log_id);
         log
     }
 
@@ -161,6 +174,10 @@ impl TransferLog {
             let largest = candidates.iter().take(MAX_PAIRS_PER_DIRECTION);
             pairs.extend(largest.filter(|pair| get_bytes(&pair.counters) > 0));
         }
+        pairs.extend(self.log_ids.iter().map(|&partner| Pair {
+            partner,
+            counters: Counters::default(),
+        }));
         pairs.sort_unstable_by_key(|pair: &Pair| pair.partner);
         pairs.dedup();
         let counters = self.client_totals.get_counters();
@@ -182,6 +199,9 @@ impl TransferLog {
         for (index, transfer) in transfers.iter().enumerate() {
             if transfer.partner == self.owner {
                 return Err(TransferError::PartnerIsSelf { index });
+            }
+            if is_log_id(&transfer.partner) {
+                return Err(TransferError::PartnerIsReserved { index });
             }
             let totals = &mut sums[usize::from(transfer.partner == CLIENT_TOTALS_ID)];
             *totals = totals.saturating_add(transfer.to_counters());
@@ -209,7 +229,8 @@ impl TransferLog {
         is_affordable
     }
 
-    /// Returns the partners whose counters rose.
+    /// Returns the new log ids, and then the partners whose counters rose. Stored in this order,
+    /// no bytes survive a crash without their log id.
     pub(crate) fn recover(&mut self, report: &TransferReport) -> Vec<PeerId> {
         if report.reporter != self.owner || report.run_id == self.run_id {
             return Vec::new();
@@ -217,19 +238,22 @@ impl TransferLog {
         if self.has_recovered {
             // The other run may be a second machine with the same key, whose report includes this
             // run's increments. Adding them on top each time would grow both logs without end.
-            for entry in self
-                .entries
-                .values_mut()
-                .chain([&mut self.totals, &mut self.client_totals])
-            {
+            for entry in self.iter_entries_mut() {
                 *entry = Entry {
                     earlier_runs: entry.get_counters(),
-                    current_run: Counters::default(),
+                    ..Entry::default()
                 };
+            }
+        } else if (self.unpublished_id).is_some_and(|id| report.may_include_log(&id)) {
+            for entry in self.iter_entries_mut() {
+                let published = std::mem::take(&mut entry.unpublished);
+                entry.earlier_runs = entry.earlier_runs.saturating_add(published);
             }
         }
         let old_version = self.get_version();
-        let changed_partners = self.merge_earlier_run(report.pairs.iter().copied(), report.totals);
+        let mut changed_partners =
+            self.merge_earlier_run(report.pairs.iter().copied(), report.totals);
+        changed_partners.sort_by_key(|partner| !is_log_id(partner));
         self.has_recovered |= self.get_version() != old_version;
         changed_partners
     }
@@ -250,6 +274,15 @@ impl TransferLog {
         }
     }
 
+    /// Returns whether `log_id` was added.
+    fn insert_log_id(&mut self, log_id: PeerId) -> bool {
+        self.log_ids.len() < MAX_LOG_ID_COUNT && self.log_ids.insert(log_id)
+    }
+
+    fn iter_entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        (self.entries.values_mut()).chain([&mut self.totals, &mut self.client_totals])
+    }
+
     fn get_or_insert_entry(&mut self, partner: PeerId) -> &mut Entry {
         match partner {
             CLIENT_TOTALS_ID => &mut self.client_totals,
@@ -264,6 +297,10 @@ impl TransferLog {
     ) -> Vec<PeerId> {
         let mut changed_partners = Vec::new();
         for pair in pairs {
+            if is_log_id(&pair.partner) {
+                changed_partners.extend(self.insert_log_id(pair.partner).then_some(pair.partner));
+                continue;
+            }
             let counters = &mut self.get_or_insert_entry(pair.partner).earlier_runs;
             let merged = counters.merge_maxima(pair.counters);
             if std::mem::replace(counters, merged) != merged {

@@ -8,12 +8,30 @@ use crate::Counters;
 /// A report lists this many of the largest uploaders, and as many of the largest downloaders.
 pub const MAX_PAIRS_PER_DIRECTION: usize = 1024;
 
-/// One more pair holds the client totals.
-pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION + 1;
+/// Limit on the log ids in a report. A report with this many may include any log.
+pub(crate) const MAX_LOG_ID_COUNT: usize = 16;
+
+/// Further pairs hold the client totals and the log ids.
+pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION + 1 + MAX_LOG_ID_COUNT;
+
+const LOG_ID_PREFIX: [u8; 24] = [0xfe; 24];
 
 /// The partner under which a log and a report count all bytes of the torrent client, attributed or
 /// not. It is no valid key. These bytes carry no flow, and are no part of the totals over partners.
 pub const CLIENT_TOTALS_ID: PeerId = PeerId([u8::MAX; 32]);
+
+/// Returns the id of a log that was started after a disk loss. Every report that includes bytes of
+/// that log lists the id as a partner with zero counters.
+pub fn make_log_id(nonce: u64) -> PeerId {
+    let mut id = [0; 32];
+    id[..LOG_ID_PREFIX.len()].copy_from_slice(&LOG_ID_PREFIX);
+    id[LOG_ID_PREFIX.len()..].copy_from_slice(&nonce.to_be_bytes());
+    PeerId(id)
+}
+
+pub(crate) fn is_log_id(partner: &PeerId) -> bool {
+    partner.0.starts_with(&LOG_ID_PREFIX)
+}
 
 /// The counters for one partner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +92,16 @@ impl TransferReport {
             })
     }
 
+    /// Returns whether the counters may include bytes of the log `log_id`.
+    pub(crate) fn may_include_log(&self, log_id: &PeerId) -> bool {
+        self.find_counters(log_id).is_some() || self.count_log_ids() >= MAX_LOG_ID_COUNT
+    }
+
+    fn count_log_ids(&self) -> usize {
+        let partners = self.pairs.iter().map(|pair| pair.partner);
+        partners.filter(is_log_id).count()
+    }
+
     fn get_client_totals(&self) -> Counters {
         self.find_counters(&CLIENT_TOTALS_ID).unwrap_or_default()
     }
@@ -98,9 +126,11 @@ impl Payload for TransferReport {
         let partners = self
             .pairs
             .iter()
-            .filter(|pair| pair.partner != CLIENT_TOTALS_ID);
+            .filter(|pair| pair.partner != CLIENT_TOTALS_ID && !is_log_id(&pair.partner));
         let reason = if partners.count() > 2 * MAX_PAIRS_PER_DIRECTION {
             "a transfer report lists more than 2048 pairs"
+        } else if self.count_log_ids() > MAX_LOG_ID_COUNT {
+            "a transfer report lists more than 16 log ids"
         } else if !self
             .pairs
             .is_sorted_by(|left, right| left.partner < right.partner)

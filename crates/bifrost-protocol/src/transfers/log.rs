@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bifrost_record::{PeerId, Role, decode};
 use bifrost_reputation::{
     Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, Transfer, TransferError, TransferLog,
-    TransferReport,
+    TransferReport, make_log_id,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ use super::Transfers;
 use crate::Context;
 use crate::message::transfers::ReporterKey;
 use crate::store::{StoreError, Table};
-use crate::trust::UNPUBLISHED_KEY;
+use crate::trust::{TOTALS_KEY, UNPUBLISHED_KEY};
 
 /// Bounds the time for which one batch delays edits.
 pub const MAX_TRANSFERS_PER_BATCH: usize = 10_000;
@@ -92,14 +92,15 @@ impl Transfers {
         let entries = context
             .reader
             .list_metadata(Table::Transfers, &[], usize::MAX)?;
-        let marker = bifrost_record::encode(&context.config.sync.disk_marker);
-        let is_unpublished = entries.contains(&(UNPUBLISHED_KEY.to_vec(), marker));
-        self.recovery.may_have_lost_log = is_unpublished;
-        // A backup of an unpublished log would count its bytes twice, so only a lost log starts one.
-        let may_have_lost_log =
-            !context.config.sync.is_new_identity && context.reader.get_last_position() == 0;
-        context.status.is_log_unpublished =
-            is_unpublished || entries.is_empty() && may_have_lost_log;
+        let stored_log_id = (entries.iter().find(|(key, _)| key == UNPUBLISHED_KEY))
+            .and_then(|(_, value)| Some(PeerId(value[..].try_into().ok()?)));
+        self.recovery.may_have_lost_log = stored_log_id.is_some();
+        // A log id stays in all later reports, so only a log that may replace a lost one gets one.
+        let may_have_lost_log = entries.is_empty()
+            && !context.config.sync.is_new_identity
+            && context.reader.get_last_position() == 0;
+        context.status.unpublished_log_id = stored_log_id
+            .or_else(|| may_have_lost_log.then(|| make_log_id(context.rng.clone().random())));
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {
@@ -111,12 +112,14 @@ impl Transfers {
                     partner: PeerId(partner),
                     counters,
                 }),
-                Err(_) => totals = counters,
+                Err(key) if key == TOTALS_KEY => totals = counters,
+                Err(_) => {}
             }
         }
-        let log = match is_unpublished {
-            true => TransferLog::from_unpublished(context.peer_id(), context.rng.random(), pairs),
-            false => TransferLog::new(context.peer_id(), context.rng.random(), pairs, totals),
+        let (owner, run_id) = (context.peer_id(), context.rng.random());
+        let log = match context.status.unpublished_log_id {
+            Some(log_id) => TransferLog::from_unpublished(owner, run_id, log_id, pairs),
+            None => TransferLog::new(owner, run_id, pairs, totals),
         };
         self.uploaders = (log.iter_pairs())
             .filter(|pair| pair.counters.downloaded_bytes > 0)
@@ -129,7 +132,9 @@ impl Transfers {
 
     /// Records that a report may include bytes of the stored log, before any such report exists.
     pub(super) fn mark_log_published(&mut self, context: &mut Context) {
-        if std::mem::take(&mut context.status.is_log_unpublished) {
+        if let Some(log_id) = context.status.unpublished_log_id.take() {
+            let counters = bifrost_record::encode(&Counters::default());
+            context.write_metadata(Table::Transfers, &log_id.0, Some(counters));
             context.write_metadata(Table::Transfers, UNPUBLISHED_KEY, None);
         }
     }

@@ -12,8 +12,8 @@ use crate::store::Table;
 /// The key of the totals in [`Table::Transfers`]. A key of 32 bytes is a partner's id.
 pub(crate) const TOTALS_KEY: &[u8] = b"totals";
 
-/// Present while no report includes any byte of the stored log. The value is the disk marker,
-/// because that need not hold for a copy of the store.
+/// Present while no report includes any byte of the stored log. The value is the id of that log,
+/// by which a restored backup recognizes the reports that were signed later.
 pub(crate) const UNPUBLISHED_KEY: &[u8] = b"unpublished";
 
 impl Context {
@@ -64,9 +64,8 @@ impl Context {
     }
 
     pub(crate) fn save_log_entries(&mut self, partners: impl IntoIterator<Item = PeerId>) {
-        if self.status.is_log_unpublished {
-            let marker = bifrost_record::encode(&self.config.sync.disk_marker);
-            self.write_metadata(Table::Transfers, UNPUBLISHED_KEY, Some(marker));
+        if let Some(log_id) = self.status.unpublished_log_id {
+            self.write_metadata(Table::Transfers, UNPUBLISHED_KEY, Some(log_id.0.to_vec()));
         }
         for partner in partners {
             let counters = self.reputation.get_log().get_counters(&partner);

@@ -577,3 +577,34 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
         expected_poll
     );
 }
+
+#[test]
+fn backup_from_between_a_wipe_and_the_first_report_counts_no_byte_twice() {
+    for is_wiped_again in [false, true] {
+        let mut simulation = start_cluster(1, 12);
+        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+        simulation.run_for(Duration::from_secs(2));
+        simulation.wipe(VIEWER);
+        let others = (0..12).filter(|&index| index != VIEWER);
+        simulation.partition(&[vec![VIEWER], others.collect()]);
+        simulation.start(VIEWER);
+        record_download(&mut simulation, VIEWER, SOURCE, 2 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(2));
+        let snapshot = simulation.take_snapshot(VIEWER);
+        simulation.heal();
+        simulation.run_for(Duration::from_secs(60));
+        if is_wiped_again {
+            simulation.wipe(VIEWER);
+            simulation.start(VIEWER);
+        }
+        record_download(&mut simulation, VIEWER, SOURCE, 4 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(60));
+        simulation.restore(VIEWER, &snapshot);
+        simulation.start(VIEWER);
+        record_download(&mut simulation, VIEWER, SOURCE, 8 * GIGABYTE);
+        simulation.run_for(Duration::from_secs(60));
+        let log = simulation.get_peer(VIEWER).get_reputation().get_log();
+        assert_eq!(log.get_totals().downloaded_bytes, 15 * GIGABYTE);
+        assert_eq!(log.iter_pairs().len(), 1);
+    }
+}
