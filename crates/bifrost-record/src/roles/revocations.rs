@@ -15,7 +15,7 @@ pub struct RevocationStatus<'a> {
     pub revocation: &'a Revocation,
     /// The end of its interval after all reinstatements. `None` if it is cancelled.
     pub until_ms: Option<u64>,
-    /// Whether all its pages are stored.
+    /// Whether all its pages are stored. Until then it has no effect.
     pub is_complete: bool,
 }
 
@@ -23,8 +23,6 @@ pub struct RevocationStatus<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Coverage {
     Covered,
-    /// The record is dated in the interval, and a page is missing.
-    Undecided,
     Kept,
     Unaffected,
 }
@@ -133,7 +131,8 @@ impl RoleTable {
         &self.missing_pages
     }
 
-    /// With `is_owner_only`, other moderators' revocations and reinstatements are left out.
+    /// Lists the complete revocations of `target`. With `is_owner_only`, other moderators'
+    /// revocations and reinstatements are left out.
     pub(super) fn list_target_revocations(
         &self,
         target: Target,
@@ -142,6 +141,7 @@ impl RoleTable {
         let needs_owner = is_owner_only || target == Target::Key(self.owner);
         (self.revocations.list_ids(target))
             .filter_map(move |id| self.get_revocation_status(id, is_owner_only))
+            .filter(|status| status.is_complete)
             .filter(move |status| !needs_owner || status.revocation.issuer == self.owner)
     }
 
@@ -160,16 +160,13 @@ impl RoleTable {
         part: &SignedPart<'_>,
         id: IdPrefix128,
     ) -> Coverage {
-        let is_in_interval = status.contains_timestamp(part.timestamp_ms);
-        if status.until_ms.is_none() || !status.is_complete && !is_in_interval {
+        if status.until_ms.is_none() {
             Coverage::Unaffected
-        } else if !status.is_complete {
-            Coverage::Undecided
         } else if self.is_listed(&status.revocation.revoked_pages, id) {
             Coverage::Covered
         } else if self.is_listed(&status.revocation.kept_pages, id) {
             Coverage::Kept
-        } else if is_in_interval {
+        } else if status.contains_timestamp(part.timestamp_ms) {
             Coverage::Covered
         } else {
             Coverage::Unaffected

@@ -23,7 +23,7 @@ pub enum Validity {
     /// It is a guest's edit, and no member has endorsed it.
     Pending,
     /// It is refused on arrival, but stays valid where it is stored. Its signer is the target of a
-    /// revocation with a missing page, or of a block or demotion of format 1 that has no kept list.
+    /// block or demotion of format 1 that has no kept list.
     Withheld,
     Valid,
 }
@@ -244,7 +244,7 @@ impl RoleTable {
             revocation: None,
         };
         let id = LazyCell::new(|| part.compute_id().into());
-        let (mut is_kept, mut is_undecided) = (false, false);
+        let mut is_kept = false;
         for target in targets.into_iter().flatten() {
             for status in self.list_target_revocations(target, part.kind.needs_moderator()) {
                 match self.get_coverage(&status, part, *id) {
@@ -252,15 +252,12 @@ impl RoleTable {
                         (result.validity, result.revocation) = (Validity::Revoked, Some(status.id));
                         return result;
                     }
-                    Coverage::Undecided => is_undecided = true,
                     Coverage::Kept => is_kept = true,
                     Coverage::Unaffected => {}
                 }
             }
         }
-        if is_undecided {
-            result.validity = result.validity.min(Validity::Withheld);
-        } else if is_kept && result.validity == Validity::Withheld {
+        if is_kept && result.validity == Validity::Withheld {
             result.validity = Validity::Valid;
         }
         result

@@ -376,7 +376,7 @@ fn sign_owner_edit(roles: &RoleTable, now_ms: u64) -> VerifiedEdit {
 }
 
 #[test]
-fn revocation_withholds_until_its_last_page_and_signers_avoid_its_interval() {
+fn revocation_has_no_effect_until_its_last_page_and_signers_avoid_its_interval() {
     let (mut history, mut roles) = (History::default(), RoleTable::new(make_key(OWNER)));
     let edits = Vec::from_iter((0..20).map(|now_ms| sign_owner_edit(&roles, now_ms)));
     let other_ids =
@@ -397,7 +397,7 @@ fn revocation_withholds_until_its_last_page_and_signers_avoid_its_interval() {
         assert!(
             edits
                 .iter()
-                .all(|edit| roles.check_edit(edit) == Validity::Withheld)
+                .all(|edit| roles.check_edit(edit) == Validity::Valid)
         );
         assert_eq!(roles.get_epoch(), 0);
     }

@@ -63,7 +63,6 @@ pub struct Oracle {
     owner_coverages: Vec<Coverage>,
     /// What applies to ordinary edits and endorsements.
     coverages: Vec<Coverage>,
-    pub has_missing_page: bool,
     pub epoch: u64,
     pub policy: Policy,
 }
@@ -186,7 +185,6 @@ impl Oracle {
             revoked_grants: BTreeSet::new(),
             owner_coverages: Vec::new(),
             coverages: Vec::new(),
-            has_missing_page: false,
             epoch: 0,
             policy: Policy::default(),
         };
@@ -217,10 +215,7 @@ impl Oracle {
                     oracle.policy = signed.payload.fields.apply_to(oracle.policy);
                 }
                 AuthorityRecord::Revocation(signed)
-                    if read_coverage(*id, &signed.payload, records).is_none() =>
-                {
-                    oracle.has_missing_page = true;
-                }
+                    if read_coverage(*id, &signed.payload, records).is_none() => {}
                 AuthorityRecord::Revocation(_) | AuthorityRecord::Reinstatement(_)
                     if is_by_owner =>
                 {

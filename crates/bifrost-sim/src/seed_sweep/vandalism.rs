@@ -68,7 +68,7 @@ impl Scenario {
         let ids = (versions.iter().flatten().map(|edit| edit.id()))
             .chain(records.keys().copied())
             .filter(|_| self.rng.random());
-        let pages = IdPage::split_ids(ids.map(Into::into).collect());
+        let mut pages = IdPage::split_ids(ids.map(Into::into).collect());
         let subject = (self.rng).random_range(0..self.simulation.count_peers().min(4));
         let revocation = Revocation {
             issuer: self.simulation.get_peer_id(vandal),
@@ -86,6 +86,10 @@ impl Scenario {
             .sign(&self.simulation.get_community(), revocation)
             .expect("the vandal is the issuer");
         self.checker.record_crafted_record(revocation.id());
+        // One vandal in three withholds the pages.
+        if revocation.id().0[0].is_multiple_of(3) {
+            pages.clear();
+        }
         let header = AuthorityRecord::Revocation(revocation.into_signed());
         let records = std::iter::once(header).chain(pages.into_iter().map(AuthorityRecord::IdPage));
         let text = format_args!("receives a crafted revocation");

@@ -23,7 +23,7 @@ pub(super) fn check_peer(
     if disk.unchecked_videos.is_empty() || !peer.is_ready() || store.count_staged_writes() > 0 {
         return Ok(());
     }
-    let is_settled = !peer.is_revalidating() && !disk.oracle.has_missing_page;
+    let is_settled = !peer.is_revalidating();
     for &video in &disk.unchecked_videos {
         let key = video.compute_key();
         let served = (store.get_durable_winner(key))
@@ -136,9 +136,8 @@ fn check_roles(roles: &RoleTable, ledger: &Ledger, oracle: &Oracle, index: usize
     for (subject, key) in ledger.keys.iter().enumerate() {
         let role = roles.get_role(key);
         let expected = (oracle.is_member(*key), oracle.is_moderator(*key));
-        // A revocation that lacks a page already refuses its target's new records.
         require!(
-            (role >= Role::Member, role >= Role::Moderator) == expected || oracle.has_missing_page,
+            (role >= Role::Member, role >= Role::Moderator) == expected,
             RolesMatchOracle,
             "peer {index} gives peer {subject} the role {role:?}; expected (is_member, is_moderator) {expected:?}"
         );

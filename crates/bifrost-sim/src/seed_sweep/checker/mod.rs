@@ -173,11 +173,9 @@ impl Checker {
         self.signing.commanding_key = Some(issuer);
     }
 
-    /// The user of `issuer` ordered a rollback of the period from `since_ms` to `now_ms`.
-    pub fn record_rollback(&mut self, issuer: PeerId, since_ms: u64, now_ms: u64) {
-        self.signing
-            .ordered_rollbacks
-            .insert((issuer, since_ms, now_ms));
+    /// The user of `issuer` ordered a rollback of the period from `since_ms`.
+    pub fn record_rollback(&mut self, issuer: PeerId, since_ms: u64) {
+        self.signing.ordered_rollbacks.insert((issuer, since_ms));
     }
 
     /// The scenario signed the record `id` itself, as a modified program would.
@@ -257,12 +255,7 @@ impl Checker {
             simulation.get_peer(index).get_roles(),
             &self.ledger.disks[index].oracle,
         );
-        match oracle.has_missing_page {
-            true => Ok(()),
-            false => {
-                convergence::check_verdict(roles, &self.ledger, oracle, &self.ledger.get_copy(edit))
-            }
-        }
+        convergence::check_verdict(roles, &self.ledger, oracle, &self.ledger.get_copy(edit))
     }
 
     /// Checks the state that ready neighbors must reach, whichever other peers are unreachable.

@@ -20,8 +20,8 @@ pub(super) struct SigningChecker {
     pub imported_titles: BTreeSet<(PeerId, String)>,
     /// The peer whose user has ordered a command since the last update.
     pub commanding_key: Option<PeerId>,
-    /// The issuer, `since_ms` and the date of each ordered rollback, which is signed later.
-    pub ordered_rollbacks: BTreeSet<(PeerId, u64, u64)>,
+    /// The issuer and `since_ms` of each ordered rollback, which is signed later.
+    pub ordered_rollbacks: BTreeSet<(PeerId, u64)>,
     /// The records that no honest peer signed.
     pub crafted_ids: BTreeSet<RecordId>,
     /// Each is a rollback, and a part on its issuer's disk that it covered when it was signed.
@@ -125,23 +125,14 @@ impl SigningChecker {
         id: RecordId,
         revocation: &Revocation,
     ) -> CheckResult {
-        let find_request_date = |since_ms| {
-            let range = (revocation.issuer, since_ms, 0)..=(revocation.issuer, since_ms, u64::MAX);
-            let dates = self
-                .ordered_rollbacks
-                .range(range)
-                .map(|(.., date_ms)| *date_ms);
-            dates.min_by_key(|date_ms| date_ms.abs_diff(revocation.timestamp_ms))
-        };
-        let request_date_ms = match revocation.command {
-            RevocationCommand::Rollback { since_ms, .. } => find_request_date(since_ms),
-            _ => {
-                (self.commanding_key == Some(revocation.issuer)).then_some(revocation.timestamp_ms)
+        let is_ordered = match revocation.command {
+            RevocationCommand::Rollback { since_ms, .. } => {
+                (self.ordered_rollbacks).contains(&(revocation.issuer, since_ms))
             }
+            _ => self.commanding_key == Some(revocation.issuer),
         };
-        let end_ms = request_date_ms.unwrap_or(0).min(revocation.timestamp_ms);
         require!(
-            request_date_ms.is_some(),
+            is_ordered,
             RevocationMatchesCommand,
             "no user ordered {revocation:?}"
         );
@@ -156,7 +147,7 @@ impl SigningChecker {
             let is_expected = match revocation.command {
                 RevocationCommand::Rollback { since_ms, .. } => {
                     (self.rolled_back_parts).extend(is_covered.then_some((id, *part)));
-                    is_covered || !(since_ms..end_ms).contains(&part.date_ms)
+                    is_covered || !(since_ms..revocation.timestamp_ms).contains(&part.date_ms)
                 }
                 _ if revocation.target == Target::GuestAllowance => {
                     !is_covered || part.date_ms >= revocation.from_ms

@@ -255,7 +255,8 @@ fn removal_keeps_stored_fixes_while_its_pages_are_missing() {
             .any(|record| matches!(record, AuthorityRecord::IdPage(_))),
         _ => true,
     });
-    set_role(&mut simulation, 0, 1, Role::Guest);
+    let key = simulation.get_peer_id(1);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Guest))).unwrap();
     simulation.run_for(seconds(60));
     assert_eq!(
         simulation.get_peer(2).get_roles().get_missing_pages().len(),
@@ -265,18 +266,45 @@ fn removal_keeps_stored_fixes_while_its_pages_are_missing() {
         fix_time: YEAR_2099_MS,
     };
     let late_fix = sign_with_basis(&simulation, 1, 0, basis, None, "Late fix");
-    assert!(
-        simulation
-            .call(2, |peer| peer.submit_foreign_edit(late_fix))
-            .is_err()
-    );
     assert_eq!(get_title(&simulation, 2, 0), "Kept");
 
     simulation.clear_filter();
+    wait_until_role(&mut simulation, seconds(120), 1, Role::Guest);
+    assert!((simulation.call(2, |peer| peer.submit_foreign_edit(late_fix))).is_err());
     simulation.wipe(4);
     simulation.start(4);
     wait_until_titles(&mut simulation, &vec!["Kept"; video_count]);
     assert!(list_shown(&simulation).all(|(_, edit)| !edit.is_restoration()));
+}
+
+#[test]
+fn peers_agree_before_and_after_the_missing_page_of_a_block_arrives() {
+    let mut simulation = start_community(Blueprint::with_members(8, 5).with_catalog(2));
+    simulation.stop(4);
+    submit_edits(&mut simulation, 1, 1, "Kept");
+    simulation.partition(&[vec![0], vec![1, 2, 3, 4]]);
+    let target = get_target(&simulation, 1);
+    (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.run_for(seconds(2));
+    let roles = simulation.get_peer(0).get_roles().clone();
+    simulation.stop(0);
+    simulation.heal();
+    for status in roles.list_revocations() {
+        let header = AuthorityRecord::clone(roles.get_records().get(&status.id).unwrap());
+        (simulation.call(2, |peer| peer.submit_authority_record(header))).unwrap();
+    }
+    simulation.run_for(seconds(5));
+    simulation.start(4);
+    wait_until_titles(&mut simulation, &["Kept"]);
+    let missing_pages = simulation.get_peer(4).get_roles().get_missing_pages();
+    assert_eq!(missing_pages.len(), 1);
+    submit_edit(&mut simulation, 1, 1, "Late");
+    wait_until_titles(&mut simulation, &["Kept", "Late"]);
+
+    simulation.stop(1);
+    simulation.start(0);
+    wait_until_titles(&mut simulation, &["Kept", "Video 1"]);
+    wait_until_role(&mut simulation, seconds(5), 1, Role::Blocked);
 }
 
 #[test]
