@@ -200,8 +200,15 @@ fn edit_of_an_author_that_died_before_sending_spreads_on_its_return() {
 }
 
 /// Saves an edit that no other peer learns of, kills its holders, and starts one custodian again.
-fn restart_last_custodian(author: usize) -> (Simulation, VerifiedEdit) {
-    let mut simulation = start_simulation(SimulationConfig::with_roles(7, 1, 10, 1));
+fn restart_last_custodian(author: usize, has_allowance: bool) -> (Simulation, VerifiedEdit) {
+    let mut blueprint = Blueprint::with_roles(7, 1, 10, 1);
+    if !has_allowance {
+        blueprint.policy.guest_allowance = Rate {
+            per_minute: 0,
+            burst: 0,
+        };
+    }
+    let mut simulation = start_simulation(blueprint);
     simulation.stop(0);
     block_spreading(&mut simulation);
     let edit = submit_edit(&mut simulation, author, 0);
@@ -223,13 +230,19 @@ fn restart_last_custodian(author: usize) -> (Simulation, VerifiedEdit) {
 
 #[test]
 fn last_custodian_spreads_the_edit_of_a_member() {
-    let (mut simulation, edit) = restart_last_custodian(3);
+    let (mut simulation, edit) = restart_last_custodian(3, true);
+    simulation.wait_until_shown(LONG_TIMEOUT, &edit);
+}
+
+#[test]
+fn last_custodian_gets_the_edit_of_a_guest_endorsed() {
+    let (mut simulation, edit) = restart_last_custodian(11, true);
     simulation.wait_until_shown(LONG_TIMEOUT, &edit);
 }
 
 #[test]
 fn last_custodian_offers_an_unendorsed_edit_for_review() {
-    let (mut simulation, edit) = restart_last_custodian(11);
+    let (mut simulation, edit) = restart_last_custodian(11, false);
     simulation.wait_until(LONG_TIMEOUT, "the review queue", |s| {
         let page = s
             .get_peer(0)
