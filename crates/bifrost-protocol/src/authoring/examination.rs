@@ -273,7 +273,13 @@ impl Examiner<'_> {
             is_concurrent: false,
         };
         let previous = (transition.previous).filter(|_| matches!(state, State::Applied { .. }));
-        let was_changed = || previous.is_some_and(|previous| !own.is_included_in(previous));
+        // A reapplication can reverse the part of a change that the readers have left.
+        let was_changed = || {
+            previous.is_some_and(|previous| match own.is_text_change() {
+                true => own.is_remainder_included(previous, transition.winner),
+                false => !own.is_included_in(previous),
+            })
+        };
         let witness = match *state {
             State::Applied {
                 witness,

@@ -89,11 +89,20 @@ impl OwnEdit {
         let Some(base) = self.get_base().filter(|_| !self.is_included_in(previous)) else {
             return false;
         };
+        if previous.body.deleted && self.is_text_change() {
+            // A deletion of the whole description replaces no part of a change to its text.
+            return version.body.deleted;
+        }
         let without_remainder = match base.deleted {
             true => base.into_owned(),
             false => merge_bodies(&self.edit.body, &previous.body, &base).body,
         };
         is_change_included(&without_remainder, &previous.body, &version.body)
+    }
+
+    /// Returns whether the edit neither creates nor deletes the description.
+    pub fn is_text_change(&self) -> bool {
+        !self.edit.body.deleted && self.get_base().is_some_and(|base| !base.deleted)
     }
 
     /// Returns the state that revocations and reviews impose, whatever the winner is.

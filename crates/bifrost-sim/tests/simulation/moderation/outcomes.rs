@@ -289,3 +289,32 @@ fn change_that_the_lower_of_two_successors_undid_is_not_reapplied() {
     assert!(simulation.is_showing(AUTHOR, &fix));
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
 }
+
+#[test]
+fn tag_removal_survives_a_deletion_and_a_reapplication_that_restores_the_tag() {
+    let mut simulation = start_community(Blueprint::with_members(13, 3));
+    simulation.partition(&[vec![0], vec![1, AUTHOR]]);
+    let mut body = make_body("First");
+    body.tags.push("mistake".to_owned());
+    let request = EditRequest::new(make_video(0), body.into());
+    (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(60));
+    simulation.stop(1);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.tags.retain(|tag| tag != "mistake")
+    });
+    // This concurrent text lacks the tag too, so the removal needs no reapplication yet.
+    let [.., winner] = ["A", "B", "C"].map(|title| submit_edit(&mut simulation, 0, 0, title));
+    simulation.heal();
+    simulation.wait_until_shown(seconds(120), &winner);
+    simulation.run_for(seconds(5));
+    let request = EditRequest::new(make_video(0), Change::Delete);
+    (simulation.call(0, |peer| peer.submit_edit(request))).unwrap();
+    simulation.run_for(seconds(5));
+    simulation.start(1);
+    simulation.run_for(seconds(120));
+    let body = get_body(&simulation, 0);
+    assert_eq!(body.title, "First");
+    assert_eq!(body.tags, edit.body.tags);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+}

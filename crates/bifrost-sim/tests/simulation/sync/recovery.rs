@@ -195,3 +195,25 @@ fn peer_requests_addresses_again_after_its_links_were_silent() {
         assert!(requested.get().is_some(), "silence_s is {silence_s}");
     }
 }
+
+#[test]
+fn peers_that_lack_partners_have_a_slot_for_an_outbound_only_member() {
+    let mut blueprint = Blueprint::with_members(1, 24);
+    blueprint.config.sync.disk_marker = Some(0);
+    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+        (peer.inbound, peer.online) = (index != 1 && index < 6, index != 1);
+    }
+    let mut simulation = Simulation::new(blueprint);
+    simulation.run_for(seconds(120));
+    assert!((simulation.list_active_peers()).all(|index| !simulation.is_ready(index)));
+    simulation.partition(&[vec![1], (3..24).collect()]);
+    simulation.start(1);
+    simulation.run_for(seconds(30));
+    simulation.heal();
+    for index in 0..3 {
+        simulation.call(index, |peer| peer.assume_current());
+    }
+    simulation.wait_until(seconds(120), "readiness", |simulation| {
+        (simulation.list_active_peers()).all(|index| simulation.is_ready(index))
+    });
+}
