@@ -2,7 +2,7 @@
 """Plants every defect of defects.py in a copy of the source, builds it once, and runs the seed sweep
 with each defect until a seed fails. Exits with 1 if a defect is not detected.
 
-The changes match the source of commit 224aba1, so check that commit out first."""
+The changes match source text, so the copy is that of SOURCE_COMMIT, whatever is checked out."""
 import argparse
 import json
 import os
@@ -15,15 +15,15 @@ from pathlib import Path
 from defects import DEFECTS, PREPARATIONS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+SOURCE_COMMIT = "224aba1"
 BATCH_SEED_COUNT = 16
 
 
 def build_simulator(directory, target_directory):
     """Returns the path of a simulator in which the variable PLANTED_DEFECT selects a defect."""
-    for name in ("crates", ".cargo"):
-        shutil.copytree(REPOSITORY / name, directory / name)
-    for name in ("Cargo.toml", "Cargo.lock"):
-        shutil.copy(REPOSITORY / name, directory)
+    command = ["git", "archive", SOURCE_COMMIT, "crates", ".cargo", "Cargo.toml", "Cargo.lock"]
+    archive = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
+    subprocess.run(["tar", "-xmf", "-"], cwd=directory, input=archive, check=True)
     for name, changes in [("", PREPARATIONS), *DEFECTS.items()]:
         for path, text, replacement in changes:
             source = (directory / path).read_text()
