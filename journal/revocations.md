@@ -25,6 +25,22 @@ Now a block, a demotion and a rollback are revocations, and validity is a functi
 
 These were decided by reasoning, not measured against each other.
 
+## A revocation that lacks a page
+
+At first the header alone made peers refuse the target's records, while they kept showing the stored ones. If a page was withheld, or lost
+with the moderator's disk, the text depended on whether an edit had arrived before the header. In the simulator, a returning peer still
+differed after 300 s, and nothing would have ended that.
+
+| Option | Result |
+|---|---|
+| Cover the whole interval until the lists arrive | Not built. It converges, but one lost page removes all honest edits of the target, and every large block would cause restorations. |
+| Refuse records for a limited time | Not built. It needs a timer for each revocation, and another sync of what was refused. |
+| Refuse pushed records, and accept pulled ones | Not built. The edits arrive anyway, and the key's role would contradict their validity. |
+| **No effect until the last page** | Validity and roles depend on the set of records alone. The seed sweep now withholds pages, and lost its three exemptions for them. |
+
+The cost: edits that the target signs while the pages are in transit are shown, and then revoked. A hostile neighbor gains nothing, since it
+could as well withhold the header. After a lost page the key shows as unblocked, and the moderator blocks it again.
+
 ## Wrong guesses
 
 - The original of a reapplication needs no endorsement, so an unauthorized one on it seemed harmless too. A property test against a

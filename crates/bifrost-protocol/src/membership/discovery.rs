@@ -22,7 +22,7 @@ const MAX_SAMPLING_INTERVAL: Duration = Duration::from_secs(45);
 /// A packet from an address that this peer contacted this recently may have used a NAT mapping.
 const NAT_MAPPING_LIFETIME: Duration = Duration::from_secs(180);
 /// A peer that syncs for longer than usual relays nothing, and reports no free slot beyond a few
-/// inbound links.
+/// inbound links, unless it lacks partners.
 const USUAL_SYNCING_DURATION: Duration = Duration::from_secs(3);
 const MAX_SYNCING_INBOUND_COUNT: usize = 6;
 const MAX_CONTACT_COUNT: usize = 1024;
@@ -178,6 +178,7 @@ impl Membership {
         let is_full = context.get_capacity().is_congested
             || self.should_defer_to_relays(context)
             || !context.is_ready()
+                && !context.status.lacks_partners
                 && context.now - context.started_at > USUAL_SYNCING_DURATION
                 && inbound_links().count() >= MAX_SYNCING_INBOUND_COUNT;
         let saturate = |count: usize| {

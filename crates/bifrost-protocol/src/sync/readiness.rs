@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bifrost_record::PeerId;
 
-use super::quorum::Partner;
+use super::quorum::{Partner, SyncingCause};
 use super::schedule::LinkSchedule;
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::context::REQUIRED_PARTNER_COUNT;
@@ -236,6 +236,8 @@ impl Synchronizer {
         self.update_source_distance(context, elapsed.min(MAX_POLL_GAP));
         self.update_grace_period(context, elapsed > MAX_POLL_GAP);
         self.update_observation_period(context);
+        context.status.lacks_partners = self.readiness.has_partner()
+            && self.get_syncing_cause(context) == Some(SyncingCause::ReplacedDisk);
         // A peer that knows no other has fetched nothing, so not even a full disk delays it.
         if !context.has_known_peers() && context.status.disk != DiskState::Replaced {
             self.enter_ready_state(context);
@@ -267,6 +269,7 @@ impl Synchronizer {
         self.readiness.phase = Phase::Ready;
         context.status.is_ready = true;
         context.status.has_been_ready = true;
+        context.status.lacks_partners = false;
         self.log_clock_skew(context);
         let partners = std::mem::take(&mut self.readiness.partners);
         self.readiness.final_partners = partners.keys().copied().collect();

@@ -99,8 +99,8 @@ impl Transfers {
         let may_have_lost_log = entries.is_empty()
             && !context.config.sync.is_new_identity
             && context.reader.get_last_position() == 0;
-        context.status.unpublished_log_id = stored_log_id
-            .or_else(|| may_have_lost_log.then(|| make_log_id(context.rng.clone().random())));
+        context.status.unpublished_log_id =
+            stored_log_id.or_else(|| may_have_lost_log.then(|| make_log_id(context.rng.random())));
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {

@@ -308,7 +308,10 @@ fn tag_removal_survives_a_deletion_and_a_reapplication_that_restores_the_tag() {
     simulation.heal();
     simulation.wait_until_shown(seconds(120), &winner);
     simulation.run_for(seconds(5));
-    let request = EditRequest::new(make_video(0), Change::Delete);
+    let request = EditRequest {
+        protect: Some(false),
+        ..EditRequest::new(make_video(0), Change::Delete)
+    };
     (simulation.call(0, |peer| peer.submit_edit(request))).unwrap();
     simulation.run_for(seconds(5));
     simulation.start(1);

@@ -4,6 +4,7 @@ use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::sync::SyncingCause;
 
+use bifrost_protocol::membership::MembershipMessage;
 use bifrost_protocol::message::Message;
 
 use super::*;
@@ -201,15 +202,24 @@ fn peers_that_lack_partners_have_a_slot_for_an_outbound_only_member() {
     let mut blueprint = Blueprint::with_members(1, 24);
     blueprint.config.sync.disk_marker = Some(0);
     for (index, peer) in blueprint.peers.iter_mut().enumerate() {
-        (peer.inbound, peer.online) = (index != 1 && index < 6, index != 1);
+        (peer.inbound, peer.online) = (index != 1 && index < 4, index != 1);
     }
     let mut simulation = Simulation::new(blueprint);
+    simulation.set_filter(|_, message| {
+        !matches!(
+            message,
+            Message::Membership(MembershipMessage::PunchRequest(_))
+        )
+    });
     simulation.run_for(seconds(120));
     assert!((simulation.list_active_peers()).all(|index| !simulation.is_ready(index)));
     simulation.partition(&[vec![1], (3..24).collect()]);
     simulation.start(1);
     simulation.run_for(seconds(30));
     simulation.heal();
+    simulation.wait_until(seconds(120), "a link to a syncing peer", |simulation| {
+        simulation.list_neighbors(1).contains(&3)
+    });
     for index in 0..3 {
         simulation.call(index, |peer| peer.assume_current());
     }
