@@ -14,7 +14,7 @@ pub(crate) const MAX_LOG_ID_COUNT: usize = 16;
 /// Further pairs hold the client totals and the log ids.
 pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION + 1 + MAX_LOG_ID_COUNT;
 
-const LOG_ID_PREFIX: [u8; 24] = [0xfe; 24];
+const LOG_ID_PREFIX: [u8; 24] = *b"bifrost transfer log id:";
 
 /// The partner under which a log and a report count all bytes of the torrent client, attributed or
 /// not. It is no valid key. These bytes carry no flow, and are no part of the totals over partners.
