@@ -201,14 +201,14 @@ fn edit_of_an_author_that_died_before_sending_spreads_on_its_return() {
 
 /// Saves an edit that no other peer learns of, kills its holders, and starts one custodian again.
 fn restart_last_custodian(author: usize, has_allowance: bool) -> (Simulation, VerifiedEdit) {
-    let mut blueprint = Blueprint::with_roles(7, 1, 10, 1);
+    let mut config = SimulationConfig::with_roles(7, 1, 10, 1);
     if !has_allowance {
-        blueprint.policy.guest_allowance = Rate {
+        config.policy.guest_allowance = Rate {
             per_minute: 0,
             burst: 0,
         };
     }
-    let mut simulation = start_simulation(blueprint);
+    let mut simulation = start_simulation(config);
     simulation.stop(0);
     block_spreading(&mut simulation);
     let edit = submit_edit(&mut simulation, author, 0);

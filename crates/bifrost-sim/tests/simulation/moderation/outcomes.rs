@@ -292,7 +292,7 @@ fn change_that_the_lower_of_two_successors_undid_is_not_reapplied() {
 
 #[test]
 fn tag_removal_survives_a_deletion_and_a_reapplication_that_restores_the_tag() {
-    let mut simulation = start_community(Blueprint::with_members(13, 3));
+    let mut simulation = start_community(SimulationConfig::with_members(13, 3));
     simulation.partition(&[vec![0], vec![1, AUTHOR]]);
     let mut body = make_body("First");
     body.tags.push("mistake".to_owned());

@@ -279,7 +279,7 @@ fn removal_keeps_stored_fixes_while_its_pages_are_missing() {
 
 #[test]
 fn peers_agree_before_and_after_the_missing_page_of_a_block_arrives() {
-    let mut simulation = start_community(Blueprint::with_members(8, 5).with_catalog(2));
+    let mut simulation = start_community(SimulationConfig::with_members(8, 5).with_catalog(2));
     simulation.stop(4);
     submit_edits(&mut simulation, 1, 1, "Kept");
     simulation.partition(&[vec![0], vec![1, 2, 3, 4]]);

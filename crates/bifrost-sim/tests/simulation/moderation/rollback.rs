@@ -565,9 +565,9 @@ fn guest_that_claims_to_be_an_archive_does_not_hide_an_honest_version() {
 
 #[test]
 fn rollback_revokes_a_losing_edit_from_between_its_request_and_its_signing() {
-    let mut blueprint = Blueprint::with_members(1, 4).with_catalog(1);
-    blueprint.timing.job = Duration::from_millis(200);
-    let mut simulation = start_community(blueprint);
+    let mut config = SimulationConfig::with_members(1, 4).with_catalog(1);
+    config.timing.job = Duration::from_millis(200);
+    let mut simulation = start_community(config);
     let parent = simulation.get_shown(0, make_video(0));
     submit_chain(&mut simulation, 0, &[(1, "Second"), (1, "Third")]);
     simulation.run_for(seconds(120));

@@ -199,12 +199,12 @@ fn peer_requests_addresses_again_after_its_links_were_silent() {
 
 #[test]
 fn peers_that_lack_partners_have_a_slot_for_an_outbound_only_member() {
-    let mut blueprint = Blueprint::with_members(1, 24);
-    blueprint.config.sync.disk_marker = Some(0);
-    for (index, peer) in blueprint.peers.iter_mut().enumerate() {
+    let mut config = SimulationConfig::with_members(1, 24);
+    config.peer_config.sync.disk_marker = Some(0);
+    for (index, peer) in config.peers.iter_mut().enumerate() {
         (peer.inbound, peer.online) = (index != 1 && index < 4, index != 1);
     }
-    let mut simulation = Simulation::new(blueprint);
+    let mut simulation = Simulation::new(config);
     simulation.set_filter(|_, message| {
         !matches!(
             message,
