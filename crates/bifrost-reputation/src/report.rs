@@ -20,12 +20,12 @@ const LOG_ID_PREFIX: [u8; 24] = *b"bifrost transfer log id:";
 /// not. It is no valid key. These bytes carry no flow, and are no part of the totals over partners.
 pub const CLIENT_TOTALS_ID: PeerId = PeerId([u8::MAX; 32]);
 
-/// Returns the id of a log that was started after a disk loss. Every report that includes bytes of
-/// that log lists the id as a partner with zero counters.
-pub fn make_log_id(nonce: u64) -> PeerId {
+/// Returns the id of the log that the run `run_id` started after a disk loss. Every report that
+/// includes bytes of that log lists the id as a partner with zero counters.
+pub fn make_log_id(run_id: u32) -> PeerId {
     let mut id = [0; 32];
     id[..LOG_ID_PREFIX.len()].copy_from_slice(&LOG_ID_PREFIX);
-    id[LOG_ID_PREFIX.len()..].copy_from_slice(&nonce.to_be_bytes());
+    id[LOG_ID_PREFIX.len()..].copy_from_slice(&u64::from(run_id).to_be_bytes());
     PeerId(id)
 }
 

@@ -99,8 +99,9 @@ impl Transfers {
         let may_have_lost_log = entries.is_empty()
             && !context.config.sync.is_new_identity
             && context.reader.get_last_position() == 0;
+        let (owner, run_id) = (context.peer_id(), context.rng.random());
         context.status.unpublished_log_id =
-            stored_log_id.or_else(|| may_have_lost_log.then(|| make_log_id(context.rng.random())));
+            stored_log_id.or_else(|| may_have_lost_log.then(|| make_log_id(run_id)));
         let mut totals = Counters::default();
         let mut pairs = Vec::new();
         for (key, value) in entries {
@@ -116,7 +117,6 @@ impl Transfers {
                 Err(_) => {}
             }
         }
-        let (owner, run_id) = (context.peer_id(), context.rng.random());
         let log = match context.status.unpublished_log_id {
             Some(log_id) => TransferLog::from_unpublished(owner, run_id, log_id, pairs),
             None => TransferLog::new(owner, run_id, pairs, totals),
