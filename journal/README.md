@@ -9,6 +9,7 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [baseline](baseline.md) | The first version, against which speed is measured |
 | | [promise-limits](promise-limits.md) | Why each exception to the promises remains |
 | | [runtime](runtime.md) | The time per hop, and memory |
+| | [components](components.md) | Modules that cannot call each other |
 | Records and editing | [records](records.md) | The encoding and the signatures |
 | | [concurrent-edits](concurrent-edits.md) | Merging an edit that lost |
 | | [custody](custody.md) | Collecting three acknowledgements |

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use bifrost_record::{Charter, Identity, Verified};
 use bifrost_sim::store::Snapshot;
-use bifrost_sim::{SimulationConfig, Simulation};
+use bifrost_sim::{Simulation, SimulationConfig};
 
 /// The indexes of the peers in [`describe_community`] that the targets use.
 pub const OWNER: usize = 0;

@@ -115,7 +115,7 @@ pub(crate) struct Context {
     /// Events that the peer has yet to route.
     pub(crate) events: VecDeque<PeerEvent>,
     pub(crate) timers: TimerTable<Timer>,
-    /// The last value of [`Write::SetArchive`].
+    /// The last value of [`crate::store::Write::SetArchive`].
     pub(crate) is_store_archive: bool,
     pub(crate) staged_sequence: WriteSequence,
     /// The last write to each table.

@@ -1,7 +1,7 @@
 //! The messages of the `custody` component.
 
 use bifrost_catalog::packing::AddressedEdit;
-use bifrost_record::{Edit, EditId, Signature};
+use bifrost_record::{Edit, EditId, Payload, PeerId, RecordKind, Signature};
 use serde::{Deserialize, Serialize};
 
 /// The number that an author gives to a batch. It has no meaning to other peers.
@@ -56,4 +56,30 @@ pub enum BatchContent {
     Ids(Vec<EditId>),
     /// One edit, as a delta against its parent.
     Packed(Box<AddressedEdit>),
+}
+
+/// A custodian's statement that it has a batch on disk, and keeps it for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    pub custodian: PeerId,
+    /// The result of [`compute_batch_digest`].
+    pub batch_digest: [u8; 32],
+}
+
+impl Payload for Acknowledgement {
+    const KIND: RecordKind = RecordKind::Acknowledgement;
+    const NAME: &'static str = "acknowledgement";
+
+    fn get_signer(&self) -> PeerId {
+        self.custodian
+    }
+}
+
+/// Returns the hash of a batch's edit ids, in order.
+pub fn compute_batch_digest(ids: &[EditId]) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new();
+    for id in ids {
+        hasher.update(&id.0);
+    }
+    hasher.finalize().into()
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bifrost_protocol::store::{Store, StoreReader, WinnerSummary, Write};
 use bifrost_record::{EditKind, VideoKey};
-use bifrost_sim::{SimulationConfig, START_UNIX_MS, Simulation, make_body, make_video};
+use bifrost_sim::{START_UNIX_MS, Simulation, SimulationConfig, make_body, make_video};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;

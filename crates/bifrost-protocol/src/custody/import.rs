@@ -10,7 +10,7 @@ use crate::Context;
 use crate::events::PeerEvent;
 use crate::store::StoreReader;
 
-/// The result of [`Context::import_rows`]: the outcomes of the first rows, at least one.
+/// The result of [`crate::Peer::import_rows`]: the outcomes of the first rows, at least one.
 pub(crate) type ImportResult = Result<Vec<ImportOutcome>, SubmitError>;
 
 /// A signed edit, or the final outcome of a row that needs none.

@@ -24,13 +24,14 @@ mod waiting;
 
 use std::collections::BTreeMap;
 
-use bifrost_record::{EditId, Payload, PeerId, RecordKind, VerifiedEdit};
-use serde::{Deserialize, Serialize};
+use bifrost_record::{EditId, PeerId, VerifiedEdit};
 
 pub(crate) use self::import::ImportResult;
 pub use crate::errors::SubmitError;
 use crate::message::Violation;
-pub use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
+pub use crate::message::custody::{
+    Acknowledgement, BatchContent, BatchNumber, CustodyMessage, compute_batch_digest,
+};
 use crate::runtime::CustodyTimer;
 use crate::store::StoreError;
 use crate::{Context, LinkId};
@@ -44,14 +45,6 @@ pub const REQUIRED_ACKNOWLEDGEMENTS: usize = 3;
 pub const MAX_BATCH_EDITS: usize = 256;
 /// A batch ends with the edit that reaches this size, so it always fits a frame.
 const MAX_BATCH_BYTES: usize = 512 * 1024;
-
-/// A custodian's statement that it has a batch on disk, and keeps it for good.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Acknowledgement {
-    pub custodian: PeerId,
-    /// The result of [`compute_batch_digest`].
-    pub batch_digest: [u8; 32],
-}
 
 #[derive(Default)]
 pub(crate) struct Custody {
@@ -75,24 +68,6 @@ struct LinkState {
     peer: Option<PeerId>,
     /// Whether the neighbor, which lost its disk, has been sent the waiting edits.
     has_replaced_copies: bool,
-}
-
-impl Payload for Acknowledgement {
-    const KIND: RecordKind = RecordKind::Acknowledgement;
-    const NAME: &'static str = "acknowledgement";
-
-    fn get_signer(&self) -> PeerId {
-        self.custodian
-    }
-}
-
-/// Returns the hash of a batch's edit ids, in order.
-pub fn compute_batch_digest(ids: &[EditId]) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new();
-    for id in ids {
-        hasher.update(&id.0);
-    }
-    hasher.finalize().into()
 }
 
 fn list_ids(edits: &[VerifiedEdit]) -> Vec<EditId> {

@@ -143,42 +143,30 @@ impl Peer {
     }
 
     fn handle_message(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
+        let context = &mut self.context;
         match message {
-            Message::Membership(message) => {
-                self.membership
-                    .handle_membership_message(&mut self.context, link, message)
-            }
-            Message::Broadcast(message) => {
-                self.broadcast
-                    .handle_broadcast_message(&mut self.context, link, message)
-            }
-            Message::Sync(message) => {
-                self.sync
-                    .handle_sync_message(&mut self.context, link, message)
-            }
+            Message::Membership(message) => self
+                .membership
+                .handle_membership_message(context, link, message),
+            Message::Broadcast(message) => self
+                .broadcast
+                .handle_broadcast_message(context, link, message),
+            Message::Sync(message) => self.sync.handle_sync_message(context, link, message),
             Message::Custody(message) => {
-                self.custody
-                    .handle_custody_message(&mut self.context, link, message)
+                self.custody.handle_custody_message(context, link, message)
             }
-            Message::Authority(message) => {
-                self.authority
-                    .handle_authority_message(&mut self.context, link, message)
-            }
-            Message::Admission(message) => {
-                self.admission
-                    .handle_admission_message(&mut self.context, link, message)
-            }
-            Message::Transfers(message) => {
-                self.transfers
-                    .handle_transfers_message(&mut self.context, link, message)
-            }
-            Message::Names(message) => {
-                self.names
-                    .handle_names_message(&mut self.context, link, message)
-            }
+            Message::Authority(message) => self
+                .authority
+                .handle_authority_message(context, link, message),
+            Message::Admission(message) => self
+                .admission
+                .handle_admission_message(context, link, message),
+            Message::Transfers(message) => self
+                .transfers
+                .handle_transfers_message(context, link, message),
+            Message::Names(message) => self.names.handle_names_message(context, link, message),
             Message::Routing(message) => {
-                self.routing
-                    .handle_routing_message(&mut self.context, link, message)
+                self.routing.handle_routing_message(context, link, message)
             }
         }
     }

@@ -63,18 +63,19 @@ impl Peer {
     }
 
     fn start_components(&mut self) -> Result<(), StoreError> {
-        self.context.update_store_archive();
-        self.authoring.start_authoring(&mut self.context)?;
-        self.context.schedule_corruption_recovery();
-        self.restoration.start_restoration(&mut self.context)?;
-        self.membership.start_membership(&mut self.context)?;
-        self.broadcast.start_broadcast(&mut self.context);
-        self.authority.start_authority(&mut self.context)?;
-        self.names.start_names(&mut self.context);
-        self.transfers.start_transfers(&mut self.context)?;
-        self.custody.start_custody(&mut self.context)?;
-        self.moderation.start_moderation(&mut self.context)?;
-        self.sync.start_sync(&mut self.context)?;
+        let context = &mut self.context;
+        context.update_store_archive();
+        self.authoring.start_authoring(context)?;
+        context.schedule_corruption_recovery();
+        self.restoration.start_restoration(context)?;
+        self.membership.start_membership(context)?;
+        self.broadcast.start_broadcast(context);
+        self.authority.start_authority(context)?;
+        self.names.start_names(context);
+        self.transfers.start_transfers(context)?;
+        self.custody.start_custody(context)?;
+        self.moderation.start_moderation(context)?;
+        self.sync.start_sync(context)?;
         self.route_events();
         Ok(())
     }
@@ -93,6 +94,7 @@ impl Peer {
     /// Processes one input.
     pub fn handle_input(&mut self, input: Input) {
         self.route_events();
+        let context = &mut self.context;
         match input {
             Input::LinkOpened {
                 link,
@@ -101,27 +103,18 @@ impl Peer {
                 is_inbound,
                 round_trip,
             } => {
-                self.membership.open_link(
-                    &mut self.context,
-                    link,
-                    peer,
-                    address,
-                    is_inbound,
-                    round_trip,
-                );
-            }
-            Input::DialFailed { address } => self
-                .membership
-                .handle_dial_failure(&mut self.context, address),
-            Input::LinkClosed { link } => self.membership.remove_link(&mut self.context, link),
-            Input::Received { link, payload } => self.receive_payload(link, payload),
-            Input::DatagramLost { link } => self.context.handle_datagram_loss(link),
-            Input::ProbeReceived { address, payload } => {
                 self.membership
-                    .handle_probe(&mut self.context, address, &payload)
+                    .open_link(context, link, peer, address, is_inbound, round_trip);
+            }
+            Input::DialFailed { address } => self.membership.handle_dial_failure(context, address),
+            Input::LinkClosed { link } => self.membership.remove_link(context, link),
+            Input::Received { link, payload } => self.receive_payload(link, payload),
+            Input::DatagramLost { link } => context.handle_datagram_loss(link),
+            Input::ProbeReceived { address, payload } => {
+                self.membership.handle_probe(context, address, &payload)
             }
             Input::Durable(sequence) => {
-                self.context.durable_sequence = self.context.durable_sequence.max(sequence)
+                context.durable_sequence = context.durable_sequence.max(sequence)
             }
             Input::JobFinished(JobResult(continuation)) => continuation(self),
         }
@@ -132,36 +125,21 @@ impl Peer {
     pub fn handle_timeouts(&mut self) {
         self.route_events();
         while let Some(timer) = self.context.timers.pop_expired(self.context.now) {
+            let context = &mut self.context;
             match timer {
                 Timer::Scheduler => self.handle_waiting_payloads(),
-                Timer::Membership(timer) => self
-                    .membership
-                    .handle_membership_timer(&mut self.context, timer),
-                Timer::Broadcast(timer) => self
-                    .broadcast
-                    .handle_broadcast_timer(&mut self.context, timer),
-                Timer::Sync(timer) => self.sync.handle_sync_timer(&mut self.context, timer),
-                Timer::Restoration => self.restoration.advance_revalidation(&mut self.context),
-                Timer::Custody(timer) => {
-                    self.custody.handle_custody_timer(&mut self.context, timer)
-                }
-                Timer::Authority(timer) => self
-                    .authority
-                    .handle_authority_timer(&mut self.context, timer),
-                Timer::Admission(timer) => self
-                    .admission
-                    .handle_admission_timer(&mut self.context, timer),
-                Timer::Transfers(timer) => self
-                    .transfers
-                    .handle_transfers_timer(&mut self.context, timer),
-                Timer::Names(timer) => self.names.handle_names_timer(&mut self.context, timer),
-                Timer::CorruptionRecovery => self.context.recover_corrupt_winners(),
-                Timer::Moderation(timer) => self
-                    .moderation
-                    .handle_moderation_timer(&mut self.context, timer),
-                Timer::Authoring(timer) => self
-                    .authoring
-                    .handle_authoring_timer(&mut self.context, timer),
+                Timer::Membership(timer) => self.membership.handle_membership_timer(context, timer),
+                Timer::Broadcast(timer) => self.broadcast.handle_broadcast_timer(context, timer),
+                Timer::Sync(timer) => self.sync.handle_sync_timer(context, timer),
+                Timer::Restoration => self.restoration.advance_revalidation(context),
+                Timer::Custody(timer) => self.custody.handle_custody_timer(context, timer),
+                Timer::Authority(timer) => self.authority.handle_authority_timer(context, timer),
+                Timer::Admission(timer) => self.admission.handle_admission_timer(context, timer),
+                Timer::Transfers(timer) => self.transfers.handle_transfers_timer(context, timer),
+                Timer::Names(timer) => self.names.handle_names_timer(context, timer),
+                Timer::CorruptionRecovery => context.recover_corrupt_winners(),
+                Timer::Moderation(timer) => self.moderation.handle_moderation_timer(context, timer),
+                Timer::Authoring(timer) => self.authoring.handle_authoring_timer(context, timer),
             }
             self.route_events();
         }

@@ -49,7 +49,7 @@ struct Answer {
     is_certain: bool,
 }
 
-/// One part of a call of [`Context::fetch_remaining_edits`].
+/// One part of a call of [`Synchronizer::fetch_remaining_edits`].
 pub(super) struct RemainingLookup {
     /// The videos for which the first source is yet to be asked.
     unasked_keys: VecDeque<VideoKey>,

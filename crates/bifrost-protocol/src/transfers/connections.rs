@@ -35,7 +35,7 @@ const CONNECTION_LIFETIME: Duration = Duration::from_secs(900);
 const MAX_CONNECTION_COUNT: usize = 4096;
 
 /// The packets and signature operations that others can cause for one connection, between two
-/// calls of [`Context::identify_partners`] that list it.
+/// calls of [`crate::Peer::identify_partners`] that list it.
 const MAX_OPERATION_COUNT: u8 = 24;
 
 /// One host can use all addresses that differ only in these bits.

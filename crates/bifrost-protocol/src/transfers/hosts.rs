@@ -83,7 +83,7 @@ struct Host {
 pub(super) struct HostTable {
     /// The addresses that the application has recently asked about.
     hosts: BTreeMap<IpAddr, Host>,
-    /// Whether the application has called [`Context::identify_partners`] in this run.
+    /// Whether the application has called [`crate::Peer::identify_partners`] in this run.
     is_watching_client: bool,
 }
 

@@ -20,7 +20,7 @@ impl Peer {
     }
 
     /// Signs an edit on top of the current winner, pushes it or seeks its endorsement, and asks
-    /// custodians to keep it. None of that waits for the disk. [`Event::EditStatusChanged`]
+    /// custodians to keep it. None of that waits for the disk. [`crate::Event::EditStatusChanged`]
     /// follows once the edit is on this peer's disk, and for each later change.
     pub fn submit_edit(&mut self, request: EditRequest) -> Result<VerifiedEdit, SubmitError> {
         let result = self.authoring.submit_edit(&mut self.context, request);

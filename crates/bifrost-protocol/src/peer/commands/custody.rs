@@ -48,7 +48,7 @@ impl Peer {
     }
 
     /// Returns the status of a stored edit. The visibility includes staged winners, so a caller
-    /// that shows it to a user computes it from durable state, with [`Visibility::compute`].
+    /// that shows it to a user computes it from durable state, with [`crate::custody::Visibility::compute`].
     pub fn get_edit_status(&self, id: &EditId) -> Result<Option<EditStatus>, StoreError> {
         self.custody.get_edit_status(&self.context, id)
     }
