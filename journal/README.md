@@ -21,6 +21,8 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [review-bursts](review-bursts.md) | Filling the review queue |
 | Attacks | [attack](attack.md) | The cost of a ring |
 | | [guest-allowance](guest-allowance.md) | Admitting guests' edits without a server |
+| | [guest-priority](guest-priority.md) | Serving honest guests during an attack |
+| | [flood-deferral](flood-deferral.md) | The bytes of a flood of valid edits |
 | | [leaked-invite](leaked-invite.md) | Staleness during a flood of valid edits |
 | | [suspects](suspects.md) | A ring that ignores refusals |
 | | [suspect-puzzles](suspect-puzzles.md) | Links for a falsely reported guest |
