@@ -177,7 +177,9 @@ impl Broadcast {
                 let wait = queue.budget.get_wait(context.now, size as f64);
                 return self.advance_broadcast_timer(context, BroadcastTimer::Queue, wait);
             }
-            if let Some((bytes, link)) = queue.pop() {
+            if let Some((bytes, link)) = queue.pop()
+                && !context.is_link_paused(link, RequestKind::Push)
+            {
                 context.send_encoded(link, Channel::Datagram, "push", &bytes);
             }
         }

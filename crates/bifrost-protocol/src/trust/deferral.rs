@@ -14,7 +14,7 @@ use crate::Instant;
 /// the traffic of the expected workload.
 pub(crate) const SAMPLING_INTERVAL: u8 = 128;
 /// A deferral ends this long after the last evidence. At 20 edits a second, the sample has a gap
-/// of this length once in 50 minutes.
+/// of this length about once an hour.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(40);
 /// An older edit is no evidence, so fetching the backlog starts no further deferral.
 const MAX_EVIDENCE_AGE: Duration = Duration::from_secs(30);

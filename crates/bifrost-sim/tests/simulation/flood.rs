@@ -398,3 +398,13 @@ fn flood_is_deferred_until_it_ends_and_outranks_no_honest_edit() {
     );
     assert!(edits.iter().all(|edit| simulation.is_showing(5, edit)));
 }
+
+#[test]
+fn queued_pushes_obey_a_pause_and_make_no_suspect() {
+    let mut blueprint = describe_community(Role::Member);
+    blueprint.config.broadcast.push_bytes_per_second = 50_000;
+    let mut simulation = start_blueprint(blueprint);
+    rewrite_videos(&mut simulation, 0..1250);
+    assert!(sum_counter(&simulation, "invites", "distrusted") > 0);
+    assert_eq!(sum_counter(&simulation, "links", "ignored_push_pause"), 0);
+}
