@@ -401,9 +401,9 @@ fn flood_is_deferred_until_it_ends_and_outranks_no_honest_edit() {
 
 #[test]
 fn queued_pushes_obey_a_pause_and_make_no_suspect() {
-    let mut blueprint = describe_community(Role::Member);
-    blueprint.config.broadcast.push_bytes_per_second = 50_000;
-    let mut simulation = start_blueprint(blueprint);
+    let mut config = describe_community(Role::Member);
+    config.peer_config.broadcast.push_bytes_per_second = 50_000;
+    let mut simulation = start_with_config(config);
     rewrite_videos(&mut simulation, 0..1250);
     assert!(sum_counter(&simulation, "invites", "distrusted") > 0);
     assert_eq!(sum_counter(&simulation, "links", "ignored_push_pause"), 0);
