@@ -25,7 +25,7 @@ const MAX_ANNOUNCER_COST_MS: u16 = 4;
 /// A replaced announcer still sends the tags that it had queued, within this time.
 const FORMER_ANNOUNCER_DURATION: Duration = Duration::from_secs(3);
 /// An announcer that is silent while this many edits arrive is avoided for `SILENCE_PENALTY`.
-const MAX_UNANNOUNCED_COUNT: u16 = 150;
+const MAX_UNANNOUNCED_COUNT: u16 = 20;
 const SILENCE_PENALTY: Duration = Duration::from_secs(600);
 
 /// What this peer announces to one neighbor.
@@ -147,7 +147,11 @@ impl Broadcast {
         // Its replacement is asked, because the other announcer may have missed the same edits.
         for (old_link, link) in previous.into_iter().zip(announcers) {
             let old_state = old_link.and_then(|link| context.links.get(&link));
-            if old_state.is_some_and(|state| !state.is_responsive)
+            let was_silent = old_link != link
+                && old_link
+                    .and_then(|link| self.neighbors.get(&link))
+                    .is_some_and(|neighbor| context.now < neighbor.announcer_record.avoided_until);
+            if (was_silent || old_state.is_some_and(|state| !state.is_responsive))
                 && !context.get_capacity().is_congested
                 && let Some(link) = link.or(first)
             {
@@ -233,10 +237,16 @@ impl Broadcast {
             let timeout = Duration::from_millis(interval_ms.into())
                 + context.get_reply_timeout(state)
                 + context.get_pull_delay();
-            if let Some(neighbor) = self.neighbors.get_mut(&link)
-                && neighbor.announcer_record.record_edit(context.now, timeout)
-            {
+            let Some(neighbor) = self.neighbors.get_mut(&link) else {
+                continue;
+            };
+            let record = &mut neighbor.announcer_record;
+            let avoided_until = record.avoided_until;
+            if record.record_edit(context.now, timeout) {
                 context.check_link(link);
+            }
+            if record.avoided_until != avoided_until {
+                return self.select_announcers(context);
             }
         }
     }

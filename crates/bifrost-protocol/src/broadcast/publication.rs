@@ -17,6 +17,9 @@ use crate::{Channel, Context, LinkId};
 const MAX_PUBLICATION_COUNT: usize = 64;
 /// Limit on one neighbor's unanswered requests for receipts.
 const MAX_RECEIPT_REQUEST_COUNT: usize = 16;
+/// After this many stripes have failed it, a publisher asks for no receipts: most likely the relays
+/// throttle its edits, and further copies would fill its queue.
+const MAX_AVOIDED_STRIPE_COUNT: usize = 4;
 /// The time for which a publisher avoids a stripe that failed it.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// A neighbor gets a direct copy only if the stripe takes this long, and the copy gains this much.
@@ -119,6 +122,12 @@ impl Broadcast {
         };
         // Relays may delay an edit that is over its rate, on any stripe.
         if edit.priority.is_over_rate()
+            || context
+                .stripes
+                .iter()
+                .filter(|stripe| context.now < stripe.avoided_until)
+                .count()
+                >= MAX_AVOIDED_STRIPE_COUNT
             || !self.queue.is_empty()
             || self.publications.unconfirmed.len() >= MAX_PUBLICATION_COUNT
         {
