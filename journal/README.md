@@ -31,6 +31,7 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [overlay](overlay.md) | How many links, and to whom |
 | | [broadcast](broadcast.md) | Shortest-path stripes |
 | | [bad-networks](bad-networks.md) | Lossy and slow links |
+| | [broadcast-repair](broadcast-repair.md) | The tail on a worldwide network, and while peers fail |
 | | [finding-a-peer](finding-a-peer.md) | Reaching a peer by its key |
 | | [caps](caps.md) | Download and disk caps |
 | Compression | [packing](packing.md) | The wire form of an edit |
