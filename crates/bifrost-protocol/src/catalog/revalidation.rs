@@ -41,7 +41,11 @@ impl Context {
         let value = encode(&task);
         let number = self.revalidation.queue.add_task(task);
         self.write_metadata(Table::Revalidation, &number.to_be_bytes(), Some(value));
-        self.begin_revalidation();
+        // The store then shares the table, which the next record of a batch would have to copy.
+        if change.may_invalidate {
+            self.update_read_filter();
+        }
+        self.schedule_revalidation();
     }
 
     pub(crate) fn is_revalidating(&self) -> bool {
@@ -69,10 +73,14 @@ impl Context {
     }
 
     pub(crate) fn begin_revalidation(&mut self) {
+        self.update_read_filter();
+        self.schedule_revalidation();
+    }
+
+    fn schedule_revalidation(&mut self) {
         self.revalidation.role_change_count += 1;
         self.generation_limits.record_role_change(self.now);
         self.revalidation.suspends_sync_until = self.now + SUSPENSION_DURATION;
-        self.update_read_filter();
         self.advance_timer(Timer::Restoration, Duration::ZERO);
     }
 }
