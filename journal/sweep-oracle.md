@@ -39,6 +39,7 @@ Each has a directed test, except for the last one.
 | A backup from between a wipe and the first report doubled a transfer | Only the disk marker showed that the log had been published since, and a restored block device keeps it. Reports now name the logs that they include. Taking the higher counter instead would lose the transfers of every wiped peer that restarts offline. |
 | 20 peers stayed `syncing` beside 3 ready members | A syncing peer reported no free slot beyond 6 links, so the third member, which was behind NAT, never dialed it. |
 | A rollback kept an edit of its period | The period ended at the request, and the interval at the signing. A losing edit from in between took the arrival time of the winner. The checker was first narrowed for this, which was wrong. |
+| A removed tag returned after two reapplications | The edit that added it and the one that removed it both lost, and were reapplied in the opposite order. The remover now reapplies again; the other author may never have seen the removal. |
 | A reinstated own fix overrode a later edit | Of two own edits of one parent, the higher counted as the later. |
 
 Many first failures were the checker's own. It had to learn that a guest's later pending edit overrides an earlier one, that events

@@ -16,6 +16,8 @@ use crate::store::{StoreError, StoreReader};
 
 /// The newest conflicts and other unsettled edits that are examined again with each winner.
 const MAX_REEXAMINED_COUNT: usize = 16;
+/// Limit on the ancestors of a reapplied edit that are searched for others that lost with it.
+const MAX_LOST_ANCESTOR_COUNT: usize = 16;
 /// An overlap is merged again with each of this many later versions.
 const EAGER_RETRY_COUNT: u64 = 16;
 /// A video with only imported edits gets a record once its examination reads this many versions.
@@ -301,6 +303,9 @@ impl Examiner<'_> {
         if let Descent::Found(node) = descent {
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
+                false if reapplications.contains(&node.rank.id) => {
+                    self.resolve_reapplied_state(own, node.rank, later_edits, transition)
+                }
                 false => make_applied(node.rank),
             });
         }
@@ -333,7 +338,7 @@ impl Examiner<'_> {
                 min_rank: Box::new(previous.map_or(*rank, |previous| *previous.rank())),
             },
             (None, _) if transition.keeps_overlap(own) => return Ok(state.clone()),
-            (None, _) => return Ok(transition.rebase.add_edit(own, previous, later_edits)),
+            (None, _) => return Ok(transition.rebase.add_edit(own, previous, later_edits, &[])),
         };
         if !self.fetched.is_exhausted {
             Err(error)
@@ -344,6 +349,56 @@ impl Examiner<'_> {
         } else {
             Ok(State::Conflict(ConflictCause::MissingHistory))
         }
+    }
+
+    /// Returns the state of `own`, whose reapplication `witness` is an ancestor of the winner. An edit
+    /// that `own` corrected can be reapplied after it, by an author that has not seen the correction.
+    fn resolve_reapplied_state(
+        &self,
+        own: &OwnEdit,
+        witness: Rank,
+        later_edits: &[OwnEdit],
+        transition: &mut Transition<'_>,
+    ) -> State {
+        let lost_ids = self.list_lost_ancestors(own, &mut transition.ancestry);
+        let mut is_concurrent = false;
+        for id in &lost_ids {
+            let is_match = |node: &Node| node.original == Some(*id);
+            let Descent::Found(node) = transition.ancestry.find_ancestor(&witness, is_match) else {
+                is_concurrent = true;
+                continue;
+            };
+            if own.is_included_in(transition.winner) {
+                continue;
+            }
+            match self.reader.get_edit(&node.rank.id).ok().flatten() {
+                Some(version) if own.is_included_in(&version) => {}
+                Some(_) => {
+                    return transition
+                        .rebase
+                        .add_edit(own, None, later_edits, &lost_ids);
+                }
+                None => return State::Conflict(ConflictCause::MissingHistory),
+            }
+        }
+        State::Applied {
+            witness,
+            is_concurrent,
+        }
+    }
+
+    /// Lists the change ids of other authors' ancestors of `own` that are none of the winner.
+    fn list_lost_ancestors(&self, own: &OwnEdit, ancestry: &mut Ancestry<'_>) -> Vec<EditId> {
+        let read_parent = |edit: &VerifiedEdit| self.reader.get_edit(&edit.parent()?).ok()?;
+        std::iter::successors(own.parent.clone(), read_parent)
+            .take(MAX_LOST_ANCESTOR_COUNT)
+            .take_while(|edit| {
+                let descent = ancestry.find_ancestor(edit.rank(), |node| node.rank == *edit.rank());
+                !matches!(descent, Descent::Found(_))
+            })
+            .filter(|edit| edit.author() != self.author)
+            .map(|edit| edit.get_change_id())
+            .collect()
     }
 
     /// Returns whether the overlapping edit with `rank` is merged again. Each merge compares whole

@@ -75,12 +75,13 @@ impl<'a> Rebase<'a> {
     }
 
     /// Returns the state of `own`, from which the winner does not descend. `successor` is a version
-    /// that had its change.
+    /// that had its change. Reapplications of its ancestors `lost_ids` count as no successors.
     pub fn add_edit(
         &mut self,
         own: &OwnEdit,
         successor: Option<&VerifiedEdit>,
         later_edits: &[OwnEdit],
+        lost_ids: &[EditId],
     ) -> State {
         let edit = &own.edit;
         let is_chained = self.chain_end.is_some() && edit.parent() == self.chain_end;
@@ -93,7 +94,7 @@ impl<'a> Rebase<'a> {
         if own.is_protection_missing(self.winner) {
             return State::Conflict(ConflictCause::Protection);
         }
-        let body = self.compute_remaining_change(own, &base, successor, later_edits);
+        let body = self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
         let current = (self.plan.as_ref()).map_or(&self.winner.body, |plan| &plan.body);
         let is_included = is_change_included(&base, &body, current);
         if is_included && self.plan.is_none() {
@@ -155,6 +156,7 @@ impl<'a> Rebase<'a> {
         base: &Body,
         successor: Option<&VerifiedEdit>,
         later_edits: &[OwnEdit],
+        lost_ids: &[EditId],
     ) -> Body {
         let (edit, versions) = (&own.edit, self.list_recent_versions());
         let mut descendant_ids: BTreeSet<_> = own.entry.reapplications.iter().copied().collect();
@@ -166,6 +168,7 @@ impl<'a> Rebase<'a> {
         let candidates = (own_successors.map(|later| &later.edit)).chain(versions);
         let descendants = candidates.filter(|version| {
             (version.parent()).is_some_and(|id| descendant_ids.contains(&id))
+                && !lost_ids.contains(&version.get_change_id())
                 && descendant_ids.insert(version.id())
         });
         // Each branch of successors can have undone another part.

@@ -57,7 +57,8 @@ pub(super) enum State {
     /// The change was in `witness`, from which the last examined winner descends.
     Applied {
         witness: Rank,
-        /// Whether `witness` has the same text, but is not known to descend from the edit.
+        /// Whether `witness` has the same text, but is not known to descend from the edit, or
+        /// lacks an ancestor of the edit.
         is_concurrent: bool,
     },
     Conflict(ConflictCause),

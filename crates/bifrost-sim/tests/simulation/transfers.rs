@@ -220,17 +220,23 @@ fn wiped_peer_recovers_its_log_beneath_newer_transfers() {
     }
 }
 
+/// The viewer reports 1 GB, loses its disk, and logs 2 GB more without a link.
+fn trade_offline_after_wipe(seed: u64) -> Simulation {
+    let mut simulation = start_cluster(seed, 12);
+    record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.wipe(VIEWER);
+    let others = (0..12).filter(|&index| index != VIEWER);
+    simulation.partition(&[vec![VIEWER], others.collect()]);
+    simulation.start(VIEWER);
+    record_download(&mut simulation, VIEWER, SOURCE, 2 * GIGABYTE);
+    simulation
+}
+
 #[test]
 fn wiped_peer_that_trades_and_restarts_without_a_link_loses_no_byte() {
     for seed in SEEDS {
-        let mut simulation = start_cluster(seed, 12);
-        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
-        simulation.run_for(Duration::from_secs(2));
-        simulation.wipe(VIEWER);
-        let others = (0..12).filter(|&index| index != VIEWER);
-        simulation.partition(&[vec![VIEWER], others.collect()]);
-        simulation.start(VIEWER);
-        record_download(&mut simulation, VIEWER, SOURCE, 2 * GIGABYTE);
+        let mut simulation = trade_offline_after_wipe(seed);
         simulation.run_for(Duration::from_secs(200));
         simulation.stop(VIEWER);
         simulation.heal();
@@ -581,14 +587,7 @@ fn poll_counts_one_answer_of_each_trusted_neighbor_other_than_its_subject() {
 #[test]
 fn backup_from_between_a_wipe_and_the_first_report_counts_no_byte_twice() {
     for is_wiped_again in [false, true] {
-        let mut simulation = start_cluster(1, 12);
-        record_download(&mut simulation, VIEWER, SOURCE, GIGABYTE);
-        simulation.run_for(Duration::from_secs(2));
-        simulation.wipe(VIEWER);
-        let others = (0..12).filter(|&index| index != VIEWER);
-        simulation.partition(&[vec![VIEWER], others.collect()]);
-        simulation.start(VIEWER);
-        record_download(&mut simulation, VIEWER, SOURCE, 2 * GIGABYTE);
+        let mut simulation = trade_offline_after_wipe(1);
         simulation.run_for(Duration::from_secs(2));
         let snapshot = simulation.take_snapshot(VIEWER);
         simulation.heal();

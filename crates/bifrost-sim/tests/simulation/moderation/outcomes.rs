@@ -321,3 +321,25 @@ fn tag_removal_survives_a_deletion_and_a_reapplication_that_restores_the_tag() {
     assert_eq!(body.tags, edit.body.tags);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
 }
+
+#[test]
+fn tag_removal_survives_the_later_reapplication_of_the_edit_that_added_the_tag() {
+    let mut simulation = start_community(SimulationConfig::with_members(14, 3).with_catalog(1));
+    simulation.partition(&[vec![0], vec![1, AUTHOR]]);
+    let addition = add_tag(&mut simulation, 1, "mistake");
+    simulation.run_for(seconds(60));
+    simulation.stop(1);
+    let correction = change_body(&mut simulation, AUTHOR, |body| {
+        assert_eq!(body.tags.pop().unwrap(), "mistake");
+        body.synopsis += " More.";
+    });
+    submit_fix(&mut simulation, 0, 0, "Fixed", false);
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    simulation.start(1);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_body(&simulation, 0).tags, correction.body.tags);
+    assert_eq!(sum_counter(&simulation, "reapplications", "signed"), 3);
+    assert_eq!(get_outcome(&simulation, &correction), Outcome::Reapplied);
+    assert_eq!(get_outcome(&simulation, &addition), Outcome::Changed);
+}
