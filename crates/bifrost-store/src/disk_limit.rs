@@ -105,7 +105,7 @@ fn compute_free_bytes(limit_bytes: u64, used_bytes: u64) -> u64 {
 }
 
 /// A file that is deleted during the listing counts as empty.
-fn sum_file_bytes(directory: &Path) -> u64 {
+pub(crate) fn sum_file_bytes(directory: &Path) -> u64 {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     let sizes = entries.map(|entry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => sum_file_bytes(&entry.path()),

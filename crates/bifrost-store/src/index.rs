@@ -23,6 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::list_numbered_entries;
+use crate::disk_limit::sum_file_bytes;
 use crate::engine::MAX_MEMTABLE_BYTES;
 use crate::error::{convert_decode_error, convert_io_error};
 use crate::frame::IdPrefix128;
@@ -31,7 +32,12 @@ use crate::principals::PrincipalTag;
 
 const DIRECTORY_PREFIX: &str = "index-";
 /// The cache of blocks. A miss usually hits the page cache, and costs about 2 µs.
-const CACHE_BYTES: u64 = 12 << 20;
+const CACHE_BYTES: u64 = 2 << 20;
+/// The same for a partitioned index, whose filters pass through the cache.
+const PARTITIONED_CACHE_BYTES: u64 = 12 << 20;
+/// An index that is this large when it opens, as only an archive's is, partitions the filters and
+/// block indexes of new tables. That bounds its memory, but would double a first download's time.
+const MIN_PARTITIONED_BYTES: u64 = 1 << 30;
 /// Limit on open table files. The full catalog has about 40.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 /// The size of a table file in the last level.
@@ -135,7 +141,8 @@ impl Index {
     /// Opens the existing index of `generation`.
     pub fn open(directory: &Path, generation: u64) -> Result<Self, StoreError> {
         verify_manifest(&get_index_path(directory, generation))?;
-        Self::open_tree(directory, generation)
+        let disk_bytes = sum_file_bytes(&get_index_path(directory, generation));
+        Self::open_tree(directory, generation, disk_bytes >= MIN_PARTITIONED_BYTES)
     }
 
     /// Creates an empty index, in place of any incomplete one of `generation`.
@@ -144,21 +151,29 @@ impl Index {
         if path.exists() {
             fs::remove_dir_all(path).map_err(convert_io_error)?;
         }
-        Self::open_tree(directory, generation)
+        Self::open_tree(directory, generation, false)
     }
 
-    fn open_tree(directory: &Path, generation: u64) -> Result<Self, StoreError> {
+    fn open_tree(
+        directory: &Path,
+        generation: u64,
+        is_partitioned: bool,
+    ) -> Result<Self, StoreError> {
         let path = get_index_path(directory, generation);
         let sequence = SequenceNumberCounter::default();
-        // Beyond level 0, filters and block indexes are read in parts through the cache, so that the
-        // memory does not grow with an archive's history.
+        let cache_bytes = match is_partitioned {
+            true => PARTITIONED_CACHE_BYTES,
+            false => CACHE_BYTES,
+        };
+        // With filters and block indexes in memory, a hit reads one block and a miss reads none.
+        // Pinning has no effect on partitioned tables.
         let tree = Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_COUNT))))
-            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-            .index_block_pinning_policy(PinningPolicy::new([true, false]))
-            .filter_block_partitioning_policy(PinningPolicy::new([false, true]))
-            .index_block_partitioning_policy(PinningPolicy::new([false, true]))
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
+            .filter_block_partitioning_policy(PinningPolicy::new([false, is_partitioned]))
+            .index_block_partitioning_policy(PinningPolicy::new([false, is_partitioned]))
             .open()
             .map_err(convert_tree_error)?;
         sequence.set(tree.get_highest_persisted_seqno().unwrap_or(0) + 1);
@@ -451,7 +466,7 @@ mod tests {
                 continue;
             }
             drop(index);
-            index = Index::open(directory.path(), 0).unwrap();
+            index = Index::open_tree(directory.path(), 0, round % 2 == 0).unwrap();
             let version = index.tree.current_version();
             level_counts.insert(
                 version
@@ -474,7 +489,7 @@ mod tests {
     fn measure_memory_of_a_large_index() {
         let key_count: u64 = std::env::var("KEY_COUNT").unwrap().parse().unwrap();
         let directory = tempfile::tempdir().unwrap();
-        let index = Index::create(directory.path(), 0).unwrap();
+        let index = Index::open_tree(directory.path(), 0, true).unwrap();
         let make_key = |number: u64| {
             Key::Edit(xxhash_rust::xxh3::xxh3_128(&number.to_le_bytes()).to_le_bytes())
         };
