@@ -38,6 +38,8 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [text-model](text-model.md) | A trained model on the wire |
 | | [dictionary](dictionary.md) | A zstd dictionary on disk |
 | Catch-up | [catch-up](catch-up.md) | Finding and fetching missed edits |
+| | [catch-up-roofline](catch-up-roofline.md) | Described bases, one frame per response, and the first download's regression |
+| | [downloader](downloader.md) | The catch-up of 113 s, and one owner for all missing keys |
 | | [slow-catch-up](slow-catch-up.md) | The same on slow links |
 | | [catalog-checksum](catalog-checksum.md) | Fingerprints that collide |
 | | [readiness](readiness.md) | When a peer may answer |

@@ -31,3 +31,6 @@ cache of 16 MiB, a warm read of a winner took 24 µs against 26, and a missing i
 
 Tables of the earlier format have one filter that is too large for the cache, so every lookup read it again. The upgrade therefore rewrites
 the index.
+
+Partitioning doubled the time of a first download, so it now applies only to an index that has 1 GiB when it opens
+([catch-up-roofline.md](catch-up-roofline.md)).

@@ -20,9 +20,8 @@ late response was discarded. In another seed the overlay closed a link as surplu
 All of these seeds pass the test, whose limit is 120 s. I did not measure the changes of one row apart. Waiting for the test was
 not enough alone: in one seed the tests ended without detecting congestion for 12 s, and the work went to 8 sources.
 
-**Not solved:** in the two slowest seeds no request was repeated for 32 s, the longest timeouts under congestion. Then
-another pull requested the same edits. The protocol does not see a frame until it is complete, so it cannot tell a slow
-response from a missing one.
+I blamed the two slowest seeds on the protocol, which cannot tell a slow response from a missing one. That guess was wrong:
+[downloader.md](downloader.md) has the cause.
 
 At 20 Mbit/s (`bifrost-sim run --peers 100 --duration-s 900 --catalog-size 20000 --bits-per-second 20000000`, seeds 1 to 3), the
 median catch-up took 322, 303 and 261 ms before and 322, 301 and 261 ms after; the slowest took 766, 414 and 623 ms against
