@@ -122,7 +122,9 @@ fn run_workload(simulation: &mut Simulation) -> Vec<VerifiedEdit> {
         for item in page.items {
             simulation
                 .call(OWNER, |peer| {
-                    peer.decide_review(&item.edit.id(), true, "").map(drop)
+                    // A proposal that overlaps a later change cannot be accepted.
+                    (peer.decide_review(&item.edit.id(), true, "").map(drop))
+                        .or_else(|_| peer.decide_review(&item.edit.id(), false, "").map(drop))
                 })
                 .unwrap();
         }
