@@ -17,6 +17,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// Allows the full list of about 50,000 torrents.
 const MAX_REPLY_BYTES: u64 = 128 << 20;
 
+/// Limit on the stored cookies: qBittorrent's session cookie and those of reverse proxies.
+const MAX_COOKIE_COUNT: usize = 32;
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ClientError {
     /// Never retry this: qBittorrent bans an address for an hour after 5 failed logins.
@@ -31,7 +34,7 @@ pub(crate) enum ClientError {
     #[error("qBittorrent has banned this address after failed logins")]
     Banned,
     #[error(
-        "qBittorrent refused the Host header; qbittorrent.url needs the Web UI's own port, also through a tunnel or a container, and an IP address or a name in its server domains"
+        "qBittorrent refused the Host header; qbittorrent.url needs the Web UI's own port, also through a tunnel or a container, and an IP address or a name in its server domains; behind a reverse proxy that answers 401, check the credentials too, and restart the peer"
     )]
     HostRefused,
     #[error("qBittorrent answered {0}")]
@@ -91,8 +94,12 @@ struct PeerEntry {
 pub(crate) struct Client {
     agent: Agent,
     settings: QbittorrentSettings,
-    /// `name=value`. The name is `SID` up to 5.1, then `QBT_SID_<port>`, and is configurable.
-    session_cookie: String,
+    /// `name=value` pairs, oldest first. The session cookie's name is `SID` up to 5.1, then
+    /// `QBT_SID_<port>`, and is configurable, so all cookies are sent back.
+    cookies: Vec<String>,
+    /// Whether a call and the login after it both got status 401. The cause is the Host header or,
+    /// behind a reverse proxy, a wrong password, whose repetition would cause a ban.
+    is_login_unauthorized: bool,
     last_reply_id: u64,
 }
 
@@ -107,7 +114,8 @@ impl Client {
         Self {
             agent: config.build().into(),
             settings,
-            session_cookie: String::new(),
+            cookies: Vec::new(),
+            is_login_unauthorized: false,
             last_reply_id: 0,
         }
     }
@@ -152,8 +160,19 @@ impl Client {
         query: &[(&str, &str)],
     ) -> Result<T, ClientError> {
         let mut response = self.send_get(path, query)?;
-        if response.status() == StatusCode::FORBIDDEN {
-            self.log_in()?;
+        // A reverse proxy may answer 401 where qBittorrent answers 403.
+        let is_unauthorized = response.status() == StatusCode::UNAUTHORIZED;
+        let can_log_in = self.settings.password.is_some() && !self.is_login_unauthorized;
+        if response.status() == StatusCode::FORBIDDEN || (is_unauthorized && can_log_in) {
+            match self.log_in() {
+                Err(ClientError::UnexpectedStatus(StatusCode::UNAUTHORIZED)) => {
+                    if !is_unauthorized {
+                        return Err(ClientError::CredentialsRefused);
+                    }
+                    self.is_login_unauthorized = true;
+                }
+                result => result?,
+            }
             response = self.send_get(path, query)?;
         }
         let has_challenge = response.headers().contains_key(header::WWW_AUTHENTICATE);
@@ -185,10 +204,10 @@ impl Client {
             .query_pairs(query.iter().copied());
         let request = match &self.settings.api_key {
             Some(key) => request.header(header::AUTHORIZATION, format!("Bearer {key}")),
-            None => request.header(header::COOKIE, &self.session_cookie),
+            None => request.header(header::COOKIE, self.cookies.join("; ")),
         };
         let response = request.call()?;
-        self.save_session_cookie(&response);
+        self.save_cookies(&response);
         Ok(response)
     }
 
@@ -207,7 +226,6 @@ impl Client {
             .post(self.make_url("auth/login"))
             .send_form(form)?;
         match response.status() {
-            StatusCode::UNAUTHORIZED => Err(ClientError::CredentialsRefused),
             StatusCode::FORBIDDEN => Err(ClientError::Banned),
             status if !status.is_success() => Err(ClientError::UnexpectedStatus(status)),
             // Before 5.2, a wrong password gives status 200.
@@ -215,21 +233,24 @@ impl Client {
                 Err(ClientError::CredentialsRefused)
             }
             _ => {
-                self.save_session_cookie(&response);
+                self.save_cookies(&response);
                 Ok(())
             }
         }
     }
 
     /// Any reply can start a session: one does when qBittorrent bypasses authentication.
-    fn save_session_cookie(&mut self, response: &Response<ureq::Body>) {
-        let header = response
-            .headers()
-            .get(header::SET_COOKIE)
-            .and_then(|value| value.to_str().ok());
-        if let Some(cookie) = header.and_then(|text| text.split(';').next()) {
-            cookie.clone_into(&mut self.session_cookie);
+    fn save_cookies(&mut self, response: &Response<ureq::Body>) {
+        let headers = response.headers().get_all(header::SET_COOKIE).iter();
+        for cookie in headers.filter_map(|value| value.to_str().ok()?.split(';').next()) {
+            if let Some(separator_index) = cookie.find('=') {
+                let prefix = &cookie[..=separator_index];
+                self.cookies.retain(|stored| !stored.starts_with(prefix));
+                self.cookies.push(cookie.to_owned());
+            }
         }
+        let excess_count = self.cookies.len().saturating_sub(MAX_COOKIE_COUNT);
+        self.cookies.drain(..excess_count);
     }
 
     fn make_url(&self, path: &str) -> String {
@@ -303,6 +324,39 @@ mod tests {
             mock
         }
 
+        /// Starts a server that answers 401 without a session, and adds a routing cookie.
+        fn start_behind_proxy() -> Self {
+            let mock = Self {
+                server: Arc::new(tiny_http::Server::http("127.0.0.1:0").unwrap()),
+                login_count: Arc::default(),
+            };
+            let (server, login_count) = (mock.server.clone(), mock.login_count.clone());
+            std::thread::spawn(move || {
+                for mut request in server.incoming_requests() {
+                    let body = std::io::read_to_string(request.as_reader()).unwrap();
+                    let is_login = request.url().ends_with("auth/login");
+                    login_count.fetch_add(is_login.into(), Ordering::Relaxed);
+                    let mut values = request.headers().iter().map(|header| header.value.as_str());
+                    let (status, cookies) = if is_login && !body.contains("wrong") {
+                        (200, vec!["route=1", "SID=a; HttpOnly"])
+                    } else if values.any(|text| text.contains("SID=a") && text.contains("route=")) {
+                        (200, vec!["route=2"])
+                    } else {
+                        (401, vec![])
+                    };
+                    let mut response =
+                        tiny_http::Response::from_string("{}").with_status_code(status);
+                    for cookie in cookies {
+                        response.add_header(
+                            tiny_http::Header::from_bytes("Set-Cookie", cookie).unwrap(),
+                        );
+                    }
+                    request.respond(response).unwrap();
+                }
+            });
+            mock
+        }
+
         fn create_client(&self, password: Option<&str>, api_key: Option<&str>) -> Client {
             Client::new(QbittorrentSettings {
                 url: format!("http://{}/", self.server.server_addr()),
@@ -337,6 +391,27 @@ mod tests {
             );
         }
         assert_eq!(server.login_count.load(Ordering::Relaxed), 2);
+    }
+
+    #[test]
+    fn login_works_behind_a_proxy_that_answers_401_and_sets_cookies() {
+        let server = MockServer::start_behind_proxy();
+        let mut client = server.create_client(Some(PASSWORD), None);
+        for _ in 0..3 {
+            client.fetch_connections("hash").unwrap();
+        }
+        assert_eq!(client.cookies, ["SID=a", "route=2"]);
+        assert_eq!(server.login_count.load(Ordering::Relaxed), 1);
+    }
+
+    #[test]
+    fn wrong_password_is_sent_once_behind_a_proxy_that_answers_401() {
+        let server = MockServer::start_behind_proxy();
+        let mut client = server.create_client(Some("wrong"), None);
+        for _ in 0..3 {
+            client.fetch_connections("hash").unwrap_err();
+        }
+        assert_eq!(server.login_count.load(Ordering::Relaxed), 1);
     }
 
     #[test]
