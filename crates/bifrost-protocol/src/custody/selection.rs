@@ -127,8 +127,12 @@ impl Custody {
             && links.all(|link| self.get_trust_group(context, &link.peer) == TrustGroup::Guests)
     }
 
-    /// Lists the responsive neighbors that are not blocked.
+    /// Lists the responsive neighbors that are not blocked. The list is empty while this peer is
+    /// blocked: all would refuse, so its batches stay queued until its role changes.
     pub(super) fn list_custody_candidates(&self, context: &Context) -> Vec<Candidate> {
+        if context.roles.get_role(&context.peer_id()) == Role::Blocked {
+            return Vec::new();
+        }
         let default_state = CandidateState::default();
         context
             .links

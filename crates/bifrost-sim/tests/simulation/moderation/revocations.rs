@@ -430,6 +430,31 @@ fn traffic_returns_to_idle_although_a_blocked_peer_holds_refused_edits() {
 }
 
 #[test]
+fn blocked_author_requests_no_custody_until_it_is_unblocked() {
+    let mut simulation = start_community(SimulationConfig::with_members(12, 4).with_catalog(1));
+    simulation.partition(&[vec![0, 1, 2], vec![3]]);
+    let edit = submit_edit(&mut simulation, 3, 0, "Queued");
+    let target = get_target(&simulation, 3);
+    (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.heal();
+    wait_until_role(&mut simulation, seconds(120), 3, Role::Blocked);
+    simulation.run_for(seconds(30));
+    let initial_bytes = sum_received_bytes(&simulation, "custody");
+    simulation.run_for(seconds(300));
+    assert_eq!(sum_received_bytes(&simulation, "custody"), initial_bytes);
+
+    let count_custodians = |simulation: &Simulation| {
+        let status = simulation.get_peer(3).get_edit_status(&edit.id());
+        status.unwrap().unwrap().custody.acknowledged_by.len()
+    };
+    assert_eq!(count_custodians(&simulation), 0);
+    (simulation.call(0, |peer| peer.unblock_target(target, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    assert_eq!(count_custodians(&simulation), 3);
+}
+
+#[test]
 fn moderator_lifts_a_block_of_an_appointee_only_as_far_as_membership() {
     let mut simulation = start_community(SimulationConfig::with_roles(40, 3, 1, 0));
     let key = simulation.get_peer_id(2);
