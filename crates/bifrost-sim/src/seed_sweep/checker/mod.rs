@@ -196,7 +196,8 @@ impl Checker {
                 self.record_submission(simulation, importer, copy.edit.clone());
             }
         }
-        self.signing.check_update(&self.ledger, &update)?;
+        self.signing
+            .check_update(simulation, &self.ledger, &update)?;
         self.versions.check_update(&self.ledger, &update)?;
         for Observation { peer, kind, time } in simulation.take_observations() {
             let _span =

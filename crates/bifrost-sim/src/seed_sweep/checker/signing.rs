@@ -10,6 +10,7 @@ use bifrost_record::{
 use super::CheckResult;
 use super::changes::Difference;
 use super::ledger::{Ledger, Update};
+use crate::Simulation;
 use crate::seed_sweep::oracle::{EditCopy, Oracle, Part};
 
 #[derive(Default)]
@@ -35,7 +36,12 @@ impl SigningChecker {
             && (self.imported_titles).remove(&(edit.author(), edit.body.title.clone()))
     }
 
-    pub fn check_update(&mut self, ledger: &Ledger, update: &Update) -> CheckResult {
+    pub fn check_update(
+        &mut self,
+        simulation: &Simulation,
+        ledger: &Ledger,
+        update: &Update,
+    ) -> CheckResult {
         for copy in &update.new_copies {
             let (header, endorsement) = copy.headers[0];
             let is_new_edit =
@@ -49,7 +55,13 @@ impl SigningChecker {
         }
         for (id, revocation) in &update.new_revocations {
             if !self.crafted_ids.contains(id) {
-                self.check_revocation(ledger, *id, revocation)?;
+                let clock_ms = (simulation.find_index(&revocation.issuer))
+                    .map_or(u64::MAX, |index| {
+                        simulation.scheduler.get_node(index).read_clock().unix_ms
+                    });
+                // A signer skips the dates that are revoked for it, which extends no period.
+                let end_ms = revocation.timestamp_ms.min(clock_ms);
+                self.check_revocation(ledger, *id, revocation, end_ms)?;
             }
         }
         self.commanding_key = None;
@@ -124,6 +136,7 @@ impl SigningChecker {
         ledger: &Ledger,
         id: RecordId,
         revocation: &Revocation,
+        end_ms: u64,
     ) -> CheckResult {
         let is_ordered = match revocation.command {
             RevocationCommand::Rollback { since_ms, .. } => {
@@ -147,7 +160,7 @@ impl SigningChecker {
             let is_expected = match revocation.command {
                 RevocationCommand::Rollback { since_ms, .. } => {
                     (self.rolled_back_parts).extend(is_covered.then_some((id, *part)));
-                    is_covered || !(since_ms..revocation.timestamp_ms).contains(&part.date_ms)
+                    is_covered || !(since_ms..end_ms).contains(&part.date_ms)
                 }
                 _ if revocation.target == Target::GuestAllowance => {
                     !is_covered || part.date_ms >= revocation.from_ms
