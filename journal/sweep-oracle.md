@@ -40,6 +40,7 @@ Each has a directed test, except for the last one.
 | 20 peers stayed `syncing` beside 3 ready members | A syncing peer reported no free slot beyond 6 links, so the third member, which was behind NAT, never dialed it. |
 | A rollback kept an edit of its period | The period ended at the request, and the interval at the signing. A losing edit from in between took the arrival time of the winner. The checker was first narrowed for this, which was wrong. |
 | A removed tag returned after two reapplications | The edit that added it and the one that removed it both lost, and were reapplied in the opposite order. The remover now reapplies again; the other author may never have seen the removal. |
+| A returning peer stayed `syncing` | Four pulls passed the lease around. Each dropped its ranges while it waited, and released the lease to list them again. |
 | A reinstated own fix overrode a later edit | Of two own edits of one parent, the higher counted as the later. |
 
 Many first failures were the checker's own. It had to learn that a guest's later pending edit overrides an earlier one, that events

@@ -98,6 +98,10 @@ pub(super) struct Pull {
     pub bytes_per_edit: usize,
     justified_bytes: usize,
     pub refused_bytes: usize,
+    /// The winners that all pulls had fetched when this one last had ranges and was refused the lease.
+    fetched_count_at_refusal: Option<u64>,
+    /// Whether the ranges stayed queued at that refusal.
+    has_kept_ranges: bool,
 }
 
 impl Pull {
@@ -174,6 +178,8 @@ impl Synchronizer {
             bytes_per_edit: 0,
             justified_bytes: 0,
             refused_bytes: 0,
+            fetched_count_at_refusal: None,
+            has_kept_ranges: false,
         };
         self.pulls.insert(id, pull);
         self.downloader.add_download(id, scope == Scope::Catalog);
@@ -223,11 +229,7 @@ impl Synchronizer {
         } else if pull.is_window_full(download) {
             false
         } else if download.has_queued_work() {
-            let video_count = pull.remote_video_count;
-            match self.take_lease(context, id) {
-                true => self.start_transfer(context, id, video_count),
-                false => (self.downloader.get_download(id)).is_some_and(Download::discard_ranges),
-            }
+            self.start_queued_work(context, id)
         } else if pull.stream.is_none() && pull.reconciliation.has_work() {
             self.continue_reconciliation(context, id)
         } else if pull.step_count > 0 {
@@ -244,6 +246,31 @@ impl Synchronizer {
             self.end_pull(context, id, Ok(()));
             false
         }
+    }
+
+    /// Starts a transfer, or drops the ranges that the lease holder may download. Returns false if the
+    /// pull must wait. After a round in which no pull fetched a winner, it keeps the ranges until one
+    /// does; otherwise pulls could pass the lease around forever, each getting it without its ranges.
+    fn start_queued_work(&mut self, context: &mut Context, id: PullId) -> bool {
+        let (has_lease, fetched_count) =
+            (self.take_lease(context, id), context.status.fetched_count);
+        let Some((pull, download)) = self.get_pull(id) else {
+            return false;
+        };
+        let has_progress = pull.fetched_count_at_refusal != Some(fetched_count);
+        if std::mem::take(&mut pull.has_kept_ranges) && has_progress && download.discard_ranges() {
+            return true;
+        }
+        if has_lease {
+            let video_count = pull.remote_video_count;
+            return self.start_transfer(context, id, video_count);
+        }
+        if !download.has_ranges() {
+            return false;
+        }
+        pull.fetched_count_at_refusal = Some(fetched_count);
+        pull.has_kept_ranges = !has_progress;
+        has_progress && download.discard_ranges()
     }
 
     /// Sends `request` to the partner, and passes the response to `handler` unless the pull has ended.

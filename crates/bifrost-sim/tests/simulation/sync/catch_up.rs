@@ -307,3 +307,36 @@ fn download_limit_paces_a_catch_up_that_still_ends_current() {
         );
     }
 }
+
+#[test]
+fn pulls_that_take_turns_with_the_lease_download_their_ranges() {
+    for (seed, job_ms) in (0..24).zip([10, 33, 100, 200].into_iter().cycle()) {
+        let mut config = SimulationConfig::with_members(seed, 8).with_catalog(4);
+        config.peer_config.sync.use_change_stream = false;
+        (config.peers.iter_mut().zip(0..))
+            .for_each(|(peer, site)| peer.site = site % (seed as usize % 5 + 1));
+        config.timing.job = Duration::from_millis(job_ms);
+        let mut simulation = start_community(config);
+        (0..8).for_each(|index| simulation.stop(index));
+        // Each round queues the partners' older versions of these, and gains no winner by them.
+        let own_edits = sign_successors(&simulation, 7, 7, 0..4);
+        write_winners(&simulation, 7, &own_edits);
+        let edits = sign_successors(&simulation, 0, 0, 4..7);
+        for index in 0..7 {
+            write_winners(&simulation, index, &edits);
+            simulation.start(index);
+        }
+        simulation.wait_until_ready();
+        // The first lease holder stalls, so the other pulls drop their ranges.
+        let stalled_partner = std::sync::OnceLock::new();
+        simulation.set_filter(move |envelope, message| match message {
+            Message::Sync(SyncMessage::Request {
+                request: Request::Range(_),
+                ..
+            }) => *stalled_partner.get_or_init(|| envelope.destination) != envelope.destination,
+            _ => true,
+        });
+        simulation.start(7);
+        assert_current_when_ready(&mut simulation, 7, seconds(120), &edits);
+    }
+}
