@@ -3,21 +3,32 @@
 A change is a file, a text that occurs in it once, and its replacement. In a replacement, `@` stands
 for the text, and `DEFECT` for a condition that holds while this defect is selected.
 """
+
 RECORD, PROTOCOL = "crates/bifrost-record/src/", "crates/bifrost-protocol/src/"
 VALIDITY, REVOCATIONS = RECORD + "roles/validity.rs", RECORD + "roles/revocations.rs"
 CATALOG, GENERATIONS = PROTOCOL + "catalog.rs", PROTOCOL + "sync/generations.rs"
 
 # These changes come first, and keep the behavior.
 PREPARATIONS = [
-    (RECORD + "lib.rs", "mod authority;", """@
+    (
+        RECORD + "lib.rs",
+        "mod authority;",
+        """@
         extern crate self as bifrost_record;
         pub fn is_planted(name: &str) -> bool {
             static NAME: std::sync::OnceLock<String> = std::sync::OnceLock::new();
             NAME.get_or_init(|| std::env::var("PLANTED_DEFECT").unwrap_or_default()) == name
-        }"""),
-    (RECORD + "version.rs", "PartialOrd, Ord, Hash, Serialize, Deserialize)]\npub struct Rank {",
-     "Hash, Serialize, Deserialize)]\npub struct Rank {"),
-    (RECORD + "version.rs", "impl AnchorRank {", """
+        }""",
+    ),
+    (
+        RECORD + "version.rs",
+        "PartialOrd, Ord, Hash, Serialize, Deserialize)]\npub struct Rank {",
+        "Hash, Serialize, Deserialize)]\npub struct Rank {",
+    ),
+    (
+        RECORD + "version.rs",
+        "impl AnchorRank {",
+        """
         impl PartialOrd for Rank {
             fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> { Some(self.cmp(other)) }
         }
@@ -31,98 +42,257 @@ PREPARATIONS = [
                 left.cmp(&right)
             }
         }
-        @"""),
+        @""",
+    ),
 ]
 
 
-def skip_carried_header(condition):
-    return [(VALIDITY, "let mut evaluation = self.evaluate_header(carried);",
-             f"let id = Some(carried.get_header_part().compute_id()); if DEFECT && {condition} {{ continue; }} @")]
+def skip_carried_header(condition: str) -> list[tuple[str, str, str]]:
+    return [
+        (
+            VALIDITY,
+            "let mut evaluation = self.evaluate_header(carried);",
+            f"let id = Some(carried.get_header_part().compute_id()); if DEFECT && {condition} {{ continue; }} @",
+        )
+    ]
 
 
 RANK_PREFIX = "let mut prefix = (0, None);"
 DEFECTS = {
-    "fix_number_first": [(RECORD + "version.rs", RANK_PREFIX, "@ if DEFECT { prefix.1 = fix_number; }")],
-    "fix_number_before_id": [(RECORD + "version.rs", RANK_PREFIX, """@
-        if DEFECT && let Some(AnchorRank::Protected { fix_time, .. }) = rank.anchor { prefix = (fix_time, fix_number); }""")],
-    "term_first": [(PROTOCOL + "custody/submit.rs", "draft.original = original;", """@
+    "fix_number_first": [
+        (RECORD + "version.rs", RANK_PREFIX, "@ if DEFECT { prefix.1 = fix_number; }")
+    ],
+    "fix_number_before_id": [
+        (
+            RECORD + "version.rs",
+            RANK_PREFIX,
+            """@
+        if DEFECT && let Some(AnchorRank::Protected { fix_time, .. }) = rank.anchor { prefix = (fix_time, fix_number); }""",
+        )
+    ],
+    "term_first": [
+        (
+            PROTOCOL + "custody/submit.rs",
+            "draft.original = original;",
+            """@
         if DEFECT && let bifrost_record::Basis::ProtectedFix { fix_time } = &mut draft.basis {
             let records = self.roles.get_records().values();
             let term = records.filter(|record| matches!(***record, bifrost_record::AuthorityRecord::PolicyChange(_)));
             *fix_time += (term.skip(1).count() as u64) << 48;
-        }""")],
-    "block_keeps_winner": [(PROTOCOL + "restoration/mod.rs", "if task.principals.is_empty()", "@ || DEFECT")],
-    "any_endorser_answers": [(VALIDITY, "self.evaluate_header(edit.get_headers()).provenance", """
+        }""",
+        )
+    ],
+    "block_keeps_winner": [
+        (
+            PROTOCOL + "restoration/mod.rs",
+            "if task.principals.is_empty()",
+            "@ || DEFECT",
+        )
+    ],
+    "any_endorser_answers": [
+        (
+            VALIDITY,
+            "self.evaluate_header(edit.get_headers()).provenance",
+            """
         let mut provenance = @;
         if DEFECT && let Some(signed) = &edit.endorsement { provenance.signer = signed.payload.endorser; }
-        provenance""")],
-    "moderator_revokes_roles": [(VALIDITY, "(target, part.kind.needs_moderator()",
-                                 "@ && !(DEFECT && part.kind == PartKind::RoleRecord)")],
-    "authority_by_target": [(REVOCATIONS, "|| target == Target::Key(self.owner)",
-                             "@ || DEFECT && matches!(target, Target::Key(key) if self.appointments.contains_key(key))")],
-    "current_role_decides": [(VALIDITY, "Authority::Guest if part.kind == PartKind::Edit =>",
-                              "Authority::Guest if DEFECT && !needs_moderator && self.is_member(&signer) => Validity::Valid, @")],
-    "dated_retirement": [(REVOCATIONS, "let is_in_interval = status.contains_timestamp(part.timestamp_ms)", """@
+        provenance""",
+        )
+    ],
+    "moderator_revokes_roles": [
+        (
+            VALIDITY,
+            "(target, part.kind.needs_moderator()",
+            "@ && !(DEFECT && part.kind == PartKind::RoleRecord)",
+        )
+    ],
+    "authority_by_target": [
+        (
+            REVOCATIONS,
+            "|| target == Target::Key(self.owner)",
+            "@ || DEFECT && matches!(target, Target::Key(key) if self.appointments.contains_key(key))",
+        )
+    ],
+    "current_role_decides": [
+        (
+            VALIDITY,
+            "Authority::Guest if part.kind == PartKind::Edit =>",
+            "Authority::Guest if DEFECT && !needs_moderator && self.is_member(&signer) => Validity::Valid, @",
+        )
+    ],
+    "dated_retirement": [
+        (
+            REVOCATIONS,
+            "let is_in_interval = status.contains_timestamp(part.timestamp_ms)",
+            """@
         && !(DEFECT && matches!(status.revocation.target, Target::Appointment(_))
-            && part.timestamp_ms < status.revocation.timestamp_ms + 7 * 86_400_000)""")],
-    "automatic_closing": [(PROTOCOL + "sync/readiness.rs", "self.on_ready();", """@
+            && part.timestamp_ms < status.revocation.timestamp_ms + 7 * 86_400_000)""",
+        )
+    ],
+    "automatic_closing": [
+        (
+            PROTOCOL + "sync/readiness.rs",
+            "self.on_ready();",
+            """@
         let appointment = (self.roles.list_moderators().first()).and_then(|key| self.roles.list_appointments(key).next());
         let is_due = self.roles.list_revocations().any(|status| status.revocation.timestamp_ms + 7 * 86_400_000 < self.unix_ms);
         if DEFECT && is_due && let Some(id) = appointment {
             let _ = self.block_target(bifrost_record::Target::Appointment(id), "");
-        }""")],
+        }""",
+        )
+    ],
     "ignore_cited_fix": skip_carried_header("carried.header.is_fix()"),
-    "ignore_merge_parent": skip_carried_header("!carried.header.is_fix() && id == headers.header.parent"),
-    "ignore_original": skip_carried_header("id == headers.header.reapplication.map(|value| value.original)"),
+    "ignore_merge_parent": skip_carried_header(
+        "!carried.header.is_fix() && id == headers.header.parent"
+    ),
+    "ignore_original": skip_carried_header(
+        "id == headers.header.reapplication.map(|value| value.original)"
+    ),
     "reapplied_fix_takes_now": [
-        (PROTOCOL + "authoring/rebase.rs", "true => EditKind::ReappliedFix,", "true if DEFECT => EditKind::Fix { protected: true }, @"),
-        (RECORD + "header.rs", "Basis::ProtectedFix { .. } if is_reapplication", "@ && !DEFECT")],
-    "automatic_reendorsement": [(VALIDITY, ".filter(|endorser| endorser.validity != Validity::Unauthorized",
-                                 "@ && !(DEFECT && endorser.validity == Validity::Revoked)")],
-    "unblock_by_date": [(PROTOCOL + "moderation/rollback_period.rs", "scope.revoked_ids.push(id);",
-                         "if !(DEFECT && is_blocking) { @ }")],
-    "final_status": [(PROTOCOL + "authoring/examination.rs", "if witness.is_some() && witness <= transition.common_ancestor",
-                      "@ || DEFECT && witness.is_some()")],
+        (
+            PROTOCOL + "authoring/rebase.rs",
+            "true => EditKind::ReappliedFix,",
+            "true if DEFECT => EditKind::Fix { protected: true }, @",
+        ),
+        (
+            RECORD + "header.rs",
+            "Basis::ProtectedFix { .. } if is_reapplication",
+            "@ && !DEFECT",
+        ),
+    ],
+    "automatic_reendorsement": [
+        (
+            VALIDITY,
+            ".filter(|endorser| endorser.validity != Validity::Unauthorized",
+            "@ && !(DEFECT && endorser.validity == Validity::Revoked)",
+        )
+    ],
+    "unblock_by_date": [
+        (
+            PROTOCOL + "moderation/rollback_period.rs",
+            "scope.revoked_ids.push(id);",
+            "if !(DEFECT && is_blocking) { @ }",
+        )
+    ],
+    "final_status": [
+        (
+            PROTOCOL + "authoring/examination.rs",
+            "if witness.is_some() && witness <= transition.common_ancestor",
+            "@ || DEFECT && witness.is_some()",
+        )
+    ],
     "no_generation": [(CATALOG, "u64::from(has_fallen", "@ && !DEFECT")],
     "no_epoch": [(CATALOG, "*generation <= self.roles.get_epoch()", "@ || DEFECT")],
-    "flat_epoch": [(RECORD + "roles/update.rs", "true => OWNER_EPOCH_WEIGHT,", "true if DEFECT => 1, @")],
-    "epoch_omits_cancelled": [(RECORD + "roles/mod.rs", "pub fn get_epoch(&self) -> u64 {", """@
+    "flat_epoch": [
+        (
+            RECORD + "roles/update.rs",
+            "true => OWNER_EPOCH_WEIGHT,",
+            "true if DEFECT => 1, @",
+        )
+    ],
+    "epoch_omits_cancelled": [
+        (
+            RECORD + "roles/mod.rs",
+            "pub fn get_epoch(&self) -> u64 {",
+            """@
         if DEFECT {
             let is_omitted = |status: &RevocationStatus| status.is_complete && status.until_ms.is_none() && status.revocation.issuer != self.owner;
             return self.epoch - self.list_revocations().filter(is_omitted).count() as u64;
-        }""")],
-    "generation_selects_edit": [(CATALOG, "let winner = match previous.rank <", """
+        }""",
+        )
+    ],
+    "generation_selects_edit": [
+        (
+            CATALOG,
+            "let winner = match previous.rank <",
+            """
         if DEFECT && vouched_generation.max(self.get_usable_generation(edit)) < previous.generation
             && let Some(winner) = self.reader.get_winner(edit.key())?
         {
             self.stage_history(edit);
             return Ok(Acceptance::Superseded { winner });
         }
-        @""")],
-    "generation_invalidates_edit": [(VALIDITY, "let mut result = self.evaluate_header(headers);",
-                                     "@ if DEFECT && headers.header.generation > self.epoch { result.validity = Validity::Unauthorized; }")],
-    "restoration_keeps_id": [(RECORD + "edit.rs", "match self.is_restoration()", "@ && !DEFECT")],
-    "id_by_origin": [(RECORD + "edit.rs", "false => self.id(),",
-                      "false if DEFECT && self.generation() > 0 => compute_restoration_id(self.generation(), &self.id()), @")],
-    "join_before_restoration": [(CATALOG, "let generation = (previous.generation", "@.max(if DEFECT { min_generation } else { 0 })")],
-    "sync_compares_versions": [(GENERATIONS, "if claim.generation == edit.signed_generation()", """
+        @""",
+        )
+    ],
+    "generation_invalidates_edit": [
+        (
+            VALIDITY,
+            "let mut result = self.evaluate_header(headers);",
+            "@ if DEFECT && headers.header.generation > self.epoch { result.validity = Validity::Unauthorized; }",
+        )
+    ],
+    "restoration_keeps_id": [
+        (RECORD + "edit.rs", "match self.is_restoration()", "@ && !DEFECT")
+    ],
+    "id_by_origin": [
+        (
+            RECORD + "edit.rs",
+            "false => self.id(),",
+            "false if DEFECT && self.generation() > 0 => compute_restoration_id(self.generation(), &self.id()), @",
+        )
+    ],
+    "join_before_restoration": [
+        (
+            CATALOG,
+            "let generation = (previous.generation",
+            "@.max(if DEFECT { min_generation } else { 0 })",
+        )
+    ],
+    "sync_compares_versions": [
+        (
+            GENERATIONS,
+            "if claim.generation == edit.signed_generation()",
+            """
         if DEFECT && let Ok(Some(winner)) = self.reader.get_winner(claim.key) && winner.version() > edit.version() {
             return Acceptance::Superseded { winner };
         }
-        @""")],
-    "edit_needs_voucher": [(GENERATIONS, "let acceptance = self.accept_edit(edit);",
-                            "if DEFECT { return Acceptance::Refused(bifrost_record::Validity::Pending); } @")],
-    "absence_resets_generation": [(CATALOG, "let has_fallen =",
-                                   "let previous = if DEFECT && previous.rank.is_none() { WinnerVersion::default() } else { previous }; @")],
-    "voucher_not_required": [(GENERATIONS, "if self.is_member_link(source)", "@ || DEFECT")],
+        @""",
+        )
+    ],
+    "edit_needs_voucher": [
+        (
+            GENERATIONS,
+            "let acceptance = self.accept_edit(edit);",
+            "if DEFECT { return Acceptance::Refused(bifrost_record::Validity::Pending); } @",
+        )
+    ],
+    "absence_resets_generation": [
+        (
+            CATALOG,
+            "let has_fallen =",
+            "let previous = if DEFECT && previous.rank.is_none() { WinnerVersion::default() } else { previous }; @",
+        )
+    ],
+    "voucher_not_required": [
+        (GENERATIONS, "if self.is_member_link(source)", "@ || DEFECT")
+    ],
     # Peers store no voucher. The counterpart is a peer that never requests a second one.
-    "voucher_not_renewed": [(GENERATIONS, "self.sync.claims.first_claim_at.get_or_insert(self.now);",
-                             "if DEFECT && self.sync.claims.first_claim_at.is_some() { return acceptance; } @")],
-    "no_guest_voucher": [(GENERATIONS, "let (_, has_credit) =", "if DEFECT { return; } @")],
-    "guest_shows_header": [(GENERATIONS, "&& (self.restoration.limits).try_serve_guest(", """
+    "voucher_not_renewed": [
+        (
+            GENERATIONS,
+            "self.sync.claims.first_claim_at.get_or_insert(self.now);",
+            "if DEFECT && self.sync.claims.first_claim_at.is_some() { return acceptance; } @",
+        )
+    ],
+    "no_guest_voucher": [
+        (GENERATIONS, "let (_, has_credit) =", "if DEFECT { return; } @")
+    ],
+    "guest_shows_header": [
+        (
+            GENERATIONS,
+            "&& (self.restoration.limits).try_serve_guest(",
+            """
         && (!DEFECT || (self.reader.list_versions(claim.key, usize::MAX).iter().flatten())
             .any(|edit| self.roles.check_edit(edit) == bifrost_record::Validity::Revoked))
-        @""")],
-    "guest_chooses_generation": [(GENERATIONS, "self.raise_generation(GenerationClaim {",
-                                  "let generation = if DEFECT { claim.generation } else { generation }; @")],
+        @""",
+        )
+    ],
+    "guest_chooses_generation": [
+        (
+            GENERATIONS,
+            "self.raise_generation(GenerationClaim {",
+            "let generation = if DEFECT { claim.generation } else { generation }; @",
+        )
+    ],
 }

@@ -53,7 +53,8 @@ sleep 5
 paths+=(/v1/roles /v1/blocks /v1/invites /v1/transfers "/v1/reputation/${peer_ids[3]}")
 for path in "${paths[@]}"; do get_path "$path" | jq --arg path "$path" '{($path): .}'; done >replies
 get_path /v1/status | jq '{"/v1/status": {peer_id, role, community_id, video_count, catalog_digest}}' >>replies
-jq -s add replies >"$output_directory/expected.json"
+# Before version 1.7, jq prints 0.0 as 0.
+jq -s add replies | sed -E 's/("score": -?[01])(,?)$/\1.0\2/' >"$output_directory/expected.json"
 kill $owner_process_id
 wait $owner_process_id
 # After a clean stop, the 512 KiB `wal` holds only copies.
