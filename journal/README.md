@@ -59,6 +59,7 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [import](import.md) | Files as other programs write them |
 | | [api-limits](api-limits.md) | Connections, concurrent work and buffers |
 | Testing | [testbed](testbed.md) | Real processes and faults without root |
+| | [real-machines](real-machines.md) | One meter for all systems, drifting clocks, and the meter's own load |
 | | [simulator](simulator.md) | 40,000 peers in one process |
 | | [seed-sweeps](seed-sweeps.md) | Marginal tests over many seeds |
 | | [sweep-oracle](sweep-oracle.md) | An independent oracle |

@@ -72,7 +72,9 @@ def list_failures(simulator: str, defect: str, seeds: range) -> list[tuple[int, 
     }
     command = [simulator, "seed-sweep", "--seeds", f"{seeds.start}..{seeds.stop}"]
     report = json.loads(
-        subprocess.run(command, env=environment, capture_output=True).stdout
+        subprocess.run(
+            command, env=environment, capture_output=True, check=False
+        ).stdout
     )
     return sorted(
         (seed, check)
