@@ -10,9 +10,6 @@ pub(super) struct RevocableEdits<'a> {
     /// By signed id: the time of the first command against a key that signed the edit, or a header
     /// that it carries.
     times_us: HashMap<&'a str, u64>,
-    /// The signed ids of guests' edits. Each peer's copy can have another endorser.
-    endorsed_ids: BTreeSet<&'a str>,
-    first_command_us: Option<u64>,
 }
 
 impl<'a> RevocableEdits<'a> {
@@ -40,14 +37,7 @@ impl<'a> RevocableEdits<'a> {
                 }
             }
         }
-        let versions = entries.iter().filter_map(Entry::get_version);
-        Self {
-            endorsed_ids: (versions.filter(|version| version.endorser.is_some()))
-                .map(Version::get_signed_id)
-                .collect(),
-            first_command_us: times_us.values().min().copied(),
-            times_us,
-        }
+        Self { times_us }
     }
 
     pub fn contains(&self, version: &Version) -> bool {
@@ -56,12 +46,7 @@ impl<'a> RevocableEdits<'a> {
 
     /// Returns whether a peer that has shown `earlier` may not show `later` at `time_us`.
     pub fn is_regression(&self, earlier: &Version, later: &Version, time_us: u64) -> bool {
-        let id = earlier.get_signed_id();
-        let revoked_us = match earlier.endorser.is_none() && self.endorsed_ids.contains(id) {
-            // An event names no endorser.
-            true => self.first_command_us.as_ref(),
-            false => self.times_us.get(id),
-        };
+        let revoked_us = self.times_us.get(earlier.get_signed_id());
         match revoked_us.is_some_and(|revoked_us| *revoked_us <= time_us)
             || earlier.get_rank().is_empty()
         {
@@ -92,7 +77,7 @@ fn list_kept_edits<'a>(entries: &'a [Entry], peer_ids: &[&str]) -> BTreeSet<&'a 
     kept_ids.unwrap_or_default()
 }
 
-/// Lists the id and the video of each edit that `peer` showed. An event names no signers, so the
+/// Lists the id and the video of each edit that `peer` showed. An event names no parent, so the
 /// audit reads these at its end.
 pub(super) fn list_shown_edits(entries: &[Entry], peer: usize) -> BTreeSet<(String, String)> {
     (entries.iter())

@@ -2,10 +2,11 @@
 
 use std::time::Instant;
 
-use anyhow::Result;
-use bifrost_trace::StopMode;
+use anyhow::{Context, Result, ensure};
+use bifrost_trace::{Role, StopMode};
 use futures_util::future::{join, try_join_all};
 
+use crate::stress::history::Fact;
 use crate::stress::{CONVERGENCE_TIMEOUT, Stress};
 
 const EDITED_VIDEO_COUNT: usize = 500;
@@ -41,6 +42,7 @@ impl Stress {
                 self.start_until_ready(peer, CONVERGENCE_TIMEOUT).await?;
             }
         }
+        let capped_since_us = self.get_time_us();
         let duration = self.scale_duration(150);
         let end = Instant::now() + duration;
         let kills = self.list_peers().map(async |peer| {
@@ -62,12 +64,35 @@ impl Stress {
             self.record_marker(peer, self.get_document(peer, "/v1/disk").await?.to_string());
             self.compare_export(peer, "imported_row_lost", &rows[EDITED_VIDEO_COUNT..])
                 .await?;
+            if self.cluster.get_specs()[peer].role == Role::Member && peer != DOWNLOADER {
+                self.require_first_edit_saved(peer, capped_since_us).await?;
+            }
         }
         // Custodians refuse edits beyond their share of the limit. Without it, all must become saved.
         for peer in self.list_peers() {
             std::fs::remove_file(self.cluster.get_data_directory(peer).join("config.toml"))?;
             self.kill_and_start_peer(peer).await?;
         }
+        Ok(())
+    }
+
+    /// Requires that the first edit of `peer` after `since_us` is saved: it is within any share.
+    async fn require_first_edit_saved(&self, peer: usize, since_us: u64) -> Result<()> {
+        let path = (self.entries.borrow().iter())
+            .filter(|entry| entry.peer == peer && entry.sent_us >= since_us)
+            .find_map(|entry| match &entry.fact {
+                Fact::Status { version, .. } => {
+                    Some(format!("/v1/edits/{}?local=true", version.edit_id))
+                }
+                _ => None,
+            })
+            .with_context(|| format!("peer {peer} accepted no edit under disk_limit"))?;
+        self.require_success(peer, "never_saved", || async {
+            let status = self.get_document(peer, &path).await?;
+            ensure!(status["state"] == "saved", "{status}");
+            Ok(())
+        })
+        .await;
         Ok(())
     }
 }

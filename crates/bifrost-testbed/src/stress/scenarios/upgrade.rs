@@ -34,6 +34,8 @@ impl Stress {
         // No peer can fetch again what its disk has lost.
         let sides: Vec<_> = self.list_peers().map(|peer| vec![peer]).collect();
         self.cluster.get_emulator().set_partition(&sides, false);
+        // Releases differ in whether a blocked partner's report counts, so no other peer gets this one.
+        self.log_transfers_with_all_peers(BLOCKED_MEMBER).await?;
         let video = format_video_id(0);
         self.put_description(2, &video, &self.generate_description())
             .await?;
@@ -87,25 +89,29 @@ impl Stress {
         Ok(())
     }
 
+    async fn log_transfers_with_all_peers(&self, peer: usize) -> Result<()> {
+        let partners = self.list_peers().filter(|&partner| partner != peer);
+        let draw_bytes = || self.draw_number(1_000_000..2_000_000_000) as u64;
+        let transfers = partners.map(|partner| {
+            (
+                self.cluster.get_peer_id(partner),
+                draw_bytes(),
+                draw_bytes(),
+            )
+        });
+        self.cluster
+            .get_client(peer)?
+            .post_transfers(&transfers.collect::<Vec<_>>())
+            .await?;
+        Ok(())
+    }
+
     /// Writes transfers, watchlists, a role, a block, the policy, a fix and a proposal.
     async fn write_metadata(&self) -> Result<()> {
         for peer in self.list_peers() {
-            // Releases differ in whether the report of a blocked partner counts.
-            let partners = self
-                .list_peers()
-                .filter(|partner| ![peer, BLOCKED_MEMBER].contains(partner));
-            let draw_bytes = || self.draw_number(1_000_000..2_000_000_000) as u64;
-            let transfers = partners.map(|partner| {
-                (
-                    self.cluster.get_peer_id(partner),
-                    draw_bytes(),
-                    draw_bytes(),
-                )
-            });
-            self.cluster
-                .get_client(peer)?
-                .post_transfers(&transfers.collect::<Vec<_>>())
-                .await?;
+            if peer != BLOCKED_MEMBER {
+                self.log_transfers_with_all_peers(peer).await?;
+            }
             let path = format!("/v1/watchlist/{}", format_video_id(peer));
             self.call_api(peer, Method::PUT, &path, json!({})).await?;
         }
