@@ -48,6 +48,21 @@ Alternating runs gave 157 to 185 s for `ce4f19d`, against 41 to 42 s for release
 - Partitioned filters, which bound an archive's memory, made the index's lookups slower: 92 s against 44 s †, one run each. They
   now apply to an index that has 1 GiB when it opens. The library fixes that choice at the opening, so an archive that never restarts keeps its filters in memory.
 
+**Not solved:** with both changes (`d369dba`), three alternating runs gave 79 to 100 s against 43 to 50 s. The peer waited less for cores than
+before, which points to a serial stage. My untested guess is the revalidation task that each grant still adds. That depends on a race with
+the first push, so it may also explain part of the difference between 92 and 44 s above.
+
+## Results
+
+Commit `d369dba` on an idle machine without AVX-512, alternating with release 0.3.0, with cold caches:
+
+| | Release 0.3.0 | Now | Likely cause of the miss |
+|---|---|---|---|
+| Hour, 6 runs | 2.52 to 3.09 s | 1.98 to 2.64 s | In one trace with 600,000 videos †, the first cold reads at both ends left the link idle for 0.2 s |
+| Day, 3 runs | not repeated | 25.6 to 26.0 s | 87 to 89 s of CPU time on 4 cores; declining the model raised the bytes to 58 or 59 MB, or over 23 s |
+
+The week's run on that machine was cut off after about 11 minutes, including its setup, without a result. Its only time is 323 s †.
+
 ## Not built
 
 Overlapping the final comparison with the last transfers saves a round trip only if no edit arrives meanwhile. Loading the roles while
