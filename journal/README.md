@@ -44,6 +44,7 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [catalog-checksum](catalog-checksum.md) | Fingerprints that collide |
 | | [readiness](readiness.md) | When a peer may answer |
 | | [mass-return](mass-return.md) | Readiness when most peers are stale |
+| | [mass-return-cpu](mass-return-cpu.md) | The same on saturated cores |
 | | [disk-loss](disk-loss.md) | Going back after a lost disk |
 | Storage | [storage-engine](storage-engine.md) | A log with an LSM index |
 | | [torn-writes](torn-writes.md) | Power loss on 4 KiB sectors |
