@@ -19,7 +19,7 @@ load on its one core. gossipsub's nodes do not.
 Runs of 20 minutes on several machines reported up to 151 missed deliveries, although all peers converged. The report now lists each miss. In a run of release 0.3.0 with
 1,000 processes, all 6 were in the last 75 s, and each of those peers had shown the edit at once.
 
-The clocks drift, and one offset per shard covered the whole run. Late in the run, a fast delivery was therefore dated before its submission, and the meter ignored a version
+The clocks drift, by 31 ms in 20 minutes between two machines of a later run, and one offset per shard covered the whole run. Late in the run, a fast delivery was therefore dated before its submission, and the meter ignored a version
 that it did not know yet. The same lost sighting can keep a later catch-up of that peer from ever completing; that run had none.
 
 Offsets are now fitted for each minute, over all pairs of shards, and interpolated. A sighting is never dated before its submission. With both changes, six such runs of release 0.4.0 reported no miss in
