@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,22 @@ pub fn retry_until_ok<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     }
 }
 
+/// Starts the ChromeDriver `program`, and returns its process and its port.
+fn start_driver(program: &Path, temporary_directory: &Path) -> Result<(Child, String)> {
+    let mut driver = (Command::new(program).arg("--port=0"))
+        .env("TMPDIR", temporary_directory)
+        .stdout(Stdio::piped())
+        .process_group(0)
+        .spawn()?;
+    let output = driver.stdout.as_mut().context("no output pipe")?;
+    let port = (BufReader::new(output).lines().map_while(Result::ok))
+        .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")));
+    match port {
+        Some(port) => Ok((driver, port)),
+        None => anyhow::bail!("chromedriver printed no port: {}", driver.wait()?),
+    }
+}
+
 impl Browser {
     /// Returns `None`, with a message, unless `chromium` and `chromedriver` are in `PATH`.
     pub fn launch() -> Result<Option<Self>> {
@@ -67,24 +83,17 @@ impl Browser {
         };
         let profile_directory = tempfile::tempdir()?;
         let configuration = ureq::Agent::config_builder().proxy(None);
+        // ChromeDriver picks a port that is free for IPv6, and exits if it is in use for IPv4.
+        let (driver, port) = retry_until_ok(|| start_driver(&driver, profile_directory.path()))?;
         let mut browser = Self {
-            driver: (Command::new(driver).arg("--port=0"))
-                .env("TMPDIR", profile_directory.path())
-                .stdout(Stdio::piped())
-                .process_group(0)
-                .spawn()?,
+            driver,
             agent: (configuration.http_status_as_error(false))
                 .timeout_global(Some(TIMEOUT))
                 .build()
                 .into(),
-            base_url: String::new(),
+            base_url: format!("http://127.0.0.1:{port}/session"),
             profile_directory,
         };
-        let output = browser.driver.stdout.as_mut().context("no output pipe")?;
-        let port = (BufReader::new(output).lines().map_while(Result::ok))
-            .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")))
-            .context("chromedriver printed no port")?;
-        browser.base_url = format!("http://127.0.0.1:{port}/session");
         let mut arguments = CHROMIUM_ARGUMENTS.map(String::from).to_vec();
         let profile_path = browser.profile_directory.path().join("profile");
         arguments.push(format!("--user-data-dir={}", profile_path.display()));
