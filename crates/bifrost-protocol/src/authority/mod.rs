@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bifrost_record::{
-    AuthorityRecord, Insertion, VerifiedAuthority, encode, verify_authority_records,
+    Authority, AuthorityRecord, Insertion, VerifiedAuthority, encode, verify_authority_records,
 };
 
 pub(crate) use self::rollback::CommandResult;
@@ -227,7 +227,10 @@ impl AuthorityComponent {
         }
         if let Insertion::Added(change) = Arc::make_mut(&mut context.roles).insert(record.clone()) {
             context.expect_in_flight_edits(record);
-            context.revalidate_catalog(&change);
+            // Edits that name a grant are refused until it arrives, so the catalog has none.
+            if (record.as_grant()).is_none_or(|grant| grant.authority == Authority::Unnamed) {
+                context.revalidate_catalog(&change);
+            }
         }
         context.metrics.add("authority_records", "added", 1);
         true
