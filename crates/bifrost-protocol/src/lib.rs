@@ -13,7 +13,6 @@
 pub mod admission;
 pub mod authoring;
 pub mod authority;
-mod backoff;
 pub mod broadcast;
 mod catalog;
 mod collections;
@@ -31,6 +30,7 @@ mod metrics;
 pub mod moderation;
 pub mod names;
 mod peer;
+mod requests;
 pub mod restoration;
 mod routes;
 pub mod routing;

@@ -15,7 +15,7 @@ enum Layer {
 
 fn get_layer(module: &str) -> Layer {
     match module {
-        "backoff" | "collections" | "config" | "errors" | "metrics" | "time" | "token_bucket" => {
+        "collections" | "config" | "errors" | "metrics" | "requests" | "time" | "token_bucket" => {
             Layer::Base
         }
         "catalog" | "context" | "decisions" | "events" | "fixture" | "links" | "routes"
@@ -172,4 +172,17 @@ fn forbidden_imports_are_found_in_groups_expressions_and_re_exports() {
         verdicts,
         [("names", false), ("peer", false), ("time", true)]
     );
+}
+
+#[test]
+fn exactly_the_component_modules_implement_the_trait() {
+    let files = read_source_files();
+    let implementers: BTreeSet<_> = (files.iter())
+        .filter(|file| file.code.contains("impl Component for"))
+        .map(|file| &file.module)
+        .collect();
+    let modules = files.iter().map(|file| &file.module);
+    let components =
+        modules.filter(|module| *module != "lib" && get_layer(module) == Layer::Component);
+    assert_eq!(implementers, components.collect());
 }

@@ -11,13 +11,14 @@ mod priority;
 #[cfg(test)]
 mod tests;
 
+use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::admission::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, QuotaEntry, Wait,
 };
 use crate::message::routing::RoutedContent;
 use crate::routes::PeerRoute;
-use crate::runtime::AdmissionTimer;
+use crate::runtime::{AdmissionTimer, Component};
 use crate::scheduler::quotas::{Quota, Resource};
 pub use crate::trust::allowance::AllowanceStatus;
 use crate::{Channel, Context, LinkId};
@@ -34,8 +35,12 @@ pub(crate) struct Admission {
     delegation: delegation::DelegationState,
 }
 
-impl Admission {
-    pub(crate) fn handle_admission_message(
+impl Component for Admission {
+    type Source = LinkId;
+    type Message = AdmissionMessage;
+    type Timer = AdmissionTimer;
+
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -70,6 +75,43 @@ impl Admission {
         Ok(())
     }
 
+    fn handle_timer(&mut self, context: &mut Context, timer: AdmissionTimer) {
+        match timer {
+            AdmissionTimer::SendRequests => self.send_endorsement_requests(context),
+            AdmissionTimer::PreparePayment => self.prepare_payment(context),
+        }
+    }
+
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkChanged(link) => {
+                self.send_allowance_usage(context, link);
+                self.link_payable_member(context);
+                self.send_designated_distance(context);
+                self.send_endorsement_requests(context);
+            }
+            PeerEvent::LinkClosed(link) => {
+                self.remove_endorser_link(link);
+                self.remove_priority_link(link);
+                self.remove_delegation_link(context, link);
+                self.remove_applicant_link(context, link);
+            }
+            PeerEvent::Ready => {
+                self.send_designated_distance(context);
+                self.send_endorsement_requests(context);
+            }
+            PeerEvent::RolesChanged => self.apply_roles_to_admission(context),
+            PeerEvent::PeerReachable(_) => {
+                self.send_endorsement_requests(context);
+                self.link_payable_member(context);
+            }
+            PeerEvent::WinnerStaged(ref edit, _) => self.handle_winner_for_admission(context, edit),
+            _ => {}
+        }
+    }
+}
+
+impl Admission {
     pub(crate) fn handle_endorsement_message(
         &mut self,
         context: &mut Context,
@@ -86,32 +128,6 @@ impl Admission {
                 self.handle_endorsement_answer(context, route, id, answer)
             }
         }
-    }
-
-    pub(crate) fn handle_admission_timer(&mut self, context: &mut Context, timer: AdmissionTimer) {
-        match timer {
-            AdmissionTimer::SendRequests => self.send_endorsement_requests(context),
-            AdmissionTimer::PreparePayment => self.prepare_payment(context),
-        }
-    }
-
-    pub(crate) fn update_admission_link(&mut self, context: &mut Context, link: LinkId) {
-        self.send_allowance_usage(context, link);
-        self.link_payable_member(context);
-        self.send_designated_distance(context);
-        self.send_endorsement_requests(context);
-    }
-
-    pub(crate) fn remove_admission_link(&mut self, context: &mut Context, link: LinkId) {
-        self.remove_endorser_link(link);
-        self.remove_priority_link(link);
-        self.remove_delegation_link(context, link);
-        self.remove_applicant_link(context, link);
-    }
-
-    pub(crate) fn resume_admission(&mut self, context: &mut Context) {
-        self.send_designated_distance(context);
-        self.send_endorsement_requests(context);
     }
 
     fn send_endorsement_message(

@@ -9,10 +9,10 @@ use std::time::Duration;
 use bifrost_record::{EndorsementKind, PeerId, VerifiedEdit};
 
 use super::{Admission, AdmissionTimer};
-use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::membership::RequestKind;
 use crate::message::routing::{MAX_SEARCH_KEYS, SearchTarget};
+use crate::requests::Backoff;
 use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::{Context, Instant, LinkId};
@@ -86,7 +86,7 @@ impl Admission {
 
     /// During an attack, pins the link to the nearest payable member, or dials one if none is a
     /// neighbor. A link is about twice as fast as a route, and no third peer can break it.
-    pub(crate) fn link_payable_member(&mut self, context: &mut Context) {
+    pub(super) fn link_payable_member(&mut self, context: &mut Context) {
         if !context.is_attack_reported() {
             return;
         }

@@ -46,7 +46,7 @@ fn guest_takes_an_attack_notice_only_from_a_member() {
         let link = fixture.add_link(sender);
         fixture
             .component
-            .handle_admission_message(&mut fixture.context, link, AdmissionMessage::AttackNotice)
+            .handle_message(&mut fixture.context, link, AdmissionMessage::AttackNotice)
             .unwrap();
         assert_eq!(fixture.context.is_attack_reported(), expected);
     }

@@ -12,9 +12,9 @@ use super::rebase::Plan;
 use super::table::{State, make_examined_rank_write};
 use super::{Authoring, AuthoringTimer};
 use crate::Context;
-use crate::backoff::Backoff;
 use crate::errors::ConflictCause;
 use crate::events::PeerEvent;
+use crate::requests::Backoff;
 use crate::runtime::{Callback, Timer};
 
 /// The greatest delay before a first reapplication. Each further one doubles it, up to the limit.

@@ -16,13 +16,16 @@ mod table;
 #[cfg(test)]
 mod tests;
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bifrost_record::{EditId, Rank, VerifiedEdit, VideoKey};
 
 use crate::errors::CommandError;
 pub use crate::errors::ConflictCause;
-use crate::runtime::{AuthoringTimer, Timer};
+use crate::events::PeerEvent;
+use crate::message::Violation;
+use crate::runtime::{AuthoringTimer, Component, Timer};
 use crate::store::StoreError;
 use crate::{Context, Event};
 pub use outcome::{Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
@@ -79,8 +82,14 @@ impl Authoring {
             _ => Err(CommandError::Conflict(format!("edit {id} has no conflict"))),
         }
     }
+}
 
-    pub(crate) fn start_authoring(&mut self, context: &mut Context) -> Result<(), StoreError> {
+impl Component for Authoring {
+    type Source = ();
+    type Message = Infallible;
+    type Timer = AuthoringTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.checkpoint = match Checkpoint::read(&*context.reader) {
             Err(StoreError::Corrupt(_)) => Some(Checkpoint {
                 position: 0,
@@ -107,22 +116,11 @@ impl Authoring {
         Ok(())
     }
 
-    pub(crate) fn resume_authoring(&mut self, context: &mut Context) {
-        if self.checkpoint.is_some() {
-            context.advance_timer(Timer::Authoring(AuthoringTimer::Examine), Duration::ZERO);
-        }
+    fn handle_message(&mut self, _: &mut Context, _: (), _: Infallible) -> Result<(), Violation> {
+        Ok(())
     }
 
-    pub(crate) fn apply_roles_to_authoring(&mut self, context: &mut Context) {
-        if self.checkpoint.is_some() {
-            context.advance_timer(
-                Timer::Authoring(AuthoringTimer::ScanIndexes),
-                INDEX_SCAN_DELAY,
-            );
-        }
-    }
-
-    pub(crate) fn handle_authoring_timer(&mut self, context: &mut Context, timer: AuthoringTimer) {
+    fn handle_timer(&mut self, context: &mut Context, timer: AuthoringTimer) {
         if timer == AuthoringTimer::ScanIndexes {
             for filter in [EditFilter::Waiting, EditFilter::Revoked] {
                 (self.schedule).add_scan(Scan::Index(filter, Vec::new()));
@@ -131,7 +129,35 @@ impl Authoring {
         self.start_authoring_job(context);
     }
 
-    pub(crate) fn handle_winner_for_authoring(
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::Ready => self.resume_authoring(context),
+            PeerEvent::RolesChanged => self.apply_roles_to_authoring(context),
+            PeerEvent::WinnerStaged(ref edit, position) => {
+                self.handle_winner_for_authoring(context, edit, position)
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Authoring {
+    fn resume_authoring(&mut self, context: &mut Context) {
+        if self.checkpoint.is_some() {
+            context.advance_timer(Timer::Authoring(AuthoringTimer::Examine), Duration::ZERO);
+        }
+    }
+
+    fn apply_roles_to_authoring(&mut self, context: &mut Context) {
+        if self.checkpoint.is_some() {
+            context.advance_timer(
+                Timer::Authoring(AuthoringTimer::ScanIndexes),
+                INDEX_SCAN_DELAY,
+            );
+        }
+    }
+
+    fn handle_winner_for_authoring(
         &mut self,
         context: &mut Context,
         winner: &VerifiedEdit,

@@ -26,9 +26,7 @@ fn edit_that_loses_is_reapplied_on_the_winner() {
     let winner = fixture.add_winner(OWNER, Some(&base), "second title");
 
     while let Some(Timer::Authoring(timer)) = fixture.advance_to_next_timer() {
-        fixture
-            .component
-            .handle_authoring_timer(&mut fixture.context, timer);
+        fixture.component.handle_timer(&mut fixture.context, timer);
         fixture.run_until_idle();
         if let Some(PeerEvent::OwnEditSigned(edit)) = fixture.context.events.pop_front() {
             assert_eq!(edit.parent(), Some(winner.id()));

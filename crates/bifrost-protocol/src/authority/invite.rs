@@ -142,7 +142,7 @@ impl AuthorityComponent {
     }
 
     /// Sends the redemption if `peer`, which just became reachable, issued this peer's invite.
-    pub(crate) fn redeem_invite_at(&mut self, context: &mut Context, peer: &PeerId) {
+    pub(super) fn redeem_invite_at(&mut self, context: &mut Context, peer: &PeerId) {
         let Some(invite) = self
             .get_unredeemed_invite(context)
             .filter(|invite| invite.issuer == *peer)

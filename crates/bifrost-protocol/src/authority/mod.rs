@@ -33,7 +33,7 @@ pub use crate::message::authority::{
     RangeDigest, Redemption, Summary,
 };
 pub use crate::message::{IdPrefix64, shorten_id};
-use crate::runtime::AuthorityTimer;
+use crate::runtime::{AuthorityTimer, Component};
 pub use crate::store::load_role_table;
 use crate::store::{StoreError, Table};
 use crate::{Context, LinkId};
@@ -68,15 +68,19 @@ fn check_batch_count(count: usize) -> Result<(), Violation> {
     Ok(())
 }
 
-impl AuthorityComponent {
-    pub(crate) fn start_authority(&mut self, context: &mut Context) -> Result<(), StoreError> {
+impl Component for AuthorityComponent {
+    type Source = LinkId;
+    type Message = AuthorityMessage;
+    type Timer = AuthorityTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.schedule_periodic_summary(context);
         self.start_redemption(context);
         self.load_upgrade_targets(context);
         Ok(())
     }
 
-    pub(crate) fn handle_authority_message(
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -115,7 +119,7 @@ impl AuthorityComponent {
         Ok(())
     }
 
-    pub(crate) fn handle_authority_timer(&mut self, context: &mut Context, timer: AuthorityTimer) {
+    fn handle_timer(&mut self, context: &mut Context, timer: AuthorityTimer) {
         match timer {
             AuthorityTimer::Announce => self.send_authority_announcements(context),
             AuthorityTimer::RequestTimeout => self.expire_authority_requests(context),
@@ -125,18 +129,28 @@ impl AuthorityComponent {
         }
     }
 
-    pub(crate) fn add_authority_link(&mut self, context: &mut Context, link: LinkId) {
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkOpened(link) => self.add_authority_link(context, link),
+            PeerEvent::LinkClosed(link) => {
+                self.links.remove(&link);
+                self.start_role_pulls(context);
+            }
+            PeerEvent::Ready => self.upgrade_next_target(context),
+            PeerEvent::PeerReachable(ref peer) => self.redeem_invite_at(context, peer),
+            _ => {}
+        }
+    }
+}
+
+impl AuthorityComponent {
+    fn add_authority_link(&mut self, context: &mut Context, link: LinkId) {
         self.links
             .insert(link, reconciliation::LinkState::default());
         self.send_role_summary(context, link);
         if let Some(peer) = context.links.get(&link).map(|link| link.peer) {
             context.push_event(PeerEvent::PeerReachable(peer));
         }
-    }
-
-    pub(crate) fn remove_authority_link(&mut self, context: &mut Context, link: LinkId) {
-        self.links.remove(&link);
-        self.start_role_pulls(context);
     }
 
     /// Verifies and adds those of `records` that are new and authorized. Returns them, and whether

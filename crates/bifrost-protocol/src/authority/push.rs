@@ -11,6 +11,7 @@ use bifrost_record::{AuthorityRecord, VerifiedAuthority, encode};
 
 use super::{AuthorityComponent, AuthorityTimer, IdPrefix64, MAX_BATCH_COUNT, shorten_id};
 use crate::message::authority::{AuthorityMessage, IdRange};
+use crate::requests::RequestTable;
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, Instant, LinkId};
@@ -22,6 +23,7 @@ const FLOOD_BURST_BYTES: f64 = 2000.0;
 const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after which a record that its first announcer did not deliver is pulled from others.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const REQUEST_TIMER: Timer = Timer::Authority(AuthorityTimer::RequestTimeout);
 /// Limit on the requested records. Further announcements lead to a reconciliation.
 const MAX_REQUEST_COUNT: usize = 4096;
 
@@ -33,8 +35,8 @@ pub(super) struct PushState {
     /// Whether there were too many records to announce, so that neighbors get a summary.
     has_overflowed: bool,
     next_announcement_at: Instant,
-    /// The time of each outstanding request, and the links that announced the record.
-    requests: BTreeMap<IdPrefix64, (Instant, Vec<LinkId>)>,
+    /// The links that announced each requested record.
+    requests: RequestTable<IdPrefix64, Vec<LinkId>>,
 }
 
 impl Default for PushState {
@@ -46,7 +48,7 @@ impl Default for PushState {
             unannounced: BTreeMap::new(),
             has_overflowed: false,
             next_announcement_at: Instant(0),
-            requests: BTreeMap::new(),
+            requests: RequestTable::default(),
         }
     }
 }
@@ -63,7 +65,7 @@ impl AuthorityComponent {
         for record in records {
             let push = &mut self.push;
             // A record that had to be requested is part of a burst.
-            let was_requested = push.requests.contains_key(&shorten_id(&record.id()));
+            let was_requested = push.requests.get_mut(shorten_id(&record.id())).is_some();
             let limit =
                 &mut push.flood_limits[usize::from(matches!(**record, AuthorityRecord::Grant(_)))];
             if !was_requested && limit.try_take(context.now, encode(&**record).len() as f64) {
@@ -98,11 +100,7 @@ impl AuthorityComponent {
     ) {
         let push = &mut self.push;
         let id = shorten_id(&record.id());
-        let mut holders = push
-            .requests
-            .remove(&id)
-            .map(|(_, links)| links)
-            .unwrap_or_default();
+        let mut holders = push.requests.complete(id).unwrap_or_default();
         holders.extend(source);
         if push.unannounced.len() < MAX_BATCH_COUNT {
             push.unannounced.insert(id, holders);
@@ -154,9 +152,9 @@ impl AuthorityComponent {
                 .is_some();
             let push = &mut self.push;
             let is_full = push.requests.len() >= MAX_REQUEST_COUNT;
-            let holders = match push.requests.get_mut(&id) {
+            let holders = match push.requests.get_mut(id) {
                 _ if is_stored => push.unannounced.get_mut(&id),
-                request => request.map(|(_, links)| links),
+                announcers => announcers,
             };
             match holders {
                 Some(holders) if !holders.contains(&link) => holders.push(link),
@@ -164,7 +162,8 @@ impl AuthorityComponent {
                 None if is_stored => {}
                 None if is_full => self.request_role_reconciliation(context, link),
                 None => {
-                    push.requests.insert(id, (context.now, vec![link]));
+                    push.requests
+                        .insert(id, vec![link], context.now + REQUEST_TIMEOUT);
                     requested_ids.push(id);
                 }
             }
@@ -175,10 +174,7 @@ impl AuthorityComponent {
                 Channel::Control,
                 AuthorityMessage::Request(requested_ids),
             );
-            context.advance_timer(
-                Timer::Authority(AuthorityTimer::RequestTimeout),
-                REQUEST_TIMEOUT,
-            );
+            context.schedule_expiry(REQUEST_TIMER, &self.push.requests);
         }
     }
 
@@ -200,24 +196,11 @@ impl AuthorityComponent {
     }
 
     pub(super) fn expire_authority_requests(&mut self, context: &mut Context) {
-        let now = context.now;
-        let requests = &mut self.push.requests;
-        let expired_requests: Vec<_> = requests
-            .extract_if(.., |_, (requested_at, _)| {
-                now - *requested_at >= REQUEST_TIMEOUT
-            })
-            .collect();
-        if !requests.is_empty() {
-            context.set_timer(
-                Timer::Authority(AuthorityTimer::RequestTimeout),
-                REQUEST_TIMEOUT / 2,
-            );
+        while let Some((_, announcers)) = self.push.requests.poll_expired(context.now) {
+            for link in announcers {
+                self.request_role_reconciliation(context, link);
+            }
         }
-        for link in expired_requests
-            .into_iter()
-            .flat_map(|(_, (_, links))| links)
-        {
-            self.request_role_reconciliation(context, link);
-        }
+        context.schedule_expiry(REQUEST_TIMER, &self.push.requests);
     }
 }

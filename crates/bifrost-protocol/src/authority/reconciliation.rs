@@ -13,12 +13,12 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{AuthorityComponent, AuthorityTimer, MAX_BATCH_COUNT, check_batch_count};
-use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::authority::{
     AuthorityMessage, IdRange, PullRequest, PullSalt, RangeDigest, SPLIT_BITS, Summary,
 };
+use crate::requests::Backoff;
 use crate::runtime::Timer;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};

@@ -29,9 +29,7 @@ fn link_is_reconciled_once_the_summaries_are_equal() {
     assert!(!context.are_roles_reconciled(link));
 
     let summary = AuthorityMessage::Summary(Summary::from_table(&context.roles));
-    component
-        .handle_authority_message(context, link, summary)
-        .unwrap();
+    component.handle_message(context, link, summary).unwrap();
     assert!(context.are_roles_reconciled(link));
     assert!(matches!(
         context.events.pop_back(),

@@ -36,7 +36,7 @@ impl AuthorityComponent {
     }
 
     /// Signs the missing kept lists, one target at a time, if this peer is a ready moderator.
-    pub(crate) fn upgrade_next_target(&mut self, context: &mut Context) {
+    pub(super) fn upgrade_next_target(&mut self, context: &mut Context) {
         if context.is_ready()
             && context.check_moderator().is_ok()
             && let Some(target) = self.upgrade_targets.pop()

@@ -16,7 +16,7 @@ fn add_neighbor(fixture: &mut Fixture<Broadcast>, key_seed: u8, entry: RouteEntr
         entries: vec![entry],
     };
     component
-        .handle_broadcast_message(context, link, BroadcastMessage::Routes(update))
+        .handle_message(context, link, BroadcastMessage::Routes(update))
         .unwrap();
     link
 }
@@ -45,7 +45,7 @@ fn deliver_push(fixture: &mut Fixture<Broadcast>, link: LinkId, author: u8) -> V
     };
     fixture
         .component
-        .handle_broadcast_message(&mut fixture.context, link, push)
+        .handle_message(&mut fixture.context, link, push)
         .unwrap();
     let messages = fixture.run_until_idle().into_iter();
     messages

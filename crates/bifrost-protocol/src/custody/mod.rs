@@ -28,11 +28,12 @@ use bifrost_record::{EditId, PeerId, VerifiedEdit};
 
 pub(crate) use self::import::ImportResult;
 pub use crate::errors::SubmitError;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::custody::{
     Acknowledgement, BatchContent, BatchNumber, CustodyMessage, compute_batch_digest,
 };
-use crate::runtime::CustodyTimer;
+use crate::runtime::{Component, CustodyTimer};
 use crate::store::StoreError;
 use crate::{Context, LinkId};
 pub use import_plan::{ImportOptions, ImportOutcome, ImportRow};
@@ -83,13 +84,17 @@ fn check_batch_length(edit_count: usize) -> Result<(), Violation> {
     Ok(())
 }
 
-impl Custody {
-    pub(crate) fn start_custody(&mut self, context: &mut Context) -> Result<(), StoreError> {
+impl Component for Custody {
+    type Source = LinkId;
+    type Message = CustodyMessage;
+    type Timer = CustodyTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.load_signing_debt(context);
         self.start_outbox(context)
     }
 
-    pub(crate) fn handle_custody_message(
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -126,7 +131,7 @@ impl Custody {
         Ok(())
     }
 
-    pub(crate) fn handle_custody_timer(&mut self, context: &mut Context, timer: CustodyTimer) {
+    fn handle_timer(&mut self, context: &mut Context, timer: CustodyTimer) {
         match timer {
             CustodyTimer::Dispatch => self.dispatch_outbox(context),
             CustodyTimer::Review => self.review_retained_page(context),
@@ -136,44 +141,47 @@ impl Custody {
         }
     }
 
-    pub(crate) fn update_custody_link(&mut self, context: &mut Context, link: LinkId) {
-        self.check_member_absence(context);
-        self.schedule_dispatch(context);
-        self.start_archive_offers(context, link);
-        self.replace_lost_copies(context, link);
-        if let Some(neighbor) = context.links.get(&link) {
-            self.links.entry(link).or_default().peer = Some(neighbor.peer);
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkChanged(link) => {
+                self.check_member_absence(context);
+                self.schedule_dispatch(context);
+                self.start_archive_offers(context, link);
+                self.replace_lost_copies(context, link);
+                if let Some(neighbor) = context.links.get(&link) {
+                    self.links.entry(link).or_default().peer = Some(neighbor.peer);
+                }
+            }
+            PeerEvent::LinkClosed(link) => {
+                if let Some(author) = (self.links.remove(&link)).and_then(|state| state.peer) {
+                    self.handle_author_departure(context, &author);
+                }
+                self.outbox.remove_requests(link);
+                self.schedule_dispatch(context);
+            }
+            PeerEvent::Ready => {
+                self.schedule_dispatch(context);
+                self.schedule_retained_review(context);
+                for link in context.links.keys().copied().collect::<Vec<_>>() {
+                    self.start_archive_offers(context, link);
+                }
+            }
+            PeerEvent::RolesChanged => {
+                self.schedule_dispatch(context);
+                self.schedule_retained_review(context);
+            }
+            PeerEvent::WinnerStaged(ref edit, _) => {
+                self.refund_custody_rate(context, edit);
+                if edit.endorsement.is_some() && edit.author() == context.peer_id() {
+                    self.record_own_endorsement(context, &edit.id());
+                }
+            }
+            _ => {}
         }
     }
+}
 
-    pub(crate) fn remove_custody_link(&mut self, context: &mut Context, link: LinkId) {
-        if let Some(author) = (self.links.remove(&link)).and_then(|state| state.peer) {
-            self.handle_author_departure(context, &author);
-        }
-        self.outbox.remove_requests(link);
-        self.schedule_dispatch(context);
-    }
-
-    pub(crate) fn resume_custody(&mut self, context: &mut Context) {
-        self.schedule_dispatch(context);
-        self.schedule_retained_review(context);
-        for link in context.links.keys().copied().collect::<Vec<_>>() {
-            self.start_archive_offers(context, link);
-        }
-    }
-
-    pub(crate) fn apply_roles_to_custody(&mut self, context: &mut Context) {
-        self.schedule_dispatch(context);
-        self.schedule_retained_review(context);
-    }
-
-    pub(crate) fn handle_winner_for_custody(&mut self, context: &mut Context, edit: &VerifiedEdit) {
-        self.refund_custody_rate(context, edit);
-        if edit.endorsement.is_some() && edit.author() == context.peer_id() {
-            self.record_own_endorsement(context, &edit.id());
-        }
-    }
-
+impl Custody {
     /// Returns `None` if `link` is closed.
     fn get_custody_link(&mut self, context: &Context, link: LinkId) -> Option<&mut LinkState> {
         context

@@ -23,11 +23,11 @@ use super::{
     Acknowledgement, Custody, CustodyStatus, CustodyTimer, REQUIRED_ACKNOWLEDGEMENTS, SaveState,
     compute_batch_digest, list_ids,
 };
-use crate::backoff::Backoff;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
 use crate::packing::AddressedEdit;
+use crate::requests::Backoff;
 use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
 use crate::{Channel, Context, Event, Instant, LinkId};

@@ -13,7 +13,7 @@ fn custodian_stores_a_pending_edit_and_signs_for_it() {
     let request = CustodyMessage::Request { batch: 7, content };
     fixture
         .component
-        .handle_custody_message(&mut fixture.context, link, request)
+        .handle_message(&mut fixture.context, link, request)
         .unwrap();
 
     let (_, answer) = fixture.run_until_idle().remove(0);
@@ -47,7 +47,7 @@ fn empty_batch_is_a_violation() {
     assert!(
         fixture
             .component
-            .handle_custody_message(&mut fixture.context, link, request)
+            .handle_message(&mut fixture.context, link, request)
             .is_err()
     );
 }

@@ -26,12 +26,13 @@ use std::collections::BTreeMap;
 use bifrost_record::PeerId;
 
 pub use crate::config::OverlayConfig;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::membership::{
     AddressDigest, AddressProof, Capacity, MembershipMessage, PeerLoad, Probe, RequestKind,
     Solution, Status, SuspectReport,
 };
-use crate::runtime::MembershipTimer;
+use crate::runtime::{Component, MembershipTimer};
 use crate::store::StoreError;
 use crate::{Channel, Context, Instant, LinkId};
 pub use puzzle::Puzzle;
@@ -51,15 +52,19 @@ pub(crate) struct Membership {
     old_address_probe_at: Instant,
 }
 
-impl Membership {
-    pub(crate) fn start_membership(&mut self, context: &mut Context) -> Result<(), StoreError> {
+impl Component for Membership {
+    type Source = LinkId;
+    type Message = MembershipMessage;
+    type Timer = MembershipTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.load_address_book(context);
         self.start_discovery(context);
         self.start_selection(context);
         Ok(())
     }
 
-    pub(crate) fn handle_membership_message(
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -133,11 +138,7 @@ impl Membership {
         Ok(())
     }
 
-    pub(crate) fn handle_membership_timer(
-        &mut self,
-        context: &mut Context,
-        timer: MembershipTimer,
-    ) {
+    fn handle_timer(&mut self, context: &mut Context, timer: MembershipTimer) {
         match timer {
             MembershipTimer::CongestionRound => context.end_congestion_round(),
             MembershipTimer::Liveness => self.check_liveness(context),
@@ -152,8 +153,16 @@ impl Membership {
         }
     }
 
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        if let PeerEvent::InviteDistrusted = *event {
+            self.replace_distrusted_neighbors(context);
+        }
+    }
+}
+
+impl Membership {
     /// Replaces the outbound links to neighbors that have just lost their trust.
-    pub(crate) fn replace_distrusted_neighbors(&mut self, context: &mut Context) {
+    fn replace_distrusted_neighbors(&mut self, context: &mut Context) {
         context.advance_membership_timer(MembershipTimer::Selection, std::time::Duration::ZERO);
     }
 }

@@ -11,10 +11,10 @@ use super::selection::{
 };
 use super::{Membership, MembershipTimer};
 use crate::Context;
-use crate::backoff::Backoff;
 use crate::links::Link;
 use crate::links::address_book::Entry;
 use crate::links::outbound::{LinkPurpose, PROBE_TIMEOUT};
+use crate::requests::Backoff;
 
 /// Probes per round while there is no neighbor; with 40% online, about 13 are answered.
 const ISOLATED_PROBE_COUNT: usize = 32;

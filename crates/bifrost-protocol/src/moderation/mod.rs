@@ -21,15 +21,13 @@ mod submission;
 #[cfg(test)]
 mod tests;
 
-use bifrost_record::VerifiedEdit;
-
 use crate::Context;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::routes::PeerRoute;
-use crate::runtime::ModerationTimer;
+use crate::runtime::{Component, ModerationTimer};
 use crate::store::StoreError;
 pub use decision::MergeInput;
 pub use log::{LogAction, LogEntry};
@@ -51,17 +49,21 @@ pub(crate) struct Moderation {
     rejections: rejections::RejectionSet,
 }
 
-impl Moderation {
-    pub(crate) fn start_moderation(&mut self, context: &mut Context) -> Result<(), StoreError> {
+impl Component for Moderation {
+    type Source = PeerRoute;
+    type Message = ModerationMessage;
+    type Timer = ModerationTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.load_rejections(context)?;
         self.load_review_queue(context)?;
         self.load_own_proposals(context)
     }
 
-    pub(crate) fn handle_moderation_message(
+    fn handle_message(
         &mut self,
         context: &mut Context,
-        route: &PeerRoute,
+        route: PeerRoute,
         message: ModerationMessage,
     ) -> Result<(), Violation> {
         let check_count = |count: usize| match count {
@@ -72,10 +74,10 @@ impl Moderation {
         };
         match message {
             ModerationMessage::Offer(items) => {
-                check_count(items.len()).map(|()| self.handle_review_offer(context, route, &items))
+                check_count(items.len()).map(|()| self.handle_review_offer(context, &route, &items))
             }
             ModerationMessage::Request(ids) => {
-                check_count(ids.len()).map(|()| self.handle_review_request(context, route, &ids))
+                check_count(ids.len()).map(|()| self.handle_review_request(context, &route, &ids))
             }
             ModerationMessage::Submit(edit) => self.handle_review_submission(context, *edit),
             ModerationMessage::Decision(decision) => self
@@ -88,30 +90,29 @@ impl Moderation {
         }
     }
 
-    pub(crate) fn handle_moderation_timer(
-        &mut self,
-        context: &mut Context,
-        timer: ModerationTimer,
-    ) {
+    fn handle_timer(&mut self, context: &mut Context, timer: ModerationTimer) {
         match timer {
             ModerationTimer::OfferRound => self.run_offer_round(context),
         }
     }
 
-    pub(crate) fn handle_winner_for_moderation(
-        &mut self,
-        context: &mut Context,
-        winner: &VerifiedEdit,
-    ) {
-        self.remove_from_review_queue(context, &winner.get_change_id());
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkOpened(link) => self.offer_rejections(context, link),
+            PeerEvent::LinkClosed(link) => self.remove_rejection_link(link),
+            PeerEvent::RolesChanged => self.offer_rejections_to_all(context),
+            PeerEvent::PeerReachable(ref peer) => self.send_moderation_backlog(context, peer),
+            PeerEvent::WinnerStaged(ref edit, _) => {
+                self.remove_from_review_queue(context, &edit.get_change_id())
+            }
+            _ => {}
+        }
     }
+}
 
+impl Moderation {
     /// Sends what awaits `peer`, which just became reachable.
-    pub(crate) fn send_moderation_backlog(
-        &mut self,
-        context: &mut Context,
-        peer: &bifrost_record::PeerId,
-    ) {
+    fn send_moderation_backlog(&mut self, context: &mut Context, peer: &bifrost_record::PeerId) {
         self.send_recent_decisions(context, peer);
         if context.roles.is_moderator(peer) {
             self.send_review_offer(context, peer);

@@ -78,7 +78,7 @@ impl Moderation {
     }
 
     /// Sends the digests on `link`, once its neighbor is known to be a member.
-    pub(crate) fn offer_rejections(&mut self, context: &mut Context, link: LinkId) {
+    pub(super) fn offer_rejections(&mut self, context: &mut Context, link: LinkId) {
         let is_member_link = context.is_member_link(link);
         let state = &mut self.rejections;
         if is_member_link && !state.entries.is_empty() && !state.offered_days.contains_key(&link) {
@@ -93,7 +93,7 @@ impl Moderation {
         }
     }
 
-    pub(crate) fn offer_rejections_to_all(&mut self, context: &mut Context) {
+    pub(super) fn offer_rejections_to_all(&mut self, context: &mut Context) {
         if !self.rejections.entries.is_empty() {
             for link in Vec::from_iter(context.links.keys().copied()) {
                 self.offer_rejections(context, link);
@@ -101,7 +101,7 @@ impl Moderation {
         }
     }
 
-    pub(crate) fn remove_rejection_link(&mut self, link: LinkId) {
+    pub(super) fn remove_rejection_link(&mut self, link: LinkId) {
         self.rejections.offered_days.remove(&link);
         self.rejections.compared_links.remove(&link);
     }

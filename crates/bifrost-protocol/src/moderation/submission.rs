@@ -14,11 +14,11 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{MAX_OFFER_COUNT, Moderation, ModerationTimer, PROPOSAL_PREFIX};
-use crate::backoff::Backoff;
 use crate::collections::push_bounded;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::message::moderation::ModerationMessage;
 use crate::message::{IdPrefix64, shorten_id};
+use crate::requests::Backoff;
 use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::scheduler::quotas::{Account, Resource};

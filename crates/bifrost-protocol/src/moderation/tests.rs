@@ -28,7 +28,7 @@ fn pending_edit_is_offered_to_a_neighboring_moderator() {
         .submit_for_review(&mut fixture.context, &edit);
     fixture
         .component
-        .handle_moderation_timer(&mut fixture.context, ModerationTimer::OfferRound);
+        .handle_timer(&mut fixture.context, ModerationTimer::OfferRound);
 
     let (receiver, message) = fixture.run_until_idle().remove(0);
     let Message::Routing(RoutingMessage::Forward {

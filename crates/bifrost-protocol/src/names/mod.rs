@@ -22,8 +22,9 @@ use crate::message::Violation;
 pub use crate::message::names::{
     KeyRange, MAX_NICKNAME_BYTES, NamesMessage, Nickname, RangeContent,
 };
-use crate::runtime::{NamesTimer, Timer};
+use crate::runtime::{Component, NamesTimer, Timer};
 use crate::scheduler::quotas::{Account, Resource};
+use crate::store::StoreError;
 use crate::store::{StoreReader, Table, visit_metadata};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, LinkId};
@@ -97,12 +98,33 @@ impl Names {
         Ok(())
     }
 
+    fn add_names_link(&mut self, context: &mut Context, link: LinkId) {
+        let digest = self.index.get_digest();
+        if digest != 0 {
+            context.send_deferred(link, NamesMessage::Announcement(digest));
+        }
+    }
+
+    /// A nickname can arrive before its signer's grant.
+    fn apply_roles_to_names(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.has_ignored_signer) {
+            self.puller.reset_sources();
+            self.schedule_nickname_pull(context);
+        }
+    }
+}
+
+impl Component for Names {
+    type Source = LinkId;
+    type Message = NamesMessage;
+    type Timer = NamesTimer;
+
     /// Builds the index in a job, so that the start does not wait for it.
-    pub(crate) fn start_names(&mut self, context: &mut Context) {
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         if (context.reader.list_metadata(Table::Names, &[], 1))
             .is_ok_and(|entries| entries.is_empty())
         {
-            return;
+            return Ok(());
         }
         self.is_loading = true;
         let (reader, roles, community) = (
@@ -128,40 +150,10 @@ impl Names {
             (this.index, this.is_loading) = (index, false);
             this.announce_nicknames(context);
         });
+        Ok(())
     }
 
-    pub(crate) fn add_names_link(&mut self, context: &mut Context, link: LinkId) {
-        let digest = self.index.get_digest();
-        if digest != 0 {
-            context.send_deferred(link, NamesMessage::Announcement(digest));
-        }
-    }
-
-    pub(crate) fn remove_names_link(&mut self, link: LinkId) {
-        self.puller.remove_link(link);
-    }
-
-    /// A nickname can arrive before its signer's grant.
-    pub(crate) fn apply_roles_to_names(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.has_ignored_signer) {
-            self.puller.reset_sources();
-            self.schedule_nickname_pull(context);
-        }
-    }
-
-    pub(crate) fn handle_names_timer(&mut self, context: &mut Context, timer: NamesTimer) {
-        match timer {
-            NamesTimer::Announce => self.announce_nicknames(context),
-            NamesTimer::Refresh => {
-                self.announce_nicknames(context);
-                self.puller.reset_sources();
-                self.schedule_nickname_pull(context);
-            }
-            NamesTimer::Pull => self.request_nicknames(context),
-        }
-    }
-
-    pub(crate) fn handle_names_message(
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -196,6 +188,29 @@ impl Names {
         Ok(())
     }
 
+    fn handle_timer(&mut self, context: &mut Context, timer: NamesTimer) {
+        match timer {
+            NamesTimer::Announce => self.announce_nicknames(context),
+            NamesTimer::Refresh => {
+                self.announce_nicknames(context);
+                self.puller.reset_sources();
+                self.schedule_nickname_pull(context);
+            }
+            NamesTimer::Pull => self.request_nicknames(context),
+        }
+    }
+
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkOpened(link) => self.add_names_link(context, link),
+            PeerEvent::LinkClosed(link) => self.puller.remove_link(link),
+            PeerEvent::RolesChanged => self.apply_roles_to_names(context),
+            _ => {}
+        }
+    }
+}
+
+impl Names {
     fn announce_nicknames(&mut self, context: &mut Context) {
         for link in context.list_link_ids() {
             self.add_names_link(context, link);

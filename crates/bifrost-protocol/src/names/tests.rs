@@ -7,7 +7,7 @@ fn deliver_messages(sender: &mut Fixture<Names>, receiver: &mut Fixture<Names>, 
         if let Message::Names(message) = message {
             receiver
                 .component
-                .handle_names_message(&mut receiver.context, link, message)
+                .handle_message(&mut receiver.context, link, message)
                 .unwrap();
         }
     }
@@ -33,7 +33,7 @@ fn neighbor_pulls_an_announced_nickname() {
     );
     owner
         .component
-        .handle_names_timer(&mut owner.context, NamesTimer::Pull);
+        .handle_timer(&mut owner.context, NamesTimer::Pull);
     deliver_messages(&mut owner, &mut member, owner_link);
     deliver_messages(&mut member, &mut owner, member_link);
     owner.run_until_idle();

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::message::routing::RoutedContent;
 use crate::message::{Message, Violation};
 use crate::routes::PeerRoute;
-use crate::runtime::Timer;
+use crate::runtime::{Component, Timer};
 use crate::{CloseReason, LinkId, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Peer};
 
 /// The estimated time on the event loop for one kind of message, in microseconds.
@@ -145,29 +145,15 @@ impl Peer {
     fn handle_message(&mut self, link: LinkId, message: Message) -> Result<(), Violation> {
         let context = &mut self.context;
         match message {
-            Message::Membership(message) => self
-                .membership
-                .handle_membership_message(context, link, message),
-            Message::Broadcast(message) => self
-                .broadcast
-                .handle_broadcast_message(context, link, message),
-            Message::Sync(message) => self.sync.handle_sync_message(context, link, message),
-            Message::Custody(message) => {
-                self.custody.handle_custody_message(context, link, message)
-            }
-            Message::Authority(message) => self
-                .authority
-                .handle_authority_message(context, link, message),
-            Message::Admission(message) => self
-                .admission
-                .handle_admission_message(context, link, message),
-            Message::Transfers(message) => self
-                .transfers
-                .handle_transfers_message(context, link, message),
-            Message::Names(message) => self.names.handle_names_message(context, link, message),
-            Message::Routing(message) => {
-                self.routing.handle_routing_message(context, link, message)
-            }
+            Message::Membership(message) => self.membership.handle_message(context, link, message),
+            Message::Broadcast(message) => self.broadcast.handle_message(context, link, message),
+            Message::Sync(message) => self.sync.handle_message(context, link, message),
+            Message::Custody(message) => self.custody.handle_message(context, link, message),
+            Message::Authority(message) => self.authority.handle_message(context, link, message),
+            Message::Admission(message) => self.admission.handle_message(context, link, message),
+            Message::Transfers(message) => self.transfers.handle_message(context, link, message),
+            Message::Names(message) => self.names.handle_message(context, link, message),
+            Message::Routing(message) => self.routing.handle_message(context, link, message),
         }
     }
 
@@ -180,9 +166,10 @@ impl Peer {
             RoutedContent::Endorsement(message) => self
                 .admission
                 .handle_endorsement_message(context, route, message),
-            RoutedContent::Moderation(message) => self
-                .moderation
-                .handle_moderation_message(context, route, message),
+            RoutedContent::Moderation(message) => {
+                self.moderation
+                    .handle_message(context, route.clone(), message)
+            }
             RoutedContent::Archive(message) => {
                 self.sync.handle_archive_message(context, route, message)
             }

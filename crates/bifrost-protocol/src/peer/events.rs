@@ -4,6 +4,7 @@ use crate::Peer;
 use crate::events::PeerEvent;
 use crate::message::membership::Probe;
 use crate::message::sync::HistoryQuery;
+use crate::runtime::Component;
 use crate::sync::HistoryScope;
 
 impl Peer {
@@ -15,71 +16,38 @@ impl Peer {
         }
     }
 
+    fn notify_components(&mut self, event: &PeerEvent) {
+        let context = &mut self.context;
+        self.broadcast.handle_peer_event(context, event);
+        self.membership.handle_peer_event(context, event);
+        self.sync.handle_peer_event(context, event);
+        self.names.handle_peer_event(context, event);
+        self.transfers.handle_peer_event(context, event);
+        self.routing.handle_peer_event(context, event);
+        self.restoration.handle_peer_event(context, event);
+        self.authority.handle_peer_event(context, event);
+        self.moderation.handle_peer_event(context, event);
+        self.custody.handle_peer_event(context, event);
+        self.authoring.handle_peer_event(context, event);
+        self.admission.handle_peer_event(context, event);
+    }
+
     fn route_event(&mut self, event: PeerEvent) {
         let context = &mut self.context;
         match event {
             PeerEvent::LinkOpened(link) | PeerEvent::LinkChanged(link)
                 if !context.links.contains_key(&link) => {}
-            PeerEvent::LinkOpened(link) => {
-                self.broadcast.add_broadcast_link(context, link);
-                self.sync.add_sync_link(context, link);
-                self.names.add_names_link(context, link);
-                self.transfers.add_transfers_link(context, link);
-                self.authority.add_authority_link(context, link);
-                self.moderation.offer_rejections(context, link);
-            }
             PeerEvent::LinkClosed(link) => {
-                self.broadcast.remove_broadcast_link(context, link);
-                self.sync.remove_sync_link(context, link);
-                context.limiter.remove_link(link);
-                self.names.remove_names_link(link);
-                self.transfers.remove_transfers_link(context, link);
-                self.routing.remove_routing_link(context, link);
-                self.authority.remove_authority_link(context, link);
-                self.moderation.remove_rejection_link(link);
-                self.custody.remove_custody_link(context, link);
-                self.admission.remove_admission_link(context, link);
+                self.notify_components(&event);
+                self.context.limiter.remove_link(link);
             }
-            PeerEvent::RolesChanged => {
-                self.broadcast.apply_roles_to_broadcast(context);
-                self.sync.apply_roles_to_sync(context);
-                self.names.apply_roles_to_names(context);
-                self.transfers.apply_roles_to_transfers(context);
-                self.moderation.offer_rejections_to_all(context);
-                self.custody.apply_roles_to_custody(context);
-                self.authoring.apply_roles_to_authoring(context);
-                self.admission.apply_roles_to_admission(context);
-            }
-            PeerEvent::LinkChanged(link) => {
-                self.broadcast.update_broadcast_link(context, link);
-                self.sync.update_sync_link(context, link);
-                self.transfers.update_transfers_link(context, link);
-                self.custody.update_custody_link(context, link);
-                self.admission.update_admission_link(context, link);
-            }
-            PeerEvent::Ready => {
-                self.broadcast.refresh_broadcast(context);
-                self.transfers.resume_transfers(context);
-                self.authority.upgrade_next_target(context);
-                self.custody.resume_custody(context);
-                self.authoring.resume_authoring(context);
-                self.admission.resume_admission(context);
-            }
-            PeerEvent::PeerReachable(ref peer) => {
-                self.authority.redeem_invite_at(context, peer);
-                self.admission.send_endorsement_requests(context);
-                self.admission.link_payable_member(context);
-                self.moderation.send_moderation_backlog(context, peer);
-                self.sync.send_archive_requests(context, peer);
-            }
-            PeerEvent::WinnerStaged(ref edit, position) => {
-                self.broadcast.handle_winner_for_broadcast(context, edit);
-                self.moderation.handle_winner_for_moderation(context, edit);
-                self.custody.handle_winner_for_custody(context, edit);
-                self.admission.handle_winner_for_admission(context, edit);
-                self.authoring
-                    .handle_winner_for_authoring(context, edit, position);
-            }
+            PeerEvent::LinkOpened(_)
+            | PeerEvent::LinkChanged(_)
+            | PeerEvent::Ready
+            | PeerEvent::RolesChanged
+            | PeerEvent::PeerReachable(_)
+            | PeerEvent::WinnerStaged(..)
+            | PeerEvent::InviteDistrusted => self.notify_components(&event),
             PeerEvent::ReviewFixSigned(fix, parent) => {
                 self.authoring
                     .track_own_edit(context, &fix, parent.as_ref());
@@ -88,10 +56,6 @@ impl Peer {
             PeerEvent::OwnEditDecided(key, id) => {
                 self.admission.cancel_admission(&id);
                 self.authoring.examine_own_edits(context, key);
-            }
-            PeerEvent::InviteDistrusted => {
-                self.broadcast.refresh_broadcast(context);
-                self.membership.replace_distrusted_neighbors(context);
             }
 
             PeerEvent::RoutedContentReceived(route, content) => {

@@ -16,7 +16,7 @@ use crate::moderation::Moderation;
 use crate::names::Names;
 use crate::restoration::Restoration;
 use crate::routing::Routing;
-use crate::runtime::{ComponentHost, Timer, create_host_continuation};
+use crate::runtime::{Component, ComponentHost, Timer, create_host_continuation};
 use crate::store::StoreError;
 use crate::sync::Synchronizer;
 use crate::transfers::Transfers;
@@ -65,17 +65,17 @@ impl Peer {
     fn start_components(&mut self) -> Result<(), StoreError> {
         let context = &mut self.context;
         context.update_store_archive();
-        self.authoring.start_authoring(context)?;
+        self.authoring.start(context)?;
         context.schedule_corruption_recovery();
-        self.restoration.start_restoration(context)?;
-        self.membership.start_membership(context)?;
-        self.broadcast.start_broadcast(context);
-        self.authority.start_authority(context)?;
-        self.names.start_names(context);
-        self.transfers.start_transfers(context)?;
-        self.custody.start_custody(context)?;
-        self.moderation.start_moderation(context)?;
-        self.sync.start_sync(context)?;
+        self.restoration.start(context)?;
+        self.membership.start(context)?;
+        self.broadcast.start(context)?;
+        self.authority.start(context)?;
+        self.names.start(context)?;
+        self.transfers.start(context)?;
+        self.custody.start(context)?;
+        self.moderation.start(context)?;
+        self.sync.start(context)?;
         self.route_events();
         Ok(())
     }
@@ -128,18 +128,18 @@ impl Peer {
             let context = &mut self.context;
             match timer {
                 Timer::Scheduler => self.handle_waiting_payloads(),
-                Timer::Membership(timer) => self.membership.handle_membership_timer(context, timer),
-                Timer::Broadcast(timer) => self.broadcast.handle_broadcast_timer(context, timer),
-                Timer::Sync(timer) => self.sync.handle_sync_timer(context, timer),
-                Timer::Restoration => self.restoration.advance_revalidation(context),
-                Timer::Custody(timer) => self.custody.handle_custody_timer(context, timer),
-                Timer::Authority(timer) => self.authority.handle_authority_timer(context, timer),
-                Timer::Admission(timer) => self.admission.handle_admission_timer(context, timer),
-                Timer::Transfers(timer) => self.transfers.handle_transfers_timer(context, timer),
-                Timer::Names(timer) => self.names.handle_names_timer(context, timer),
+                Timer::Membership(timer) => self.membership.handle_timer(context, timer),
+                Timer::Broadcast(timer) => self.broadcast.handle_timer(context, timer),
+                Timer::Sync(timer) => self.sync.handle_timer(context, timer),
+                Timer::Restoration => self.restoration.handle_timer(context, ()),
+                Timer::Custody(timer) => self.custody.handle_timer(context, timer),
+                Timer::Authority(timer) => self.authority.handle_timer(context, timer),
+                Timer::Admission(timer) => self.admission.handle_timer(context, timer),
+                Timer::Transfers(timer) => self.transfers.handle_timer(context, timer),
+                Timer::Names(timer) => self.names.handle_timer(context, timer),
                 Timer::CorruptionRecovery => context.recover_corrupt_winners(),
-                Timer::Moderation(timer) => self.moderation.handle_moderation_timer(context, timer),
-                Timer::Authoring(timer) => self.authoring.handle_authoring_timer(context, timer),
+                Timer::Moderation(timer) => self.moderation.handle_timer(context, timer),
+                Timer::Authoring(timer) => self.authoring.handle_timer(context, timer),
             }
             self.route_events();
         }

@@ -9,6 +9,7 @@
 mod tests;
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 pub use bifrost_catalog::principal_scan::{
@@ -24,8 +25,9 @@ use crate::catalog::Replacement;
 use crate::catalog::revalidation::{MAX_REMAINING_LOOKUP_COUNT, SUSPENSION_DURATION};
 use crate::catalog::revalidation_queue::{Examination, Scope};
 use crate::events::PeerEvent;
+use crate::message::Violation;
 pub use crate::message::voucher::{GenerationClaim, Voucher};
-use crate::runtime::{Callback, Timer};
+use crate::runtime::{Callback, Component, Timer};
 use crate::store::{StoreError, StoreReader, Table, WinnerVersion, visit_metadata};
 use crate::{Context, Instant};
 
@@ -60,9 +62,13 @@ enum Action {
     },
 }
 
-impl Restoration {
+impl Component for Restoration {
+    type Source = ();
+    type Message = Infallible;
+    type Timer = ();
+
     /// Resumes the tasks that the last run did not finish.
-    pub(crate) fn start_restoration(&mut self, context: &mut Context) -> Result<(), StoreError> {
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         let queue = &mut context.revalidation.queue;
         visit_metadata(
             &*context.reader,
@@ -80,6 +86,16 @@ impl Restoration {
         Ok(())
     }
 
+    fn handle_message(&mut self, _: &mut Context, _: (), _: Infallible) -> Result<(), Violation> {
+        Ok(())
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, _: ()) {
+        self.advance_revalidation(context);
+    }
+}
+
+impl Restoration {
     /// Starts the jobs that can start, and ends the revalidation if no work remains.
     pub(crate) fn advance_revalidation(&mut self, context: &mut Context) {
         if !context.is_revalidating() {

@@ -36,10 +36,7 @@ fn revoked_winner_is_replaced_by_its_parent_even_after_a_restart() {
     revoke_member_edits(&mut fixture.context);
 
     fixture.context.revalidation = Default::default();
-    fixture
-        .component
-        .start_restoration(&mut fixture.context)
-        .unwrap();
+    fixture.component.start(&mut fixture.context).unwrap();
     fixture.component.advance_revalidation(&mut fixture.context);
     fixture.run_until_idle();
 

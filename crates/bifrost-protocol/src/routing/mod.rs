@@ -9,6 +9,7 @@ mod tests;
 mod verification;
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 
 use bifrost_record::{PeerId, Signed, encode};
 use rand::RngExt;
@@ -23,6 +24,7 @@ use crate::message::routing::MAX_SEARCH_KEYS;
 pub use crate::message::routing::{Presence, RoutedContent, RoutingMessage, SearchTarget};
 use crate::message::source_route::check_hop_count;
 use crate::routes::{KnownRoute, PeerRoute};
+use crate::runtime::Component;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
 
@@ -84,8 +86,14 @@ impl Routing {
         context.metrics.add("searches", "started", 1);
         self.spread_search(context, None, nonce, &target, budget, &[]);
     }
+}
 
-    pub(crate) fn handle_routing_message(
+impl Component for Routing {
+    type Source = LinkId;
+    type Message = RoutingMessage;
+    type Timer = Infallible;
+
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -134,10 +142,16 @@ impl Routing {
         }
     }
 
-    pub(crate) fn remove_routing_link(&mut self, context: &mut Context, link: LinkId) {
-        context.routes.retain(|known| known.route.link != link);
-    }
+    fn handle_timer(&mut self, _: &mut Context, _: Infallible) {}
 
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        if let PeerEvent::LinkClosed(link) = *event {
+            context.routes.retain(|known| known.route.link != link);
+        }
+    }
+}
+
+impl Routing {
     fn handle_routed_content(
         &mut self,
         context: &mut Context,

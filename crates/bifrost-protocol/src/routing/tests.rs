@@ -14,7 +14,7 @@ fn deliver_messages(sender: &mut Fixture<Routing>, receiver: &mut Fixture<Routin
         if let Message::Routing(message) = message {
             receiver
                 .component
-                .handle_routing_message(&mut receiver.context, link, message)
+                .handle_message(&mut receiver.context, link, message)
                 .unwrap();
         }
     }
@@ -59,7 +59,7 @@ fn search_for_too_many_keys_is_a_violation() {
     assert!(
         fixture
             .component
-            .handle_routing_message(&mut fixture.context, link, search)
+            .handle_message(&mut fixture.context, link, search)
             .is_err()
     );
 }
@@ -81,7 +81,7 @@ fn relay_forwards_only_valid_signatures() {
             RoutedContent::Moderation(ModerationMessage::Submit(Box::new(edit))),
         ] {
             let route = SourceRoute::new(vec![destination.0]);
-            let result = relay.component.handle_routing_message(
+            let result = relay.component.handle_message(
                 &mut relay.context,
                 source,
                 RoutingMessage::Forward { route, content },

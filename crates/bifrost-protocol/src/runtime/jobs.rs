@@ -4,6 +4,7 @@
 
 use std::any::{Any, TypeId};
 
+use super::Component;
 use crate::events::PeerEvent;
 use crate::{Context, Output};
 
@@ -30,7 +31,7 @@ impl Job {
     }
 }
 
-fn create_continuation<C: Any>(
+fn create_continuation<C: Component>(
     finish: impl FnOnce(&mut C, &mut Context) + Send + 'static,
 ) -> Continuation {
     Box::new(move |host| {
@@ -44,7 +45,7 @@ fn create_continuation<C: Any>(
 
 impl Context {
     /// Runs `compute` off the driver's thread, then `finish` on the component `C` with its result.
-    pub(crate) fn spawn_job<C: Any, T: Send + 'static>(
+    pub(crate) fn spawn_job<C: Component, T: Send + 'static>(
         &mut self,
         compute: impl FnOnce() -> T + Send + 'static,
         finish: impl FnOnce(&mut C, &mut Self, T) + Send + 'static,
@@ -71,7 +72,7 @@ impl Context {
 
     /// Runs `finish` on the component `C` once all writes staged so far are on disk; never within
     /// this call.
-    pub(crate) fn defer_until_durable<C: Any>(
+    pub(crate) fn defer_until_durable<C: Component>(
         &mut self,
         finish: impl FnOnce(&mut C, &mut Self) + Send + 'static,
     ) {
@@ -101,7 +102,9 @@ pub(crate) struct Callback<T>(Box<dyn FnOnce(T) -> Continuation + Send>);
 
 impl<T: Send + 'static> Callback<T> {
     /// Returns a callback that runs `finish` on the component `C`.
-    pub fn new<C: Any>(finish: impl FnOnce(&mut C, &mut Context, T) + Send + 'static) -> Self {
+    pub fn new<C: Component>(
+        finish: impl FnOnce(&mut C, &mut Context, T) + Send + 'static,
+    ) -> Self {
         Self(Box::new(|result| {
             create_continuation(|component, context| finish(component, context, result))
         }))

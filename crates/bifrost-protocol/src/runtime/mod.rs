@@ -1,10 +1,12 @@
 //! Timers, jobs, staged writes and outputs.
 
+mod component;
 mod io;
 mod jobs;
 mod timers;
 mod writes;
 
+pub(crate) use self::component::Component;
 pub use self::io::{Channel, CloseReason, Event, Input, LinkId, Output};
 pub(crate) use self::jobs::{Callback, ComponentHost, Continuation, create_host_continuation};
 pub use self::jobs::{Job, JobResult};

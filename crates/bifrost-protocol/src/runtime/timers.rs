@@ -6,6 +6,7 @@ use bifrost_record::EditId;
 
 use crate::message::broadcast::Tag;
 use crate::message::transfers::ReporterKey;
+use crate::requests::RequestTable;
 use crate::{Context, LinkId};
 
 /// A timer of one of the components.
@@ -40,6 +41,18 @@ impl Context {
             .is_none_or(|deadline| deadline > self.now + delay)
         {
             self.set_timer(timer, delay);
+        }
+    }
+
+    /// Sets `timer` to the next deadline of `requests`.
+    pub(crate) fn schedule_expiry<K: Ord + Copy, T>(
+        &mut self,
+        timer: Timer,
+        requests: &RequestTable<K, T>,
+    ) {
+        match requests.get_next_deadline() {
+            Some(deadline) => self.timers.set(timer, deadline),
+            None => self.timers.cancel(timer),
         }
     }
 

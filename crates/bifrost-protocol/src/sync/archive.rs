@@ -86,7 +86,7 @@ impl Synchronizer {
     }
 
     /// Sends the open requests to `peer`, if it is a moderator to which there is a route.
-    pub(crate) fn send_archive_requests(&mut self, context: &mut Context, peer: &PeerId) {
+    pub(super) fn send_archive_requests(&mut self, context: &mut Context, peer: &PeerId) {
         let route = context.find_route(peer);
         let Some(route) = route.filter(|_| context.roles.is_moderator(peer)) else {
             return;

@@ -46,12 +46,13 @@ use bifrost_record::PeerId;
 
 pub use crate::config::SyncConfig;
 pub use crate::context::REQUIRED_PARTNER_COUNT;
+use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::sync::DiskState;
 pub use crate::message::sync::{
     ArchiveMessage, Greeting, HistoryQuery, Load, RemainingRequest, SyncMessage, VersionsRequest,
 };
-use crate::runtime::{SyncTimer, Timer};
+use crate::runtime::{Component, SyncTimer, Timer};
 use crate::store::StoreError;
 use crate::{Channel, Context, Instant, LinkId};
 pub use changes::make_checkpoint;
@@ -120,8 +121,12 @@ struct SyncLink {
     requests: VecDeque<requests::OutstandingRequest>,
 }
 
-impl Synchronizer {
-    pub(crate) fn start_sync(&mut self, context: &mut Context) -> Result<(), StoreError> {
+impl Component for Synchronizer {
+    type Source = LinkId;
+    type Message = SyncMessage;
+    type Timer = SyncTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.greetings.process_id = (context.now.0 ^ context.unix_ms) as u32;
         self.load_checkpoint(context);
         self.check_disk_marker(context);
@@ -130,7 +135,7 @@ impl Synchronizer {
         Ok(())
     }
 
-    pub(crate) fn handle_sync_message(
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -164,7 +169,7 @@ impl Synchronizer {
         Ok(())
     }
 
-    pub(crate) fn handle_sync_timer(&mut self, context: &mut Context, timer: SyncTimer) {
+    fn handle_timer(&mut self, context: &mut Context, timer: SyncTimer) {
         match timer {
             SyncTimer::Schedule => {
                 self.test_access_link_if_stalled(context);
@@ -189,7 +194,26 @@ impl Synchronizer {
         }
     }
 
-    pub(crate) fn add_sync_link(&mut self, context: &mut Context, link: LinkId) {
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkOpened(link) => self.add_sync_link(context, link),
+            PeerEvent::LinkChanged(link) => self.update_sync_link(context, link),
+            PeerEvent::LinkClosed(link) => self.remove_sync_link(context, link),
+            PeerEvent::RolesChanged => {
+                self.start_backfill(context);
+                for link in self.links.keys().copied().collect::<Vec<_>>() {
+                    self.retry_refused_edits(context, link);
+                }
+                context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
+            }
+            PeerEvent::PeerReachable(ref peer) => self.send_archive_requests(context, peer),
+            _ => {}
+        }
+    }
+}
+
+impl Synchronizer {
+    fn add_sync_link(&mut self, context: &mut Context, link: LinkId) {
         let Some(peer) = context.links.get(&link).map(|state| state.peer) else {
             return;
         };
@@ -227,7 +251,7 @@ impl Synchronizer {
         context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
-    pub(crate) fn remove_sync_link(&mut self, context: &mut Context, link: LinkId) {
+    fn remove_sync_link(&mut self, context: &mut Context, link: LinkId) {
         self.drop_queued_requests(link);
         self.claims.remove_link(link);
         let Some(state) = self.links.remove(&link) else {
@@ -254,14 +278,6 @@ impl Synchronizer {
             for state in self.links.values_mut() {
                 state.schedule.is_pull_due = true;
             }
-        }
-        context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
-    }
-
-    pub(crate) fn apply_roles_to_sync(&mut self, context: &mut Context) {
-        self.start_backfill(context);
-        for link in self.links.keys().copied().collect::<Vec<_>>() {
-            self.retry_refused_edits(context, link);
         }
         context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }

@@ -10,9 +10,9 @@ use rand::RngExt;
 use super::pull::{Pull, PullError, PullId, Scope};
 use super::requests::RequestError;
 use super::{SyncLink, SyncTimer, Synchronizer, Timer};
-use crate::backoff::Backoff;
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::events::PeerEvent;
+use crate::requests::Backoff;
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant, LinkId};
 

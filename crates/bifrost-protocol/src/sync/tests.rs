@@ -14,7 +14,7 @@ fn start_peer(key_seed: u8, neighbor: u8) -> Fixture<Synchronizer> {
     let Fixture { component, context } = &mut fixture;
     (context.status.is_ready, context.status.has_been_ready) = (false, false);
     context.status.has_had_neighbor = key_seed != OWNER;
-    component.start_sync(context).unwrap();
+    component.start(context).unwrap();
     component.add_sync_link(context, link);
     let state = context.links.get_mut(&link).unwrap();
     state.are_roles_reconciled = true;
@@ -39,7 +39,7 @@ fn run_for_minute(
         let Fixture { component, context } = member;
         context.now = context.now + Duration::from_millis(100);
         while let Some(Timer::Sync(timer)) = context.timers.pop_expired(context.now) {
-            component.handle_sync_timer(context, timer);
+            component.handle_timer(context, timer);
         }
     }
     member.run_until_idle();
@@ -51,7 +51,7 @@ fn deliver_messages(sender: &mut Fixture<Synchronizer>, receiver: &mut Fixture<S
         if let Message::Sync(message) = message {
             receiver
                 .component
-                .handle_sync_message(&mut receiver.context, link, message)
+                .handle_message(&mut receiver.context, link, message)
                 .unwrap();
         }
     }

@@ -46,12 +46,13 @@ use bifrost_record::PeerId;
 pub use self::connections::TorrentConnection;
 pub use self::hosts::HostIdentity;
 pub use self::log::{CreditedGuest, MAX_TRANSFERS_PER_BATCH, RecordTransfersError};
+use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::transfers::{
     ConnectionProbe, FetchAnswer, FetchRequest, Introduction, KeyPrefix, ReportMessage,
     ReporterKey, RoutedReportMessage, TransfersMessage, Walk, WalkPurpose,
 };
-use crate::runtime::{Timer, TransfersTimer};
+use crate::runtime::{Component, Timer, TransfersTimer};
 use crate::store::StoreError;
 use crate::{Context, Instant, LinkId};
 
@@ -78,12 +79,6 @@ pub(crate) struct Transfers {
 }
 
 impl Transfers {
-    pub(crate) fn start_transfers(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        self.load_transfer_log(context)?;
-        self.load_stored_reports(context);
-        Ok(())
-    }
-
     /// All stored reports are loaded, so this peer knows which versions it holds.
     fn finish_loading_reports(&mut self, context: &mut Context) {
         self.storage.is_loaded = true;
@@ -95,8 +90,20 @@ impl Transfers {
             self.add_transfers_link(context, link);
         }
     }
+}
 
-    pub(crate) fn handle_transfers_message(
+impl Component for Transfers {
+    type Source = LinkId;
+    type Message = TransfersMessage;
+    type Timer = TransfersTimer;
+
+    fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.load_transfer_log(context)?;
+        self.load_stored_reports(context);
+        Ok(())
+    }
+
+    fn handle_message(
         &mut self,
         context: &mut Context,
         link: LinkId,
@@ -120,7 +127,7 @@ impl Transfers {
         Ok(())
     }
 
-    pub(crate) fn handle_transfers_timer(&mut self, context: &mut Context, timer: TransfersTimer) {
+    fn handle_timer(&mut self, context: &mut Context, timer: TransfersTimer) {
         match timer {
             TransfersTimer::Publish => self.publish_own_report(context),
             TransfersTimer::Replicate => self.replicate_own_report(context),
@@ -136,7 +143,28 @@ impl Transfers {
         }
     }
 
-    pub(crate) fn add_transfers_link(&mut self, context: &mut Context, link: LinkId) {
+    fn handle_peer_event(&mut self, context: &mut Context, event: &PeerEvent) {
+        match *event {
+            PeerEvent::LinkOpened(link) => self.add_transfers_link(context, link),
+            PeerEvent::LinkChanged(link)
+                if (context.links.get(&link)).is_some_and(|state| !state.is_responsive) =>
+            {
+                self.reroute_walks(context, link)
+            }
+            PeerEvent::LinkClosed(link) => {
+                self.reroute_walks(context, link);
+                self.remove_relay_link(context, link);
+                self.connections.observed_addresses.remove(&link);
+            }
+            PeerEvent::Ready => self.resume_transfers(context),
+            PeerEvent::RolesChanged => self.apply_roles_to_transfers(context),
+            _ => {}
+        }
+    }
+}
+
+impl Transfers {
+    fn add_transfers_link(&mut self, context: &mut Context, link: LinkId) {
         self.add_host_link(context, link);
         self.schedule_relay_announcement(context);
         self.resume_redirected_fetches(context, link);
@@ -148,18 +176,6 @@ impl Transfers {
             self.run_due_lookups(context);
             self.start_recovery(context);
         }
-    }
-
-    pub(crate) fn update_transfers_link(&mut self, context: &mut Context, link: LinkId) {
-        if (context.links.get(&link)).is_some_and(|state| !state.is_responsive) {
-            self.reroute_walks(context, link);
-        }
-    }
-
-    pub(crate) fn remove_transfers_link(&mut self, context: &mut Context, link: LinkId) {
-        self.reroute_walks(context, link);
-        self.remove_relay_link(context, link);
-        self.connections.observed_addresses.remove(&link);
     }
 
     fn is_neighbor_trusted(&self, context: &Context, link: LinkId) -> bool {

@@ -7,8 +7,8 @@ use bifrost_reputation::ReportVersion;
 
 use super::storage::PreparedReport;
 use super::{Transfers, TransfersTimer};
-use crate::backoff::Backoff;
 use crate::message::transfers::{Walk, WalkPurpose};
+use crate::requests::Backoff;
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant};

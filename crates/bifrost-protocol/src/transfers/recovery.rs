@@ -59,7 +59,7 @@ impl Transfers {
     }
 
     /// Starts the lead before publication, once this peer is ready and has had a neighbor.
-    pub(crate) fn resume_transfers(&mut self, context: &mut Context) {
+    pub(super) fn resume_transfers(&mut self, context: &mut Context) {
         if !self.is_gossip_started || !context.is_ready() || self.recovery.started_at.is_some() {
             return;
         }

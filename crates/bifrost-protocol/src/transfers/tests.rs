@@ -7,7 +7,7 @@ use crate::fixture::{Fixture, GUEST, MEMBER, create_identity};
 fn start_with_download(downloaded_bytes: u64) -> (Fixture<Transfers>, PeerId) {
     let mut fixture = Fixture::new(MEMBER, Transfers::default());
     let Fixture { component, context } = &mut fixture;
-    component.start_transfers(context).unwrap();
+    component.start(context).unwrap();
     let partner = create_identity(GUEST).peer_id();
     let transfer = Transfer {
         partner,
@@ -44,7 +44,7 @@ fn spent_bytes_stay_spent_after_a_restart() {
         Some(PeerEvent::CreditSpent)
     ));
 
-    Transfers::default().start_transfers(&mut context).unwrap();
+    Transfers::default().start(&mut context).unwrap();
     assert!(!context.try_spend_received_bytes(&partner, 600));
     assert!(context.try_spend_received_bytes(&partner, 400));
 }

@@ -55,7 +55,7 @@ impl Transfers {
     }
 
     /// Stops the flows through blocked uploaders, and restores those through unblocked ones.
-    pub(crate) fn apply_roles_to_transfers(&mut self, context: &mut Context) {
+    pub(super) fn apply_roles_to_transfers(&mut self, context: &mut Context) {
         for uploader in self.uploaders.values().copied().collect::<Vec<_>>() {
             self.apply_role_to_uploader(context, &uploader);
         }
