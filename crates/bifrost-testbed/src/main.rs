@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufWriter};
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -171,6 +171,9 @@ struct ReplayArguments {
     /// Add no delay, loss or rate limit between shards, because the real network has the model's
     #[arg(long, requires = "shard")]
     real_delays: bool,
+    /// Read descriptions and post altered records FACTOR times less often, for a shard with few peers
+    #[arg(long, value_name = "FACTOR", default_value = "1")]
+    check_interval_factor: NonZeroU32,
 }
 
 fn main() -> ExitCode {
@@ -307,6 +310,7 @@ async fn run_replay(arguments: ReplayArguments) -> Result<ExitCode> {
         rollback_timeout: rollback_s.map_or(defaults.rollback_timeout, Duration::from_secs),
         settle_timeout: settle_s.map_or(defaults.settle_timeout, Duration::from_secs),
         leaks_member_invite: arguments.leak_member_invite,
+        check_interval_factor: arguments.check_interval_factor,
         hostile_command: arguments
             .hostile_command
             .unwrap_or_default()

@@ -10,6 +10,7 @@ mod sampler;
 pub mod shard;
 
 use std::collections::{BTreeMap, HashSet};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub struct ReplayOptions {
     pub leaks_member_invite: bool,
     /// The longest wait for that rollback and for convergence after it.
     pub rollback_timeout: Duration,
+    /// Multiplies the intervals between sampled reads and between altered records.
+    pub check_interval_factor: NonZeroU32,
 }
 
 impl ReplayOptions {
@@ -66,6 +69,7 @@ impl ReplayOptions {
             hostile_command: Vec::new(),
             leaks_member_invite: false,
             rollback_timeout: Duration::from_secs(600),
+            check_interval_factor: NonZeroU32::MIN,
         }
     }
 

@@ -147,7 +147,7 @@ impl Replay {
     /// Reads a recently edited video at a random ready peer, until the trace is over.
     pub(super) async fn read_periodically(self: Arc<Self>) {
         while !self.is_trace_over() {
-            sleep(SAMPLE_READ_INTERVAL).await;
+            sleep(SAMPLE_READ_INTERVAL * self.options.check_interval_factor.get()).await;
             let video = {
                 let videos = &self.observations.lock().edited_videos;
                 videos[videos.len().saturating_sub(RECENT_EDIT_COUNT)..]

@@ -21,7 +21,7 @@ pub(super) const PROBE_KIND_COUNT: usize = 7;
 impl Replay {
     pub(super) async fn probe_periodically(self: Arc<Self>) {
         for index in 1.. {
-            sleep(PROBE_INTERVAL).await;
+            sleep(PROBE_INTERVAL * self.options.check_interval_factor.get()).await;
             if self.is_trace_over() {
                 return;
             }
