@@ -64,7 +64,7 @@ pub enum BroadcastMessage {
 /// The first bytes of an edit's signature, which name it before it is unpacked.
 ///
 /// A collision can only hide an announcement, and anti-entropy then delivers the edit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tag(pub [u8; 4]);
 
 impl Tag {
