@@ -24,7 +24,7 @@ pub enum Finding {
         relation: Relation,
     },
     Reapplication {
-        /// A word that neither its parent nor its original has.
+        /// A word that neither its parent nor its original has in that field.
         foreign_word: Option<String>,
     },
 }
@@ -75,7 +75,10 @@ impl Finding {
     fn compare_words(edit: &HistoryEntry, original: &HistoryEntry, parent: &HistoryEntry) -> Self {
         let known_words = &list_words(Some(original)) | &list_words(Some(parent));
         let foreign_words = &list_words(Some(edit)) - &known_words;
-        let foreign_word = foreign_words.into_iter().min().map(str::to_owned);
+        let foreign_word = foreign_words
+            .into_iter()
+            .min()
+            .map(|(_, word)| word.to_owned());
         Self::Reapplication { foreign_word }
     }
 
@@ -254,16 +257,20 @@ pub(super) fn check_changes(index: &Index, verdict: &mut Verdict) {
     }
 }
 
-/// Lists the runs of ASCII letters and digits, and each other letter.
-fn list_words(edit: Option<&HistoryEntry>) -> HashSet<&str> {
-    let texts = (edit.iter().map(|edit| &edit.description))
-        .flat_map(|text| text.tags.iter().chain([&text.title, &text.synopsis]));
-    let words = texts.flat_map(|text| {
-        (text.split(|character: char| !character.is_ascii_alphanumeric())).chain(
-            text.matches(|character: char| !character.is_ascii() && character.is_alphabetic()),
-        )
+/// Lists the runs of ASCII letters and digits, and each other letter, with the name of the field.
+fn list_words(edit: Option<&HistoryEntry>) -> HashSet<(&'static str, &str)> {
+    let texts = (edit.iter().map(|edit| &edit.description)).flat_map(|text| {
+        let tags = text.tags.iter().map(|tag| ("tags", tag));
+        tags.chain([("title", &text.title), ("synopsis", &text.synopsis)])
     });
-    words.filter(|word| !word.is_empty()).collect()
+    let words = texts.flat_map(|(field, text)| {
+        let letters =
+            text.matches(|character: char| !character.is_ascii() && character.is_alphabetic());
+        (text.split(|character: char| !character.is_ascii_alphanumeric()))
+            .chain(letters)
+            .map(move |word| (field, word))
+    });
+    words.filter(|(_, word)| !word.is_empty()).collect()
 }
 
 #[cfg(test)]
@@ -273,12 +280,13 @@ mod tests {
     use super::*;
 
     /// Each edit is its id, which is also its rank and its author, its parent, its original and its
-    /// title. The last one wins.
+    /// title, in which `#` starts a tag. The last one wins.
     fn build_lineage(edits: &[(&str, Option<&str>, Option<&str>, &str)]) -> Lineage {
         let entries = edits.iter().map(|(id, parent, original, title)| {
+            let texts = Vec::from_iter(title.split('#'));
             let entry = json!({
                 "edit_id": id, "version": id, "author": id, "parent": parent, "original": original,
-                "title": title, "tags": [], "synopsis": "",
+                "title": texts[0], "tags": texts[1..], "synopsis": "",
             });
             HistoryEntry::deserialize(entry).unwrap()
         });
@@ -314,6 +322,27 @@ mod tests {
                 expected,
                 "{later_edits:?}"
             );
+        }
+    }
+
+    #[test]
+    fn same_word_in_another_field_neither_fakes_nor_hides_a_loss() {
+        for (base, edit, winner, expected) in [
+            ("a #during", "a", "a during", Relation::InText),
+            ("a", "a #during", "a during", Relation::Lost),
+            (
+                "during #during",
+                "during",
+                "during b #during",
+                Relation::Lost,
+            ),
+        ] {
+            let lineage = build_lineage(&[
+                ("1", None, None, base),
+                ("2", Some("1"), None, edit),
+                ("3", Some("1"), None, winner),
+            ]);
+            assert_eq!(lineage.find_relation("2", None), expected, "{edit}");
         }
     }
 
