@@ -29,6 +29,8 @@ pub(crate) enum PeerEvent {
     /// The edit is staged as a winner, at this position in the store.
     /// A bulk download causes one for each record.
     WinnerStaged(VerifiedEdit, u64),
+    /// This peer signed the edit for an import. Its `WinnerStaged` follows.
+    ImportSigned(EditId),
     /// This peer has signed, on the given parent, the fix that applies an accepted edit.
     ReviewFixSigned(VerifiedEdit, Option<VerifiedEdit>),
     /// A review decision on the own edit with this change id is staged.

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_record::{EditId, Rank, VerifiedEdit};
+use bifrost_record::{Body, EditId, Rank, VerifiedEdit};
 
 use crate::store::StoreReader;
 
 /// Limit on the ancestors that are read or fetched for one video: about 4 MB of [`Node`]s.
 pub(super) const MAX_ANCESTOR_COUNT: usize = 16_384;
+/// Limit on the text of the ancestors that is fetched or compared for one video.
+pub(super) const MAX_TEXT_BYTES: usize = 1 << 20;
 
 /// The part of an edit that decides descent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +23,9 @@ pub(super) struct Node {
 #[derive(Clone, Default)]
 pub(super) struct FetchedHistory {
     pub nodes: BTreeMap<EditId, Node>,
+    /// The bodies of the first `nodes` to arrive, and their size, up to [`MAX_TEXT_BYTES`].
+    bodies: BTreeMap<EditId, Body>,
+    text_bytes: usize,
     /// The parents of own edits, with their text.
     pub bases: BTreeMap<EditId, VerifiedEdit>,
     /// Whether further requests are pointless for now.
@@ -52,6 +57,32 @@ impl From<&VerifiedEdit> for Node {
             original: edit.original(),
         }
     }
+}
+
+impl FetchedHistory {
+    /// Returns whether a request may still bring the parent of `child`.
+    pub fn can_fetch_parent(&self, child: &Node) -> bool {
+        !self.is_exhausted && child.parent.is_some_and(|id| !self.nodes.contains_key(&id))
+    }
+
+    pub fn add_versions(&mut self, versions: &[VerifiedEdit]) {
+        if self.nodes.len() >= MAX_ANCESTOR_COUNT {
+            return;
+        }
+        for edit in versions {
+            if self.nodes.insert(edit.id(), edit.into()).is_none()
+                && self.text_bytes < MAX_TEXT_BYTES
+            {
+                self.text_bytes += count_text_bytes(&edit.body);
+                self.bodies.insert(edit.id(), edit.body.clone());
+            }
+        }
+    }
+}
+
+pub(super) fn count_text_bytes(body: &Body) -> usize {
+    let texts = body.tags.iter().chain([&body.title, &body.synopsis]);
+    texts.map(String::len).sum()
 }
 
 impl<'a> Ancestry<'a> {
@@ -101,6 +132,20 @@ impl<'a> Ancestry<'a> {
             }
         }
         None
+    }
+
+    /// Lists the winner and its known ancestors that outrank `min_rank`, in descending rank.
+    pub fn list_ancestors(&mut self, min_rank: Option<Rank>) -> Vec<Node> {
+        let nodes = (0..).map_while(|index| self.get_ancestor(index));
+        nodes
+            .take_while(|node| Some(node.rank) > min_rank)
+            .collect()
+    }
+
+    pub fn read_body(&self, id: &EditId) -> Option<Body> {
+        let fetched_base = self.fetched.bases.get(id).map(|edit| &edit.body);
+        (self.fetched.bodies.get(id).or(fetched_base).cloned())
+            .or_else(|| Some(self.reader.get_edit(id).ok()??.body.clone()))
     }
 
     fn get_ancestor(&mut self, index: usize) -> Option<Node> {

@@ -10,6 +10,7 @@ use bifrost_record::{
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
 use super::own_edit::OwnEdit;
 use super::rebase::{Plan, Rebase};
+use super::reverts::{MissingText, RevertFinder};
 use super::table::{Entry, State, read_examined_rank};
 use crate::errors::ConflictCause;
 use crate::store::{StoreError, StoreReader};
@@ -67,29 +68,12 @@ struct Transition<'a> {
     has_reapplication: bool,
     ancestry: Ancestry<'a>,
     rebase: Rebase<'a>,
+    reverts: RevertFinder<'a>,
 }
 
 impl From<StoreError> for ExaminationError {
     fn from(error: StoreError) -> Self {
         Self::Store(error)
-    }
-}
-
-impl Transition<'_> {
-    /// Returns whether `own` stays in conflict even if it would merge now: its reapplication would
-    /// replace a revert or a deletion whose author has not seen it. A revocation permits another
-    /// attempt, and so does a parent that lost too and may have been reapplied since.
-    fn keeps_overlap(&mut self, own: &OwnEdit) -> bool {
-        matches!(own.entry.state, State::Conflict(ConflictCause::Overlap(_)))
-            && self.previous.is_some()
-            && !own.is_included_in(self.winner)
-            && own.parent.as_ref().is_none_or(|parent| {
-                let is_sibling = |node: &Node| node.parent == Some(parent.id());
-                matches!(
-                    self.ancestry.find_ancestor(parent.rank(), is_sibling),
-                    Descent::Found(_)
-                )
-            })
     }
 }
 
@@ -174,6 +158,7 @@ impl Examiner<'_> {
             has_reapplication,
             ancestry,
             rebase: Rebase::new(self.reader, self.roles, winner),
+            reverts: RevertFinder::new(winner),
         }
     }
 
@@ -304,7 +289,7 @@ impl Examiner<'_> {
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
                 false if reapplications.contains(&node.rank.id) => {
-                    self.resolve_reapplied_state(own, node.rank, later_edits, transition)
+                    self.resolve_reapplied_state(own, node.rank, later_edits, transition)?
                 }
                 false => make_applied(node.rank),
             });
@@ -337,8 +322,7 @@ impl Examiner<'_> {
                 child: Box::new(child),
                 min_rank: Box::new(previous.map_or(*rank, |previous| *previous.rank())),
             },
-            (None, _) if transition.keeps_overlap(own) => return Ok(state.clone()),
-            (None, _) => return Ok(transition.rebase.add_edit(own, previous, later_edits, &[])),
+            (None, _) => return self.rebase_edit(own, previous, later_edits, &[], transition),
         };
         if !self.fetched.is_exhausted {
             Err(error)
@@ -359,8 +343,9 @@ impl Examiner<'_> {
         witness: Rank,
         later_edits: &[OwnEdit],
         transition: &mut Transition<'_>,
-    ) -> State {
-        let lost_ids = self.list_lost_ancestors(own, &mut transition.ancestry);
+    ) -> Result<State, ExaminationError> {
+        let is_foreign = |edit: &VerifiedEdit| edit.author() != self.author;
+        let lost_ids = self.list_lost_ancestors(own, &mut transition.ancestry, is_foreign);
         let mut is_concurrent = false;
         for id in &lost_ids {
             let is_match = |node: &Node| node.original == Some(*id);
@@ -371,24 +356,66 @@ impl Examiner<'_> {
             if own.is_included_in(transition.winner) {
                 continue;
             }
-            match self.reader.get_edit(&node.rank.id).ok().flatten() {
-                Some(version) if own.is_included_in(&version) => {}
-                Some(_) => {
-                    return transition
-                        .rebase
-                        .add_edit(own, None, later_edits, &lost_ids);
-                }
-                None => return State::Conflict(ConflictCause::MissingHistory),
+            let read_edit = |id: EditId| self.reader.get_edit(&id).ok()?;
+            let Some(version) = read_edit(node.rank.id) else {
+                return Ok(State::Conflict(ConflictCause::MissingHistory));
+            };
+            // Whatever its parent already lacked, the reapplication has not removed.
+            let is_intact = own.is_included_in(&version)
+                || (node.parent.and_then(read_edit))
+                    .is_some_and(|parent| own.is_remainder_included(&parent, &version));
+            if !is_intact {
+                return self.rebase_edit(own, None, later_edits, &lost_ids, transition);
             }
         }
-        State::Applied {
+        Ok(State::Applied {
             witness,
             is_concurrent,
-        }
+        })
     }
 
-    /// Lists the change ids of other authors' ancestors of `own` that are none of the winner.
-    fn list_lost_ancestors(&self, own: &OwnEdit, ancestry: &mut Ancestry<'_>) -> Vec<EditId> {
+    /// Calls [`Rebase::add_edit`], and reports an overlap with each revert that `own` is concurrent to.
+    fn rebase_edit(
+        &self,
+        own: &OwnEdit,
+        successor: Option<&VerifiedEdit>,
+        later_edits: &[OwnEdit],
+        lost_ids: &[EditId],
+        transition: &mut Transition<'_>,
+    ) -> Result<State, ExaminationError> {
+        let Transition {
+            ancestry,
+            rebase,
+            reverts,
+            ..
+        } = transition;
+        rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
+            let fork_rank = (ancestry.find_common_ancestor(*own.get_last_attempt().rank()))
+                .or(own.parent.as_ref().map(|parent| *parent.rank()));
+            let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
+            let mut versions = ancestry.list_ancestors(fork_rank);
+            versions.retain(|node| {
+                node.original.is_none_or(|id| !known_ids.contains(&id))
+                    && !own.entry.reapplications.contains(&node.rank.id)
+            });
+            match reverts.find_overlaps(ancestry, &versions, current, merged) {
+                Ok(fields) => Ok((!fields.is_empty()).then_some(ConflictCause::Overlap(fields))),
+                Err(MissingText::Parent(child)) if self.fetched.can_fetch_parent(&child) => {
+                    let min_rank = Box::new(fork_rank.unwrap_or(own.entry.rank));
+                    Err(ExaminationError::MissingAncestors { child, min_rank })
+                }
+                Err(_) => Ok(Some(ConflictCause::MissingHistory)),
+            }
+        })
+    }
+
+    /// Lists the change ids of the selected ancestors of `own` that are none of the winner.
+    fn list_lost_ancestors(
+        &self,
+        own: &OwnEdit,
+        ancestry: &mut Ancestry<'_>,
+        is_selected: impl Fn(&VerifiedEdit) -> bool,
+    ) -> Vec<EditId> {
         let read_parent = |edit: &VerifiedEdit| self.reader.get_edit(&edit.parent()?).ok()?;
         std::iter::successors(own.parent.clone(), read_parent)
             .take(MAX_LOST_ANCESTOR_COUNT)
@@ -396,7 +423,7 @@ impl Examiner<'_> {
                 let descent = ancestry.find_ancestor(edit.rank(), |node| node.rank == *edit.rank());
                 !matches!(descent, Descent::Found(_))
             })
-            .filter(|edit| edit.author() != self.author)
+            .filter(is_selected)
             .map(|edit| edit.get_change_id())
             .collect()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bifrost_record::{Rank, Validity, VerifiedEdit, VideoKey};
 use rand::RngExt;
 
-use super::ancestry::{FetchedHistory, MAX_ANCESTOR_COUNT, Node};
+use super::ancestry::{FetchedHistory, Node};
 use super::examination::{Examination, ExaminationError, Examiner};
 use super::rebase::Plan;
 use super::table::{State, make_examined_rank_write};
@@ -172,10 +172,7 @@ impl Authoring {
             move |this: &mut Self, context, versions: Vec<VerifiedEdit>| {
                 this.finish_fetch(context, key, |fetched| {
                     let was_missing = !fetched.nodes.contains_key(&id);
-                    if fetched.nodes.len() < MAX_ANCESTOR_COUNT {
-                        (fetched.nodes)
-                            .extend(versions.iter().map(|edit| (edit.id(), edit.into())));
-                    }
+                    fetched.add_versions(&versions);
                     was_missing && fetched.nodes.contains_key(&id)
                 });
             },

@@ -10,6 +10,7 @@ mod execution;
 mod outcome;
 mod own_edit;
 mod rebase;
+mod reverts;
 mod schedule;
 mod submit;
 mod table;
@@ -45,11 +46,17 @@ pub(crate) struct Authoring {
     checkpoint: Option<Checkpoint>,
     /// The winners since the checkpoint was written.
     winner_count: u32,
+    /// The last imported edit, until it is staged. Other own winners can come from a lost disk.
+    imported_id: Option<EditId>,
     schedule: Schedule,
     is_job_running: bool,
 }
 
 impl Authoring {
+    pub(crate) fn expect_import(&mut self, id: EditId) {
+        self.imported_id = Some(id);
+    }
+
     pub(crate) fn get_outcome_reader(&self, context: &Context) -> OutcomeReader {
         OutcomeReader {
             reader: context.reader.clone(),
@@ -164,7 +171,6 @@ impl Authoring {
         position: u64,
     ) {
         let key = winner.key();
-        let is_own = winner.author() == context.peer_id() && winner.original().is_none();
         if context.is_ready() && self.is_first_import(context, winner) {
             self.start_tracking(context, position, true);
         }
@@ -186,16 +192,15 @@ impl Authoring {
             );
         }
         // An import builds on the previous winner, so it affects only edits that have an entry.
-        let is_just_signed = is_own
-            && winner.endorsement.is_none()
+        let is_new_import = self.imported_id.take() == Some(winner.id())
             && winner.generation() == winner.signed_generation();
-        if !context.is_ready() || !is_just_signed && !self.schedule.has_capacity() {
+        if !context.is_ready() || !is_new_import && !self.schedule.has_capacity() {
             if !self.schedule.has_backlog() {
                 let after_position = previous_position;
                 (self.schedule).add_scan(Scan::Changes { after_position });
             }
-        } else if checkpoint.has_imports && !is_just_signed
-            || (!is_just_signed || winner.parent().is_some() || winner.generation() > 0)
+        } else if checkpoint.has_imports && !is_new_import
+            || (!is_new_import || winner.parent().is_some() || winner.generation() > 0)
                 && read_examined_rank(&*context.reader, key) != Ok(None)
         {
             self.examine_own_edits(context, key);

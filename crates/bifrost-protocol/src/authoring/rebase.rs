@@ -8,6 +8,7 @@ use bifrost_record::{
     remove_undone_changes,
 };
 
+use super::examination::ExaminationError;
 use super::own_edit::OwnEdit;
 use super::table::State;
 use crate::errors::ConflictCause;
@@ -76,32 +77,34 @@ impl<'a> Rebase<'a> {
 
     /// Returns the state of `own`, from which the winner does not descend. `successor` is a version
     /// that had its change. Reapplications of its ancestors `lost_ids` count as no successors.
+    /// `check_reverts` gets the body before and after a merge without conflicts.
     pub fn add_edit(
         &mut self,
         own: &OwnEdit,
         successor: Option<&VerifiedEdit>,
         later_edits: &[OwnEdit],
         lost_ids: &[EditId],
-    ) -> State {
+        check_reverts: impl FnOnce(&Body, &Body) -> Result<Option<ConflictCause>, ExaminationError>,
+    ) -> Result<State, ExaminationError> {
         let edit = &own.edit;
         let is_chained = self.chain_end.is_some() && edit.parent() == self.chain_end;
         if is_chained {
             self.chain_end = Some(edit.id());
         }
         let Some(base) = own.get_base() else {
-            return State::Conflict(ConflictCause::MissingHistory);
+            return Ok(State::Conflict(ConflictCause::MissingHistory));
         };
         if own.is_protection_missing(self.winner) {
-            return State::Conflict(ConflictCause::Protection);
+            return Ok(State::Conflict(ConflictCause::Protection));
         }
         let body = self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
         let current = (self.plan.as_ref()).map_or(&self.winner.body, |plan| &plan.body);
         let is_included = is_change_included(&base, &body, current);
         if is_included && self.plan.is_none() {
-            return State::Applied {
+            return Ok(State::Applied {
                 witness: *self.winner.rank(),
                 is_concurrent: !body.has_equal_text(&base),
-            };
+            });
         }
         let merge = merge_bodies(&base, &body, current);
         let attempt_count = own.entry.reapplications.len();
@@ -112,16 +115,18 @@ impl<'a> Rebase<'a> {
         let needs_review =
             self.winner.is_protected() || self.roles.is_blocked(Target::GuestAllowance);
         if !is_included && !merge.conflicts.is_empty() {
-            return State::Conflict(ConflictCause::Overlap(merge.conflicts));
+            return Ok(State::Conflict(ConflictCause::Overlap(merge.conflicts)));
         } else if edit.is_protected() && !self.winner.is_protected() {
-            return State::Conflict(ConflictCause::Protection);
+            return Ok(State::Conflict(ConflictCause::Protection));
         } else if own.decision.is_some() && needs_review {
             // Moderators decide on each change only once.
-            return State::Conflict(ConflictCause::Unauthorized);
+            return Ok(State::Conflict(ConflictCause::Unauthorized));
         } else if own.entry.state == State::Conflict(ConflictCause::Attack) {
-            return own.entry.state.clone();
+            return Ok(own.entry.state.clone());
         } else if attempt_count >= MAX_REAPPLICATION_COUNT {
-            return State::Conflict(ConflictCause::Contention);
+            return Ok(State::Conflict(ConflictCause::Contention));
+        } else if !is_included && let Some(cause) = check_reverts(current, &merge.body)? {
+            return Ok(State::Conflict(cause));
         }
         match &mut self.plan {
             Some(plan) if is_chained && plan.kind == kind => {
@@ -145,7 +150,7 @@ impl<'a> Rebase<'a> {
                 });
             }
         }
-        State::Waiting
+        Ok(State::Waiting)
     }
 
     /// Returns the text of `own` without the parts that a successor undid, or that its author

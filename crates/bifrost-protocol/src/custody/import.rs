@@ -173,6 +173,7 @@ impl Custody {
                 edit.video()
             )));
         }
+        context.push_event(PeerEvent::ImportSigned(edit.id()));
         // A batch is staged whole, even if it takes the store past its budget.
         if !(should_push && super::retained::is_in_catalog(&context.publish_edit(&edit))) {
             context.stage_winner(&edit);

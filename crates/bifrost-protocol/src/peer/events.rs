@@ -53,6 +53,7 @@ impl Peer {
                     .track_own_edit(context, &fix, parent.as_ref());
                 self.custody.submit_signed_edit(context, &fix);
             }
+            PeerEvent::ImportSigned(id) => self.authoring.expect_import(id),
             PeerEvent::OwnEditDecided(key, id) => {
                 self.admission.cancel_admission(&id);
                 self.authoring.examine_own_edits(context, key);

@@ -1,6 +1,6 @@
 //! No saved change vanishes silently, and no generation hides the loss of an edit.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use super::checks::{AuditReport, Timelines};
 use super::lineage::{Lineage, get_words, has_word};
@@ -73,6 +73,7 @@ fn removes_word(lineage: &Lineage, other: &Version, edit: &Version, word: &u64) 
         attempt.get_rank() > edit.get_rank()
             && [Some(attempt.get_signed_id()), attempt.original.as_deref()]
                 .contains(&Some(other.get_signed_id()))
+            && !(attempt.original.is_some() && is_unseen_revert(lineage, other, edit, word))
     };
     (other.original.as_ref()).is_none_or(|id| lineage.get_edit(&edit.video, id).is_none())
         && !has_word(get_words(other), word)
@@ -81,6 +82,18 @@ fn removes_word(lineage: &Lineage, other: &Version, edit: &Version, word: &u64) 
                 .get_parent_words(other)
                 .is_some_and(|words| has_word(words, word)))
         && lineage.list_video_edits(&edit.video).any(is_later_attempt)
+}
+
+/// Returns whether `edit` restored `word`, and the parent of `other` has had it since before its
+/// removal. The author of `other` has then seen the word, but not the revert.
+fn is_unseen_revert(lineage: &Lineage, other: &Version, edit: &Version, word: &u64) -> bool {
+    let list_ancestors = |version: &Version| {
+        let get_parent = |child: &Version| lineage.get_edit(&child.video, child.parent.as_ref()?);
+        std::iter::successors(get_parent(version), move |child| get_parent(child))
+    };
+    let ancestor_ids: HashSet<_> = list_ancestors(edit).map(Version::get_signed_id).collect();
+    (list_ancestors(other).take_while(|ancestor| has_word(get_words(ancestor), word)))
+        .any(|ancestor| ancestor_ids.contains(ancestor.get_signed_id()))
 }
 
 /// A generation follows a revocation, and the final winner ranks at least as high as each unrevoked

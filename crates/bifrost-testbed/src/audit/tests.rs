@@ -288,6 +288,36 @@ fn missing_change_is_reported_unless_it_is_listed_or_a_reader_removed_it() {
 }
 
 #[test]
+fn reapplication_over_an_unseen_revert_is_reported() {
+    // Edit 4 reverts edit 3. Edit 5 reapplies edit 2, which replaces the restored word.
+    for (parent, expected_rules) in [(1, &["change_lost"][..]), (4, &[])] {
+        let reapplication = Version {
+            author: "author2".into(),
+            original: Some("id2".into()),
+            ..create_edit(5, 4, &[2])
+        };
+        let history =
+            [(1, 0, 1), (2, parent, 2), (3, 1, 3), (4, 3, 1)].map(|(number, parent, word)| {
+                Fact::HistoryEntry {
+                    version: create_edit(number, parent, &[word]),
+                }
+            });
+        let outcome = Fact::Outcome {
+            edit_id: "id4".into(),
+            outcome: "changed".into(),
+            is_listed: false,
+        };
+        let facts = (history.into_iter()).chain([
+            Fact::FinalWinner {
+                version: reapplication,
+            },
+            outcome,
+        ]);
+        assert_violations(&Vec::from_iter(facts.map(|fact| (4, fact))), expected_rules);
+    }
+}
+
+#[test]
 fn reapplication_of_foreign_text_or_of_another_authors_edit_is_reported() {
     for (words, author, expected_rules) in [
         ([1, 2], "author1", &[][..]),

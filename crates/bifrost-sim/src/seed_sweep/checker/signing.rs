@@ -196,6 +196,8 @@ fn find_reapplication_problem(
         Some("lacks a header of its original or its parent")
     } else if !Difference::compute(ledger, copy).0.is_subset(&own_changes) {
         Some("makes a change that its author did not make")
+    } else if replaces_revert(ledger, copy, parent, original) {
+        Some("repeats a change that was reverted, although its author saw neither")
     } else if edit.is_fix() && !(original.edit.is_fix() && parent.is_protected)
         || matches!(edit.header.payload.basis, Basis::ProtectedFix { .. })
         || copy.is_protected != parent.is_protected
@@ -204,6 +206,26 @@ fn find_reapplication_problem(
     } else {
         None
     }
+}
+
+/// Returns whether an ancestor of the reapplication `copy`, concurrent to its `original`, made one
+/// of the same changes. `parent` lacks that change, so a version in between reverted it.
+fn replaces_revert(
+    ledger: &Ledger,
+    copy: &EditCopy,
+    parent: &EditCopy,
+    original: &EditCopy,
+) -> bool {
+    let known_ids = BTreeSet::from_iter(
+        (ledger.list_ancestors(Some(original))).map(|ancestor| ancestor.edit.get_change_id()),
+    );
+    let changes = Difference::compute(ledger, copy).0;
+    (ledger.list_ancestors(Some(parent)))
+        .filter(|other| !known_ids.contains(&other.edit.get_change_id()))
+        .filter(|other| {
+            other.edit.author() != copy.edit.author() || other.edit.original().is_none()
+        })
+        .any(|other| !Difference::compute(ledger, other).0.is_disjoint(&changes))
 }
 
 /// Only a review replaces a revoked endorsement.

@@ -148,6 +148,37 @@ fn conflict_does_not_replace_a_later_revert_or_deletion() {
 }
 
 #[test]
+fn edit_that_is_first_examined_after_a_revert_does_not_replace_it() {
+    let changes: [fn(&mut Body, &str); 4] = [
+        |body, word| body.title = word.to_owned(),
+        |body, word| body.synopsis += word,
+        |body, _| body.tags.push("same tag".to_owned()),
+        |body, word| (body.title, body.deleted) = (word.to_owned(), word == "Right"),
+    ];
+    for (change, has_lost_parent) in changes
+        .into_iter()
+        .flat_map(|change| [(change, false), (change, true)])
+    {
+        let mut simulation = start_partition(2);
+        let base = get_body(&simulation, 6);
+        let parent = has_lost_parent.then(|| add_tag(&mut simulation, 3, "noir"));
+        let loser = change_body(&mut simulation, 2, |body| change(body, "Left"));
+        change_body(&mut simulation, 6, |body| change(body, "Right"));
+        let revert = change_body(&mut simulation, 7, |body| *body = base);
+        heal_partition(&mut simulation);
+        let cause = get_report(&simulation, &loser).conflict;
+        assert!(
+            matches!(cause, Some(ConflictCause::Overlap(_))),
+            "{cause:?}"
+        );
+        assert_eq!(get_outcome(&simulation, &revert), Outcome::Included);
+        if let Some(parent) = parent {
+            assert_eq!(get_outcome(&simulation, &parent), Outcome::Reapplied);
+        }
+    }
+}
+
+#[test]
 fn chain_of_own_edits_is_reapplied_as_one_edit() {
     let mut simulation = start_partition(3);
     let mut edits = Vec::from_iter(

@@ -291,16 +291,16 @@ fn change_that_the_lower_of_two_successors_undid_is_not_reapplied() {
 }
 
 #[test]
-fn tag_removal_survives_a_deletion_and_a_reapplication_that_restores_the_tag() {
+fn lost_creation_does_not_replace_the_deletion_of_a_concurrent_one() {
     let mut simulation = start_community(SimulationConfig::with_members(13, 3));
     simulation.partition(&[vec![0], vec![1, AUTHOR]]);
     let mut body = make_body("First");
     body.tags.push("mistake".to_owned());
     let request = EditRequest::new(make_video(0), body.into());
-    (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
+    let creation = (simulation.call(1, |peer| peer.submit_edit(request))).unwrap();
     simulation.run_for(seconds(60));
     simulation.stop(1);
-    let edit = change_body(&mut simulation, AUTHOR, |body| {
+    change_body(&mut simulation, AUTHOR, |body| {
         body.tags.retain(|tag| tag != "mistake")
     });
     // This concurrent text lacks the tag too, so the removal needs no reapplication yet.
@@ -316,10 +316,9 @@ fn tag_removal_survives_a_deletion_and_a_reapplication_that_restores_the_tag() {
     simulation.run_for(seconds(5));
     simulation.start(1);
     simulation.run_for(seconds(120));
-    let body = get_body(&simulation, 0);
-    assert_eq!(body.title, "First");
-    assert_eq!(body.tags, edit.body.tags);
-    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    assert!(get_body(&simulation, 0).deleted);
+    assert_eq!(get_outcome(&simulation, &creation), Outcome::Conflict);
+    assert_eq!(sum_counter(&simulation, "reapplications", "signed"), 0);
 }
 
 #[test]
@@ -342,4 +341,24 @@ fn tag_removal_survives_the_later_reapplication_of_the_edit_that_added_the_tag()
     assert_eq!(sum_counter(&simulation, "reapplications", "signed"), 3);
     assert_eq!(get_outcome(&simulation, &correction), Outcome::Reapplied);
     assert_eq!(get_outcome(&simulation, &addition), Outcome::Changed);
+}
+
+#[test]
+fn import_that_loses_to_an_own_edit_from_a_lost_disk_is_reapplied() {
+    let mut simulation = start_community(SimulationConfig::with_members(15, 8).with_catalog(1));
+    let snapshot = simulation.take_snapshot(AUTHOR);
+    simulation.partition(&[vec![0, 1, AUTHOR, 3], vec![4, 5, 6, 7]]);
+    for tag in ["first", "second"] {
+        add_tag(&mut simulation, AUTHOR, tag);
+    }
+    simulation.kill(AUTHOR);
+    simulation.restore(AUTHOR, &snapshot);
+    simulation.partition(&[vec![0, 1, 3], vec![AUTHOR, 4, 5, 6, 7]]);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(60));
+    import_title(&mut simulation, "Imported");
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    let body = get_body(&simulation, 0);
+    assert_eq!((&*body.title, body.tags.len()), ("Imported", 4));
 }

@@ -1,0 +1,172 @@
+//! Finds the reverts that a reapplication would replace.
+//!
+//! A three-way merge cannot distinguish reverted text from unchanged text. So the result of a merge
+//! is also compared with each concurrent change that the winner no longer has.
+
+use std::collections::{BTreeMap, btree_map};
+
+use bifrost_record::{
+    Body, EditId, Field, VerifiedEdit, is_change_included, merge_bodies, remove_undone_changes,
+};
+
+use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
+
+/// Computes the [`Revert`] of each ancestor of one winner at most once.
+pub(super) struct RevertFinder<'a> {
+    winner: &'a VerifiedEdit,
+    reverts: BTreeMap<EditId, Option<Revert>>,
+    compared_bytes: usize,
+}
+
+/// The reason why [`RevertFinder::find_overlaps`] has no result.
+pub(super) enum MissingText {
+    /// The body of this version's parent is neither stored nor fetched.
+    Parent(Box<Node>),
+    /// The versions together exceed [`MAX_TEXT_BYTES`].
+    OverLimit,
+}
+
+/// The part of one version's change that the winner has reverted.
+struct Revert {
+    /// The body of that version.
+    before: Body,
+    /// `before` without the reverted part.
+    after: Body,
+}
+
+impl Revert {
+    /// Returns `None` if `winner` has reverted no part of the change from `parent` to `version`.
+    fn compute(parent: &Body, version: &Body, winner: &Body) -> Option<Self> {
+        let after = match version.deleted == winner.deleted {
+            true => remove_undone_changes(parent, version, winner),
+            false => winner.clone(),
+        };
+        (!after.has_equal_text(version)).then(|| Self {
+            before: version.clone(),
+            after,
+        })
+    }
+
+    /// Returns whether the change from `current` to `merged` overlaps this revert in `field`.
+    fn is_overlapped(&self, field: Field, current: &Body, merged: &Body) -> bool {
+        let [before, after, current, merged] =
+            [&self.before, &self.after, current, merged].map(|body| extract_field(body, field));
+        // An insertion overlaps neither a set of tags nor the revert of a whole deletion.
+        let has_positions = field != Field::Tags && !self.before.deleted;
+        let is_intact = |body: &Body| {
+            is_change_included(&before, &after, body)
+                && (!has_positions || merge_bodies(&after, &before, body).conflicts.is_empty())
+        };
+        (before != after && current != merged && !is_intact(&merged))
+            && (is_intact(&current) || !is_change_included(&before, &current, &merged))
+    }
+}
+
+impl<'a> RevertFinder<'a> {
+    pub fn new(winner: &'a VerifiedEdit) -> Self {
+        Self {
+            winner,
+            reverts: BTreeMap::new(),
+            compared_bytes: 0,
+        }
+    }
+
+    /// Lists the fields in which the change from `current` to `merged` overlaps the revert of one of
+    /// `versions`, which are ancestors of the winner.
+    pub fn find_overlaps(
+        &mut self,
+        ancestry: &Ancestry<'_>,
+        versions: &[Node],
+        current: &Body,
+        merged: &Body,
+    ) -> Result<Vec<Field>, MissingText> {
+        // The winner has not reverted its own change.
+        for node in (versions.iter()).filter(|node| node.rank != *self.winner.rank()) {
+            if let btree_map::Entry::Vacant(entry) = self.reverts.entry(node.rank.id) {
+                let body = (ancestry.read_body(&node.rank.id))
+                    .filter(|_| self.compared_bytes < MAX_TEXT_BYTES)
+                    .ok_or(MissingText::OverLimit)?;
+                self.compared_bytes += count_text_bytes(&body);
+                let parent = match &node.parent {
+                    Some(id) => ancestry.read_body(id),
+                    None => Some(Body::absent()),
+                };
+                let parent = parent.ok_or_else(|| MissingText::Parent(Box::new(*node)))?;
+                entry.insert(Revert::compute(&parent, &body, &self.winner.body));
+            }
+        }
+        let reverts =
+            (versions.iter()).filter_map(|node| self.reverts.get(&node.rank.id)?.as_ref());
+        Ok(list_overlapped_fields(reverts, current, merged))
+    }
+}
+
+fn list_overlapped_fields<'a>(
+    mut reverts: impl Iterator<Item = &'a Revert> + Clone,
+    current: &Body,
+    merged: &Body,
+) -> Vec<Field> {
+    if current.deleted != merged.deleted {
+        return Vec::from_iter(reverts.next().map(|_| Field::Deleted));
+    }
+    let mut fields = vec![Field::Title, Field::Tags, Field::Synopsis];
+    fields.retain(|field| {
+        (reverts.clone()).any(|revert| revert.is_overlapped(*field, current, merged))
+    });
+    fields
+}
+
+/// Returns a body that has only `field` of `body`.
+fn extract_field(body: &Body, field: Field) -> Body {
+    let mut result = Body::default();
+    match field {
+        Field::Title => result.title.clone_from(&body.title),
+        Field::Tags => result.tags.clone_from(&body.tags),
+        Field::Synopsis => result.synopsis.clone_from(&body.synopsis),
+        Field::Deleted => {}
+    }
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Words that start with `#` are tags, and the others are the synopsis. `""` is a deletion.
+    fn parse_body(text: &str) -> Body {
+        let (tags, words): (Vec<_>, Vec<_>) =
+            (text.split_whitespace().map(str::to_owned)).partition(|word| word.starts_with('#'));
+        Body {
+            tags,
+            synopsis: words.join(" "),
+            deleted: text.is_empty(),
+            ..Body::default()
+        }
+    }
+
+    #[test]
+    fn only_a_change_of_reverted_text_overlaps() {
+        use Field::*;
+        for (texts, expected_field) in [
+            (["a b c", "a X c", "a b c", "a Y c"], Some(Synopsis)),
+            (["a b c", "a X c", "a b c", "a X c"], Some(Synopsis)),
+            (["a b c", "a b c X", "a b c", "a b c Y"], Some(Synopsis)),
+            (["a b c", "X b Z", "a b Z", "Y b Z"], Some(Synopsis)),
+            (["a b c", "X b c", "a b c", "a b Y"], None),
+            (["a b c", "X b c", "X b c", "Y b c"], None),
+            (["a", "a #x", "a", "a #x"], Some(Tags)),
+            (["a #x", "a", "a #x", "a"], Some(Tags)),
+            (["a", "a #x", "a", "a #y"], None),
+            (["a b", "", "a b", "a Y"], Some(Synopsis)),
+            (["a b", "", "a b", "a b Y #y"], None),
+            (["a b", "", "a b", ""], Some(Deleted)),
+            (["a b", "a X", "a b", ""], Some(Deleted)),
+            (["", "X", "", "Y"], Some(Deleted)),
+        ] {
+            let [parent, version, winner, merged] = texts.map(parse_body);
+            let revert = Revert::compute(&parent, &version, &winner);
+            let fields = list_overlapped_fields(revert.iter(), &winner, &merged);
+            assert_eq!(fields, expected_field.as_slice(), "{texts:?}");
+        }
+    }
+}
