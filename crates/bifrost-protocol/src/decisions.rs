@@ -1,6 +1,10 @@
 //! Reads the review decisions that the `moderation` component stores. All holders and endorsers obey them.
 
-use bifrost_record::{EditId, Rank, Signed, VerifiedEdit, decode};
+use std::ops::Range;
+
+use bifrost_record::{
+    EditId, PeerId, Rank, RevocationCommand, RoleTable, Signed, Target, VerifiedEdit, decode,
+};
 
 use crate::Context;
 use crate::message::IdPrefix64;
@@ -15,9 +19,39 @@ pub(crate) fn make_review_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
     [&[prefix], suffix].concat()
 }
 
-/// Returns the decision on the edit `change_id` and its reapplications.
+/// Lists each key that the owner has rolled back, with the dates of its revoked rejections.
+pub(crate) fn list_rolled_back_periods(
+    roles: &RoleTable,
+) -> impl Iterator<Item = (PeerId, Range<u64>)> {
+    roles.list_revocations().filter_map(|status| {
+        let revocation = status.revocation;
+        let RevocationCommand::Rollback { since_ms, .. } = revocation.command else {
+            return None;
+        };
+        let until_ms = status.until_ms.filter(|_| {
+            status.is_complete
+                && revocation.issuer == roles.get_owner()
+                && matches!(revocation.target, Target::Key(_) | Target::Appointment(_))
+        })?;
+        Some((
+            roles.list_target_keys(revocation.target).pop_first()?,
+            since_ms..until_ms,
+        ))
+    })
+}
+
+/// An acceptance is never revoked itself: a rollback covers the fix or endorsement that it published.
+pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) -> bool {
+    decision.accepted_as.is_none()
+        && list_rolled_back_periods(roles).any(|(key, period_ms)| {
+            key == decision.moderator && period_ms.contains(&decision.timestamp_ms)
+        })
+}
+
+/// Returns the decision on the edit `change_id` and its reapplications, unless it is revoked.
 pub(crate) fn read_review_decision(
     reader: &dyn StoreReader,
+    roles: &RoleTable,
     change_id: &EditId,
 ) -> Result<Option<ReviewDecision>, StoreError> {
     let value = reader.get_metadata(
@@ -25,7 +59,8 @@ pub(crate) fn read_review_decision(
         &make_review_key(DECISION_PREFIX, &change_id.0),
     )?;
     let signed = value.and_then(|value| decode::<Signed<ReviewDecision>>(&value).ok());
-    Ok(signed.map(|signed| signed.payload))
+    Ok((signed.map(|signed| signed.payload))
+        .filter(|decision| !is_decision_revoked(roles, decision)))
 }
 
 /// Returns the decision on the edit whose id starts with `id_prefix`.
@@ -46,18 +81,20 @@ impl Context {
         id: &EditId,
     ) -> Result<Option<ReviewDecision>, StoreError> {
         let change_id = (self.reader.get_edit(id)?).map_or(*id, |edit| edit.get_change_id());
-        read_review_decision(&*self.reader, &change_id)
+        read_review_decision(&*self.reader, &self.roles, &change_id)
     }
 
     /// Returns whether a moderator rejected `edit` or its original.
     pub(crate) fn is_rejected(&self, edit: &VerifiedEdit) -> bool {
-        let decision = read_review_decision(&*self.reader, &edit.get_change_id());
+        let decision = read_review_decision(&*self.reader, &self.roles, &edit.get_change_id());
         matches!(decision, Ok(Some(decision)) if decision.accepted_as.is_none())
     }
 
     /// Sends the decision on `id`, and returns whether there is one.
     pub(crate) fn answer_with_decision(&mut self, route: &PeerRoute, id: &IdPrefix64) -> bool {
-        let Ok(Some(decision)) = read_signed_decision(&*self.reader, id) else {
+        let Some(decision) = (read_signed_decision(&*self.reader, id).ok().flatten())
+            .filter(|signed| !is_decision_revoked(&self.roles, &signed.payload))
+        else {
             return false;
         };
         self.send_routed(

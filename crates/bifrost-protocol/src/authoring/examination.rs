@@ -201,7 +201,7 @@ impl Examiner<'_> {
                 edit.original().is_none() && edit.header.payload.authority != Authority::Unnamed
             });
             if let Some(edit) = edit {
-                let mut own = OwnEdit::load(self.reader, edit, entry)?;
+                let mut own = OwnEdit::load(self.reader, self.roles, edit, entry)?;
                 let fetched_base = own.edit.parent().and_then(|id| self.fetched.bases.get(&id));
                 own.parent = own.parent.or(fetched_base.cloned());
                 edits.push(own);

@@ -72,7 +72,12 @@ impl OutcomeReader {
         let (reader, key, id) = (&*self.reader, edit.key(), edit.get_change_id());
         let examined_rank = read_examined_rank(reader, key)?.flatten();
         let original = reader.get_edit(&id)?.unwrap_or_else(|| edit.clone());
-        let own = OwnEdit::load(reader, original, Entry::read(reader, key, &id)?)?;
+        let own = OwnEdit::load(
+            reader,
+            &self.roles,
+            original,
+            Entry::read(reader, key, &id)?,
+        )?;
         let reapplied_as = own.entry.reapplications.last().copied();
         let state = (own.check_admission(&self.roles)).unwrap_or_else(|| own.entry.state.clone());
         let is_included = winner.is_some_and(|winner| own.is_included_in(winner));

@@ -25,20 +25,21 @@ pub(super) struct OwnEdit {
 impl OwnEdit {
     pub fn load(
         reader: &dyn StoreReader,
+        roles: &RoleTable,
         edit: VerifiedEdit,
         stored_entry: Option<Entry>,
     ) -> Result<Self, StoreError> {
         let entry = (stored_entry.clone()).unwrap_or_else(|| Entry::new(edit.key(), *edit.rank()));
         let read_edit = |id| reader.get_edit(&id).ok()?;
         let last_reapplication = entry.reapplications.last().copied().and_then(read_edit);
-        let mut decision = read_review_decision(reader, &edit.get_change_id())?;
+        let mut decision = read_review_decision(reader, roles, &edit.get_change_id())?;
         if let (None, Some(attempt)) = (&decision, &last_reapplication) {
             // The original of a shared reapplication may since have been reapplied without this edit.
             let original_id = attempt.get_change_id();
             let original_entry = Entry::read(reader, edit.key(), &original_id)?;
             if original_entry.is_none_or(|other| other.reapplications.last() == Some(&attempt.id()))
             {
-                decision = read_review_decision(reader, &original_id)?;
+                decision = read_review_decision(reader, roles, &original_id)?;
             }
         }
         Ok(Self {

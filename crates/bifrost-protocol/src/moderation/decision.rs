@@ -11,7 +11,8 @@ use bifrost_record::{
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
-    DECISION_PREFIX, is_plausible_successor, make_review_key, read_review_decision,
+    DECISION_PREFIX, is_decision_revoked, is_plausible_successor, make_review_key,
+    read_review_decision,
 };
 use crate::errors::{CommandError, ConflictCause};
 use crate::events::PeerEvent;
@@ -59,12 +60,13 @@ impl Moderation {
         let change_id = self.find_queued_change(id).unwrap_or(*id);
         let edit = match self.read_queued_edit(context, &shorten_id(&change_id))? {
             Some(edit) => Some(edit).filter(|edit| edit.get_change_id() == change_id),
-            None => self.read_rejected_edit(context, id)?,
+            None => (self.read_decided_edit(context, id)?).filter(|edit| context.is_rejected(edit)),
         };
         edit.ok_or_else(|| CommandError::NotFound(format!("edit {id} is not in the review queue")))
     }
 
-    fn read_rejected_edit(
+    /// Returns the edit `id`, or its reapplication if that was rejected in its stead.
+    pub(super) fn read_decided_edit(
         &self,
         context: &Context,
         id: &EditId,
@@ -72,7 +74,7 @@ impl Moderation {
         let value = (context.reader)
             .get_metadata(Table::Review, &make_review_key(REAPPLICATION_PREFIX, &id.0))?;
         let id = value.and_then(|value| decode(&value).ok()).unwrap_or(*id);
-        Ok((context.reader.get_edit(&id)?).filter(|edit| context.is_rejected(edit)))
+        context.reader.get_edit(&id)
     }
 
     /// Without `input`, the decision is a rejection. Otherwise this also publishes the text.
@@ -98,7 +100,7 @@ impl Moderation {
             accepted_as: (input.map(|input| self.publish_accepted_edit(context, &edit, input)))
                 .transpose()?,
             reason: reason.to_owned(),
-            timestamp_ms: context.unix_ms,
+            timestamp_ms: context.get_signing_context().timestamp_ms,
         };
         let signed = context
             .identity
@@ -239,11 +241,11 @@ impl Moderation {
             if decision.accepted_as.is_none() {
                 // The rejection may be a mistake.
                 context.write(Write::Retain { edit: edit.clone() });
-                if edit.id() != id {
-                    let key = make_review_key(REAPPLICATION_PREFIX, &id.0);
-                    context.write_metadata(Table::Review, &key, Some(encode(&edit.id())));
-                }
             }
+        }
+        if let Some(edit) = edit.filter(|edit| decision.accepted_as.is_none() && edit.id() != id) {
+            let key = make_review_key(REAPPLICATION_PREFIX, &id.0);
+            context.write_metadata(Table::Review, &key, Some(encode(&edit.id())));
         }
         context.write_metadata(
             Table::Review,
@@ -252,13 +254,21 @@ impl Moderation {
         );
         self.remove_from_review_queue(context, &id);
         self.remove_submission(context, &id);
-        if let Some(edit) = edit.filter(|edit| edit.author() == context.peer_id()) {
+        if let Some(edit) = edit {
+            self.report_own_decision(context, edit);
+        }
+        Ok(())
+    }
+
+    /// Reports that the decision on `edit` has changed, if this peer is its author.
+    pub(super) fn report_own_decision(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        if edit.author() == context.peer_id() {
+            let id = edit.get_change_id();
             context.push_event(PeerEvent::OwnEditDecided(edit.key(), id));
             context.defer_until_durable(move |_: &mut Self, context| {
                 context.emit(Event::EditStatusChanged(id))
             });
         }
-        Ok(())
     }
 
     pub(super) fn send_recent_decisions(&mut self, context: &mut Context, peer: &PeerId) {
@@ -290,11 +300,13 @@ impl Moderation {
         is_replicated: bool,
     ) -> Result<bool, Violation> {
         let (id, decision) = (signed.payload.edit, &signed.payload);
-        if !context.roles.is_moderator(&decision.moderator) || !context.store.is_accepting_writes()
+        if !context.roles.is_moderator(&decision.moderator)
+            || is_decision_revoked(&context.roles, decision)
+            || !context.store.is_accepting_writes()
         {
             return Ok(false);
         }
-        if let Ok(Some(stored)) = read_review_decision(&*context.reader, &id)
+        if let Ok(Some(stored)) = read_review_decision(&*context.reader, &context.roles, &id)
             && stored.get_precedence() >= decision.get_precedence()
         {
             return Ok(stored == *decision);

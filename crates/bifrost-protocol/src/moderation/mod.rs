@@ -17,6 +17,7 @@ mod decision;
 mod log;
 mod rejections;
 mod review;
+mod revoked_rejections;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,7 @@ pub(crate) struct Moderation {
     submissions: submission::SubmissionState,
     decisions: decision::DecisionState,
     rejections: rejections::RejectionSet,
+    applied_periods: revoked_rejections::AppliedPeriods,
 }
 
 impl Component for Moderation {
@@ -57,6 +59,7 @@ impl Component for Moderation {
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.load_rejections(context)?;
         self.load_review_queue(context)?;
+        self.apply_rolled_back_periods(context);
         self.load_own_proposals(context)
     }
 
@@ -100,7 +103,10 @@ impl Component for Moderation {
         match *event {
             PeerEvent::LinkOpened(link) => self.offer_rejections(context, link),
             PeerEvent::LinkClosed(link) => self.remove_rejection_link(link),
-            PeerEvent::RolesChanged => self.offer_rejections_to_all(context),
+            PeerEvent::RolesChanged => {
+                self.apply_rolled_back_periods(context);
+                self.offer_rejections_to_all(context);
+            }
             PeerEvent::PeerReachable(ref peer) => self.send_moderation_backlog(context, peer),
             PeerEvent::WinnerStaged(ref edit, _) => {
                 self.remove_from_review_queue(context, &edit.get_change_id())

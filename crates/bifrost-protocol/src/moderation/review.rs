@@ -249,7 +249,7 @@ impl Moderation {
         let id = edit.get_change_id();
         let is_new = self.has_review_capacity(context, &id, &edit.author())
             && context.roles.is_reviewable(edit)
-            && read_review_decision(&*context.reader, &id) == Ok(None)
+            && read_review_decision(&*context.reader, &context.roles, &id) == Ok(None)
             && context.reader.get_winner(edit.key()).is_ok_and(|winner| {
                 // An outranked pending edit may have been endorsed. A proposal cannot have been.
                 winner.is_none_or(|winner| winner.rank() < edit.rank() || edit.is_protected())

@@ -71,7 +71,7 @@ impl Moderation {
             || (self.find_submission(&edit.get_change_id()))
                 .is_some_and(|rank| rank >= *edit.rank())
             || matches!(
-                read_review_decision(&*context.reader, &edit.get_change_id()),
+                read_review_decision(&*context.reader, &context.roles, &edit.get_change_id()),
                 Ok(Some(_))
             )
         {

@@ -5,6 +5,7 @@ use bifrost_protocol::authority::CommandError;
 use bifrost_record::{Field, Target};
 
 use super::merging::{add_tag, get_body, get_outcome, set_title};
+use super::rollback::{make_rollback, start_rollback};
 use super::*;
 
 fn decide_review(
@@ -131,4 +132,44 @@ fn accepting_without_the_base_version_is_refused() {
         decide_review(&mut simulation, 1, &proposal, true),
         Err(expected_error)
     );
+}
+
+#[test]
+fn rollback_of_a_moderator_returns_its_rejections_to_review_until_it_is_undone() {
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 3, 6, 0).with_catalog(1));
+    set_title(&mut simulation, 0, "Protected");
+    let [earlier, later] =
+        [(3, "noir"), (4, "1940s")].map(|(index, tag)| add_tag(&mut simulation, index, tag));
+    simulation.run_for(seconds(20));
+    decide_review(&mut simulation, 1, &earlier, false).unwrap();
+    let since_ms = bifrost_sim::START_UNIX_MS + simulation.get_time().as_millis() as u64;
+    decide_review(&mut simulation, 1, &later, false).unwrap();
+    let assert_state = |simulation: &mut Simulation, is_waiting: bool| {
+        simulation.run_for(seconds(30));
+        assert_eq!(get_outcome(simulation, &earlier), Outcome::Rejected);
+        assert_eq!(
+            get_outcome(simulation, &later) == Outcome::Waiting,
+            is_waiting
+        );
+        for index in simulation.list_active_peers() {
+            let peer = simulation.get_peer(index);
+            assert_eq!(
+                peer.get_review_decision(&later.id()).unwrap().is_none(),
+                is_waiting
+            );
+            if index < 3 {
+                let page = peer.list_review_queue(Default::default(), 0, 10).unwrap();
+                assert_eq!(page.total_count, usize::from(is_waiting));
+            }
+        }
+    };
+    assert_state(&mut simulation, false);
+    simulation.kill(2);
+    let mut request = make_rollback(Target::Key(simulation.get_peer_id(1)), false);
+    request.since_ms = since_ms;
+    let id = start_rollback(&mut simulation, &request).unwrap();
+    simulation.start(2);
+    assert_state(&mut simulation, true);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    assert_state(&mut simulation, false);
 }
