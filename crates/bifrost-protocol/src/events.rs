@@ -31,6 +31,8 @@ pub(crate) enum PeerEvent {
     WinnerStaged(VerifiedEdit, u64),
     /// This peer signed the edit for an import. Its `WinnerStaged` follows.
     ImportSigned(EditId),
+    /// The winner is not known to descend from this own edit.
+    OwnEditLost(EditId),
     /// This peer has signed, on the given parent, the fix that applies an accepted edit.
     ReviewFixSigned(VerifiedEdit, Option<VerifiedEdit>),
     /// A review decision on the own edit with this change id is staged.

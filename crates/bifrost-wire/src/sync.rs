@@ -401,6 +401,10 @@ pub enum ArchiveMessage {
     /// Has the number of a history lookup, which the response repeats.
     VersionsRequest(u64, Box<VersionsRequest>),
     VersionsResponse(u64, Bytes),
+    /// An edit of the sender that lost to a concurrent one.
+    Deposit(Box<Edit>),
+    /// The deposited edit is on the disk of an archive.
+    Deposited(EditId),
 }
 
 /// What a peer knows of its store. It is `Intact` once the peer has been ready.

@@ -62,6 +62,7 @@ impl Authoring {
             reader: context.reader.clone(),
             roles: context.roles.clone(),
             author: context.peer_id(),
+            unexamined_keys: self.schedule.list_videos(),
         }
     }
 
@@ -307,6 +308,17 @@ impl Authoring {
             && !matches!(previous, Some(State::Conflict(_)))
         {
             context.metrics.add("edit_conflicts", cause.get_code(), 1);
+        }
+        let has_lost = |state: &State| match state {
+            State::Applied { witness, .. } => *witness != entry.rank,
+            state => matches!(state, State::Conflict(_)),
+        };
+        let is_first_loss = match entry.reapplications.len() {
+            0 => has_lost(&entry.state) && !previous.is_some_and(has_lost),
+            count => count == 1 && entry.state == State::Waiting,
+        };
+        if is_first_loss {
+            context.push_event(PeerEvent::OwnEditLost(entry.rank.id));
         }
         for write in entry.list_writes(previous) {
             context.write(write);

@@ -1,8 +1,9 @@
 //! What the user is told about its own edits.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit};
+use bifrost_record::{Authority, EditId, PeerId, RoleTable, VerifiedEdit, VideoKey};
 use serde::{Deserialize, Serialize};
 
 use super::own_edit::OwnEdit;
@@ -56,6 +57,7 @@ pub struct OutcomeReader {
     pub(super) reader: Arc<dyn StoreReader>,
     pub(super) roles: Arc<RoleTable>,
     pub(super) author: PeerId,
+    pub(super) unexamined_keys: BTreeSet<VideoKey>,
 }
 
 impl OutcomeReader {
@@ -116,6 +118,29 @@ impl OutcomeReader {
         }))
     }
 
+    /// Lists the applied edits that wait for the examination of a new winner. No index has them.
+    fn list_unexamined_items(&self) -> Result<Vec<IndexItem>, StoreError> {
+        let (reader, mut items) = (&*self.reader, Vec::new());
+        for &key in &self.unexamined_keys {
+            let winner = reader.get_winner(key)?;
+            for entry in [
+                Entry::list(reader, key, false)?,
+                Entry::list(reader, key, true)?,
+            ]
+            .concat()
+            {
+                if matches!(entry.state, State::Applied { .. })
+                    && let Some(edit) = reader.get_edit(&entry.rank.id)?
+                    && let Some(report) = self.get_outcome(&edit, winner.as_ref())?
+                    && report.outcome == Outcome::Waiting
+                {
+                    items.push(entry.to_index_item());
+                }
+            }
+        }
+        Ok(items)
+    }
+
     /// Lists up to `limit` edits from `cursor`, which is empty for the first page. Imported edits
     /// are listed only once they have lost.
     pub fn list_edits(
@@ -125,6 +150,14 @@ impl OutcomeReader {
         limit: usize,
     ) -> Result<OwnEditPage, StoreError> {
         let mut items = list_index(&*self.reader, filter, cursor, limit.saturating_add(1))?;
+        let mut unexamined_ids = BTreeSet::new();
+        if filter == EditFilter::Waiting {
+            let unexamined_items = self.list_unexamined_items()?;
+            unexamined_ids.extend(unexamined_items.iter().map(|item| item.id));
+            items.extend((unexamined_items.into_iter()).filter(|item| *item.cursor > *cursor));
+            items.sort_by(|left, right| left.cursor.cmp(&right.cursor));
+            items.dedup_by_key(|item| item.id);
+        }
         let has_more = items.len() > limit;
         items.truncate(limit);
         // A crash can leave an item in the index of its previous state.
@@ -133,6 +166,7 @@ impl OutcomeReader {
                 .ok()
                 .flatten();
             filter == EditFilter::All
+                || unexamined_ids.contains(&item.id)
                 || entry.is_some_and(|entry| entry.state.get_filter() == Some(filter))
         };
         let edits = (items.iter().filter(is_current))

@@ -91,6 +91,11 @@ impl Schedule {
         self.queue.is_empty() && self.deferred.is_empty() && self.backlog_position.is_none()
     }
 
+    /// Lists the videos that are queued or deferred.
+    pub fn list_videos(&self) -> BTreeSet<VideoKey> {
+        (self.queue.iter().chain(self.deferred.keys()).copied()).collect()
+    }
+
     pub fn has_backlog(&self) -> bool {
         self.backlog_position.is_some()
     }

@@ -140,12 +140,27 @@ impl Entry {
         Ok(entries)
     }
 
+    pub fn to_index_item(&self) -> IndexItem {
+        IndexItem {
+            key: self.key,
+            id: self.rank.id,
+            cursor: [self.make_index_suffix(), vec![0]].concat(),
+        }
+    }
+
+    fn make_index_suffix(&self) -> Vec<u8> {
+        [
+            &(!self.rank.timestamp_ms).to_be_bytes()[..],
+            &self.rank.id.0,
+        ]
+        .concat()
+    }
+
     /// Lists the writes that replace the entry with the state `previous`. A crash loses a suffix of
     /// them, so the indexes gain the entry before it changes, and lose it afterwards.
     pub fn list_writes(&self, previous: Option<&State>) -> Vec<Write> {
         let make_index_write = |filter: EditFilter, value| {
-            let time = (!self.rank.timestamp_ms).to_be_bytes();
-            let key = [&[INDEX_PREFIX, filter as u8], &time[..], &self.rank.id.0].concat();
+            let key = [&[INDEX_PREFIX, filter as u8], &self.make_index_suffix()[..]].concat();
             make_write(key, value)
         };
         let make_key =

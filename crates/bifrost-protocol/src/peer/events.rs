@@ -53,6 +53,7 @@ impl Peer {
                     .track_own_edit(context, &fix, parent.as_ref());
                 self.custody.submit_signed_edit(context, &fix);
             }
+            PeerEvent::OwnEditLost(id) => self.sync.add_deposit(context, &id),
             PeerEvent::ImportSigned(id) => self.authoring.expect_import(id),
             PeerEvent::OwnEditDecided(key, id) => {
                 self.admission.cancel_admission(&id);

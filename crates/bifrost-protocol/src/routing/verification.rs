@@ -46,7 +46,7 @@ pub(super) fn verify_content(
             decision.clone().verify(community).map(drop)?
         }
         RoutedContent::Moderation(ModerationMessage::Submit(edit))
-        | RoutedContent::Archive(ArchiveMessage::Response(edit)) => {
+        | RoutedContent::Archive(ArchiveMessage::Response(edit) | ArchiveMessage::Deposit(edit)) => {
             Edit::clone(edit).verify(community).map(drop)?
         }
         _ => return Ok(()),

@@ -186,4 +186,6 @@ pub(crate) enum SyncTimer {
     History(u64),
     /// Examines the next winners for missing ancestors.
     Backfill,
+    /// Sends own edits that lost to an archive.
+    Deposit,
 }

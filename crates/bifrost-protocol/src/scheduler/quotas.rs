@@ -36,6 +36,8 @@ pub(crate) enum Resource {
     UnproductiveWork,
     /// The answers to routed requests for versions, whose sender is not authenticated.
     ArchiveAnswers,
+    /// Losing edits that their authors send to this archive.
+    ArchiveDeposits,
     /// One neighbor's own requests, and as many relayed ones.
     VoucherRequests,
 }
@@ -83,6 +85,7 @@ impl Resource {
             (Self::EndorsementRefusals, _) => (4.0, 40.0),
             (Self::RequestedProbes, _) => (1.0, 10.0),
             (Self::UnproductiveWork, _) => (50.0, 500.0),
+            (Self::ArchiveDeposits, _) => (2.0, 50.0),
             (Self::ArchiveAnswers, _) => (10.0, 50.0),
             (Self::VoucherRequests, _) => (10.0, 10.0),
         };

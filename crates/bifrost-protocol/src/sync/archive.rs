@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bifrost_record::{Edit, EditId, PeerId, VerifiedEdit};
 
+use super::archive_deposit::Deposits;
 use super::history_page::compute_versions_response;
 use super::lookup::Callback;
 use super::{SyncTimer, Synchronizer, Timer};
@@ -146,6 +147,8 @@ impl Synchronizer {
             ArchiveMessage::VersionsResponse(number, payload) => {
                 self.handle_versions_response(context, number, None, payload)
             }
+            ArchiveMessage::Deposit(edit) => Deposits::handle_deposit(context, route, *edit)?,
+            ArchiveMessage::Deposited(id) => self.deposits.handle_confirmation(context, &id),
             ArchiveMessage::Response(edit) => {
                 let id = edit.compute_rank(&context.community)?.id;
                 if self.archives.lookups.contains_key(&id) {

@@ -6,6 +6,7 @@
 
 mod advertisement;
 mod archive;
+mod archive_deposit;
 mod backfill;
 mod changes;
 mod disk_marker;
@@ -89,6 +90,7 @@ pub(crate) struct Synchronizer {
     video_fetches: video_fetch::VideoFetches,
     archives: archive::ArchiveLookups,
     histories: history::HistoryLookups,
+    deposits: archive_deposit::Deposits,
     backfill: backfill::Backfill,
     load: load::LoadMeter,
     flood: flood::FloodState,
@@ -188,6 +190,7 @@ impl Component for Synchronizer {
                 }
             }
             SyncTimer::History(number) => self.start_history_stage(context, number),
+            SyncTimer::Deposit => self.deposits.start_round(context),
             SyncTimer::Backfill => self.backfill_next_page(context),
             SyncTimer::Archive(id) => self.finish_archive_lookup(context, id, None),
             SyncTimer::Response(link) => self.handle_response_timeout(context, link),
@@ -206,7 +209,10 @@ impl Component for Synchronizer {
                 }
                 context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
             }
-            PeerEvent::PeerReachable(ref peer) => self.send_archive_requests(context, peer),
+            PeerEvent::PeerReachable(ref peer) => {
+                self.send_archive_requests(context, peer);
+                self.deposits.send_edits(context, peer);
+            }
             _ => {}
         }
     }

@@ -278,6 +278,7 @@ impl Synchronizer {
         }
         self.confirm_disk_marker(context);
         self.start_backfill(context);
+        self.deposits.schedule_round(context);
         context.notify_ready();
         self.set_anti_entropy_timer(context);
         self.schedule_pulls(context);

@@ -57,3 +57,28 @@ fn returning_archive_fetches_the_versions_that_it_missed() {
         240
     );
 }
+
+#[test]
+fn archive_gets_a_losing_edit_that_no_neighbor_offers() {
+    let mut simulation = start_simulation(SimulationConfig::with_members(3, 8));
+    simulation.partition(&[vec![0, 1, 2, 3], vec![4, 5, 6, 7]]);
+    let request = create_request(0, "loser");
+    let loser = (simulation.call(4, |peer| peer.submit_edit(request))).unwrap();
+    wait_until_saved(&mut simulation, Duration::from_secs(60), 4, &loser);
+    let winner = submit_edit(&mut simulation, 1, 0);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.stop(0);
+    simulation.heal();
+    simulation.wait_until_shown(Duration::from_secs(300), &winner);
+    simulation.run_for(Duration::from_secs(5));
+    // Custody messages pass only between neighbors, which few holders are in a large community.
+    simulation.set_filter(|_, message| !matches!(message, Message::Custody(_)));
+    simulation.kill(4);
+    simulation.start(0);
+    simulation.run_for(Duration::from_secs(60));
+    assert!(!simulation.get_store(0).has_durable_edit(&loser));
+    simulation.start(4);
+    simulation.wait_until(Duration::from_secs(120), "the deposit", |simulation| {
+        simulation.get_store(0).has_durable_edit(&loser)
+    });
+}

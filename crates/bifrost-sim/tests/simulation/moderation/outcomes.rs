@@ -362,3 +362,18 @@ fn import_that_loses_to_an_own_edit_from_a_lost_disk_is_reapplied() {
     let body = get_body(&simulation, 0);
     assert_eq!((&*body.title, body.tags.len()), ("Imported", 4));
 }
+
+#[test]
+fn edit_is_listed_as_waiting_while_the_history_of_a_new_winner_is_fetched() {
+    let mut simulation = start_community(SimulationConfig::with_members(16, 4).with_catalog(1));
+    let base = simulation.get_shown(0, make_video(0)).unwrap();
+    let edit = set_title(&mut simulation, AUTHOR, "Own");
+    let winner = sign_chain(&simulation, base, 4, &make_body("Other"));
+    (simulation.call(0, |peer| peer.submit_foreign_edit(Edit::clone(&winner)))).unwrap();
+    simulation.run_for(seconds(5));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Waiting),
+        [edit.id()]
+    );
+}
