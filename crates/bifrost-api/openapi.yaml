@@ -40,7 +40,9 @@ paths:
                       type: object
                       properties:
                         peer_id: &id { $ref: "#/components/schemas/Id" }
-                        role: &role { $ref: "#/components/schemas/Role" }
+                        role:
+                          description: Null while this peer is syncing, or its roles are not durable.
+                          oneOf: [&role { $ref: "#/components/schemas/Role" }, { type: "null" }]
                         state: { enum: [syncing, ready] }
                         address: &string { type: string }
                         is_inbound: &boolean { type: boolean }
@@ -610,7 +612,7 @@ paths:
                   label: { type: [string, "null"] }
                   nickname: { type: [string, "null"] }
                   is_nickname_withheld: { type: boolean, description: "The signed nickname resembles a moderator's, or has a forbidden character" }
-                  is_moderator: { type: boolean }
+                  is_moderator: { type: boolean, description: "In a list, false while this peer is syncing, or its roles are not durable." }
         default: *problem
   /v1/labels/{id}:
     put:

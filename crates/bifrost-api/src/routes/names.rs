@@ -1,5 +1,7 @@
 //! Nicknames, which members sign, and labels, which never leave this peer.
 
+use std::sync::Arc;
+
 use std::fmt;
 use std::str::FromStr;
 
@@ -66,6 +68,8 @@ struct LabelBody {
 struct NameReader<'a> {
     reader: &'a CatalogReader,
     roles: &'a RoleTable,
+    /// The source of `is_moderator`, which is false for all keys without it.
+    current_roles: Option<Arc<RoleTable>>,
     moderator_nicknames: Vec<String>,
 }
 
@@ -100,7 +104,7 @@ fn read_nickname(reader: &CatalogReader, key: &PeerId) -> Option<String> {
 }
 
 impl<'a> NameReader<'a> {
-    fn new(reader: &'a CatalogReader, roles: &'a RoleTable) -> Self {
+    fn new(reader: &'a CatalogReader, roles: &'a Arc<RoleTable>) -> Self {
         let moderators = roles
             .list_moderators()
             .into_iter()
@@ -111,6 +115,7 @@ impl<'a> NameReader<'a> {
         Self {
             reader,
             roles,
+            current_roles: Some(roles.clone()),
             moderator_nicknames,
         }
     }
@@ -170,7 +175,9 @@ async fn list_names(
             "ids has more than {MAX_NAME_LOOKUP_COUNT} entries"
         )));
     }
-    read_names(&state, move |names| {
+    let current_roles = super::roles::get_current_roles(&state).await?;
+    read_names(&state, move |mut names| {
+        names.current_roles = current_roles;
         let ids: Vec<String> = match query.ids {
             Some(ids) => ids.split(',').map(|id| id.trim().to_owned()).collect(),
             None => LABELS

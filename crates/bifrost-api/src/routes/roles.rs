@@ -169,6 +169,20 @@ pub(super) async fn read_roles(
         .await
 }
 
+/// Returns the roles for a reply that is also given while `syncing`. They are `None` in that state,
+/// and if they are not durable within a second.
+pub(super) async fn get_current_roles(
+    state: &ApiState,
+) -> ApiResult<Option<std::sync::Arc<RoleTable>>> {
+    let roles = (state.call(|peer| peer.is_ready().then(|| peer.get_roles().clone()))).await?;
+    let wait = tokio::time::timeout(
+        std::time::Duration::from_secs(1),
+        state.wait_until_durable(),
+    );
+    let is_durable = roles.is_some() && matches!(wait.await, Ok(Ok(())));
+    Ok(roles.filter(|_| is_durable))
+}
+
 fn describe_role(roles: &RoleTable, key: &PeerId) -> Value {
     let role = roles.get_role(key);
     let grant = roles.get_grant(key);

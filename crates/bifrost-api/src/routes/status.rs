@@ -88,10 +88,11 @@ async fn get_disk_usage(State(state): State<ApiState>) -> ApiResult<Json<DiskUsa
 
 async fn list_neighbors(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
     let neighbors = state.call(|peer| peer.list_neighbors()).await?;
+    let roles = super::roles::get_current_roles(&state).await?;
     let documents = neighbors.iter().map(|neighbor| {
         json!({
             "peer_id": neighbor.peer,
-            "role": neighbor.role.min(Role::Moderator),
+            "role": roles.as_ref().map(|roles| roles.get_role(&neighbor.peer).min(Role::Moderator)),
             "state": if neighbor.is_ready { "ready" } else { "syncing" },
             "address": neighbor.address,
             "is_inbound": neighbor.is_inbound,

@@ -106,6 +106,8 @@ async function loadForm(page) {
     type: "checkbox",
     checked: base !== null,
   });
+  let isProtectChosen = false;
+  protect.addEventListener("change", () => (isProtectChosen = true));
   const isProposal = !isModerator() && (winner ?? (await fetchDeletion(page.id)))?.protected === true;
   const submitButton = renderSubmitButton(isProposal ? "Send proposal" : "Publish");
   const [conflict, preview] = [h("div", { tabindex: -1 }), h("div")];
@@ -147,6 +149,9 @@ async function loadForm(page) {
     if (firstVersion) return rebaseForm(firstVersion);
     const { title, tags, synopsis } = fields.getDescription();
     const isFix = isModerator() && (protect.checked || base !== null);
+    const isUnchanged = JSON.stringify(selectText(base)) === JSON.stringify(selectText({ title, tags, synopsis }));
+    // The default of the checkbox alone is no change.
+    if (base && isUnchanged && !isProtectChosen && !resolvedId) protect.checked &&= base.protected;
     const body = {
       title,
       tags,

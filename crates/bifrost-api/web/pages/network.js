@@ -24,7 +24,7 @@ const POLL_INTERVAL_MS = 2000;
 function renderNeighborRow(neighbor) {
   return [
     renderPeer(neighbor.peer_id),
-    renderRole(neighbor.role),
+    neighbor.role ? renderRole(neighbor.role) : "unknown",
     neighbor.state,
     [h("code", {}, neighbor.address), h("small", {}, neighbor.is_inbound ? " inbound" : " outbound")],
     `${neighbor.round_trip_ms.toFixed(1)} ms`,

@@ -11,9 +11,11 @@
 //! | `4`, edit id | the time of an own proposal that has no decision |
 //! | `6`, Unix time | the start of the absence that ended then |
 //! | `7`, edit id | the date of a decision that members replicate, and the id |
-//! | `8`, edit id | the id of its reapplication that was rejected from the queue |
+//! | `8`, edit id | the id of its reapplication that was rejected |
+//! | `9`, revocation id, edit id | empty: the block has admitted that edit to the queue |
 
 mod decision;
+mod in_flight;
 mod log;
 mod rejections;
 mod review;
@@ -39,6 +41,7 @@ const LOG_PREFIX: u8 = 2;
 const PROPOSAL_PREFIX: u8 = 4;
 const REJECTION_PREFIX: u8 = 7;
 const REAPPLICATION_PREFIX: u8 = 8;
+const IN_FLIGHT_PREFIX: u8 = 9;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 

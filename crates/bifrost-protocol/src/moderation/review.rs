@@ -7,7 +7,7 @@ use std::time::Duration;
 use bifrost_record::{Edit, EditId, PeerId, Role, VerifiedEdit, VideoId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Moderation, QUEUE_PREFIX};
+use super::{Moderation, QUEUE_PREFIX, in_flight};
 use crate::Context;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::errors::CommandError;
@@ -74,6 +74,8 @@ struct Entry {
     change_id: EditId,
     author: PeerId,
     video: VideoId,
+    /// Whether it is listed although its author is blocked.
+    is_in_flight: bool,
     is_proposal: bool,
     author_class: AuthorClass,
     received_at_ms: u64,
@@ -138,7 +140,7 @@ impl Moderation {
                 && filter
                     .author_class
                     .is_none_or(|class| class == entry.author_class)
-                && context.roles.get_role(&entry.author) != Role::Blocked
+                && (entry.is_in_flight || context.roles.get_role(&entry.author) != Role::Blocked)
         };
         let mut entries: Vec<_> = self.queue.entries.values().filter(is_selected).collect();
         entries.sort_by_key(|entry| (Reverse(entry.author_class), entry.received_at_ms));
@@ -167,7 +169,7 @@ impl Moderation {
             if let Some((edit, author_class, received_at_ms)) =
                 self.decode_queued_edit(context, &value)
             {
-                self.index_queued_edit(&edit, author_class, received_at_ms);
+                self.index_queued_edit(context, &edit, author_class, received_at_ms);
             }
         })?;
         if !self.queue.is_empty() {
@@ -254,7 +256,8 @@ impl Moderation {
                 // An outranked pending edit may have been endorsed. A proposal cannot have been.
                 winner.is_none_or(|winner| winner.rank() < edit.rank() || edit.is_protected())
             });
-        if !is_new {
+        let is_blocked = context.roles.get_role(&edit.author()) == Role::Blocked;
+        if !is_new || is_blocked && !in_flight::try_admit_edit(context, edit) {
             return;
         }
         let author_class = self.classify_author(context, &edit.author());
@@ -264,7 +267,7 @@ impl Moderation {
             &make_review_key(QUEUE_PREFIX, &edit.id().0),
             Some(value),
         );
-        self.index_queued_edit(edit, author_class, context.unix_ms);
+        self.index_queued_edit(context, edit, author_class, context.unix_ms);
         if let Some(id) = self.queue.choose_eviction() {
             self.remove_from_review_queue(context, &id);
         }
@@ -298,8 +301,9 @@ impl Moderation {
             .count();
         !entries.contains_key(&shorten_id(id))
             && context.store.is_accepting_writes()
-            && context.roles.get_role(author) != Role::Blocked
-            && author_count < MAX_COUNT_PER_AUTHOR[self.classify_author(context, author) as usize]
+            && (context.roles.get_role(author) == Role::Blocked
+                || author_count
+                    < MAX_COUNT_PER_AUTHOR[self.classify_author(context, author) as usize])
     }
 
     fn classify_author(&self, context: &Context, author: &PeerId) -> AuthorClass {
@@ -314,6 +318,7 @@ impl Moderation {
 
     fn index_queued_edit(
         &mut self,
+        context: &Context,
         edit: &VerifiedEdit,
         author_class: AuthorClass,
         received_at_ms: u64,
@@ -323,6 +328,7 @@ impl Moderation {
             change_id: edit.get_change_id(),
             author: edit.author(),
             video: edit.video(),
+            is_in_flight: in_flight::is_admitted(context, edit),
             is_proposal: edit.is_protected(),
             author_class,
             received_at_ms,

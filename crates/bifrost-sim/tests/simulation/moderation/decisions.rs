@@ -173,3 +173,40 @@ fn rollback_of_a_moderator_returns_its_rejections_to_review_until_it_is_undone()
     (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
     assert_state(&mut simulation, false);
 }
+
+#[test]
+fn block_sends_at_most_200_edits_in_flight_to_review() {
+    let mut simulation =
+        start_community(SimulationConfig::with_roles(6, 1, 8, 0).with_catalog(240));
+    // The two holders offer different subsets.
+    for (holder, numbers) in [(6, 0..120), (7, 120..240)] {
+        simulation.partition(&[vec![0, 1, 2, 3, 4, 8], vec![5, holder], vec![13 - holder]]);
+        for number in numbers {
+            submit_edit(&mut simulation, 5, number, "In flight");
+            simulation.run_for(seconds(3));
+        }
+    }
+    simulation.stop(5);
+    let target = Target::Key(simulation.get_peer_id(5));
+    (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap();
+    simulation.run_for(seconds(2));
+    simulation.heal();
+    let list_queue = |simulation: &mut Simulation| {
+        simulation.run_for(seconds(1800));
+        (simulation
+            .get_peer(0)
+            .list_review_queue(Default::default(), 0, 1))
+        .unwrap()
+    };
+    let page = list_queue(&mut simulation);
+    assert_eq!(page.total_count, 200);
+    let edit = &page.items[0].edit;
+    decide_review(&mut simulation, 0, edit, true).unwrap();
+    assert_eq!(
+        simulation.get_shown(7, edit.video()).unwrap().body.title,
+        "In flight"
+    );
+    simulation.kill(0);
+    simulation.start(0);
+    assert_eq!(list_queue(&mut simulation).total_count, 199);
+}

@@ -217,12 +217,7 @@ async fn no_read_shows_an_edit_or_a_block_that_a_full_disk_has_not_stored() -> R
     assert!(edit.is_err() && block.is_err(), "{edit:?}, {block:?}");
     let replies = read_all_paths(&cluster, OWNER, &edit_id, false).await?;
     assert_eq!(replies.list_paths_with("Unstored"), [""; 0]);
-    // That list describes how the peer treats its links, and a block applies to them at once.
-    let paths = replies.list_paths_with(":\"blocked\"");
-    assert!(
-        paths.iter().all(|path| *path == "/v1/neighbors"),
-        "{paths:?}"
-    );
+    assert_eq!(replies.list_paths_with(":\"blocked\""), [""; 0]);
     assert!(
         replies
             .list_paths_with("Harbor")
