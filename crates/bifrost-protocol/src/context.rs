@@ -28,6 +28,7 @@ use crate::message::sync::DiskState;
 use crate::routes::KnownRoute;
 use crate::runtime::{Continuation, Timer};
 use crate::scheduler::Scheduler;
+use crate::scheduler::bulk::BulkSender;
 use crate::scheduler::quotas::{Account, RateLimiter, Resource};
 use crate::signing::SigningState;
 use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
@@ -110,6 +111,7 @@ pub(crate) struct Context {
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) metrics: Metrics,
     pub(crate) scheduler: Scheduler,
+    pub(crate) bulk: BulkSender,
     pub(crate) limiter: RateLimiter,
     pub(crate) status: LocalStatus,
     /// Events that the peer has yet to route.
@@ -181,6 +183,7 @@ impl Context {
             outputs: VecDeque::new(),
             metrics: Metrics::default(),
             scheduler: Scheduler::new(),
+            bulk: BulkSender::default(),
             limiter: RateLimiter::default(),
             status: LocalStatus::default(),
             checkpoint: None,
@@ -243,6 +246,15 @@ impl Context {
     /// Charges `cost` to `account` if its quota of `resource` covers it.
     pub(crate) fn try_acquire(&mut self, resource: Resource, account: Account, cost: f64) -> bool {
         self.limiter.try_acquire(resource, account, cost, self.now)
+    }
+
+    /// Charges `cost` to `account` even if its balance becomes negative.
+    pub(crate) fn charge_cost(&mut self, resource: Resource, account: Account, cost: f64) {
+        self.limiter.charge_cost(resource, account, cost, self.now);
+    }
+
+    pub(crate) fn get_balance(&self, resource: Resource, account: Account) -> f64 {
+        self.limiter.get_balance(resource, account, self.now)
     }
 
     /// Returns whether the local winner of the video is at least the last one that this peer showed.

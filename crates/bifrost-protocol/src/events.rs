@@ -157,6 +157,7 @@ impl Context {
     /// `link` is no longer in `self.links`.
     pub(crate) fn notify_link_closed(&mut self, link: LinkId) {
         self.scheduler.remove_link(link);
+        self.bulk.remove_link(link);
         // No component may handle another event while it still knows the link.
         self.events.push_front(PeerEvent::LinkClosed(link));
     }

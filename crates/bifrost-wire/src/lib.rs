@@ -75,6 +75,14 @@ define_messages! {
     Transfers(TransfersMessage) = "transfers",
     Routing(RoutingMessage) = "routing",
     Names(NamesMessage) = "names",
+    Fragment(Fragment) = "fragment",
+}
+
+/// A part of an encoded [`Message`] of another kind. A link carries one such message at a time.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fragment {
+    pub bytes: bytes::Bytes,
+    pub is_last: bool,
 }
 
 /// The sender broke the protocol. The receiver closes the link and refuses the key for a while.

@@ -3,6 +3,7 @@
 //! New records are pushed (`push`). Each new link, and any sign of a difference, leads to a
 //! comparison of digests and a pull of what is missing (`reconciliation`).
 
+mod answer;
 mod commands;
 mod invite;
 mod push;

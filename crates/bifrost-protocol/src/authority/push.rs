@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bifrost_record::{AuthorityRecord, VerifiedAuthority, encode};
 
+use super::answer::{batch_records, is_backlogged, send_answer};
 use super::{AuthorityComponent, AuthorityTimer, IdPrefix64, MAX_BATCH_COUNT, shorten_id};
 use crate::message::authority::{AuthorityMessage, IdRange};
 use crate::requests::RequestTable;
@@ -192,7 +193,13 @@ impl AuthorityComponent {
         let mut records: Vec<_> = records.cloned().collect();
         // A page is accepted only after its revocation.
         records.sort_by_key(|record| record.get_signer().is_none());
-        self.serve_authority_records(context, link, records, AuthorityMessage::Records);
+        if !is_backlogged(context, link) {
+            send_answer(
+                context,
+                link,
+                batch_records(records, AuthorityMessage::Records),
+            );
+        }
     }
 
     pub(super) fn expire_authority_requests(&mut self, context: &mut Context) {

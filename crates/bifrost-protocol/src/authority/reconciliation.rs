@@ -8,10 +8,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bifrost_record::{AuthorityRecord, IdPrefix128, VerifiedAuthority, encode};
+use bifrost_record::{IdPrefix128, VerifiedAuthority};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
+use super::answer::{batch_records, is_backlogged, send_answer};
 use super::{AuthorityComponent, AuthorityTimer, MAX_BATCH_COUNT, check_batch_count};
 use crate::events::PeerEvent;
 use crate::message::Violation;
@@ -31,8 +32,6 @@ const MAX_LISTED_ID_COUNT: usize = 24;
 const MAX_STEP_REQUEST_COUNT: usize = 128;
 /// Limit on the records that one step asks for, about 320 KB of grants.
 const MAX_STEP_RECORD_COUNT: usize = 2048;
-/// The size above which an answer continues in another frame.
-const FRAME_BYTES: usize = 64 * 1024;
 /// The cost of scanning one record for a digest, in served bytes.
 const SCAN_COST_BYTES: f64 = 2.0;
 /// A pull without progress for this long no longer keeps others from starting.
@@ -46,6 +45,7 @@ const CATCH_UP_DELAY: Duration = Duration::from_secs(2);
 /// The mean time between summaries to a random neighbor, which repair any lost push.
 const SUMMARY_INTERVAL: Duration = Duration::from_secs(30);
 
+#[derive(Default)]
 pub(super) struct LinkState {
     /// The neighbor's last summary, if it differed and no pull has started for it.
     differing_summary: Option<Summary>,
@@ -64,18 +64,6 @@ struct Pull {
     requested_pages: BTreeSet<IdPrefix128>,
     answered_at: Instant,
     added_count: usize,
-}
-
-impl Default for LinkState {
-    fn default() -> Self {
-        Self {
-            differing_summary: None,
-            pull: None,
-            next_pull_at: Instant(0),
-            empty_pull_count: 0,
-            next_summary_request_at: Instant(0),
-        }
-    }
 }
 
 impl AuthorityComponent {
@@ -343,6 +331,9 @@ impl AuthorityComponent {
         requests: Vec<PullRequest>,
     ) -> Result<(), Violation> {
         check_batch_count(requests.len())?;
+        if is_backlogged(context, link) {
+            return Ok(());
+        }
         let mut digests = Vec::new();
         let mut records = Vec::new();
         for request in requests {
@@ -389,40 +380,10 @@ impl AuthorityComponent {
                 }
             }
         }
-        if self.serve_authority_records(context, link, records, AuthorityMessage::PulledRecords) {
-            context.send(link, Channel::Control, AuthorityMessage::PullEnd(digests));
-        }
+        let mut answer = batch_records(records, AuthorityMessage::PulledRecords);
+        answer.push(AuthorityMessage::PullEnd(digests).into());
+        send_answer(context, link, answer);
         Ok(())
-    }
-
-    /// Sends `records` in frames of bounded size. Returns false if `link` exceeded its byte limit.
-    pub(super) fn serve_authority_records(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        records: Vec<VerifiedAuthority>,
-        make_message: fn(Vec<AuthorityRecord>) -> AuthorityMessage,
-    ) -> bool {
-        let mut records = records.into_iter().peekable();
-        while records.peek().is_some() {
-            let mut batch = Vec::new();
-            let mut batch_bytes = 0;
-            while let Some(record) =
-                records.next_if(|_| batch.len() < MAX_BATCH_COUNT && batch_bytes < FRAME_BYTES)
-            {
-                batch_bytes += encode(&*record).len();
-                batch.push(AuthorityRecord::clone(&record));
-            }
-            if !context.try_acquire(
-                Resource::ServedRoleBytes,
-                Account::Link(link),
-                batch_bytes as f64,
-            ) {
-                return false;
-            }
-            context.send(link, Channel::Control, make_message(batch));
-        }
-        true
     }
 
     fn mark_roles_reconciled(&mut self, context: &mut Context, link: LinkId) {

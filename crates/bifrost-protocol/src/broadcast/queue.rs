@@ -2,13 +2,12 @@
 //! for untrusted neighbors, then signers and invites that exceed their rate. Neighbors recover whatever is
 //! dropped by anti-entropy.
 
-use std::collections::BTreeMap;
-
 use bifrost_record::VerifiedEdit;
 
 use super::{Broadcast, BroadcastTimer};
 use crate::events::PeerEvent;
 use crate::message::membership::RequestKind;
+use crate::scheduler::FairQueue;
 use crate::token_bucket::TokenBucket;
 use crate::trust::flow_rate::FlowLoad;
 use crate::trust::flows::Flow;
@@ -38,12 +37,7 @@ pub(super) struct Priority {
 
 pub(super) struct PushQueue {
     budget: TokenBucket,
-    /// Keyed by class, virtual finish time and arrival number.
-    pushes: BTreeMap<(Class, u64, u64), (Vec<u8>, LinkId)>,
-    finish_times: BTreeMap<Flow, u64>,
-    virtual_time: u64,
-    arrival_count: u64,
-    bytes: usize,
+    pushes: FairQueue<Flow, (Vec<u8>, LinkId), Class>,
 }
 
 impl Priority {
@@ -58,11 +52,7 @@ impl PushQueue {
         let rate = bytes_per_second.max(1) as f64;
         Self {
             budget: TokenBucket::new(rate, (rate * BURST_SECONDS).max(MIN_BURST_BYTES)),
-            pushes: BTreeMap::new(),
-            finish_times: BTreeMap::new(),
-            virtual_time: 0,
-            arrival_count: 0,
-            bytes: 0,
+            pushes: FairQueue::default(),
         }
     }
 
@@ -72,44 +62,20 @@ impl PushQueue {
 
     /// Adds a push, and returns how many of the least urgent ones that displaced.
     fn insert(&mut self, priority: Priority, bytes: Vec<u8>, link: LinkId) -> usize {
-        let finish_time = self.finish_times.entry(priority.flow).or_default();
-        *finish_time = (*finish_time).max(self.virtual_time)
-            + (bytes.len() as u64 * 64 / u64::from(priority.weight));
-        self.arrival_count += 1;
-        self.bytes += bytes.len();
-        self.pushes.insert(
-            (priority.class, *finish_time, self.arrival_count),
+        let (pushes, cost) = (&mut self.pushes, bytes.len());
+        pushes.push_weighted(
+            priority.class,
+            priority.flow,
+            priority.weight,
+            cost,
             (bytes, link),
         );
-        let count_before = self.pushes.len();
-        while self.bytes > MAX_QUEUED_BYTES {
-            self.bytes -= self
-                .pushes
-                .pop_last()
-                .map_or(self.bytes, |(_, (bytes, _))| bytes.len());
+        let mut dropped_count = 0;
+        while pushes.get_total_cost() > MAX_QUEUED_BYTES {
+            pushes.pop_last(|_| true);
+            dropped_count += 1;
         }
-        count_before - self.pushes.len()
-    }
-
-    fn get_next_size(&self) -> Option<usize> {
-        self.pushes
-            .first_key_value()
-            .map(|(_, (bytes, _))| bytes.len())
-    }
-
-    fn pop(&mut self) -> Option<(Vec<u8>, LinkId)> {
-        let ((_, finish_time, _), push) = self.pushes.pop_first()?;
-        self.bytes -= push.0.len();
-        self.virtual_time = self.virtual_time.max(finish_time);
-        if self.finish_times.len() > 2 * self.pushes.len() {
-            let virtual_time = if self.pushes.is_empty() {
-                u64::MAX
-            } else {
-                self.virtual_time
-            };
-            self.finish_times.retain(|_, time| *time > virtual_time);
-        }
-        Some(push)
+        dropped_count
     }
 }
 
@@ -171,13 +137,13 @@ impl Broadcast {
     }
 
     pub(super) fn drain_push_queue(&mut self, context: &mut Context) {
-        while let Some(size) = self.queue.get_next_size() {
+        while let Some(size) = self.queue.pushes.get_next_cost() {
             let queue = &mut self.queue;
             if !queue.budget.try_take(context.now, size as f64) {
                 let wait = queue.budget.get_wait(context.now, size as f64);
                 return self.advance_broadcast_timer(context, BroadcastTimer::Queue, wait);
             }
-            if let Some((bytes, link)) = queue.pop()
+            if let Some((_, (bytes, link))) = queue.pushes.pop_first(|_| true)
                 && !context.is_link_paused(link, RequestKind::Push)
             {
                 context.send_encoded(link, Channel::Datagram, "push", &bytes);
@@ -221,8 +187,10 @@ mod tests {
             vec![0; 1000],
             LinkId(2),
         );
-        let first_links: Vec<_> = (0..3).map(|_| queue.pop().unwrap().1).collect();
+        let first_links: Vec<_> = (0..3)
+            .map(|_| queue.pushes.pop_first(|_| true).unwrap().1.1)
+            .collect();
         assert_eq!(first_links, [LinkId(2), LinkId(1), LinkId(0)]);
-        assert!(queue.bytes <= MAX_QUEUED_BYTES);
+        assert!(queue.pushes.get_total_cost() <= MAX_QUEUED_BYTES);
     }
 }

@@ -116,8 +116,11 @@ impl Custody {
         holding: Holding,
     ) {
         let mut accepted_ids = Vec::new();
+        let mut written_ids = std::collections::BTreeSet::new();
         for (edit, is_in_catalog) in edits.iter().zip(are_in_catalog) {
-            context.write(Write::Retain { edit: edit.clone() });
+            if written_ids.insert(edit.id()) {
+                context.write(Write::Retain { edit: edit.clone() });
+            }
             if *is_in_catalog {
                 accepted_ids.push(edit.id());
                 continue;

@@ -28,6 +28,8 @@ struct EchoRequest {
 
 /// What an echo measures.
 pub(crate) enum EchoPurpose {
+    /// Whether paced answers fill the queue of the uplink.
+    Pacing,
     RoundTrip,
     /// The standing queue of the access link.
     Queue,
@@ -63,6 +65,13 @@ impl Context {
         }
     }
 
+    /// Returns whether a new request on `link` would replace one whose reply may still come.
+    pub(crate) fn is_echo_pending(&self, link: LinkId) -> bool {
+        let request =
+            (self.links.get(&link)).and_then(|state| state.round_trip_test.request.as_ref());
+        request.is_some_and(|request| self.now - request.sent_at < MIN_INTERVAL)
+    }
+
     /// Adds a request to the next datagram on `link`.
     pub(crate) fn add_echo_request(&mut self, link: LinkId, purpose: EchoPurpose) {
         let number = self.rng.next_u32() as u8;
@@ -93,6 +102,7 @@ impl Context {
                 state.round_trip = sample.min((known * 7 + sample.min(known * 2)) / 8)
             }
             EchoPurpose::Queue => self.record_queue_delay(delay),
+            EchoPurpose::Pacing => self.bulk.record_queue_delay(delay),
             EchoPurpose::Burst { burst_bytes } => {
                 self.record_burst_delay(delay, burst_bytes);
                 self.record_queue_delay(delay);

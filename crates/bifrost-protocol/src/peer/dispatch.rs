@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::message::routing::RoutedContent;
-use crate::message::{Message, Violation};
+use crate::message::{Fragment, Message, Violation};
 use crate::routes::PeerRoute;
 use crate::runtime::{Component, Timer};
 use crate::{CloseReason, LinkId, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Peer};
@@ -47,7 +47,7 @@ fn compute_cost(message: &Message, byte_count: usize) -> Result<usize, Violation
     let tariff = match message {
         Message::Membership(_) => Tariff::REQUEST,
         Message::Broadcast(_) => Tariff::PUSH,
-        Message::Sync(_) | Message::Custody(_) => Tariff::BULK,
+        Message::Sync(_) | Message::Custody(_) | Message::Fragment(_) => Tariff::BULK,
         _ => Tariff::RECORDS,
     };
     if byte_count > tariff.max_bytes {
@@ -78,9 +78,7 @@ impl Peer {
         } else {
             self.context.metrics.add("payloads", "deferred", 1);
             if let Some(victim) = self.context.scheduler.push_back(link, payload) {
-                self.context.metrics.add("links", "backlog_overflow", 1);
-                self.membership
-                    .close_link(&mut self.context, victim, CloseReason::Surplus);
+                self.close_overflowing_link(victim);
             }
         }
         self.schedule_waiting_payloads();
@@ -125,15 +123,28 @@ impl Peer {
                 "a frame of {payload_bytes} bytes has more than one message"
             )));
         }
-        let byte_count = payload_bytes - payload.len();
+        self.charge_and_handle_message(link, message, payload_bytes - payload.len())
+    }
+
+    fn charge_and_handle_message(
+        &mut self,
+        link: LinkId,
+        message: Message,
+        byte_count: usize,
+    ) -> Result<(), Violation> {
         let cost = compute_cost(&message, byte_count)?;
         self.context
             .scheduler
             .charge_cost(link, cost, self.context.now);
         let kind = message.get_kind();
+        // The content of a fragment counts under the kind of its message.
+        let content_bytes = match &message {
+            Message::Fragment(fragment) => fragment.bytes.len(),
+            _ => 0,
+        };
         self.context
             .metrics
-            .add("received_message_bytes", kind, byte_count);
+            .add("received_message_bytes", kind, byte_count - content_bytes);
         self.context
             .metrics
             .add("received_message_cost", kind, cost);
@@ -152,9 +163,38 @@ impl Peer {
             Message::Authority(message) => self.authority.handle_message(context, link, message),
             Message::Admission(message) => self.admission.handle_message(context, link, message),
             Message::Transfers(message) => self.transfers.handle_message(context, link, message),
+            Message::Fragment(fragment) => self.handle_fragment(link, &fragment),
             Message::Names(message) => self.names.handle_message(context, link, message),
             Message::Routing(message) => self.routing.handle_message(context, link, message),
         }
+    }
+
+    fn handle_fragment(&mut self, link: LinkId, fragment: &Fragment) -> Result<(), Violation> {
+        if let Some(victim) = self
+            .context
+            .scheduler
+            .append_fragment(link, &fragment.bytes)
+        {
+            self.close_overflowing_link(victim);
+        }
+        let Some(state) = self.context.links.get(&link).filter(|_| fragment.is_last) else {
+            return Ok(());
+        };
+        let frame = self.context.scheduler.take_fragments(link);
+        if state.is_trusted {
+            self.context.record_bulk_frame(frame.len());
+        }
+        match Message::take_from(&mut &frame[..])? {
+            Message::Fragment(_) => Err(Violation("a fragment contains a fragment".into())),
+            message => self.charge_and_handle_message(link, message, frame.len()),
+        }
+    }
+
+    fn close_overflowing_link(&mut self, link: LinkId) {
+        self.context.metrics.add("links", "backlog_overflow", 1);
+        self.membership
+            .close_link(&mut self.context, link, CloseReason::Surplus);
+        self.route_events();
     }
 
     pub(super) fn handle_routed_message(&mut self, route: &PeerRoute, content: RoutedContent) {

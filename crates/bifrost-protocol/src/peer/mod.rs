@@ -128,6 +128,7 @@ impl Peer {
             let context = &mut self.context;
             match timer {
                 Timer::Scheduler => self.handle_waiting_payloads(),
+                Timer::Bulk => context.send_due_fragments(),
                 Timer::Membership(timer) => self.membership.handle_timer(context, timer),
                 Timer::Broadcast(timer) => self.broadcast.handle_timer(context, timer),
                 Timer::Sync(timer) => self.sync.handle_timer(context, timer),

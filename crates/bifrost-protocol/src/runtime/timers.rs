@@ -13,6 +13,7 @@ use crate::{Context, LinkId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Scheduler,
+    Bulk,
     Membership(MembershipTimer),
     Broadcast(BroadcastTimer),
     Sync(SyncTimer),

@@ -5,6 +5,9 @@
 //! links take turns by start-time fair queueing. Costs are estimates in microseconds,
 //! not measured times, so simulations stay deterministic.
 
+pub(crate) mod bulk;
+mod fair_queue;
+mod pacer;
 pub(crate) mod quotas;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,8 +15,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(crate) use self::fair_queue::FairQueue;
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, MAX_FRAME_BYTES};
 
 /// What the links of one trust level may use.
 struct Quota {
@@ -49,6 +53,8 @@ struct LinkAccount {
     budget: TokenBucket,
     /// The virtual time at which the link's last message finished.
     finish_tag: u64,
+    /// The fragments of an incomplete message.
+    fragments: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -71,6 +77,18 @@ fn create_budget(cost_per_second: f64) -> TokenBucket {
     TokenBucket::new(cost_per_second, cost_per_second * BURST_SECONDS)
 }
 
+/// Returns the link with the largest of `sizes`, if that or the sum exceeds its limit.
+fn find_overflow(
+    sizes: impl Iterator<Item = (usize, LinkId)> + Clone,
+    max_link_bytes: usize,
+    level: usize,
+) -> Option<LinkId> {
+    let total_bytes: usize = sizes.clone().map(|(byte_count, _)| byte_count).sum();
+    let (largest_bytes, largest_link) = sizes.max()?;
+    (largest_bytes > max_link_bytes || total_bytes > QUOTAS[level].max_level_backlog_bytes)
+        .then_some(largest_link)
+}
+
 impl Scheduler {
     pub fn new() -> Self {
         Self {
@@ -86,12 +104,14 @@ impl Scheduler {
         let level = usize::from(is_trusted);
         if (self.accounts.get(&link)).is_none_or(|account| account.level != level) {
             let budget = create_budget(QUOTAS[level].link_cost_per_second);
+            let fragments = self.take_fragments(link);
             self.accounts.insert(
                 link,
                 LinkAccount {
                     level,
                     budget,
                     finish_tag: 0,
+                    fragments,
                 },
             );
         }
@@ -131,11 +151,24 @@ impl Scheduler {
         let sizes = (self.backlogs.iter())
             .filter(|(link, _)| self.accounts[link].level == level)
             .map(|(link, backlog)| (backlog.byte_count, *link));
-        let total_bytes: usize = sizes.clone().map(|(byte_count, _)| byte_count).sum();
-        let (largest_bytes, largest_link) = sizes.max()?;
-        (largest_bytes > QUOTAS[level].max_link_backlog_bytes
-            || total_bytes > QUOTAS[level].max_level_backlog_bytes)
-            .then_some(largest_link)
+        find_overflow(sizes, QUOTAS[level].max_link_backlog_bytes, level)
+    }
+
+    /// Adds `bytes` to the incomplete message of `link`. If that exceeds a limit, returns the link
+    /// with the largest such message of that trust level, which the caller must close.
+    pub fn append_fragment(&mut self, link: LinkId, bytes: &[u8]) -> Option<LinkId> {
+        let account = self.accounts.get_mut(&link)?;
+        account.fragments.extend_from_slice(bytes);
+        let level = account.level;
+        let sizes = (self.accounts.iter())
+            .filter(|(_, account)| account.level == level)
+            .map(|(link, account)| (account.fragments.len(), *link));
+        find_overflow(sizes, MAX_FRAME_BYTES, level)
+    }
+
+    pub fn take_fragments(&mut self, link: LinkId) -> Vec<u8> {
+        let account = self.accounts.get_mut(&link);
+        account.map_or_else(Vec::new, |account| std::mem::take(&mut account.fragments))
     }
 
     /// Puts the unhandled rest of a payload ahead of the backlog of `link`.
@@ -238,6 +271,16 @@ mod tests {
         scheduler.push_back(LinkId(99), Bytes::new());
         let next = scheduler.pop_payload(now + scheduler.get_wait(now).unwrap());
         assert_eq!(next.unwrap().0, LinkId(99));
+    }
+
+    #[test]
+    fn incomplete_messages_are_bounded_per_link_and_per_level() {
+        let (mut scheduler, frame) = (Scheduler::new(), vec![0; MAX_FRAME_BYTES]);
+        (0..9).for_each(|link| scheduler.set_link(LinkId(link), false));
+        assert!((0..8).all(|link| scheduler.append_fragment(LinkId(link), &frame).is_none()));
+        assert_eq!(scheduler.append_fragment(LinkId(8), &[0]), Some(LinkId(7)));
+        scheduler.remove_link(LinkId(7));
+        assert_eq!(scheduler.append_fragment(LinkId(0), &[0]), Some(LinkId(0)));
     }
 
     #[test]

@@ -17,8 +17,12 @@ pub(crate) enum Resource {
     /// What a neighbor's searches and routed messages cause in the network.
     RoutedBytes,
     ServedRoleBytes,
-    /// The small sync responses that need no receipt.
-    UnconfirmedSyncBytes,
+    /// The large answers with role records on all links of a trust level.
+    TotalRoleBytes,
+    /// What all neighbors from flooding invites may download together. They have each other.
+    FloodSourceBytes,
+    /// The small answers that overtake large ones, and need no receipt.
+    UnpacedBytes,
     /// The edits that a moderator requests for review.
     RequestedReviewEdits,
     /// The edits that arrive for review, since a sender need not wait for a request.
@@ -79,7 +83,10 @@ impl Resource {
             (Self::ServedRoleBytes, _) => (100e3, 16e6),
             (Self::RequestedReviewEdits | Self::ReceivedReviewEdits, false) => (0.5, 200.0),
             (Self::RequestedReviewEdits | Self::ReceivedReviewEdits, true) => (10.0, 200.0),
-            (Self::UnconfirmedSyncBytes, _) => (50e3, 500e3),
+            (Self::TotalRoleBytes, false) => (500e3, 16e6),
+            (Self::TotalRoleBytes, true) => (2e6, 32e6),
+            (Self::FloodSourceBytes, _) => (16e3, 256e3),
+            (Self::UnpacedBytes, _) => (50e3, 500e3),
             (Self::SentReviewEdits, _) => (2.0, 256.0),
             (Self::EndorsementRequests, _) => (8.0, 12.0),
             (Self::EndorsementRefusals, _) => (4.0, 40.0),

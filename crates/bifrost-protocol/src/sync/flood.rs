@@ -7,7 +7,7 @@ use bifrost_record::InviteId;
 use super::Synchronizer;
 use super::pull::Scope;
 use crate::message::sync::MAX_DEFERRED_INVITE_COUNT;
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Context, Instant, LinkId};
 
 /// The time between the starts of two pulls of a current peer.
@@ -21,25 +21,12 @@ const RECENT_SECONDS: u64 = 40;
 const FIRST_RECENT_SECONDS: u64 = 300;
 /// A pull from an untrusted neighbor counts as due this much later.
 const UNTRUSTED_PULL_DELAY: Duration = Duration::from_secs(20);
-/// What all neighbors from flooding invites may download together. They have each other.
-const SERVED_BYTES_PER_SECOND: f64 = 16_000.0;
-const SERVED_BURST_BYTES: f64 = 256_000.0;
 
+#[derive(Default)]
 pub(super) struct FloodState {
     next_pull_at: Instant,
     /// The start of the last pull from an untrusted neighbor.
     untrusted_pull_at: Instant,
-    serve_budget: TokenBucket,
-}
-
-impl Default for FloodState {
-    fn default() -> Self {
-        Self {
-            next_pull_at: Instant(0),
-            untrusted_pull_at: Instant(0),
-            serve_budget: TokenBucket::new(SERVED_BYTES_PER_SECOND, SERVED_BURST_BYTES),
-        }
-    }
 }
 
 impl Synchronizer {
@@ -110,17 +97,21 @@ impl Synchronizer {
     /// Returns whether the neighbor on `link` is from a flooding invite, and over their budget.
     pub(super) fn is_flood_budget_spent(&self, context: &Context, link: LinkId) -> bool {
         self.is_flood_source(context, link)
-            && self.flood.serve_budget.get_tokens(context.now) <= 0.0
+            && context.get_balance(Resource::FloodSourceBytes, Account::Everyone) <= 0.0
     }
 
     pub(super) fn charge_flood_budget(
-        &mut self,
-        context: &Context,
+        &self,
+        context: &mut Context,
         link: LinkId,
         byte_count: usize,
     ) {
         if self.is_flood_source(context, link) {
-            (self.flood.serve_budget).take_with_debt(context.now, byte_count as f64);
+            context.charge_cost(
+                Resource::FloodSourceBytes,
+                Account::Everyone,
+                byte_count as f64,
+            );
         }
     }
 

@@ -1,6 +1,6 @@
 //! Schedules the answers to neighbors' requests, with bounded work and memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -9,7 +9,8 @@ use super::Synchronizer;
 use super::responder::Responder;
 use crate::message::Violation;
 use crate::message::sync::{Request, SyncMessage};
-use crate::scheduler::quotas::{Account, Resource};
+use crate::scheduler::FairQueue;
+use crate::scheduler::bulk::MAX_SMALL_ANSWER_BYTES;
 use crate::store::StoreError;
 use crate::{Channel, Context, LinkId};
 
@@ -17,8 +18,6 @@ use crate::{Channel, Context, LinkId};
 const MAX_QUEUED_REQUESTS_PER_LINK: usize = 80;
 /// Limit on the requests being answered at once, so that serving cannot occupy every thread.
 const MAX_SERVING_JOBS: usize = 4;
-/// Responses up to this size overtake bulk data, and need no receipt within their quota.
-const MAX_SMALL_RESPONSE_BYTES: usize = 4096;
 /// A link's requests wait while this many bytes lack a receipt: 25 MB/s at a 100 ms round trip.
 const MAX_UNREAD_BYTES_PER_LINK: usize = 2_500_000;
 /// Beyond this total, only links without unread responses are served.
@@ -27,9 +26,8 @@ const MAX_UNREAD_BYTES: usize = 8 << 20;
 /// The requests that wait for a job, and the responses that wait for a receipt.
 #[derive(Default)]
 pub(super) struct ServeQueue {
-    requests: BTreeMap<LinkId, VecDeque<(u32, Request)>>,
-    /// The links in `requests`, in round-robin order.
-    rotation: VecDeque<LinkId>,
+    /// Each link has a second flow for the requests that a user probably waits for.
+    requests: FairQueue<(LinkId, bool), (u32, Request)>,
     /// The token and the size of each response without a receipt.
     unread: BTreeMap<LinkId, Vec<([u8; 4], usize)>>,
     job_count: usize,
@@ -47,9 +45,9 @@ impl Synchronizer {
             let kind = request.get_kind();
             return Err(Violation(format!("malformed {kind} request")));
         }
-        let queued_count = self.serving.requests.get(&link).map(VecDeque::len);
+        let queued_count = self.serving.requests.sum_cost(|flow| flow.0 == link);
         if !self.can_answer(context, link, &request)
-            || queued_count >= Some(MAX_QUEUED_REQUESTS_PER_LINK)
+            || queued_count >= MAX_QUEUED_REQUESTS_PER_LINK
             || self.is_awaiting_ready_partner()
             || self.is_flood_budget_spent(context, link)
         {
@@ -64,15 +62,8 @@ impl Synchronizer {
             self.answer_voucher_request(context, link, id, claims, relay_count);
             return Ok(());
         }
-        let queue = &mut self.serving;
-        if queued_count.is_none() {
-            queue.rotation.push_back(link);
-        }
-        let requests = queue.requests.entry(link).or_default();
-        match is_single_video(&request) {
-            true => requests.push_front((id, request)),
-            false => requests.push_back((id, request)),
-        }
+        let flow = (link, is_single_video(&request));
+        self.serving.requests.push(flow, 1, (id, request));
         self.start_serving_jobs(context);
         Ok(())
     }
@@ -102,9 +93,8 @@ impl Synchronizer {
     }
 
     pub(super) fn drop_queued_requests(&mut self, link: LinkId) {
-        self.serving.requests.remove(&link);
+        self.serving.requests.remove_flows(|flow| flow.0 == link);
         self.serving.unread.remove(&link);
-        self.serving.rotation.retain(|other| *other != link);
     }
 
     fn start_serving_jobs(&mut self, context: &mut Context) {
@@ -150,29 +140,29 @@ impl Synchronizer {
         id: u32,
         payload: Option<Bytes>,
     ) {
+        if !context.links.contains_key(&link) {
+            return;
+        }
         let byte_count = payload.as_ref().map_or(0, Bytes::len);
         self.charge_flood_budget(context, link, byte_count);
-        let is_small = byte_count <= MAX_SMALL_RESPONSE_BYTES;
-        let channel = if is_small {
-            Channel::Control
-        } else {
-            Channel::Bulk
-        };
-        let mut token = None;
-        let (resource, account) = (Resource::UnconfirmedSyncBytes, Account::Link(link));
-        if context.links.contains_key(&link)
-            && !(is_small && context.try_acquire(resource, account, byte_count as f64))
-        {
-            let token = *token.insert(context.rng.random());
-            let responses = self.serving.unread.entry(link).or_default();
-            // The minimum size bounds the length of `responses`.
-            responses.push((token, byte_count.max(MAX_SMALL_RESPONSE_BYTES)));
+        if context.try_skip_pacing(link, byte_count) {
+            let token = None;
+            return context.send(
+                link,
+                Channel::Control,
+                SyncMessage::Response { id, payload, token },
+            );
         }
-        context.send(link, channel, SyncMessage::Response { id, payload, token });
+        let token = context.rng.random();
+        // The minimum size bounds the length of the list.
+        (self.serving.unread.entry(link).or_default())
+            .push((token, byte_count.max(MAX_SMALL_ANSWER_BYTES)));
+        let token = Some(token);
+        let response = SyncMessage::Response { id, payload, token };
+        context.send_paced(link, &[response.into()], None);
     }
 }
 
-/// Returns whether a user probably waits for `request`, which then overtakes its link's others.
 fn is_single_video(request: &Request) -> bool {
     matches!(request, Request::Range(keys) if keys.start() == keys.end())
 }
@@ -192,16 +182,10 @@ impl ServeQueue {
             0..MAX_UNREAD_BYTES => MAX_UNREAD_BYTES_PER_LINK,
             _ => 0,
         };
-        let mut links = self.rotation.iter();
-        let index = links.position(|link| self.count_unread_bytes(link) <= limit)?;
-        let link = self.rotation.remove(index)?;
-        let requests = self.requests.get_mut(&link)?;
-        let (id, request) = requests.pop_front()?;
-        if requests.is_empty() {
-            self.requests.remove(&link);
-        } else {
-            self.rotation.push_back(link);
-        }
+        let is_full = |link: &&LinkId| self.count_unread_bytes(link) > limit;
+        let full_links: Vec<_> = self.unread.keys().filter(is_full).collect();
+        let ((link, _), (id, request)) =
+            (self.requests).pop_first(|(link, _)| full_links.binary_search(&&link).is_err())?;
         self.job_count += 1;
         Some((link, id, request))
     }

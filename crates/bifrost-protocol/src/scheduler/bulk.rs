@@ -1,0 +1,188 @@
+//! Sends the large answers to neighbors' requests, so that live traffic does not wait behind them.
+//!
+//! A transport's congestion control fills the router's queue, where no priority applies. So answers
+//! wait here, and leave in fragments at about the rate of the uplink.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bifrost_record::encode;
+use bytes::Bytes;
+use rand::seq::IndexedRandom;
+
+use super::FairQueue;
+use super::pacer::Pacer;
+use super::quotas::{Account, Resource};
+use crate::links::round_trip::EchoPurpose;
+use crate::message::{Fragment, Message};
+use crate::runtime::Timer;
+use crate::{Channel, Context, LinkId};
+
+/// Answers up to this size overtake the others, within [`Resource::UnpacedBytes`].
+pub(crate) const MAX_SMALL_ANSWER_BYTES: usize = 4096;
+/// Limit on the waiting answers that share one quota. The longest backlog loses its last answer.
+const MAX_QUOTA_BACKLOG_BYTES: usize = 8 << 20;
+
+/// The answers of one kind on one link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct BulkFlow {
+    link: LinkId,
+    kind: &'static str,
+    quota: Option<(Resource, Account)>,
+}
+
+#[derive(Default)]
+pub(crate) struct BulkSender {
+    /// Each answer is a list of encoded messages.
+    queue: FairQueue<BulkFlow, VecDeque<Bytes>>,
+    /// The answer that is being sent, and the sent bytes of its first message.
+    current: Option<(BulkFlow, VecDeque<Bytes>, usize)>,
+    pacer: Pacer,
+}
+
+impl BulkSender {
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.queue.remove_flows(|flow| flow.link == link);
+        self.current.take_if(|(flow, ..)| flow.link == link);
+    }
+
+    /// Returns the bytes for `link` that wait for the uplink or for a quota of `resource`.
+    pub fn count_waiting_bytes(&self, link: LinkId, resource: Resource) -> usize {
+        let has_resource = |flow: BulkFlow| flow.quota.is_some_and(|quota| quota.0 == resource);
+        self.queue
+            .sum_cost(|flow| flow.link == link && has_resource(flow))
+    }
+
+    /// An echo came `delay` later than usual.
+    pub fn record_queue_delay(&mut self, delay: Duration) {
+        self.pacer.record_queue_delay(delay);
+    }
+
+    /// Removes the next message of the current answer, or its next `max_bytes` as a fragment.
+    fn take_frame(&mut self, max_bytes: usize) -> Option<(BulkFlow, Bytes)> {
+        let (flow, mut messages, start) = self.current.take()?;
+        let message = messages.pop_front()?;
+        let end = message.len().min(start.saturating_add(max_bytes));
+        let (bytes, is_last) = (message.slice(start..end), end == message.len());
+        if !is_last {
+            messages.push_front(message);
+        }
+        if !messages.is_empty() {
+            self.current = Some((flow, messages, if is_last { 0 } else { end }));
+        }
+        let frame = match start == 0 && is_last {
+            true => bytes,
+            false => encode(&Message::from(Fragment { bytes, is_last })).into(),
+        };
+        Some((flow, frame))
+    }
+}
+
+impl Context {
+    /// Returns whether an answer with `byte_count` bytes of content may bypass [`Self::send_paced`].
+    /// A refusal has none, and never waits.
+    pub(crate) fn try_skip_pacing(&mut self, link: LinkId, byte_count: usize) -> bool {
+        let uplink_kbps = self.get_capacity().uplink_kbps;
+        if byte_count == 0 {
+            self.bulk.pacer.record_send(self.now, 0, uplink_kbps);
+            return true;
+        }
+        byte_count <= MAX_SMALL_ANSWER_BYTES
+            && self.try_acquire(
+                Resource::UnpacedBytes,
+                Account::Link(link),
+                byte_count as f64,
+            )
+            && self
+                .bulk
+                .pacer
+                .try_overtake(self.now, byte_count, uplink_kbps)
+    }
+
+    /// Sends the messages of one `answer` in order, with a fair share of the uplink. With a `quota`,
+    /// the answer also waits for that, and may be dropped whole. Without one, the caller must bound
+    /// the waiting bytes.
+    pub(crate) fn send_paced(
+        &mut self,
+        link: LinkId,
+        answer: &[Message],
+        quota: Option<(Resource, Account)>,
+    ) {
+        let Some(first) = answer.first().filter(|_| self.links.contains_key(&link)) else {
+            return;
+        };
+        let flow = BulkFlow {
+            link,
+            kind: first.get_kind(),
+            quota,
+        };
+        let messages: VecDeque<Bytes> = answer.iter().map(|part| encode(part).into()).collect();
+        let queue = &mut self.bulk.queue;
+        queue.push(flow, messages.iter().map(Bytes::len).sum(), messages);
+        let shares_quota = |other: BulkFlow| quota.is_some() && other.quota == quota;
+        while queue.sum_cost(shares_quota) > MAX_QUOTA_BACKLOG_BYTES {
+            queue.pop_last(shares_quota);
+        }
+        self.send_due_fragments();
+    }
+
+    pub(crate) fn send_due_fragments(&mut self) {
+        let uplink_kbps = self.get_capacity().uplink_kbps;
+        while self.bulk.current.is_some() || self.start_next_answer() {
+            let wait = self.bulk.pacer.get_wait(self.now);
+            if !wait.is_zero() {
+                self.probe_uplink_queue();
+                return self.advance_timer(Timer::Bulk, wait);
+            }
+            let max_bytes = self.bulk.pacer.get_fragment_bytes(uplink_kbps);
+            if let Some((flow, frame)) = self.bulk.take_frame(max_bytes) {
+                (self.bulk.pacer).record_send(self.now, frame.len(), uplink_kbps);
+                self.send_encoded(flow.link, Channel::Bulk, flow.kind, &frame);
+            }
+        }
+        let quotas = self.bulk.queue.list_flows().filter_map(|flow| flow.quota);
+        let waits = quotas
+            .map(|(resource, account)| self.limiter.get_wait(resource, account, 0.0, self.now));
+        if let Some(wait) = waits.min() {
+            self.advance_timer(Timer::Bulk, wait);
+        }
+    }
+
+    /// Returns false if no waiting answer has quota.
+    fn start_next_answer(&mut self) -> bool {
+        let has_balance =
+            |(resource, account)| self.limiter.get_balance(resource, account, self.now) > 0.0;
+        let Some((flow, messages)) = self
+            .bulk
+            .queue
+            .pop_first(|flow| flow.quota.is_none_or(has_balance))
+        else {
+            return false;
+        };
+        let byte_count = messages.iter().map(Bytes::len).sum();
+        self.record_bulk_frame(byte_count);
+        if let Some((resource, account)) = flow.quota {
+            (self.limiter).charge_cost(resource, account, byte_count as f64, self.now);
+        }
+        self.bulk.current = Some((flow, messages, 0));
+        true
+    }
+
+    /// Prefers a neighbor that awaits no answer, because a receiver's downlink adds its own queue.
+    fn probe_uplink_queue(&mut self) {
+        if !self.bulk.pacer.try_start_probe(self.now) {
+            return;
+        }
+        let current_flow = self.bulk.current.as_ref().map(|(flow, ..)| *flow);
+        let (receivers, others): (Vec<_>, Vec<_>) =
+            self.list_preferred_links().into_iter().partition(|link| {
+                (self.bulk.queue.list_flows().chain(current_flow)).any(|flow| flow.link == *link)
+            });
+        let mut links = if others.is_empty() { receivers } else { others };
+        links.retain(|link| !self.is_echo_pending(*link));
+        if let Some(&link) = links.choose(&mut self.rng) {
+            self.add_echo_request(link, EchoPurpose::Pacing);
+            self.flush_datagram(link);
+        }
+    }
+}
