@@ -65,6 +65,8 @@ pub(crate) struct LocalStatus {
     /// Whether the peer has been ready since its start. No later winner can then be lower than one
     /// that it has shown.
     pub has_been_ready: bool,
+    /// Whether the peer is syncing and its main download has not ended, so it lacks the bases of deltas.
+    pub is_first_pull_pending: bool,
     /// Whether the peer has pulled all that its neighbors offer, and needs other ones to become ready.
     pub lacks_partners: bool,
     /// The id of the stored transfer log, while no report includes any byte of it.

@@ -22,6 +22,9 @@ const TEXT_COMPRESSION_LEVEL: i32 = 9;
 /// to fill 20 Mbit/s. Typical edits have half as much text (see journal/text-model.md).
 const MODEL_BUDGET_BYTES_PER_SIGNATURE: usize = 384;
 const MIN_MODEL_BUDGET_BYTES: usize = 4096;
+/// zstd is not tried if the model's compression ratio is in this range. It wins only for text that
+/// is random or highly repetitive.
+const NATURAL_LANGUAGE_RATIOS: std::ops::Range<usize> = 3..5;
 
 /// What the sender knows of the version that the receiver holds.
 #[derive(Clone, Copy)]
@@ -199,16 +202,22 @@ pub fn compute_check_byte(edit: &Edit, community: &CommunityId) -> u8 {
 }
 
 fn compress_text(text: &[u8], signature_count: usize, may_use_model: bool) -> CompressedText {
-    let frame = zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
-        .expect("compression into a buffer of the bound's size cannot fail");
-    if may_use_model
-        && text.len()
-            <= MIN_MODEL_BUDGET_BYTES.max(signature_count * MODEL_BUDGET_BYTES_PER_SIGNATURE)
-        && let Some(delta) = encode_delta(&[], text, frame.len())
+    let budget_bytes =
+        MIN_MODEL_BUDGET_BYTES.max(signature_count * MODEL_BUDGET_BYTES_PER_SIGNATURE);
+    let mut delta = (may_use_model && text.len() <= budget_bytes)
+        .then(|| encode_delta(&[], text, usize::MAX))
+        .flatten();
+    if let Some(delta) =
+        delta.take_if(|delta| NATURAL_LANGUAGE_RATIOS.contains(&(text.len() / delta.len().max(1))))
     {
         return CompressedText::Model(delta.into());
     }
-    CompressedText::Zstd(frame.into())
+    let frame = zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
+        .expect("compression into a buffer of the bound's size cannot fail");
+    match delta.filter(|delta| delta.len() <= frame.len()) {
+        Some(delta) => CompressedText::Model(delta.into()),
+        None => CompressedText::Zstd(frame.into()),
+    }
 }
 
 fn decompress_text(text: &CompressedText, max_bytes: usize) -> Result<Vec<u8>, RecordError> {

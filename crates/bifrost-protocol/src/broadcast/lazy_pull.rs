@@ -83,7 +83,8 @@ impl Broadcast {
         link: LinkId,
         tag: Tag,
     ) -> Option<&mut MissingEdit> {
-        if self.repair.missing.len() >= MAX_MISSING_COUNT {
+        // A catch-up fetches the edit as a delta and verifies it in a batch, for a fraction of the CPU time.
+        if self.repair.missing.len() >= MAX_MISSING_COUNT || context.status.is_first_pull_pending {
             context.push_event(PeerEvent::PullNeeded(link));
             return None;
         }

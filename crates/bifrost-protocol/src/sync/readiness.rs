@@ -236,6 +236,9 @@ impl Synchronizer {
         self.update_source_distance(context, elapsed.min(MAX_POLL_GAP));
         self.update_grace_period(context, elapsed > MAX_POLL_GAP);
         self.update_observation_period(context);
+        context.status.is_first_pull_pending = !self.readiness.has_partner()
+            || self.distant_source_wait.is_active
+            || self.is_awaiting_ready_partner();
         context.status.lacks_partners = self.readiness.has_partner()
             && self.get_syncing_cause(context) == Some(SyncingCause::ReplacedDisk);
         // A peer that knows no other has fetched nothing, so not even a full disk delays it.
@@ -270,6 +273,7 @@ impl Synchronizer {
         context.status.is_ready = true;
         context.status.has_been_ready = true;
         context.status.lacks_partners = false;
+        context.status.is_first_pull_pending = false;
         self.log_clock_skew(context);
         let partners = std::mem::take(&mut self.readiness.partners);
         self.readiness.final_partners = partners.keys().copied().collect();

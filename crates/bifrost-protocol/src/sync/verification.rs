@@ -25,6 +25,8 @@ use crate::{Context, LinkId};
 const MAX_JOB_COUNT: usize = 4;
 /// Waiting responses share a batch, in which a signature takes up to a quarter fewer additions.
 const MAX_RESPONSES_PER_JOB: usize = 4;
+/// Fewer waiting responses are a burst from several sources, and no sign of a slow processor.
+const MIN_SATURATED_COUNT: usize = 2 * MAX_JOB_COUNT;
 /// No job starts while this many verified edits wait for the store.
 const MAX_FETCHED_COUNT: usize = 512;
 
@@ -77,7 +79,7 @@ impl Delivery {
 impl VerificationQueue {
     /// Returns whether responses arrive faster than they are verified and stored.
     pub fn is_saturated(&self) -> bool {
-        self.count_responses() >= MAX_JOB_COUNT
+        self.waiting.len() >= MIN_SATURATED_COUNT
     }
 
     pub fn count_responses(&self) -> usize {

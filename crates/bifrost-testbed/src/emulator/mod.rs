@@ -153,6 +153,12 @@ impl Emulator {
         self.update_links(peer, |link| link.bits_per_second = scaled_rate);
     }
 
+    /// Limits what `peer` sends, in addition to [`Self::set_bandwidth`]; 0 removes the limit.
+    pub fn set_uplink_bandwidth(&self, peer: usize, bits_per_second: u64) {
+        let scaled_rate = scale_rate(bits_per_second, self.network.time_scale);
+        self.update_links(Some(peer), |link| link.uplink_bits_per_second = scaled_rate);
+    }
+
     /// A link that is down drops all packets in both directions.
     pub fn set_link_up(&self, peer: usize, is_up: bool) {
         self.network.links[peer].lock().is_up = is_up;

@@ -5,6 +5,7 @@
 //! prints one JSON line. `docs/benchmarks.md` has the command and its results.
 
 mod catalog;
+mod single_videos;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -55,6 +56,15 @@ struct Arguments {
     /// Cap on the link of each source, in Mbit/s (0: none)
     #[arg(long, default_value_t = 0)]
     source_mbit_s: u64,
+    /// A further cap on what each returning peer sends, in Mbit/s (0: none)
+    #[arg(long, default_value_t = 0)]
+    uplink_mbit_s: u64,
+    /// The share of the packets of every peer that are lost
+    #[arg(long, default_value_t = 0.0)]
+    loss: f64,
+    /// Read and edit single videos at the first returning peer while it syncs, and report the latencies
+    #[arg(long)]
+    single_videos: bool,
     /// Cores that the returning peers share. The sources get the others, if there are any
     #[arg(long, default_value_t = 4)]
     cores: usize,
@@ -225,11 +235,25 @@ impl Benchmark {
         let cluster = &self.cluster;
         let emulator = cluster.get_emulator();
         let source_cpu_us = self.sum_source_cpu_us();
+        emulator.set_loss(None, self.arguments.loss);
+        for &peer in &self.subjects {
+            emulator.set_uplink_bandwidth(peer, self.arguments.uplink_mbit_s * 1_000_000);
+        }
+        let winners: BTreeMap<_, _> = last_edits.iter().map(|edit| (edit.key(), edit)).collect();
+        let unchecked_winners = winners.values().skip(CHECKED_EDIT_COUNT);
+        let sampled_winners = (self.arguments.single_videos)
+            .then(|| Vec::from_iter(unchecked_winners.map(|edit| (*edit).clone())));
         let started_at = Instant::now();
         let clients = self
             .start_peers(&self.subjects, &self.subject_cores, mbit_s)
             .await?;
         let listening_after = started_at.elapsed();
+        let sampler = sampled_winners.map(|winners| {
+            tokio::spawn(single_videos::measure_latencies(
+                clients[0].clone(),
+                winners,
+            ))
+        });
 
         let editor = cluster.get_client(0)?;
         let (mut next_edit_at, mut peak_private_bytes) = (started_at, 0);
@@ -280,7 +304,10 @@ impl Benchmark {
             })
             .collect();
 
-        let winners: BTreeMap<_, _> = last_edits.iter().map(|edit| (edit.key(), edit)).collect();
+        let latencies = match sampler {
+            Some(task) => Some(task.await??),
+            None => None,
+        };
         for edit in winners.into_values().take(CHECKED_EDIT_COUNT) {
             for client in &clients {
                 let shown = client.get_video(&edit.video().to_string()).await?;
@@ -316,6 +343,7 @@ impl Benchmark {
             "source_cpu_seconds": source_cpu_us as f64 / 1e6,
             "peak_private_bytes": peak_private_bytes,
             "load_average": std::fs::read_to_string("/proc/loadavg")?.split(' ').next(),
+            "single_videos": latencies,
             "counters": counters,
         }))
     }
