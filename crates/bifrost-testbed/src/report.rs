@@ -205,9 +205,7 @@ fn list_sightings<'a>(index: &Index<'a>) -> Vec<Sighting<'a>> {
             _ => None,
         })
         .collect();
-    let submission_times_us: HashMap<_, _> = (index.submissions.values().rev())
-        .filter_map(|submission| Some((submission.edit_id?, submission.t_us)))
-        .collect();
+    let submission_times_us = map_submission_times_us(index);
     let mut ready_times_us = HashMap::new();
     let mut peers_with_lost_disk = HashSet::new();
     let mut sightings = Vec::new();
@@ -252,9 +250,58 @@ fn list_sightings<'a>(index: &Index<'a>) -> Vec<Sighting<'a>> {
     sightings
 }
 
+fn map_submission_times_us<'a>(index: &Index<'a>) -> HashMap<&'a str, i64> {
+    (index.submissions.values().rev())
+        .filter_map(|submission| Some((submission.edit_id?, submission.t_us)))
+        .collect()
+}
+
+/// Returns, for each peer and time at which it became ready, the videos whose version at that time is
+/// unknown: their first observation is of an edit that was submitted later.
+fn list_unobserved_videos<'a>(index: &Index<'a>) -> HashMap<(usize, i64), Vec<&'a str>> {
+    let submission_times_us = map_submission_times_us(index);
+    let (mut sessions, mut unobserved) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+    for entry in &index.history.entries {
+        let (peer, video, id) = match &entry.record {
+            Record::Ready { peer, .. } => {
+                sessions.insert(*peer, (entry.t_us, HashSet::new()));
+                continue;
+            }
+            Record::Shown { peer, key } if let Some(id) = index.get_version(*key) => {
+                (peer, id.video_id.as_str(), Some(id))
+            }
+            Record::Read {
+                peer,
+                video,
+                result,
+                ..
+            } => (
+                peer,
+                video.as_str(),
+                result
+                    .as_ref()
+                    .and_then(|result| index.get_version(result.key)),
+            ),
+            _ => continue,
+        };
+        let submitted_us = id.and_then(|id| submission_times_us.get(id.edit_id.as_str()));
+        if let Some((ready_us, observed_videos)) = sessions.get_mut(peer)
+            && observed_videos.insert(video)
+            && submitted_us > Some(ready_us)
+        {
+            unobserved
+                .entry((*peer, *ready_us))
+                .or_default()
+                .push(video);
+        }
+    }
+    unobserved
+}
+
 fn measure_delivery(index: &Index, period_us: Range<u64>) -> Measurements {
     let history = index.history;
     let sightings = list_sightings(index);
+    let unobserved_videos = list_unobserved_videos(index);
     let mut first_shown_us = HashMap::new();
     for sighting in &sightings {
         first_shown_us
@@ -285,7 +332,16 @@ fn measure_delivery(index: &Index, period_us: Range<u64>) -> Measurements {
             Record::Bytes { .. } | Record::Submit { .. } if !period_us.contains(&t_us) => {}
             Record::Start { peer } => meter.record_arrival(t_us, peer, Arrival::Start),
             Record::Resume { peer } => meter.record_arrival(t_us, peer, Arrival::Resume),
-            Record::Ready { peer, .. } => meter.record_ready(t_us, peer),
+            Record::Ready { peer, .. } => {
+                for video in unobserved_videos
+                    .get(&(peer, entry.t_us))
+                    .into_iter()
+                    .flatten()
+                {
+                    meter.exclude_from_catch_up(peer, video);
+                }
+                meter.record_ready(t_us, peer)
+            }
             Record::Stop { peer } | Record::Pause { peer } | Record::Crash { peer, .. } => {
                 meter.record_departure(t_us, peer)
             }

@@ -117,3 +117,18 @@ fn convergence_after_heal_ends_when_the_last_peer_catches_up() {
     assert_eq!(convergence.count, 3);
     assert_close(convergence.max_ms, 2000.0);
 }
+
+#[test]
+fn catch_up_awaits_every_video_but_an_excluded_one() {
+    let mut meter = create_meter();
+    for video in ["excluded", "observed"] {
+        meter.record_edit(0, 0, video, 1, EditClass::Member);
+        meter.record_shown(0, 0, &video, &1);
+    }
+    meter.record_arrival(SECOND_US, 3, Arrival::Start);
+    meter.exclude_from_catch_up(3, &"excluded");
+    meter.record_ready(2 * SECOND_US, 3);
+    meter.record_shown(3 * SECOND_US, 3, &"observed", &1);
+    meter.record_shown(9 * SECOND_US, 3, &"excluded", &1);
+    assert_close(meter.finish(20 * SECOND_US).catch_up_p99_ms, 2000.0);
+}

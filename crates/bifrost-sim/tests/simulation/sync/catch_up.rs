@@ -138,7 +138,19 @@ fn old_version_is_fetched_from_an_archive_that_is_no_neighbor() {
 
 #[test]
 fn each_missed_video_is_fetched_once_as_a_delta_from_several_neighbors() {
-    let mut simulation = start_community(SimulationConfig::with_members(8, 6).with_catalog(20_000));
+    check_delta_catch_up(8);
+}
+
+#[test]
+#[ignore = "repeats one test with 40 seeds"]
+fn delta_catch_up_holds_for_many_seeds() {
+    let is_failing = |seed: &u64| std::panic::catch_unwind(|| check_delta_catch_up(*seed)).is_err();
+    assert_eq!(Vec::from_iter((100..140).filter(is_failing)), [0_u64; 0]);
+}
+
+fn check_delta_catch_up(seed: u64) {
+    let mut simulation =
+        start_community(SimulationConfig::with_members(seed, 6).with_catalog(20_000));
     simulation.stop(5);
     edit_on_active_peers(&simulation, 0..2000);
     let edits = edit_on_active_peers(&simulation, 0..5000);
