@@ -18,6 +18,8 @@ use super::script::EditScript;
 use super::{DeltaEdit, PackedEndorsement, get_base_timestamp};
 
 const TEXT_COMPRESSION_LEVEL: i32 = 9;
+/// For a peer that declines the model, because it lacks CPU time.
+const FAST_TEXT_COMPRESSION_LEVEL: i32 = 3;
 /// A batch with more text uses zstd, because the text model, at 5 MB/s, would need more than one core
 /// to fill 20 Mbit/s. Typical edits have half as much text (see journal/text-model.md).
 const MODEL_BUDGET_BYTES_PER_SIGNATURE: usize = 384;
@@ -212,7 +214,12 @@ fn compress_text(text: &[u8], signature_count: usize, may_use_model: bool) -> Co
     {
         return CompressedText::Model(delta.into());
     }
-    let frame = zstd::bulk::compress(text, TEXT_COMPRESSION_LEVEL)
+    let level = if may_use_model {
+        TEXT_COMPRESSION_LEVEL
+    } else {
+        FAST_TEXT_COMPRESSION_LEVEL
+    };
+    let frame = zstd::bulk::compress(text, level)
         .expect("compression into a buffer of the bound's size cannot fail");
     match delta.filter(|delta| delta.len() <= frame.len()) {
         Some(delta) => CompressedText::Model(delta.into()),

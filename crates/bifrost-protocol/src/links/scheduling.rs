@@ -41,7 +41,15 @@ impl SchedulingDelay {
     }
 }
 
+/// Timers are this late only if several threads wait for each core.
+const SATURATED_SCHEDULING_DELAY: Duration = Duration::from_millis(20);
+
 impl Context {
+    /// Returns whether CPU time is scarcer than bytes, so that the text model should not be used.
+    pub(crate) fn is_processor_saturated(&self) -> bool {
+        self.get_scheduling_delay() >= SATURATED_SCHEDULING_DELAY
+    }
+
     /// The earliest timer is late by `delay`.
     pub(crate) fn record_scheduling_delay(&mut self, delay: Duration) {
         self.scheduling_delay.record_sample(self.now, delay);

@@ -100,7 +100,7 @@ impl Synchronizer {
             salt: pull.salt,
             items,
             has_backlog: queued_count >= MIN_BACKLOG_COUNT,
-            accepts_model: !pull.verification.is_saturated(),
+            accepts_model: !pull.verification.is_saturated() && !context.is_processor_saturated(),
         };
         let (community, reader) = (context.community, context.reader.clone());
         self.send_transfer_request(

@@ -27,6 +27,7 @@ pub(super) struct Responder {
     pub is_behind: bool,
     pub is_revalidating: bool,
     pub use_deltas: bool,
+    pub is_processor_saturated: bool,
     /// Winners that failed their checksum while the request was answered.
     pub corrupt_keys: Vec<VideoKey>,
 }
@@ -158,7 +159,7 @@ impl Responder {
                 break;
             }
         }
-        Ok(writer.into_frame(accepts_model))
+        Ok(writer.into_frame(accepts_model && !self.is_processor_saturated))
     }
 
     fn list_range(&mut self, keys: RangeInclusive<VideoKey>) -> Result<RangePage, StoreError> {

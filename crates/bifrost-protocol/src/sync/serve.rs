@@ -111,6 +111,7 @@ impl Synchronizer {
             is_behind: self.is_behind(context),
             use_deltas: context.config.sync.use_deltas,
             is_revalidating: context.is_revalidating(),
+            is_processor_saturated: context.is_processor_saturated(),
             corrupt_keys: Vec::new(),
         };
         let compute = move || (responder.answer_request(&request), responder);
