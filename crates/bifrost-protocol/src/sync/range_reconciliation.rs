@@ -175,6 +175,11 @@ impl Synchronizer {
     ) -> Result<bool, PullError> {
         let is_large = differing_count >= LARGE_DIFFERENCE_CHILD_COUNT;
         let has_lease = is_large && self.take_lease(context, id);
+        // A download proceeds in key order, so towards its end it leaves only a few differing children.
+        let is_being_downloaded = !is_large
+            && differing_count > 0
+            && context.status.is_first_pull_pending
+            && !self.is_lease_available(context, id);
         let local_count = Prefix::ROOT.get_fingerprint(&*context.reader).count;
         let stream = self.make_recent_stream(context);
         let (is_ready, is_stale) = (context.is_ready(), context.is_stale());
@@ -188,7 +193,7 @@ impl Synchronizer {
         pull.reconciliation.root_hashes = page.children.concat();
         let can_stream =
             !pull.reconciliation.has_streamed && local_count > page.video_count / DOWNLOAD_RATIO;
-        if is_large && (!has_lease || (can_stream && stream.is_some())) {
+        if is_being_downloaded || is_large && (!has_lease || (can_stream && stream.is_some())) {
             pull.reconciliation.parents.push(Prefix::ROOT);
             pull.reconciliation.awaits_lease = !has_lease;
             pull.reconciliation.has_streamed |= has_lease;

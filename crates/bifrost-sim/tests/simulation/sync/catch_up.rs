@@ -144,8 +144,11 @@ fn each_missed_video_is_fetched_once_as_a_delta_from_several_neighbors() {
 #[test]
 #[ignore = "repeats one test with 40 seeds"]
 fn delta_catch_up_holds_for_many_seeds() {
-    let is_failing = |seed: &u64| std::panic::catch_unwind(|| check_delta_catch_up(*seed)).is_err();
-    assert_eq!(Vec::from_iter((100..140).filter(is_failing)), [0_u64; 0]);
+    std::thread::scope(|scope| {
+        for first_seed in 100..108 {
+            scope.spawn(move || (first_seed..140).step_by(8).for_each(check_delta_catch_up));
+        }
+    });
 }
 
 fn check_delta_catch_up(seed: u64) {
