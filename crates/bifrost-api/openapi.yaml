@@ -333,6 +333,24 @@ paths:
       summary: Lift every block of the target from now on
       requestBody: &reason_body { content: { application/json: { schema: { type: object, properties: { reason: *string } } } } }
       responses: *block_responses
+  /v1/blocks/{target}/preview:
+    parameters: [{ name: target, in: path, required: true, schema: *target }]
+    get:
+      summary: What a block of the target, or a lower role for it, would end and keep
+      responses:
+        "200":
+          description: The counts
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  target: *target
+                  member_count: { type: integer, description: The members and moderators who would lose their role }
+                  video_count: { type: integer, description: The descriptions for which this peer holds a record of the target's keys }
+                  role_record_count: { type: integer, description: "The target's grants, revocations and reinstatements" }
+                  large: { type: boolean, description: Whether it has more than 100 members or 1000 descriptions }
+        default: *problem
   /v1/invites/{invite_id}/close:
     parameters: &invite_parameters [{ name: invite_id, in: path, required: true, schema: *string }]
     post:
@@ -768,6 +786,7 @@ components:
       properties:
         relation: { enum: [current, ancestor, concurrent, conflict, revoked, unknown] }
         revocation_id: { type: [string, "null"], description: The revocation that covers the version or caused the restoration }
+        revocation: { type: [object, "null"], description: The moderation log's entry for revocation_id }
         stored_at_ms: &local_count { type: [integer, "null"], description: Null unless this peer stored the version recently }
         position: *local_count
     Text:

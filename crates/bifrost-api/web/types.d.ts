@@ -53,6 +53,8 @@ interface Version extends Description {
 
 interface HistoryEntry extends Version {
   relation: "current" | "ancestor" | "concurrent" | "conflict" | "revoked" | "unknown";
+  /** The revocation that covers this version, or that caused this restoration. */
+  revocation: { action: string; revocation_id: string; moderator: string; timestamp_ms: number; reason: string } | null;
 }
 
 interface HistoryPage {

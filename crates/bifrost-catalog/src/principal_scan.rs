@@ -1,17 +1,14 @@
 //! Reads all that a set of principals has signed, for the lists and the preview of a revocation.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bifrost_record::{EditHeaders, RoleTable, VideoKey};
+use bifrost_record::{RoleTable, VideoKey};
 
 use super::remaining::is_revoked;
-use crate::store::{
-    Principal, StoreError, StoreReader, VersionKind, VersionSummary, list_dated_principals,
-};
+use crate::store::{Principal, StoreError, StoreReader, VersionKind, VersionSummary};
 
 /// The videos that are listed, or read, at a time.
 const PAGE_LENGTH: usize = 4096;
@@ -21,28 +18,36 @@ pub fn list_affected_videos(
     reader: &dyn StoreReader,
     principals: impl IntoIterator<Item = Principal>,
 ) -> Result<Vec<VideoKey>, StoreError> {
-    let mut videos = Vec::new();
-    for principal in principals {
-        let mut next_key = Some(0);
+    let list_videos = |principal| {
+        let (mut videos, mut next_key) = (Vec::new(), Some(0));
         while let Some(first_key) = next_key {
             let keys = reader.list_principal_videos(principal, VideoKey(first_key), PAGE_LENGTH)?;
-            next_key = keys
-                .get(PAGE_LENGTH - 1)
-                .and_then(|key| key.0.checked_add(1));
+            next_key = (keys.get(PAGE_LENGTH - 1)).and_then(|key| key.0.checked_add(1));
             videos.extend(keys);
         }
-    }
+        Ok(videos)
+    };
+    let mut videos = Vec::new();
+    read_in_parallel(
+        reader,
+        &Vec::from_iter(principals),
+        list_videos,
+        |_, keys| {
+            videos.extend(keys);
+            Ok(())
+        },
+    )?;
     videos.sort_unstable();
     videos.dedup();
     Ok(videos)
 }
 
 /// Calls `read` for each of `keys` in parallel, and `visit` with the results in order.
-pub fn read_videos<T: Send + Sync>(
+pub fn read_in_parallel<K: Copy + Sync, T: Send + Sync>(
     reader: &dyn StoreReader,
-    keys: &[VideoKey],
-    read: impl Fn(VideoKey) -> Result<T, StoreError> + Sync,
-    mut visit: impl FnMut(VideoKey, T) -> Result<(), StoreError>,
+    keys: &[K],
+    read: impl Fn(K) -> Result<T, StoreError> + Sync,
+    mut visit: impl FnMut(K, T) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
     for page in keys.chunks(PAGE_LENGTH) {
         let results = Vec::from_iter(page.iter().map(|key| (*key, OnceLock::new())));
@@ -60,38 +65,28 @@ pub fn read_videos<T: Send + Sync>(
     Ok(())
 }
 
-/// Visits each stored edit of which one of `principals` signed a part, with the time of its arrival,
-/// which is 0 for an edit that is only retained.
-pub fn visit_principal_edits(
+/// Lists the videos whose winner was stored after `position`.
+pub fn list_changed_videos(
     reader: &dyn StoreReader,
-    roles: &RoleTable,
-    principals: &BTreeSet<Principal>,
-    mut visit: impl FnMut(EditHeaders, u64),
-) -> Result<(), StoreError> {
-    let keys = list_affected_videos(reader, principals.iter().copied())?;
-    let read = |key| list_first_copies(reader, key, roles, principals);
-    read_videos(reader, &keys, read, |_, versions| {
-        for version in versions {
-            visit(version.get_headers(), version.stored_at_ms);
-        }
-        Ok(())
-    })
+    position: u64,
+) -> Result<Vec<VideoKey>, StoreError> {
+    let changes = reader.list_changes(position, usize::MAX)?;
+    Ok(changes.iter().map(|change| change.winner.key).collect())
 }
 
-/// Lists the earliest stored copy of each edit of `key` of which one of `principals` signed a part.
+/// Lists the earliest stored copy of each edit of `key`.
 /// Old versions can be stored late, so an edit counts as arrived once a higher valid one has.
-fn list_first_copies(
+pub fn list_first_copies(
     reader: &dyn StoreReader,
     key: VideoKey,
     roles: &RoleTable,
-    principals: &BTreeSet<Principal>,
 ) -> Result<Vec<VersionSummary>, StoreError> {
     let mut versions = Vec::new();
     reader.visit_versions(key, &mut |version| {
         versions.push(version);
         ControlFlow::Continue(())
     })?;
-    versions.sort_by_key(|version| {
+    versions.sort_by_cached_key(|version| {
         let is_retained = version.kind == VersionKind::Retained;
         (Reverse(version.rank), is_retained, version.stored_at_ms)
     });
@@ -104,12 +99,9 @@ fn list_first_copies(
         .filter(|version| version.kind != VersionKind::Retained)
     {
         version.stored_at_ms = version.stored_at_ms.min(superseded_at_ms);
-        if !is_revoked(roles, version.get_headers()) {
+        if version.stored_at_ms < superseded_at_ms && !is_revoked(roles, version.get_headers()) {
             superseded_at_ms = version.stored_at_ms;
         }
     }
-    versions.retain(|version| {
-        list_dated_principals(version.get_headers()).any(|(signer, _)| principals.contains(&signer))
-    });
     Ok(versions)
 }

@@ -65,7 +65,7 @@ pub fn search_versions(
     let (mut winner_id, mut revoked_winner) = (None, None);
     let mut best: Option<VersionSummary> = None;
     let mut is_truncated = false;
-    reader.visit_versions(key, &mut |version| {
+    reader.visit_candidates(key, &mut |version| {
         is_truncated = limit == 0;
         if is_truncated {
             return ControlFlow::Break(());
@@ -88,12 +88,15 @@ pub fn search_versions(
             winner_id = Some(version.rank.id);
             revoked_winner = (!is_valid).then_some(version.header.payload.video);
         }
-        if is_valid && best.as_ref().is_none_or(|best| best.rank < version.rank) {
+        let is_best = is_valid && best.as_ref().is_none_or(|best| best.rank < version.rank);
+        if is_best {
             best = Some(version);
         }
         match is_finished {
             true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
+            false => ControlFlow::Continue(
+                is_best && winner_id.is_some_and(|id| has_complete_ancestry(&ancestors, id)),
+            ),
         }
     })?;
     Ok(Remaining {

@@ -218,6 +218,16 @@ pub trait StoreReader: Send + Sync {
         visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
     ) -> Result<(), StoreError>;
 
+    /// Like [`Self::visit_versions`]. If `visit` continues with `true`, history of a lower rank than
+    /// that version may be left out.
+    fn visit_candidates(
+        &self,
+        key: VideoKey,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<(), bool>,
+    ) -> Result<(), StoreError> {
+        self.visit_versions(key, &mut |version| visit(version).map_continue(drop))
+    }
+
     /// Lists, in order from `first_key`, the first `limit` videos of which `principal` signed a
     /// part of a stored edit. Other videos may be among them.
     fn list_principal_videos(

@@ -176,6 +176,16 @@ impl<C: Any> ComponentHost for Fixture<C> {
 struct WriteLog(Arc<Mutex<Vec<Write>>>);
 
 impl WriteLog {
+    fn find_stored_at_ms(&self, version: &VerifiedEdit) -> u64 {
+        let stored_at_ms = self.0.lock().unwrap().iter().find_map(|write| match write {
+            Write::Winner { edit, unix_ms } | Write::History { edit, unix_ms } => {
+                (edit.id() == version.id()).then_some(*unix_ms)
+            }
+            _ => None,
+        });
+        stored_at_ms.unwrap_or(0)
+    }
+
     fn collect_winners(&self) -> BTreeMap<VideoKey, VerifiedEdit> {
         let mut winners = BTreeMap::new();
         for write in self.0.lock().unwrap().iter() {
@@ -262,9 +272,13 @@ impl StoreReader for WriteLog {
         let mut edits = self.list_edits();
         edits.retain(|(edit, _)| edit.key() == key);
         edits.sort_by_key(|(_, kind)| *kind as u8);
-        let _ = edits
-            .iter()
-            .try_for_each(|(edit, kind)| visit(VersionSummary::from_edit(edit, *kind, 0)));
+        let _ = edits.iter().try_for_each(|(edit, kind)| {
+            visit(VersionSummary::from_edit(
+                edit,
+                *kind,
+                self.find_stored_at_ms(edit),
+            ))
+        });
         Ok(())
     }
 

@@ -116,6 +116,15 @@ impl FromStr for Target {
 }
 
 impl Revocation {
+    /// Returns whether this is the first step of a block or a demotion, which covers only later dates.
+    pub fn is_preliminary(&self) -> bool {
+        matches!(
+            self.command,
+            RevocationCommand::Block | RevocationCommand::Demotion
+        ) && self.from_ms > 0
+            && self.target != Target::GuestAllowance
+    }
+
     /// Lists the ids of the pages of both lists.
     pub fn list_page_ids(&self) -> impl Iterator<Item = IdPrefix128> {
         self.kept_pages.iter().chain(&self.revoked_pages).copied()

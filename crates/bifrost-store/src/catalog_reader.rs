@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bifrost_catalog::store::{MetadataEntry, StoreError, Table};
+use bifrost_catalog::principal_scan::list_affected_videos;
+use bifrost_catalog::store::{MetadataEntry, Principal, StoreError, Table};
 use bifrost_record::{EditId, VerifiedEdit, VideoId, VideoKey};
 
 use crate::disk_limit::{DiskUsage, measure_disk_usage};
@@ -175,6 +176,11 @@ impl CatalogReader {
     /// Starts to build or update the search index in the background, as the first search would.
     pub fn prepare_search(&self) -> Result<(), SearchError> {
         prepare_search(&self.shared)
+    }
+
+    /// Counts the videos of which one of `principals` signed a part of a stored edit.
+    pub fn count_signed_videos(&self, principals: Vec<Principal>) -> Result<usize, StoreError> {
+        Ok(list_affected_videos(&*self.shared, principals)?.len())
     }
 
     /// Returns a scanner with an empty cache.

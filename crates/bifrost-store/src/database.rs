@@ -15,6 +15,7 @@ use crate::codec::BodyCodec;
 use crate::frame::{Frame, WinnerEntry, shorten_id};
 use crate::index::{ChangeEntry, Index, Key, get_key_suffix};
 use crate::log::{Location, Log};
+use crate::pack_cache::PackCache;
 use crate::read_filter::ReadFilter;
 
 /// Limit on the corrupt winners that await repair. Later reads find the others again.
@@ -35,6 +36,7 @@ pub(crate) struct Database {
     index: RwLock<Arc<Index>>,
     pub corrupt_winners: Mutex<BTreeSet<VideoKey>>,
     pub read_filter: ReadFilter,
+    pub pack_cache: PackCache,
     /// Counts the starts and the ends of the commits of packs, so it is odd during one.
     pub packing_sequence: AtomicU64,
 }
@@ -48,6 +50,7 @@ impl Database {
             index: RwLock::new(Arc::new(index)),
             corrupt_winners: Mutex::default(),
             read_filter: ReadFilter::default(),
+            pack_cache: PackCache::default(),
             packing_sequence: AtomicU64::new(0),
         }
     }
@@ -231,7 +234,9 @@ impl Database {
     /// Returns the edits in the frame of `key`, oldest first. Only a pack has more than one.
     pub fn read_edits(&self, key: Key) -> Result<Vec<StoredEdit>, StoreError> {
         let edit = match self.read_frame(key)? {
-            Some(Frame::Pack { pack, .. }) => return pack.unpack(&self.community),
+            Some(Frame::Pack { pack, .. }) => {
+                return Ok(self.pack_cache.unpack(&pack, &self.community)?.to_vec());
+            }
             Some(frame) => frame.into_edit()?,
             None => None,
         };

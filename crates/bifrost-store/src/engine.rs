@@ -126,9 +126,14 @@ impl Engine {
     }
 
     /// Returns how many checkpoint intervals have passed since the last checkpoint began.
-    pub fn count_checkpoint_intervals(&self, index: &Index) -> u64 {
-        let max_memtable_bytes = (self.totals.video_count * MEMTABLE_BYTES_PER_VIDEO)
-            .clamp(MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+    pub fn count_checkpoint_intervals(&self, database: &Database) -> u64 {
+        let max_memtable_bytes = match database.read_filter.roles.read().is_some() {
+            // Restorations are a burst, in which each flush would add a run to every lookup.
+            true => MAX_MEMTABLE_BYTES,
+            false => (self.totals.video_count * MEMTABLE_BYTES_PER_VIDEO)
+                .clamp(MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES),
+        };
+        let index = database.get_index();
         let pending_bytes =
             (index.get_memtable_bytes()).max(self.replay_bytes / MAX_LOG_TO_MEMTABLE_RATIO);
         pending_bytes / (max_memtable_bytes * self.interval_percent / 100)

@@ -278,7 +278,7 @@ impl CompressedEdit {
         Ok(ShortVersion::new(generation, &rank, restoration_id))
     }
 
-    fn get_generation(&self) -> u64 {
+    pub fn get_generation(&self) -> u64 {
         match self.presentation {
             Presentation::Restored { generation, .. } => generation,
             Presentation::Present | Presentation::Deleted => self.header.payload.generation,

@@ -16,30 +16,34 @@ impl Database {
     pub fn get_winner_summary(&self, key: VideoKey) -> Result<Option<VersionSummary>, StoreError> {
         let summaries = self.read_summaries((Key::Winner(key), None), key, VersionKind::Winner);
         // The full read registers a corrupt winner for repair.
-        Ok(summaries.inspect_err(|_| drop(self.get_winner(key)))?.pop())
+        Ok(summaries
+            .inspect_err(|_| drop(self.get_winner(key)))?
+            .0
+            .pop())
     }
 
     /// Visits the history from the most recently stored, then the retained edits, without corrupt
-    /// versions. It decompresses no body outside a pack.
+    /// versions. It decompresses no body outside a pack. See `StoreReader::visit_candidates`.
     pub fn visit_history(
         &self,
         key: VideoKey,
-        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<(), bool>,
     ) -> Result<(), StoreError> {
+        let mut needs_history = true;
         for history_key in self.scan_history(&self.get_index(), key) {
             let history_key = history_key?;
             let kind = match history_key.0 {
                 Key::Retained(_) => VersionKind::Retained,
-                _ => VersionKind::History,
+                _ if needs_history => VersionKind::History,
+                _ => continue,
             };
-            let summaries = ignore_corruption(self.read_summaries(history_key, key, kind))?;
-            if summaries
-                .into_iter()
-                .rev()
-                .try_for_each(&mut *visit)
-                .is_break()
-            {
-                break;
+            let (summaries, outranks_earlier) =
+                ignore_corruption(self.read_summaries(history_key, key, kind))?;
+            for summary in summaries.into_iter().rev() {
+                let ControlFlow::Continue(is_sufficient) = visit(summary) else {
+                    return Ok(());
+                };
+                needs_history &= !(is_sufficient && outranks_earlier);
             }
         }
         Ok(())
@@ -93,45 +97,46 @@ impl Database {
         index.scan_history(key).chain(packs)
     }
 
+    /// Also returns whether the version outranks all that was stored before it, as a winner does
+    /// until the video's first restoration.
     fn read_summaries(
         &self,
         (index_key, location): LocatedKey,
         key: VideoKey,
         kind: VersionKind,
-    ) -> Result<Vec<VersionSummary>, StoreError> {
-        let summarize =
-            |stored: StoredEdit| VersionSummary::from_edit(&stored.edit, kind, stored.stored_at_ms);
+    ) -> Result<(Vec<VersionSummary>, bool), StoreError> {
+        let summarize = |stored: &StoredEdit| {
+            VersionSummary::from_edit(&stored.edit, kind, stored.stored_at_ms)
+        };
         let frame = match location.map(|location| self.log.read_frame(location)) {
             Some(Ok(frame)) => Some(frame),
             // The cleaner may have moved the frame since the scan.
             _ => self.read_frame(index_key)?,
         };
+        let outranks_earlier =
+            matches!(&frame, Some(Frame::Winner { edit, .. }) if edit.get_generation() == 0);
         let edit = match frame {
             Some(Frame::Pack { pack, .. }) => {
-                return Ok(pack
-                    .unpack(&self.community)?
-                    .into_iter()
-                    .map(summarize)
-                    .collect());
+                let versions = self.pack_cache.unpack(&pack, &self.community)?;
+                return Ok((versions.iter().map(summarize).collect(), false));
             }
             Some(frame) => frame.into_edit()?,
             None => None,
         };
-        match edit {
-            Some((edit, ..)) if edit.compute_key() != key => Err(report_wrong_frame()),
-            Some((edit, _, stored_at_ms)) => Ok(vec![edit.into_summary(
-                self.community,
-                kind,
-                stored_at_ms,
-            )?]),
-            None => Ok(Vec::new()),
-        }
+        let summaries = match edit {
+            Some((edit, ..)) if edit.compute_key() != key => return Err(report_wrong_frame()),
+            Some((edit, _, stored_at_ms)) => {
+                vec![edit.into_summary(self.community, kind, stored_at_ms)?]
+            }
+            None => Vec::new(),
+        };
+        Ok((summaries, outranks_earlier))
     }
 }
 
-fn ignore_corruption<T>(result: Result<Vec<T>, StoreError>) -> Result<Vec<T>, StoreError> {
+fn ignore_corruption<T: Default>(result: Result<T, StoreError>) -> Result<T, StoreError> {
     match result {
-        Err(StoreError::Corrupt(_)) => Ok(Vec::new()),
+        Err(StoreError::Corrupt(_)) => Ok(T::default()),
         result => result,
     }
 }

@@ -24,6 +24,7 @@ mod log;
 mod maintenance;
 mod migration;
 mod pack;
+mod pack_cache;
 mod principals;
 mod read_filter;
 mod recovery;

@@ -83,7 +83,7 @@ impl Maintenance<'_, '_> {
         }
         self.start_compaction();
         let engine = shared.engine.lock();
-        self.needs_checkpoint |= engine.count_checkpoint_intervals(&index) > 0;
+        self.needs_checkpoint |= engine.count_checkpoint_intervals(&shared.database) > 0;
         let victim = select_victim(&engine, &shared.options);
         let video_count = engine.totals.video_count;
         drop(engine);

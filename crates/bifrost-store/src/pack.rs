@@ -96,6 +96,11 @@ impl Pack {
         }
     }
 
+    /// Identifies the content, because the signatures in the headers cover the bodies.
+    pub fn hash_headers(&self) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(&self.headers)
+    }
+
     /// Returns the versions in the order of their positions.
     pub fn unpack(&self, community: &CommunityId) -> Result<Vec<StoredEdit>, StoreError> {
         let (mut previous_id, mut position) = (None, 0);

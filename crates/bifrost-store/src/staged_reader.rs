@@ -123,6 +123,14 @@ impl StoreReader for Shared {
         key: VideoKey,
         visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
+        self.visit_candidates(key, &mut |version| visit(version).map_continue(|()| false))
+    }
+
+    fn visit_candidates(
+        &self,
+        key: VideoKey,
+        visit: &mut dyn FnMut(VersionSummary) -> ControlFlow<(), bool>,
+    ) -> Result<(), StoreError> {
         let (has_staged_winner, mut newest) = {
             let state = self.state.lock();
             let winner_position = state.winners.get(&key).map(|(position, _)| *position);
@@ -148,7 +156,7 @@ impl StoreReader for Shared {
             newest.push(durable_winner);
         }
         newest.sort_by_key(|summary| !summary.is_winner());
-        match newest.into_iter().try_for_each(&mut *visit) {
+        match (newest.into_iter()).try_for_each(|summary| visit(summary).map_continue(drop)) {
             ControlFlow::Break(()) => Ok(()),
             ControlFlow::Continue(()) => self.database.visit_history(key, visit),
         }

@@ -326,7 +326,7 @@ fn commit_frames(
             Write::Absence { .. } | Write::Retain { .. } | Write::Metadata { .. } => {}
         }
     }
-    let needs_checkpoint = engine.count_checkpoint_intervals(&shared.database.get_index()) > 0;
+    let needs_checkpoint = engine.count_checkpoint_intervals(&shared.database) > 0;
     let mut state = shared.state.lock();
     for replacement in replacements {
         state.durable_fingerprints.add_replacement(replacement);
@@ -349,7 +349,7 @@ fn lock_engine(shared: &Shared) -> Result<MutexGuard<'_, Engine>, StoreError> {
     let mut engine = shared.engine.lock();
     let error_count = shared.state.lock().metrics.maintenance_error_count;
     loop {
-        let interval_count = engine.count_checkpoint_intervals(&shared.database.get_index());
+        let interval_count = engine.count_checkpoint_intervals(&shared.database);
         let mut state = shared.state.lock();
         if interval_count < MAX_CHECKPOINT_INTERVAL_COUNT && !state.is_over_budget {
             return Ok(engine);

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 
 use super::edits::{fetch_edit, find_edit};
 use super::merge::{EditOptions, publish_body};
+use super::moderation_log::describe_cause;
 use super::videos::{EditReply, PageQuery, SaveQuery};
 use crate::documents::VersionDocument;
 use crate::extract::{CursorQuery, JsonBody, LocalQuery, Readable, VideoPath, format_cursor};
@@ -39,6 +40,8 @@ struct HistoryDocument {
     relation: Relation,
     /// The revocation that covers the version, or that caused the restoration.
     revocation_id: Option<RecordId>,
+    /// The moderation log's entry for `revocation_id`.
+    revocation: Option<Value>,
     /// Both are `None` unless this peer stored the version recently.
     stored_at_ms: Option<u64>,
     position: Option<u64>,
@@ -142,10 +145,12 @@ async fn list_history(
         });
         let documents = entries.iter().map(|(version, relation)| {
             let stored = stored_versions.get(&version.version_id());
+            let revocation_id = find_revocation(version, &page.versions, &roles);
             HistoryDocument {
                 version: version.into(),
                 relation: *relation,
-                revocation_id: find_revocation(version, &page.versions, &roles),
+                revocation_id,
+                revocation: revocation_id.and_then(|id| describe_cause(&roles, &id)),
                 stored_at_ms: stored.map(|stored| stored.stored_at_ms),
                 position: stored.map(|stored| stored.position),
             }

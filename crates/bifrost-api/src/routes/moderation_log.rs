@@ -7,7 +7,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use bifrost_protocol::moderation::{LogAction, LogEntry};
 use bifrost_record::{
-    AuthorityRecord, RecordId, RevocationCommand, RevocationStatus, RoleTable, Target,
+    AuthorityRecord, PeerId, RecordId, RevocationCommand, RevocationStatus, RoleTable, Target,
     VerifiedAuthority,
 };
 use serde_json::{Value, json};
@@ -152,8 +152,11 @@ fn describe_entry(entry: &LogEntry) -> Value {
     }
 }
 
-fn describe_row(roles: &RoleTable, row: Row<'_>) -> Value {
-    match row {
+fn describe_row(
+    roles: &RoleTable,
+    ((timestamp_ms, moderator), row): ((u64, PeerId), Row<'_>),
+) -> Value {
+    let mut document = match row {
         Row::Record(record) => describe_record(roles, record),
         Row::Entry(entry) => describe_entry(entry),
         Row::Rollback(revocations) => {
@@ -162,7 +165,29 @@ fn describe_row(roles: &RoleTable, row: Row<'_>) -> Value {
             document["revocation_id"] = document["rollback_id"].clone();
             document
         }
-    }
+    };
+    document["timestamp_ms"] = json!(timestamp_ms);
+    document["moderator"] = json!(moderator);
+    document
+}
+
+/// Returns the log's entry for the revocation `id`.
+pub(super) fn describe_cause(roles: &RoleTable, id: &RecordId) -> Option<Value> {
+    let status = (roles.find_final_revocation(id)).or_else(|| roles.get_revocation(id))?;
+    let row = match status.revocation.command {
+        RevocationCommand::Rollback { .. } => Row::Rollback(roles.list_command_revocations(id)),
+        _ => Row::Record(roles.get_records().get(&status.id)?),
+    };
+    Some(describe_row(roles, (status.get_command_key(), row)))
+}
+
+/// Returns whether `record` is, or ends, a preliminary revocation whose final one has an entry.
+fn is_preliminary_step(roles: &RoleTable, record: &VerifiedAuthority) -> bool {
+    let id = match &**record {
+        AuthorityRecord::Reinstatement(signed) => signed.payload.revocation,
+        _ => record.id(),
+    };
+    record.as_grant().is_none() && roles.find_final_revocation(&id).is_some()
 }
 
 /// Lists the entries, newest first.
@@ -180,7 +205,7 @@ async fn list_moderation_log(
             matches!(command, Some(RevocationCommand::Rollback { .. }))
         };
         let records = (roles.get_records().values())
-            .filter(|record| !is_rollback(record))
+            .filter(|record| !is_rollback(record) && !is_preliminary_step(roles, record))
             .filter_map(|record| {
                 let key = (record.get_timestamp_ms()?, record.get_signer()?);
                 Some((key, Row::Record(record)))
@@ -191,12 +216,7 @@ async fn list_moderation_log(
             .map(|entry| ((entry.timestamp_ms, entry.moderator), Row::Entry(entry)));
         let mut rows: Vec<_> = entries.chain(rollbacks).chain(records).collect();
         rows.sort_by_key(|(key, _)| Reverse(*key));
-        let documents = page.select(rows).map(|((timestamp_ms, moderator), row)| {
-            let mut document = describe_row(roles, row);
-            document["timestamp_ms"] = json!(timestamp_ms);
-            document["moderator"] = json!(moderator);
-            document
-        });
+        let documents = page.select(rows).map(|row| describe_row(roles, row));
         json!({ "entries": Vec::from_iter(documents) })
     })
     .await

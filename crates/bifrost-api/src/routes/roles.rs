@@ -7,7 +7,9 @@ use axum::http::StatusCode;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bifrost_protocol::Peer;
-use bifrost_protocol::authority::{CommandError, RoleCommand};
+use bifrost_protocol::authority::{
+    CommandError, MAX_UNCONFIRMED_VIDEO_COUNT, RoleCommand, list_target_principals,
+};
 use bifrost_record::{
     AuthorityRecord, InviteId, PeerId, PolicyFields, Rate, RevocationCommand, Role, RoleTable,
     Target,
@@ -33,6 +35,7 @@ pub(super) fn create_router() -> Router<ApiState> {
         .route("/v1/invites/{invite_id}/reopen", post(reopen_invite))
         .route("/v1/blocks", get(list_blocks))
         .route("/v1/blocks/{target}", put(add_block).delete(remove_block))
+        .route("/v1/blocks/{target}/preview", get(preview_block))
         .route("/v1/policy", get(get_policy).patch(change_policy))
 }
 
@@ -350,6 +353,7 @@ async fn list_blocks(
                 )
             })
             .flat_map(|target| roles.list_blocks(target))
+            .filter(|id| roles.find_final_revocation(id).is_none())
             .filter_map(|id| describe_block(roles.get_records().get(&id)?))
             .collect();
         blocks.sort_by_key(|block| std::cmp::Reverse(block["timestamp_ms"].as_u64()));
@@ -363,13 +367,36 @@ async fn list_blocks(
 fn count_affected_members(roles: &RoleTable, target: Target) -> usize {
     let is_affected = |key: &PeerId| match target {
         Target::Invite(invite) => {
-            (roles.list_grants(key)).all(|(_, grant)| grant.invite == Some(invite))
+            !roles.is_moderator(key)
+                && (roles.list_grants(key)).all(|(_, grant)| grant.invite == Some(invite))
         }
         _ => true,
     };
     let keys = roles.list_target_keys(target).into_iter();
-    keys.filter(|key| roles.get_role(key) == Role::Member && is_affected(key))
+    keys.filter(|key| roles.is_member(key) && is_affected(key))
         .count()
+}
+
+/// Describes what a block of `target`, or a lower role for it, would end and keep.
+async fn preview_block(
+    State(state): State<ApiState>,
+    Path(target): Path<TargetText>,
+) -> ApiResult<Json<Value>> {
+    let roles = state.call(|peer| peer.check_moderator().map(|()| peer.get_roles().clone()));
+    let roles = roles.await??;
+    let describe = move |reader: &bifrost_store::CatalogReader| {
+        let member_count = count_affected_members(&roles, target.0);
+        let video_count = reader.count_signed_videos(list_target_principals(&roles, target.0))?;
+        let keys = roles.list_target_keys(target.0).into_iter();
+        ApiResult::Ok(Json(json!({
+            "target": target,
+            "member_count": member_count,
+            "video_count": video_count,
+            "role_record_count": keys.flat_map(|key| roles.list_moderator_records(key)).count(),
+            "large": member_count > MAX_UNCONFIRMED_MEMBER_COUNT || video_count > MAX_UNCONFIRMED_VIDEO_COUNT,
+        })))
+    };
+    state.read_blocking(describe).await
 }
 
 async fn add_block(

@@ -14,6 +14,7 @@ import {
   getOffset,
   renderEmptyState,
   renderHeading,
+  renderNotice,
   renderPager,
   renderPeer,
   renderRole,
@@ -22,7 +23,8 @@ import {
   renderTime,
 } from "../components/elements.js";
 import { createLiveRegion, isRoleChange } from "../components/live.js";
-import { h } from "../dom.js";
+import { h, setChildren } from "../dom.js";
+import { formatCount } from "../format.js";
 import { loadPolicy } from "./policy.js";
 
 const ROLE_FILTERS = {
@@ -31,6 +33,17 @@ const ROLE_FILTERS = {
   member: "Members",
   blocked: "Blocked",
 };
+
+/** Returns what a block of `target`, or a lower role for it, would end and keep. @param {string} target */
+async function loadBlockPreview(target) {
+  const preview = await fetchJson(`/v1/blocks/${encodeURIComponent(target)}/preview`);
+  return renderNotice(
+    preview.large ? "warning" : "neutral",
+    `A block or a lower role affects ${formatCount(preview.member_count, "member")}. `,
+    `Earlier edits of ${formatCount(preview.video_count, "description")} stay`,
+    preview.role_record_count ? `, and so do ${formatCount(preview.role_record_count, "role record")}.` : ".",
+  );
+}
 
 /** @param {string} peerId May be empty. @param {Role} currentRole */
 function openRoleDialog(peerId, currentRole) {
@@ -41,9 +54,18 @@ function openRoleDialog(peerId, currentRole) {
     currentRole,
   );
   const input = renderIdInput("peer", ["key"], { value: peerId, required: true });
+  const preview = h("div");
+  // A short or invalid id has no preview; submitting expands or reports it.
+  const updatePreview = async () => setChildren(preview, await loadBlockPreview(input.value.trim()).catch(() => null));
+  input.addEventListener("input", updatePreview);
+  if (peerId) updatePreview();
   openReasonDialog(
     "Set role",
-    [renderField("Peer id", input), renderField("Role", select, "With a lower role, the key’s earlier edits stay.")],
+    [
+      renderField("Peer id", input),
+      renderField("Role", select, "With a lower role, the key’s earlier edits stay."),
+      preview,
+    ],
     (reason) =>
       sendJson("PUT", `/v1/roles/${encodeURIComponent(input.value.trim())}`, {
         role: select.value,
@@ -75,8 +97,8 @@ export function renderBlockButton(target, isBlocked) {
       )
     : renderButton(
         "Block",
-        () =>
-          openReasonDialog("Block", renderEffect("refuse"), (reason) =>
+        async () =>
+          openReasonDialog("Block", [renderEffect("refuse"), await loadBlockPreview(target)], (reason) =>
             sendJson("PUT", path, { reason, confirm: true }),
           ),
         "small",

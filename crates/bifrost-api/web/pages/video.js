@@ -101,14 +101,24 @@ function renderHistoryEntry(version, editsById, current) {
     restoreButton,
   );
   const change = isRestoration
-    ? h(
-        "p",
-        { class: "muted" },
-        "This edit was shown again, because a moderator rolled later ones back. ",
-        h("a", { href: "#/log" }, "See the log"),
-      )
+    ? h("p", { class: "muted" }, "This edit was shown again, because a moderator rolled later ones back.")
     : renderDiff(parent, version);
-  return h("li", { "data-key": version.edit_id }, header, change);
+  return h("li", { "data-key": version.edit_id }, header, change, renderCause(version));
+}
+
+/** @param {HistoryEntry} version */
+function renderCause({ revocation }) {
+  if (!revocation) return null;
+  const { action, revocation_id, moderator, timestamp_ms, reason } = revocation;
+  const name = action === "rollback" || action === "block" ? action : "demotion";
+  return h(
+    "p",
+    { class: "muted" },
+    "Cause: ",
+    h("a", { href: "#/log" }, `${name} ${revocation_id.slice(0, 8)}`),
+    [" by ", renderPeer(moderator), " ", renderTime(timestamp_ms)],
+    reason && [": ", h("bdi", {}, reason)],
+  );
 }
 
 /** Returns the id by which other edits name `version` as their parent. @param {Version} version */

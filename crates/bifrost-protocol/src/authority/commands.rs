@@ -7,50 +7,13 @@ use bifrost_record::{
     AuthorityRecord, PeerId, PolicyFields, Rate, RecordId, Role, Target, VerifiedAuthority,
 };
 
-use super::role_command::{check_member_rate, compute_block_scopes};
+use super::block::compute_block_scopes;
+use super::role_command::check_member_rate;
 use super::{AuthorityComponent, RevocationScope, RoleCommand};
 use crate::Context;
 use crate::errors::CommandError;
 
 impl AuthorityComponent {
-    pub(crate) fn start_role_command(
-        &mut self,
-        context: &mut Context,
-        command: RoleCommand,
-        reason: String,
-        finish: impl FnOnce(&mut Self, &mut Context, Result<(), CommandError>) + Send + 'static,
-    ) {
-        let targets = self
-            .list_command_targets(context, command)
-            .unwrap_or_default();
-        if targets.is_empty() {
-            let result = self.run_role_command(context, command, &reason);
-            return finish(self, context, result);
-        }
-        let (reader, roles, unix_ms) = (
-            context.reader.clone(),
-            context.roles.clone(),
-            context.unix_ms,
-        );
-        context.spawn_job(
-            move || {
-                (
-                    compute_block_scopes(&*reader, &roles, &targets, unix_ms),
-                    targets,
-                )
-            },
-            move |this: &mut Self, context, (scopes, targets)| {
-                if this.list_command_targets(context, command) != Ok(targets) {
-                    return this.start_role_command(context, command, reason, finish);
-                }
-                let result = (scopes.map_err(Into::into)).and_then(|scopes| {
-                    this.publish_role_command(context, command, &reason, scopes)
-                });
-                finish(this, context, result);
-            },
-        );
-    }
-
     pub(crate) fn set_role(
         &mut self,
         context: &mut Context,
@@ -232,7 +195,7 @@ impl AuthorityComponent {
         Ok(())
     }
 
-    fn list_command_targets(
+    pub(super) fn list_command_targets(
         &self,
         context: &Context,
         command: RoleCommand,
@@ -243,7 +206,7 @@ impl AuthorityComponent {
         Ok(targets)
     }
 
-    fn run_role_command(
+    pub(super) fn run_role_command(
         &mut self,
         context: &mut Context,
         command: RoleCommand,
@@ -255,7 +218,7 @@ impl AuthorityComponent {
         self.publish_role_command(context, command, reason, scopes)
     }
 
-    fn publish_role_command(
+    pub(super) fn publish_role_command(
         &mut self,
         context: &mut Context,
         command: RoleCommand,

@@ -4,6 +4,7 @@
 //! comparison of digests and a pull of what is missing (`reconciliation`).
 
 mod answer;
+mod block;
 mod commands;
 mod invite;
 mod push;
@@ -42,7 +43,8 @@ pub use invite::InviteInfo;
 pub use role_command::RoleCommand;
 pub use rollback::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
 pub use rollback_preview::{InheritedText, PlannedRevert, RollbackPreview};
-pub(crate) use scope::{RevocationScope, list_target_principals, visit_target_parts};
+pub(crate) use scope::RevocationScope;
+pub use scope::list_target_principals;
 
 /// Limit on the records or ids in one message. Verifying that many takes about 8 ms.
 const MAX_BATCH_COUNT: usize = 512;
@@ -137,7 +139,10 @@ impl Component for AuthorityComponent {
                 self.links.remove(&link);
                 self.start_role_pulls(context);
             }
-            PeerEvent::Ready => self.upgrade_next_target(context),
+            PeerEvent::Ready => {
+                self.upgrade_next_target(context);
+                self.resume_blocks(context);
+            }
             PeerEvent::PeerReachable(ref peer) => self.redeem_invite_at(context, peer),
             _ => {}
         }

@@ -5,7 +5,6 @@ use bifrost_record::{PeerId, Rate, RecordError, RevocationCommand, Role, RoleTab
 use super::RevocationScope;
 use super::signer::RecordSigner;
 use crate::errors::CommandError;
-use crate::store::{StoreError, StoreReader};
 
 /// A command that can end an authority. It keeps the records that this peer holds.
 #[derive(Clone, Copy, Debug)]
@@ -123,18 +122,6 @@ impl RoleCommand {
         }
         Ok(())
     }
-}
-
-/// Returns the scopes that block `targets`. It reads all stored records of their keys.
-pub(super) fn compute_block_scopes(
-    reader: &dyn StoreReader,
-    roles: &RoleTable,
-    targets: &[Target],
-    unix_ms: u64,
-) -> Result<Vec<RevocationScope>, StoreError> {
-    (targets.iter())
-        .map(|target| RevocationScope::compute_block(reader, roles, *target, unix_ms))
-        .collect()
 }
 
 pub(super) fn check_member_rate(rate: Rate) -> Result<(), CommandError> {

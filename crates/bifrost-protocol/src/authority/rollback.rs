@@ -3,21 +3,23 @@
 //! The moderator's peer lists the target's records of the period (`rollback_period`), computes the
 //! effect (`rollback_preview`), fetches the versions that will be restored, and signs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bifrost_catalog::principal_scan::list_changed_videos;
 use bifrost_catalog::remaining::{Exclusion, is_revoked};
-use bifrost_record::{RecordId, RevocationCommand, RoleTable, Target, VerifiedAuthority};
+use bifrost_record::{RecordId, RevocationCommand, RoleTable, Target, VerifiedAuthority, VideoKey};
 
 use super::AuthorityComponent;
 use super::rollback_period::{Period, PeriodRecords};
 use super::rollback_preview::{RollbackEffect, RollbackPreview};
+use super::scope::{list_target_principals, list_target_videos};
 use crate::Context;
-use crate::authority::list_target_principals;
 use crate::catalog::absence::Absence;
 use crate::errors::CommandError;
 use crate::events::PeerEvent;
 use crate::runtime::Callback;
-use crate::store::StoreError;
+use crate::store::{StoreError, StoreReader};
 
 /// Limit on the targets of one rollback.
 const MAX_TARGET_COUNT: usize = 1000;
@@ -40,6 +42,52 @@ pub struct RollbackRequest {
 }
 
 pub(crate) type CommandResult<T> = Result<T, CommandError>;
+
+/// The records of a rollback's targets.
+struct Listing {
+    period: Period,
+    lists: Vec<PeriodRecords>,
+    /// The store's last position before the listing began.
+    position: u64,
+}
+
+impl Listing {
+    fn read_targets(
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        targets: BTreeSet<Target>,
+        period: Period,
+    ) -> Result<Self, StoreError> {
+        let position = reader.get_last_position();
+        let mut lists = Vec::from_iter(targets.into_iter().map(PeriodRecords::new));
+        for list in &mut lists {
+            let keys = list_target_videos(reader, roles, list.target)?;
+            period.add_records(reader, roles, &keys, list)?;
+        }
+        Ok(Self {
+            period,
+            lists,
+            position,
+        })
+    }
+
+    /// Reads `fetched_keys` again, and the videos that have changed since the listing began.
+    fn add_arrivals(
+        mut self,
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        fetched_keys: Vec<VideoKey>,
+    ) -> Result<Self, StoreError> {
+        let mut changed_keys = BTreeSet::from_iter(fetched_keys);
+        changed_keys.extend(list_changed_videos(reader, self.position)?);
+        for list in &mut self.lists {
+            let mut keys = list_target_videos(reader, roles, list.target)?;
+            keys.retain(|key| changed_keys.contains(key));
+            self.period.add_records(reader, roles, &keys, list)?;
+        }
+        Ok(self)
+    }
+}
 
 impl AuthorityComponent {
     pub(crate) fn preview_rollback(
@@ -65,7 +113,7 @@ impl AuthorityComponent {
             request.clone(),
             0,
             |_: &mut Self, context, result| {
-                let (period, effect) = match result {
+                let (listing, effect) = match result {
                     Ok(result) => result,
                     Err(error) => return finish(Err(error)),
                 };
@@ -83,19 +131,17 @@ impl AuthorityComponent {
                     from_ms: effect.from_ms,
                     is_excluded: Arc::new(move |headers| is_revoked(&effect.roles, headers)),
                 };
+                let fetched_keys = effect.uncertain_keys.clone();
                 context.push_event(PeerEvent::RemainingEditsNeeded(
                     effect.uncertain_keys,
                     Some(exclusion),
-                    Callback::new(move |this: &mut Self, context, ()| {
-                        // The second listing adds the fetched edits, and those that arrived meanwhile.
-                        this.list_period_records(
-                            context,
-                            request.targets.clone(),
-                            period,
-                            move |this: &mut Self, context, lists| {
-                                finish(lists.and_then(|lists| {
-                                    check_timestamps(&request, period, &lists)?;
-                                    this.publish_rollback(context, &request, lists, video_count)
+                    Callback::new(move |_: &mut Self, context, ()| {
+                        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+                        context.spawn_job(
+                            move || listing.add_arrivals(&*reader, &roles, fetched_keys),
+                            move |this: &mut Self, context, listing| {
+                                finish(listing.map_err(Into::into).and_then(|listing| {
+                                    this.publish_rollback(context, &request, &listing, video_count)
                                 }));
                             },
                         );
@@ -110,7 +156,7 @@ impl AuthorityComponent {
         context: &mut Context,
         request: RollbackRequest,
         limit: usize,
-        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<(Period, RollbackEffect)>)
+        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<(Listing, RollbackEffect)>)
         + Send
         + 'static,
     ) {
@@ -124,17 +170,20 @@ impl AuthorityComponent {
             },
             Err(error) => return finish(self, context, Err(error)),
         };
-        self.list_period_records(
-            context,
-            request.targets.clone(),
-            period,
-            move |this: &mut Self, context, lists| {
-                let records = lists.and_then(|lists| {
-                    check_timestamps(&request, period, &lists)?;
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let targets = BTreeSet::from_iter(request.targets.iter().copied());
+        context.spawn_job(
+            move || Listing::read_targets(&*reader, &roles, targets, period),
+            move |this: &mut Self, context, listing| {
+                let listing = match listing {
+                    Ok(listing) => listing,
+                    Err(error) => return finish(this, context, Err(error.into())),
+                };
+                let records = check_timestamps(&request, &listing).and_then(|()| {
                     // After an absence, this peer must fetch the target's earlier edits, which a block
                     // would cover. Stored edits fare the same with and without one.
                     let is_blocking = request.is_blocking && period.absence.is_none();
-                    this.sign_rollback(context, &request, lists, is_blocking, 0)
+                    this.sign_rollback(context, &request, &listing, is_blocking, 0)
                 });
                 let records = match records {
                     Ok(records) => records,
@@ -147,7 +196,7 @@ impl AuthorityComponent {
                         finish(
                             this,
                             context,
-                            effect.map(|effect| (period, effect)).map_err(Into::into),
+                            effect.map(|effect| (listing, effect)).map_err(Into::into),
                         );
                     },
                 );
@@ -155,29 +204,11 @@ impl AuthorityComponent {
         );
     }
 
-    fn list_period_records(
-        &mut self,
-        context: &mut Context,
-        targets: Vec<Target>,
-        period: Period,
-        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<Vec<PeriodRecords>>) + Send + 'static,
-    ) {
-        let (reader, roles) = (context.reader.clone(), context.roles.clone());
-        let list_records = move || -> Result<Vec<_>, StoreError> {
-            (std::collections::BTreeSet::from_iter(targets).into_iter())
-                .map(|target| period.list_records(&*reader, &roles, target))
-                .collect()
-        };
-        context.spawn_job(list_records, |this: &mut Self, context, lists| {
-            finish(this, context, lists.map_err(Into::into))
-        });
-    }
-
     fn sign_rollback(
         &self,
         context: &Context,
         request: &RollbackRequest,
-        lists: Vec<PeriodRecords>,
+        listing: &Listing,
         is_blocking: bool,
         video_count: usize,
     ) -> CommandResult<Vec<VerifiedAuthority>> {
@@ -186,8 +217,8 @@ impl AuthorityComponent {
             since_ms: request.since_ms,
             video_count: video_count as u64,
         };
-        for list in lists {
-            let scope = list.into_scope(request.since_ms..context.unix_ms, is_blocking);
+        for list in &listing.lists {
+            let scope = list.to_scope(request.since_ms..context.unix_ms, is_blocking);
             signer.sign_revocation(scope, command)?;
         }
         Ok(signer.records)
@@ -197,12 +228,13 @@ impl AuthorityComponent {
         &mut self,
         context: &mut Context,
         request: &RollbackRequest,
-        lists: Vec<PeriodRecords>,
+        listing: &Listing,
         video_count: usize,
     ) -> CommandResult<RecordId> {
+        check_timestamps(request, listing)?;
         self.check_rollback(context, request)?;
         let records =
-            self.sign_rollback(context, request, lists, request.is_blocking, video_count)?;
+            self.sign_rollback(context, request, listing, request.is_blocking, video_count)?;
         let id = records[0].id();
         self.publish_authority_records(context, records);
         Ok(id)
@@ -250,11 +282,8 @@ fn check_rollback_target(
     }
 }
 
-fn check_timestamps(
-    request: &RollbackRequest,
-    period: Period,
-    lists: &[PeriodRecords],
-) -> CommandResult<()> {
+fn check_timestamps(request: &RollbackRequest, listing: &Listing) -> CommandResult<()> {
+    let Listing { period, lists, .. } = listing;
     let count: usize = lists.iter().map(PeriodRecords::count_unconfirmed).sum();
     let (cause, safe_period) = match period.absence {
         _ if count == 0 || request.trusts_timestamps => return Ok(()),

@@ -3,12 +3,13 @@
 //! Signers can lie about dates, and this peer's clock can have been wrong, so a record is in the
 //! period if either its date or its arrival is.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bifrost_record::{Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
+use bifrost_record::{
+    Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS, VideoKey,
+};
 
-use crate::authority::{RevocationScope, visit_target_parts};
+use super::scope::{RevocationScope, map_target_parts};
 use crate::catalog::absence::Absence;
 use crate::store::{StoreError, StoreReader};
 
@@ -27,8 +28,9 @@ pub(super) struct Period {
 
 /// The stored records of one target, each with its date.
 pub(super) struct PeriodRecords {
-    target: Target,
-    records: BTreeMap<IdPrefix128, (Position, u64)>,
+    pub target: Target,
+    /// In the order of their ids.
+    records: Vec<(IdPrefix128, Position, u64)>,
 }
 
 /// When a record was published. Among its stored copies, the lowest value applies.
@@ -45,21 +47,23 @@ enum Position {
 }
 
 impl Period {
-    pub fn list_records(
+    /// Adds the role records of the target of `list`, and its records of the videos `keys`.
+    pub fn add_records(
         self,
         reader: &dyn StoreReader,
         roles: &RoleTable,
-        target: Target,
-    ) -> Result<PeriodRecords, StoreError> {
-        let mut records = BTreeMap::new();
-        visit_target_parts(reader, roles, target, |part, stored_at_ms| {
+        keys: &[VideoKey],
+        list: &mut PeriodRecords,
+    ) -> Result<(), StoreError> {
+        let records = map_target_parts(reader, roles, list.target, keys, |part, stored_at_ms| {
             let authorized_at_ms = get_authority_timestamp(roles, &part);
             let position = self.find_position(part.timestamp_ms, stored_at_ms, authorized_at_ms);
-            let value = (position, part.timestamp_ms);
-            let entry = records.entry(part.compute_id().into()).or_insert(value);
-            *entry = value.min(*entry);
+            Some((part.compute_id().into(), position, part.timestamp_ms))
         })?;
-        Ok(PeriodRecords { target, records })
+        list.records.extend(records);
+        list.records.sort();
+        list.records.dedup_by_key(|(id, ..)| *id);
+        Ok(())
     }
 
     fn find_position(
@@ -102,9 +106,14 @@ fn get_authority_timestamp(roles: &RoleTable, part: &SignedPart<'_>) -> u64 {
 }
 
 impl PeriodRecords {
+    pub fn new(target: Target) -> Self {
+        let records = Vec::new();
+        Self { target, records }
+    }
+
     /// Counts the records that only their own date puts before the period.
     pub fn count_unconfirmed(&self) -> usize {
-        let positions = self.records.values().map(|(position, _)| *position);
+        let positions = self.records.iter().map(|(_, position, _)| *position);
         positions
             .filter(|position| *position == Position::Unconfirmed)
             .count()
@@ -113,8 +122,8 @@ impl PeriodRecords {
     /// Returns the scope that covers the records of the period, whose dates are `period_ms`. With
     /// `is_blocking`, or if the target backdates, it also covers the earlier dated records that this
     /// peer lacks.
-    pub fn into_scope(self, period_ms: Range<u64>, is_blocking: bool) -> RevocationScope {
-        let is_backdating = self.records.values().any(|(position, timestamp_ms)| {
+    pub fn to_scope(&self, period_ms: Range<u64>, is_blocking: bool) -> RevocationScope {
+        let is_backdating = self.records.iter().any(|(_, position, timestamp_ms)| {
             *position == Position::InPeriod
                 && timestamp_ms.saturating_add(MAX_ARRIVAL_DELAY_MS) < period_ms.start
         });
@@ -127,7 +136,7 @@ impl PeriodRecords {
             period_ms.end
         };
         let mut scope = RevocationScope::new(self.target, from_ms..until_ms);
-        for (id, (position, timestamp_ms)) in self.records {
+        for &(id, position, timestamp_ms) in &self.records {
             // `period_ms` ends at the signing, which is later than `Period::requested_at_ms`.
             let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod)
                 || period_ms.contains(&timestamp_ms);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use bifrost_catalog::principal_scan::{list_affected_videos, read_videos};
+use bifrost_catalog::principal_scan::{list_affected_videos, read_in_parallel};
 use bifrost_catalog::remaining::{find_remaining_edit, is_revoked, read_version};
 use bifrost_record::{Body, Insertion, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey};
 
@@ -86,7 +86,7 @@ impl RollbackEffect {
         let mut uncertain_keys = Vec::new();
         let keys = list_affected_videos(reader, principals)?;
         let find_remaining = |key| find_remaining_edit(reader, &roles, key, &|_| false);
-        read_videos(reader, &keys, find_remaining, |key, remaining| {
+        read_in_parallel(reader, &keys, find_remaining, |key, remaining| {
             if remaining.revoked_winner.is_some() {
                 preview.total_count += 1;
                 preview.removed_count += usize::from(remaining.best.is_none());

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use bifrost_catalog::principal_scan::visit_principal_edits;
-use bifrost_record::{IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS};
+use bifrost_catalog::principal_scan::{list_affected_videos, list_first_copies, read_in_parallel};
+use bifrost_record::{IdPrefix128, RoleTable, SignedPart, Target, VideoKey};
 
 use crate::store::{Principal, StoreError, StoreReader};
 
@@ -26,58 +26,51 @@ impl RevocationScope {
             revoked_ids: Vec::new(),
         }
     }
-
-    /// Returns the scope that keeps the stored records of `target`, and covers all others. It
-    /// starts at time 0, so that backdating gains nothing.
-    pub fn compute_block(
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-        target: Target,
-        unix_ms: u64,
-    ) -> Result<Self, StoreError> {
-        if target == Target::GuestAllowance {
-            return Ok(Self::new(target, unix_ms..UNBOUNDED_MS));
-        }
-        let mut scope = Self::new(target, 0..UNBOUNDED_MS);
-        visit_target_parts(reader, roles, target, |part, _| {
-            scope.kept_ids.push(part.compute_id().into());
-        })?;
-        // Sorting here, in a job, makes the sort at signing linear.
-        scope.kept_ids.sort_unstable();
-        Ok(scope)
-    }
 }
 
 /// Lists the entries of the store's index under which the records of `target` are.
-pub(crate) fn list_target_principals(roles: &RoleTable, target: Target) -> Vec<Principal> {
+pub fn list_target_principals(roles: &RoleTable, target: Target) -> Vec<Principal> {
     let keys = roles.list_target_keys(target).into_iter();
     let allowance = (target == Target::GuestAllowance).then_some(Principal::Allowance);
     keys.map(Principal::Key).chain(allowance).collect()
 }
 
-/// Visits each stored header, endorsement and role record that is signed by or under `target`, with
-/// the Unix time of its arrival, or 0 if that is unknown. A part can be visited more than once.
-pub(crate) fn visit_target_parts(
+/// Lists the videos that can have a record of `target`.
+pub(super) fn list_target_videos(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     target: Target,
-    mut visit: impl FnMut(SignedPart<'_>, u64),
-) -> Result<(), StoreError> {
-    let mut visit_if_targeted = |part: SignedPart<'_>, stored_at_ms| {
-        if roles.is_under_target(&part, target) {
-            visit(part, stored_at_ms);
-        }
+) -> Result<Vec<VideoKey>, StoreError> {
+    list_affected_videos(reader, list_target_principals(roles, target))
+}
+
+/// Converts each role record, and each stored header and endorsement of the videos `keys`, that is
+/// signed by or under `target`. `convert` also gets the Unix time of its arrival, or 0 if that is
+/// unknown. A part can occur more than once.
+pub(super) fn map_target_parts<T: Send + Sync>(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    target: Target,
+    keys: &[VideoKey],
+    convert: impl Fn(SignedPart<'_>, u64) -> Option<T> + Sync,
+) -> Result<Vec<T>, StoreError> {
+    let convert_if_targeted = |part: SignedPart<'_>, stored_at_ms| {
+        (roles.is_under_target(&part, target)).then(|| convert(part, stored_at_ms))?
     };
-    let principals = list_target_principals(roles, target).into_iter().collect();
-    visit_principal_edits(reader, roles, &principals, |headers, stored_at_ms| {
-        (headers.list_parts()).for_each(|part| visit_if_targeted(part, stored_at_ms));
+    let convert_video = |key| {
+        let versions = list_first_copies(reader, key, roles)?;
+        Ok(Vec::from_iter(versions.iter().flat_map(|version| {
+            (version.get_headers().list_parts())
+                .filter_map(|part| convert_if_targeted(part, version.stored_at_ms))
+        })))
+    };
+    let mut values: Vec<_> = (roles.list_target_keys(target).into_iter())
+        .flat_map(|key| roles.list_moderator_records(key))
+        .filter_map(|record| convert_if_targeted(record.get_part(record.id())?, 0))
+        .collect();
+    read_in_parallel(reader, keys, convert_video, |_, video_values| {
+        values.extend(video_values);
+        Ok(())
     })?;
-    for principal in principals {
-        if let Principal::Key(key) = principal {
-            (roles.list_moderator_records(key))
-                .filter_map(|record| record.get_part(record.id()))
-                .for_each(|part| visit_if_targeted(part, 0));
-        }
-    }
-    Ok(())
+    Ok(values)
 }

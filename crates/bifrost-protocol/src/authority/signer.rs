@@ -46,6 +46,18 @@ impl AuthorityComponent {
             records: Vec::new(),
         }
     }
+
+    /// Returns a signer for further records of the command that signed `revocation`.
+    pub(super) fn resume_record_signer<'a>(
+        &'a self,
+        context: &'a Context,
+        revocation: &'a Revocation,
+    ) -> RecordSigner<'a> {
+        RecordSigner {
+            context: SigningContext::new(revocation.authority, revocation.timestamp_ms),
+            ..self.create_record_signer(context, &revocation.reason)
+        }
+    }
 }
 
 impl RecordSigner<'_> {

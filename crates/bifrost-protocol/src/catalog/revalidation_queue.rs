@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::{Principal, StoreError, StoreReader};
 
-/// The videos in one page. The next page is listed while fewer than this wait.
-const PAGE_VIDEO_COUNT: usize = 1024;
+/// The videos in a task's first page, which is examined ahead of earlier tasks.
+const FIRST_PAGE_VIDEO_COUNT: usize = 1024;
+/// The videos in each later page. A page is examined in key order, so a large one reads fewer blocks
+/// of the index.
+const PAGE_VIDEO_COUNT: usize = 1 << 15;
 /// Limit on the principals that one page covers.
 const PAGE_PRINCIPAL_COUNT: usize = 256;
 /// Limit on the videos that are remembered as listed, in about 3 MB.
@@ -46,6 +49,7 @@ pub(crate) struct Listing {
     task: Task,
     /// The first unlisted video of the last principal.
     next_key: VideoKey,
+    is_started: bool,
 }
 
 #[derive(Default)]
@@ -67,8 +71,12 @@ impl Listing {
         reader: &dyn StoreReader,
     ) -> (Self, Result<Vec<VideoKey>, StoreError>) {
         let mut keys = Vec::new();
+        let video_count = match self.is_started {
+            true => PAGE_VIDEO_COUNT,
+            false => FIRST_PAGE_VIDEO_COUNT,
+        };
         for _ in 0..PAGE_PRINCIPAL_COUNT {
-            let limit = PAGE_VIDEO_COUNT - keys.len();
+            let limit = video_count - keys.len();
             let Some(principal) = self.task.principals.last().filter(|_| limit > 0) else {
                 break;
             };
@@ -98,11 +106,20 @@ impl RevalidationQueue {
     }
 
     /// Queues a task that is stored under `number`.
-    pub fn resume_task(&mut self, number: u64, task: Task) {
+    pub fn resume_task(&mut self, number: u64, mut task: Task) {
         self.task_numbers.push(number);
         self.listed.clear();
-        let next_key = VideoKey(0);
-        self.listings.push_front(Listing { task, next_key });
+        // The records of one command name the same principals, and the last task covers them all.
+        self.listings.retain(|listing| {
+            let is_covered = task.principals.starts_with(&listing.task.principals);
+            task.may_validate |= is_covered && listing.task.may_validate;
+            !is_covered
+        });
+        self.listings.push_front(Listing {
+            task,
+            next_key: VideoKey(0),
+            is_started: false,
+        });
     }
 
     pub fn has_stored_tasks(&self) -> bool {
@@ -120,13 +137,14 @@ impl RevalidationQueue {
 
     /// Returns a listing whose next page is due. Pass it to [`Self::finish_listing`].
     pub fn take_listing(&mut self) -> Option<Listing> {
-        if self.is_listing || self.examinations.len() >= PAGE_VIDEO_COUNT {
+        let has_backlog = self.examinations.len() >= PAGE_VIDEO_COUNT / 8;
+        if self.is_listing || has_backlog && self.listings.front()?.is_started {
             return None;
         }
         (self.listings.pop_front()).inspect(|_| self.is_listing = true)
     }
 
-    pub fn finish_listing(&mut self, listing: Listing, keys: Vec<VideoKey>) {
+    pub fn finish_listing(&mut self, mut listing: Listing, keys: Vec<VideoKey>) {
         self.is_listing = false;
         let scope = match listing.task.may_validate {
             true => Scope::AllEdits,
@@ -136,8 +154,12 @@ impl RevalidationQueue {
             self.listed.clear();
         }
         let examinations = keys.into_iter().map(|key| Examination { key, scope });
+        let backlog_count = self.examinations.len();
         (self.examinations)
             .extend(examinations.filter(|examination| self.listed.insert(*examination)));
+        if !std::mem::replace(&mut listing.is_started, true) {
+            self.examinations.rotate_left(backlog_count);
+        }
         if !listing.task.principals.is_empty() {
             self.listings.push_back(listing);
         }

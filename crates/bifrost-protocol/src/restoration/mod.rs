@@ -12,9 +12,6 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-pub use bifrost_catalog::principal_scan::{
-    list_affected_videos, read_videos, visit_principal_edits,
-};
 use bifrost_catalog::remaining::search_versions;
 pub use bifrost_catalog::remaining::{
     Exclusion, Remaining, find_remaining_edit, is_revoked, read_version,
@@ -31,8 +28,10 @@ use crate::runtime::{Callback, Component, Timer};
 use crate::store::{StoreError, StoreReader, Table, WinnerVersion, visit_metadata};
 use crate::{Context, Instant};
 
-/// Limit on the concurrent jobs. With four worker threads, another module's job waits for about two.
-const MAX_JOB_COUNT: usize = 8;
+/// Limit on the concurrent jobs, which leaves a worker thread for new edits.
+const MAX_JOB_COUNT: usize = 3;
+/// Limit on the jobs whose restorations are not yet durable. A new edit is committed after them.
+const MAX_PENDING_BATCH_COUNT: usize = 6;
 /// The videos in one job. Staging their restorations takes the event loop about 2 ms.
 const VIDEOS_PER_JOB: usize = 128;
 /// The wait for a store that has too many staged writes.
@@ -43,6 +42,8 @@ const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Restoration {
     job_count: usize,
+    /// The finished jobs whose restorations are not yet durable.
+    staged_batch_count: usize,
     /// The lookups at neighbors that are in progress, and their videos.
     lookup_count: usize,
     lookup_keys: BTreeSet<VideoKey>,
@@ -119,6 +120,7 @@ impl Restoration {
             );
         }
         while self.job_count < MAX_JOB_COUNT
+            && self.job_count + self.staged_batch_count < MAX_PENDING_BATCH_COUNT
             && self.lookup_count < MAX_REMAINING_LOOKUP_COUNT
             && context.revalidation.queue.has_examinations()
         {
@@ -157,6 +159,7 @@ impl Restoration {
         is_outdated: bool,
     ) {
         let (mut repeated, mut uncertain_keys) = (Vec::new(), Vec::new());
+        let mut has_restored = false;
         for (examination, result) in results {
             let key = examination.key;
             match result {
@@ -168,8 +171,7 @@ impl Restoration {
                     replacement,
                 }) if !is_outdated && context.reader.get_winner_version(key) == Ok(*previous) => {
                     context.replace_winner(*previous, replacement, 0);
-                    self.has_restored = true;
-                    context.revalidation.suspends_sync_until = context.now + SUSPENSION_DURATION;
+                    has_restored = true;
                 }
                 Ok(Action::Replace { .. }) => repeated.push(examination),
                 Err(error) => {
@@ -177,6 +179,15 @@ impl Restoration {
                     repeated.push(examination);
                 }
             }
+        }
+        if has_restored {
+            self.has_restored = true;
+            context.revalidation.suspends_sync_until = context.now + SUSPENSION_DURATION;
+            self.staged_batch_count += 1;
+            context.defer_until_durable(|this: &mut Self, context| {
+                this.staged_batch_count -= 1;
+                this.advance_revalidation(context);
+            });
         }
         context.revalidation.queue.push_front(repeated);
         uncertain_keys.retain(|key| self.lookup_keys.insert(*key));

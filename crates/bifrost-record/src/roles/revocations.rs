@@ -84,6 +84,16 @@ impl RoleTable {
             .collect()
     }
 
+    /// Returns the revocation that completes the preliminary revocation `id`.
+    pub fn find_final_revocation(&self, id: &RecordId) -> Option<RevocationStatus<'_>> {
+        let first =
+            (self.get_revocation(id)).filter(|status| status.revocation.is_preliminary())?;
+        (self.revocations.list_ids(first.revocation.target))
+            .filter_map(|id| self.get_revocation(&id))
+            .filter(|status| status.get_command_key() == first.get_command_key())
+            .find(|status| !status.revocation.is_preliminary())
+    }
+
     /// Returns whether the revocation `id` is cancelled for all records that `issuer` can reinstate.
     pub fn is_cancelled_for(&self, id: RecordId, issuer: &PeerId) -> bool {
         let is_owner_only = *issuer == self.owner
@@ -183,7 +193,8 @@ impl RoleTable {
                 .is_some()
     }
 
-    fn is_listed(&self, page_ids: &[IdPrefix128], id: IdPrefix128) -> bool {
+    /// Returns whether `id` is in the list that consists of `page_ids`.
+    pub fn is_listed(&self, page_ids: &[IdPrefix128], id: IdPrefix128) -> bool {
         let index = page_ids.partition_point(|page| self.get_page(*page).last() < Some(&id));
         (page_ids.get(index)).is_some_and(|page| self.get_page(*page).binary_search(&id).is_ok())
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bifrost_catalog::remaining::search_versions;
 use bifrost_catalog::store::{Store, StoreError, Write};
 use bifrost_record::{Body, EditKind, Identity, RoleTable, VerifiedEdit, VideoId};
 
@@ -87,4 +88,41 @@ fn reads_wait_until_an_invalid_winner_is_replaced() {
             .map(|stored| stored.edit)
             .eq([restoration])
     );
+}
+
+#[test]
+fn search_for_a_remaining_edit_skips_only_lower_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let [owner, vandal] = [1, 2].map(|byte| Identity::from_seed([byte; 32]));
+    let (reader, roles) = (opened.store.get_reader(), RoleTable::new(owner.peer_id()));
+    for number in 0..4 {
+        let mut chain = vec![sign_edit(&owner, number, None, "First")];
+        for author in [&owner, &owner, &vandal] {
+            chain.push(sign_edit(author, number, chain.last(), "Next"));
+        }
+        let concurrent = sign_edit(&owner, number, Some(&chain[2]), "Concurrent");
+        chain.push(sign_edit(&vandal, number, chain.last(), "Spam"));
+        let make_winner = |edit| Write::Winner { edit, unix_ms: 0 };
+        let mut writes = Vec::from_iter(chain.iter().cloned().map(make_winner));
+        let edit = concurrent.clone();
+        match number {
+            0 => {}
+            1 => writes.push(Write::History { edit, unix_ms: 0 }),
+            2 => writes.insert(0, Write::Retain { edit }),
+            // An undone rollback had replaced `concurrent` with its parent.
+            _ => drop(writes.splice(3..3, [edit, chain[2].with_generation(1)].map(make_winner))),
+        }
+        for write in writes {
+            opened.store.write(write);
+        }
+        opened.handle.flush(TIMEOUT).unwrap();
+
+        let limit = if number == 0 { 3 } else { usize::MAX };
+        let key = concurrent.key();
+        let remaining = search_versions(&*reader, &roles, key, None, false, limit).unwrap();
+        let expected = if number == 0 { &chain[2] } else { &concurrent };
+        assert_eq!(remaining.best.unwrap().rank, *expected.rank(), "{number}");
+        assert!(remaining.is_certain && !remaining.is_truncated, "{number}");
+    }
 }

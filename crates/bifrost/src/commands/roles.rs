@@ -1,10 +1,14 @@
 //! Roles, blocks and the policy.
 
+use std::io::IsTerminal;
+
 use bifrost_record::{InviteId, PeerId, Target};
 use bytesize::ByteSize;
 use serde_json::{Value, json};
 
 use crate::Context;
+use crate::client::Client;
+use crate::exit_code::Failure;
 use crate::output::{format_fields, format_time, format_value, list_items};
 
 const ROLE_NAMES: [&str; 4] = ["moderator", "member", "guest", "blocked"];
@@ -18,6 +22,12 @@ pub struct Role {
     role: Option<String>,
     #[command(flatten)]
     reason: Reason,
+    /// Only show what a lower role would end and keep
+    #[arg(long = "preview")]
+    is_preview: bool,
+    /// Do not ask before lowering the role of a key that has edited more than 1,000 descriptions
+    #[arg(long = "yes", short = 'y', requires = "role")]
+    is_confirmed: bool,
     /// A member's own limit on edits plus endorsements, as for a bot
     #[arg(long, value_name = "COUNT", requires_all = ["role", "burst"])]
     per_minute: Option<u32>,
@@ -60,7 +70,10 @@ pub struct Invites {
 pub struct Block {
     /// A peer id, an invite id, or "allowance"
     target: Option<Target>,
-    /// Proceed although this blocks more than 100 members
+    /// Only show what the block would end and keep
+    #[arg(long = "preview", requires = "target")]
+    is_preview: bool,
+    /// Do not ask before blocking more than 100 members, or the editors of more than 1,000 descriptions
     #[arg(long = "yes", short = 'y', requires = "target")]
     is_confirmed: bool,
     #[command(flatten)]
@@ -163,11 +176,59 @@ pub fn format_rate(rate: &Value) -> String {
     format!("{} a minute, burst {}", rate["per_minute"], rate["burst"])
 }
 
+/// Prints `summary`, and fails unless the user confirms the command `name` on standard input.
+pub fn ask_confirmation(summary: &str, name: &str) -> anyhow::Result<()> {
+    eprint!("{summary}. Proceed with the {name}? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    match answer.trim().to_lowercase().as_str() {
+        "y" | "yes" => Ok(()),
+        _ => Err(Failure::Conflict.with_message(format!("the {name} was not confirmed"))),
+    }
+}
+
+fn fetch_block_preview(client: &Client, target: Target) -> anyhow::Result<Value> {
+    client.get(&format!("/v1/blocks/{target}/preview"))
+}
+
+fn format_block_preview(preview: &Value) -> String {
+    format!(
+        "Members who lose their role: {}; descriptions whose edits stay: {}; role records that stay: {}",
+        preview["member_count"], preview["video_count"], preview["role_record_count"]
+    )
+}
+
+/// On a terminal, asks before the command `name` revokes a large `target`. Returns whether it asked.
+fn confirm_large_target(client: &Client, target: Target, name: &str) -> anyhow::Result<bool> {
+    if !std::io::stdin().is_terminal() {
+        return Ok(false);
+    }
+    let preview = fetch_block_preview(client, target)?;
+    let is_large = preview["large"] == true;
+    if is_large {
+        ask_confirmation(&format_block_preview(&preview), name)?;
+    }
+    Ok(is_large)
+}
+
 impl Role {
     pub fn run(self, context: &Context) -> anyhow::Result<()> {
         // Lowering a role reads all of the key's edits.
         let client = context.connect()?.with_reply_timeout(None);
         let path = format!("/v1/roles/{}", self.peer_id);
+        let target = Target::Key(self.peer_id);
+        if self.is_preview {
+            return context.print(&fetch_block_preview(&client, target)?, format_block_preview);
+        }
+        if let Some(role) = self.role.as_ref().filter(|_| !self.is_confirmed)
+            && std::io::stdin().is_terminal()
+        {
+            let find_index =
+                |role: &str| (ROLE_NAMES.iter()).position(|name| name.eq_ignore_ascii_case(role));
+            if find_index(role) > client.get(&path)?["role"].as_str().and_then(find_index) {
+                confirm_large_target(&client, target, "demotion")?;
+            }
+        }
         let rate = self
             .per_minute
             .map(|per_minute| json!({ "per_minute": per_minute, "burst": self.burst }));
@@ -268,10 +329,15 @@ impl Block {
                     )
                 });
         };
-        let document = context.connect()?.with_reply_timeout(None).send_json(
+        let client = context.connect()?.with_reply_timeout(None);
+        if self.is_preview {
+            return context.print(&fetch_block_preview(&client, target)?, format_block_preview);
+        }
+        let is_confirmed = self.is_confirmed || confirm_large_target(&client, target, "block")?;
+        let document = client.send_json(
             "PUT",
             &format!("/v1/blocks/{target}"),
-            &json!({ "reason": self.reason.text, "confirm": self.is_confirmed }),
+            &json!({ "reason": self.reason.text, "confirm": is_confirmed }),
         )?;
         context.print(&document, |_| format!("Blocked {target} (members affected: {}). Its earlier edits stay; `bifrost rollback {target}` reverts them.", document["member_count"]))
     }

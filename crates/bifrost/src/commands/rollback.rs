@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::edit::EditTarget;
 use super::log::format_rollback_scope;
 use super::review::format_changes;
-use super::roles::{Reason, format_list};
+use super::roles::{Reason, ask_confirmation, format_list};
 use crate::Context;
 use crate::client::{Client, ClientError};
 use crate::exit_code::Failure;
@@ -206,15 +206,8 @@ fn start_rollback(client: &Client, mut body: Value) -> anyhow::Result<Value> {
     if !needs_confirmation || !std::io::stdin().is_terminal() {
         return result;
     }
-    eprint!(
-        "{}. Roll back? [y/N] ",
-        format_preview_counts(&fetch_preview(client, &body)?)
-    );
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    if !matches!(answer.trim().to_lowercase().as_str(), "y" | "yes") {
-        return Err(Failure::Conflict.with_message("the rollback was not confirmed"));
-    }
+    let counts = format_preview_counts(&fetch_preview(client, &body)?);
+    ask_confirmation(&counts, "rollback")?;
     body["confirm"] = json!(true);
     client.send_json("POST", "/v1/rollbacks", &body)
 }

@@ -106,6 +106,16 @@ fn format_history_entry(version: &Value) -> String {
         format_short_id(&version["author"]),
         format_value(&version["title"]),
     );
+    if let cause @ Value::Object(_) = &version["revocation"] {
+        text += &format!(
+            "    Cause: {} {} by {}, {}  {}\n",
+            format_value(&cause["action"]),
+            format_short_id(&cause["revocation_id"]),
+            format_short_id(&cause["moderator"]),
+            format_time(&cause["timestamp_ms"]),
+            format_value(&cause["reason"]),
+        );
+    }
     if version["summary"] != "" {
         text += &format!("    Summary: {}\n", format_value(&version["summary"]));
     }

@@ -31,7 +31,10 @@ async fn restoration_is_a_new_version_on_every_read_path_and_after_a_lost_disk()
     read_text(
         &cluster,
         0,
-        &format!("rollback {} --block", cluster.get_peer_id(VANDAL)),
+        &format!(
+            "rollback {} --block -m Advertising",
+            cluster.get_peer_id(VANDAL)
+        ),
     )?;
     let mut events: Vec<_> = tokio::time::timeout(TIMEOUT, events.take(2).try_collect()).await??;
     events.sort_by(|left, right| left.video_id.cmp(&right.video_id));
@@ -68,6 +71,17 @@ async fn restoration_is_a_new_version_on_every_read_path_and_after_a_lost_disk()
     assert_eq!(
         get_json(&cluster, "/v1/search?q=harbor").await?["results"][0]["edit_id"],
         restored["edit_id"]
+    );
+    let rollback_id = &read_json(&cluster, READER, "rollback")?["rollbacks"][0]["rollback_id"];
+    let history = get_json(&cluster, &format!("{video_path}/history")).await?;
+    let cause = &history["versions"][0]["revocation"];
+    assert_eq!(cause["revocation_id"], *rollback_id);
+    assert_eq!(cause["moderator"], cluster.get_peer_id(0));
+    let text = read_text(&cluster, READER, &format!("history {}", make_video_id(1)))?;
+    let expected = format!("Cause: rollback {}", &rollback_id.as_str().unwrap()[..6]);
+    assert!(
+        text.contains(&expected) && text.contains("Advertising"),
+        "{text}"
     );
     let export = read_text(&cluster, READER, "export")?;
     assert!(

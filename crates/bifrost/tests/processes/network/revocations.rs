@@ -7,10 +7,7 @@ use super::moderation::{
 };
 use super::*;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn rollback_of_an_import_is_confirmed_logged_everywhere_and_undone() -> Result<()> {
-    const VIDEO_COUNT: usize = 1001;
-    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 3)]).await?;
+async fn import_videos(cluster: &Cluster, importer: usize, video_count: usize) -> Result<()> {
     let path = cluster.get_work_directory().join("catalog.jsonl");
     let format_row = |number| {
         format!(
@@ -18,9 +15,16 @@ async fn rollback_of_an_import_is_confirmed_logged_everywhere_and_undone() -> Re
             json!({ "video_id": make_video_id(number), "title": "Film" })
         )
     };
-    std::fs::write(&path, String::from_iter((0..VIDEO_COUNT).map(format_row)))?;
-    read_text(&cluster, 0, &format!("import {}", path.display()))?;
-    wait_until_value(&cluster, 0..4, "status", "/video_count", json!(VIDEO_COUNT)).await?;
+    std::fs::write(&path, String::from_iter((0..video_count).map(format_row)))?;
+    read_text(cluster, importer, &format!("import {}", path.display()))?;
+    wait_until_value(cluster, 0..4, "status", "/video_count", json!(video_count)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_of_an_import_is_confirmed_logged_everywhere_and_undone() -> Result<()> {
+    const VIDEO_COUNT: usize = 1001;
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 3)]).await?;
+    import_videos(&cluster, 0, VIDEO_COUNT).await?;
 
     let command = format!(
         "rollback {} --since all -m wrong-file",
@@ -145,4 +149,46 @@ async fn every_log_states_who_did_what_and_why() -> Result<()> {
         .await;
     assert!(result.is_err_and(|error| format!("{error:#}").contains("the id of an edit")));
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removal_of_a_large_importer_is_previewed_logged_once_and_undone() -> Result<()> {
+    const VIDEO_COUNT: usize = 2001;
+    let cluster = launch_cluster(&[(Role::Moderator, 2), (Role::Member, 2)]).await?;
+    import_videos(&cluster, 1, VIDEO_COUNT).await?;
+    let command = format!("role {}", cluster.get_peer_id(1));
+
+    let preview = read_json(&cluster, 0, &format!("{command} guest --preview"))?;
+    assert_eq!(
+        [
+            &preview["member_count"],
+            &preview["video_count"],
+            &preview["large"]
+        ],
+        [&json!(1), &json!(VIDEO_COUNT), &json!(true)]
+    );
+    let block_command = format!("block {} --preview", cluster.get_peer_id(2));
+    assert_eq!(read_json(&cluster, 0, &block_command)?["large"], false);
+    assert_exit_code(&cluster, 3, &block_command, 6);
+    assert_eq!(read_json(&cluster, 0, &command)?["role"], "moderator");
+    assert_eq!(read_json(&cluster, 0, "block")?["blocks"], json!([]));
+
+    read_text(&cluster, 0, &format!("{command} guest"))?;
+    let log = read_json(&cluster, 0, "log")?["entries"].clone();
+    let entries = log.as_array().unwrap().iter();
+    assert_eq!(
+        entries.filter(|entry| entry["action"] == "dismiss").count(),
+        1
+    );
+    wait_until_value(&cluster, 0..4, "log", "/entries", log.clone()).await?;
+    wait_until_value(&cluster, 0..4, &command, "/role", json!("guest")).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(
+        read_json(&cluster, 3, "status")?["video_count"],
+        VIDEO_COUNT
+    );
+
+    let id = log[0]["revocation_id"].as_str().unwrap();
+    read_text(&cluster, 0, &format!("rollback --undo {id}"))?;
+    wait_until_value(&cluster, 0..4, &command, "/role", json!("moderator")).await
 }

@@ -1,0 +1,332 @@
+//! Blocks and demotions, which keep the records that this peer holds.
+//!
+//! Listing the records of a large target takes seconds, and a revocation applies only once all pages
+//! of its list have arrived. Such a command therefore first signs a *preliminary* revocation, which
+//! starts now and so has hardly any record to keep. The *final* one has the same date, and also
+//! covers backdated records.
+
+use bifrost_catalog::principal_scan::list_changed_videos;
+use bifrost_record::{
+    MAX_IDS_PER_PAGE, RecordId, Revocation, RoleTable, Target, UNBOUNDED_MS, VideoKey,
+};
+
+use super::scope::{list_target_principals, list_target_videos, map_target_parts};
+use super::{AuthorityComponent, CommandResult, RevocationScope, RoleCommand};
+use crate::Context;
+use crate::store::{StoreError, StoreReader};
+
+/// The last positions of the store, in which a preliminary revocation finds the records of a signer
+/// whose clock is some minutes ahead.
+const RECENT_POSITION_COUNT: u64 = 4096;
+
+/// Returns the scopes that keep the stored records of `targets`, and cover all others. They start at
+/// time 0, so that backdating gains nothing.
+pub(super) fn compute_block_scopes(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    targets: &[Target],
+    unix_ms: u64,
+) -> Result<Vec<RevocationScope>, StoreError> {
+    let compute_scope = |&target| match target {
+        Target::GuestAllowance => Ok(RevocationScope::new(target, unix_ms..UNBOUNDED_MS)),
+        _ => {
+            let keys = list_target_videos(reader, roles, target)?;
+            compute_open_scope(reader, roles, target, &keys, 0)
+        }
+    };
+    targets.iter().map(compute_scope).collect()
+}
+
+/// Returns the scope from `from_ms` on that keeps the role records, and the records of `keys`.
+fn compute_open_scope(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    target: Target,
+    keys: &[VideoKey],
+    from_ms: u64,
+) -> Result<RevocationScope, StoreError> {
+    let mut scope = RevocationScope::new(target, from_ms..UNBOUNDED_MS);
+    scope.kept_ids = map_target_parts(reader, roles, target, keys, |part, _| {
+        (part.timestamp_ms >= from_ms).then(|| part.compute_id().into())
+    })?;
+    // Sorting here, in a job, makes the sort at signing linear.
+    scope.kept_ids.sort_unstable();
+    Ok(scope)
+}
+
+/// Returns whether the kept list of `target` fills a page.
+fn is_large_target(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    target: Target,
+) -> Result<bool, StoreError> {
+    let mut limit = MAX_IDS_PER_PAGE;
+    for principal in list_target_principals(roles, target) {
+        limit -= (reader.list_principal_videos(principal, VideoKey(0), limit)?).len();
+        if limit == 0 {
+            return Ok(target != Target::GuestAllowance);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the scopes that `command` signs first. All its `targets` have the same keys.
+fn compute_first_scopes(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    command: RoleCommand,
+    targets: &[Target],
+    unix_ms: u64,
+) -> Result<Vec<RevocationScope>, StoreError> {
+    if matches!(command, RoleCommand::Upgrade(_)) || !is_large_target(reader, roles, targets[0])? {
+        return compute_block_scopes(reader, roles, targets, unix_ms);
+    }
+    let position = (reader.get_last_position()).saturating_sub(RECENT_POSITION_COUNT);
+    let keys = list_changed_videos(reader, position)?;
+    (targets.iter())
+        .map(|target| compute_open_scope(reader, roles, *target, &keys, unix_ms))
+        .collect()
+}
+
+/// What follows a preliminary revocation.
+struct Completion {
+    final_scope: RevocationScope,
+    /// Replaces the preliminary revocation, if that covers a record which this peer had accepted.
+    corrected_scope: Option<RevocationScope>,
+}
+
+fn compute_completion(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    preliminary: &Revocation,
+) -> Result<Completion, StoreError> {
+    let (target, from_ms) = (preliminary.target, preliminary.from_ms);
+    let keys = list_target_videos(reader, roles, target)?;
+    let is_kept = |id| roles.is_listed(&preliminary.kept_pages, id);
+    let mut records = map_target_parts(reader, roles, target, &keys, |part, stored_at_ms| {
+        let (id, is_later) = (part.compute_id().into(), part.timestamp_ms >= from_ms);
+        // An edit that has been refused since can be retained for review, without an arrival time.
+        (!is_later || stored_at_ms > 0 || is_kept(id)).then_some((id, is_later))
+    })?;
+    records.sort_unstable();
+    let mut final_scope = RevocationScope::new(target, 0..UNBOUNDED_MS);
+    let mut later_scope = RevocationScope::new(target, from_ms..UNBOUNDED_MS);
+    for (id, is_later) in records {
+        final_scope.kept_ids.push(id);
+        later_scope.kept_ids.extend(is_later.then_some(id));
+    }
+    let is_correct = later_scope.kept_ids.iter().copied().all(is_kept);
+    Ok(Completion {
+        final_scope,
+        corrected_scope: (!is_correct).then_some(later_scope),
+    })
+}
+
+impl AuthorityComponent {
+    pub(crate) fn start_role_command(
+        &mut self,
+        context: &mut Context,
+        command: RoleCommand,
+        reason: String,
+        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<()>) + Send + 'static,
+    ) {
+        let targets = (self.list_command_targets(context, command)).unwrap_or_default();
+        if targets.is_empty() {
+            let result = self.run_role_command(context, command, &reason);
+            return finish(self, context, result);
+        }
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let unix_ms = context.unix_ms;
+        context.spawn_job(
+            move || {
+                let scopes = compute_first_scopes(&*reader, &roles, command, &targets, unix_ms);
+                (scopes, targets)
+            },
+            move |this: &mut Self, context, (scopes, targets)| {
+                if this.list_command_targets(context, command) != Ok(targets) {
+                    return this.start_role_command(context, command, reason, finish);
+                }
+                let result = (scopes.map_err(Into::into)).and_then(|mut scopes| {
+                    // A scope that starts now does not cover what arrived during the job.
+                    for scope in scopes
+                        .iter_mut()
+                        .filter(|scope| scope.interval_ms.start > 0)
+                    {
+                        scope.interval_ms.start = context.unix_ms.max(unix_ms);
+                    }
+                    this.publish_role_command(context, command, &reason, scopes)
+                });
+                match result {
+                    Ok(()) => this.complete_blocks(context, finish),
+                    error => finish(this, context, error),
+                }
+            },
+        );
+    }
+
+    /// Completes the commands that a restart interrupted.
+    pub(crate) fn resume_blocks(&mut self, context: &mut Context) {
+        self.complete_blocks(context, |_, _, result| {
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot complete a block; the next start retries");
+            }
+        });
+    }
+
+    /// Signs the final revocation for each preliminary one of this peer that lacks it.
+    fn complete_blocks(
+        &mut self,
+        context: &mut Context,
+        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<()>) + Send + 'static,
+    ) {
+        let revocations = list_unfinished_revocations(context);
+        if revocations.is_empty() {
+            return finish(self, context, Ok(()));
+        }
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let complete =
+            move |(id, revocation)| (id, compute_completion(&*reader, &roles, &revocation));
+        context.spawn_job(
+            move || Vec::from_iter(revocations.into_iter().map(complete)),
+            move |this: &mut Self, context, completions| {
+                let result = (completions.into_iter())
+                    .try_for_each(|(id, result)| this.publish_completion(context, id, result?));
+                finish(this, context, result);
+            },
+        );
+    }
+
+    fn publish_completion(
+        &mut self,
+        context: &mut Context,
+        id: RecordId,
+        completion: Completion,
+    ) -> CommandResult<()> {
+        let mut revocations = list_unfinished_revocations(context).into_iter();
+        let Some((_, preliminary)) = revocations.find(|(other, _)| *other == id) else {
+            return Ok(());
+        };
+        let mut signer = self.resume_record_signer(context, &preliminary);
+        // The final revocation comes last, so that a restart repeats a lost correction.
+        if let Some(scope) = completion.corrected_scope {
+            signer.sign_revocation(scope, preliminary.command)?;
+            signer.sign_reinstatement(id, None)?;
+        }
+        signer.sign_revocation(completion.final_scope, preliminary.command)?;
+        let (records, last_command_ms) = (signer.records, self.last_command_ms);
+        self.publish_authority_records(context, records);
+        self.last_command_ms = last_command_ms;
+        Ok(())
+    }
+}
+
+/// Lists this peer's preliminary revocations that are in force, and have no final one.
+fn list_unfinished_revocations(context: &Context) -> Vec<(RecordId, Revocation)> {
+    (context.roles.list_revocations())
+        .filter(|status| {
+            status.revocation.is_preliminary()
+                && status.revocation.issuer == context.peer_id()
+                && status.until_ms == Some(UNBOUNDED_MS)
+                && context.roles.find_final_revocation(&status.id).is_none()
+        })
+        .map(|status| (status.id, status.revocation.clone()))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_record::{Body, EditKind, Role, SigningContext, Validity, VerifiedEdit, VideoId};
+
+    use super::*;
+    use crate::Output;
+    use crate::fixture::{Fixture, MEMBER, OWNER, create_identity};
+    use crate::store::Write;
+
+    type AuthorityFixture = Fixture<AuthorityComponent>;
+
+    fn sign_edit(context: &Context, number: usize, timestamp_ms: u64) -> VerifiedEdit {
+        let member = create_identity(MEMBER);
+        let video = VideoId::V1(std::array::from_fn(|index| number.to_le_bytes()[index % 4]));
+        let authority = context.roles.get_authority(&member.peer_id());
+        let signing = SigningContext::new(authority, timestamp_ms);
+        let (kind, body) = (EditKind::Ordinary, Body::default());
+        (member.sign_edit(&context.community, video, None, kind, body, signing)).unwrap()
+    }
+
+    /// Stores a page of the member's edits, the first one dated `first_ms`, and runs only the first
+    /// step of a block.
+    fn start_block(first_ms: u64) -> AuthorityFixture {
+        let mut fixture = Fixture::new(OWNER, AuthorityComponent::default());
+        let context = &mut fixture.context;
+        for number in 0..MAX_IDS_PER_PAGE {
+            let edit = sign_edit(context, number, if number == 0 { first_ms } else { 1 });
+            context.write(Write::Winner { edit, unix_ms: 1 });
+        }
+        let command = RoleCommand::Block(Target::Key(create_identity(MEMBER).peer_id()));
+        (fixture.component).start_role_command(context, command, String::new(), |_, _, result| {
+            result.unwrap()
+        });
+        let Some(Output::RunJob(job)) = context.outputs.pop_back() else {
+            panic!("no job was started");
+        };
+        job.run().0(&mut fixture);
+        fixture
+    }
+
+    fn check_edit(fixture: &AuthorityFixture, number: usize, timestamp_ms: u64) -> Validity {
+        let context = &fixture.context;
+        context
+            .roles
+            .check_edit(&sign_edit(context, number, timestamp_ms))
+    }
+
+    #[test]
+    fn first_step_covers_new_edits_and_a_restart_completes_the_block() {
+        let mut fixture = start_block(1);
+        let (new_number, now_ms) = (MAX_IDS_PER_PAGE, fixture.context.unix_ms);
+        let roles = &fixture.context.roles;
+        assert_eq!(
+            roles.get_role(&create_identity(MEMBER).peer_id()),
+            Role::Blocked
+        );
+        assert!((roles.list_revocations()).all(|status| status.revocation.kept_pages.is_empty()));
+        assert_eq!(check_edit(&fixture, 0, 1), Validity::Valid);
+        assert_eq!(check_edit(&fixture, new_number, now_ms), Validity::Revoked);
+
+        let edit = sign_edit(&fixture.context, new_number, now_ms);
+        fixture.context.write(Write::Retain { edit });
+        fixture.context.outputs.clear();
+        fixture.component = AuthorityComponent::default();
+        for _ in 0..2 {
+            fixture.component.resume_blocks(&mut fixture.context);
+        }
+        fixture.run_until_idle();
+
+        assert_eq!(fixture.context.roles.list_revocations().count(), 2);
+        assert_eq!(check_edit(&fixture, 0, 1), Validity::Valid);
+        assert_eq!(check_edit(&fixture, new_number, 1), Validity::Revoked);
+        assert_eq!(check_edit(&fixture, new_number, now_ms), Validity::Revoked);
+    }
+
+    #[test]
+    fn old_future_dated_edit_is_kept() {
+        let future_ms = UNBOUNDED_MS / 2;
+        let mut fixture = start_block(future_ms);
+        fixture.run_until_idle();
+
+        assert_eq!(check_edit(&fixture, 0, future_ms), Validity::Valid);
+        assert_eq!(check_edit(&fixture, 0, future_ms + 1), Validity::Revoked);
+    }
+
+    #[test]
+    fn unblock_between_the_steps_ends_the_command() {
+        let mut fixture = start_block(1);
+        let member = create_identity(MEMBER).peer_id();
+        (fixture.component)
+            .unblock_target(&mut fixture.context, Target::Key(member), "")
+            .unwrap();
+        fixture.run_until_idle();
+
+        assert_eq!(fixture.context.roles.get_role(&member), Role::Member);
+    }
+}
