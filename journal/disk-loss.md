@@ -46,3 +46,16 @@ key. Reading that code also showed that a video requested during the download ca
 
 What remains is a peer that gets ready on the wrong side of a partition that lasts, and a heal that takes longer than 4 s
 to reach any of its neighbors. I did not repeat the 30-minute run, so I do not know how its 40 cases divide.
+
+## A restore in place
+
+"Copying a file always changes that time" assumed that a restore copies every file. `rsync -a --delete` skips `store/format`, which never changes, so the disk counted as
+intact. The audit had such a peer, with one stale neighbor, show version 1 after version 2 within 2.8 s of its start.
+
+| Option | Result |
+|---|---|
+| Rewrite one file at each start, and store its change time elsewhere | Not built. A crash between the two writes would look like a restore, and a lone founder would then need `assume-current` |
+| Compare a file's modification and change times | Not built. They are also equal after a restore that preserves no times |
+| Create a numbered sentinel file, record its change time atomically, then delete its predecessor | Chosen. Every crash leaves a valid pair, and every older backup names a file that the restore must create again |
+
+The sentinel rotates at each start and stop, and every minute for backups of a running peer.

@@ -19,6 +19,7 @@ use crate::clock::SystemClock;
 use crate::data_directory::save_ticket;
 use crate::handle::Command;
 use crate::incompatible_peers::IncompatiblePeers;
+use crate::sentinel::SentinelRotator;
 use crate::worker_pool::WorkerPool;
 
 pub(crate) const SOCKET_TOKEN: mio::Token = mio::Token(0);
@@ -52,6 +53,7 @@ pub(crate) struct EventLoop {
     /// Handshakes that only test the wire version. The protocol never sees their links.
     pub test_dials: HashMap<transport::LinkId, SocketAddr>,
     pub incompatible_peers: IncompatiblePeers,
+    pub sentinel_rotator: SentinelRotator,
 }
 
 impl EventLoop {
@@ -99,6 +101,7 @@ impl EventLoop {
         self.transport.shut_down(Instant::now(), SHUTDOWN_CODE);
         self.commit_trigger.start_commit();
         self.workers.shut_down();
+        drop(self.sentinel_rotator);
         self.peer
     }
 

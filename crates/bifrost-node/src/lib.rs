@@ -14,6 +14,7 @@ mod local_address;
 mod node;
 mod panic;
 mod port_mapping;
+mod sentinel;
 mod worker_pool;
 
 pub use bifrost_transport::{MIN_UPLOAD_BYTES_PER_SECOND, Metrics as TransportMetrics, Traffic};

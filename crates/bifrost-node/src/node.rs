@@ -20,6 +20,7 @@ use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
 use crate::local_address::resolve_wildcard;
 use crate::panic::AbortOnUnwind;
 use crate::port_mapping::{self, PortMapper};
+use crate::sentinel::SentinelRotator;
 use crate::worker_pool::WorkerPool;
 use crate::{Membership, NodeError, NodeHandle, load};
 
@@ -162,6 +163,8 @@ impl Node {
             commit_trigger,
             dials: HashMap::new(),
             test_dials: HashMap::new(),
+            sentinel_rotator: SentinelRotator::start(store_directory)
+                .expect("a thread can be spawned"),
             incompatible_peers: Default::default(),
         };
         let thread = std::thread::Builder::new()

@@ -11,13 +11,12 @@ use bifrost_record::{CommunityId, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk_marker::replace_format_file;
 use crate::log;
 use crate::{OpenError, STORE_FORMAT_VERSION};
 
-const FORMAT_FILE_NAME: &str = "format";
+pub(crate) const FORMAT_FILE_NAME: &str = "format";
 const DICTIONARY_FILE_NAME: &str = "dictionary";
-/// Holds the disk markers from before and after an upgrade replaced the format file.
-const UPGRADE_FILE_NAME: &str = "upgrade";
 /// The format without a `dictionary` file.
 const VERSION_WITHOUT_DICTIONARY: u32 = 2;
 /// The only file of format version 1, which had no `format` file.
@@ -125,20 +124,17 @@ pub(crate) fn upgrade_format(directory: &Path, mut format: Format) -> io::Result
     if format.version == VERSION_WITHOUT_DICTIONARY {
         write_dictionary(directory, &[])?;
     }
-    let original_marker = read_disk_marker(directory);
     format.version = STORE_FORMAT_VERSION;
-    write_copies(directory, FORMAT_FILE_NAME, &format)?;
-    let markers = (original_marker, read_change_time(directory));
-    write_copies(directory, UPGRADE_FILE_NAME, &markers)
+    replace_format_file(directory, &format)
 }
 
 /// Replaces the file `name` with two copies of `value`, without which the log is unreadable.
-fn write_copies(directory: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn write_copies(directory: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
     replace_file(directory, name, &encode_checksummed(value).repeat(2))
 }
 
 /// Decodes a prefix of the first intact copy that [`write_copies`] wrote.
-fn decode_copies<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub(crate) fn decode_copies<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (first_copy, second_copy) = bytes.split_at(bytes.len() / 2);
     decode_checksummed(first_copy).or_else(|| decode_checksummed(second_copy))
 }
@@ -200,21 +196,4 @@ fn handle_file_size_signal() -> io::Result<()> {
         signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     }
     Ok(())
-}
-
-/// Returns a value that changes when the store in `directory` is copied or restored file by file:
-/// the time at which the inode of its format file last changed, which no copy preserves.
-pub fn read_disk_marker(directory: &Path) -> Option<u64> {
-    let change_time = read_change_time(directory);
-    let upgrade = fs::read(directory.join(UPGRADE_FILE_NAME)).unwrap_or_default();
-    match decode_copies::<(Option<u64>, Option<u64>)>(&upgrade) {
-        Some((original_marker, upgrade_time)) if upgrade_time == change_time => original_marker,
-        _ => change_time,
-    }
-}
-
-fn read_change_time(directory: &Path) -> Option<u64> {
-    use std::os::unix::fs::MetadataExt;
-    let metadata = std::fs::metadata(directory.join(FORMAT_FILE_NAME)).ok()?;
-    Some((metadata.ctime() as u64) << 30 | metadata.ctime_nsec() as u64)
 }

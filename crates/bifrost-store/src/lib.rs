@@ -14,6 +14,7 @@ mod codec;
 mod database;
 mod directory;
 mod disk_limit;
+mod disk_marker;
 mod engine;
 mod error;
 mod frame;
@@ -45,8 +46,8 @@ use bifrost_catalog::store::WriteSequence;
 use bifrost_record::CommunityId;
 
 pub use catalog_reader::{CatalogReader, CatalogSummary, StoreMetrics, StoredEdit};
-pub use directory::read_disk_marker;
 pub use disk_limit::DiskUsage;
+pub use disk_marker::{read_disk_marker, rotate_sentinel};
 pub use error::{FlushError, OpenError};
 pub use id_prefix::{IdPrefix, InvalidIdPrefix};
 pub use search::{

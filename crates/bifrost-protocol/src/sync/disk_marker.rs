@@ -26,6 +26,10 @@ impl Synchronizer {
             return;
         };
         let value = context.reader.get_metadata(Table::Sync, MARKER_KEY);
+        if value.is_err() {
+            context.status.disk = DiskState::Replaced;
+            return;
+        }
         let stored_marker: Option<u64> = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
         context.status.disk = match stored_marker {
             Some(stored_marker) if marker == stored_marker => DiskState::Intact,
