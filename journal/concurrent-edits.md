@@ -48,6 +48,27 @@ digest per day on each new link. The alternatives were not measured.
 
 At first every new winner retried the newest conflicts. The audit's rule `change_lost` reported 7 saved reverts and deletions in three
 runs of 32 processes that a reapplication had replaced: two edits overlapped, someone reverted the winner, and the loser then merged
-cleanly, although the reverting user had never seen it. An overlap with a branch of the same parent now stays a conflict, unless a
-revocation removes the winner. If the loser's peer examines its edit only after the revert, the texts still merge: a three-way merge
-cannot tell a reverted text from an unchanged one.
+cleanly, although the reverting user had never seen it.
+
+| Option | Result |
+|---|---|
+| Keep an overlap once it has been found | The outcome depended on timing. A loser that was first examined after the revert still merged, because a three-way merge cannot distinguish reverted text from unchanged text |
+| Merge with each intermediate version | Not built. An edit whose parent also lost overlaps each version before that parent's reapplication, and tags never overlap |
+| **Compare the merged text with each concurrent change that the winner has reverted** | It needs no state, and replaces the first option. It needs the texts since the fork, so beyond 1 MiB the edit is a conflict |
+
+The seed sweep now reports a reapplication that repeats a reverted change. That rule failed 2 of 8,000 new seeds. The first
+version compared only versions above the edit's parent when it could not find the fork, and now starts at the oldest of 16 stored ancestors.
+
+## Losses that only new seeds found
+
+The sweep passed the 10,000 seeds that it had been debugged against. Among the next 18,000, four lost a change silently:
+
+- Twice, an import lost to its author's own edit from a lost disk. Every own winner had counted as just signed, so none started an examination.
+- A change was reapplied after its author had removed it, because an ancestor's reapplication lacked it. That version's parent lacked it too.
+- A guest became a member while its clock was set back, and its earlier pending edit overrode the later one.
+
+## A false report of the replay checker
+
+`saved_change_vanished` pooled the words of all fields. On 8 real processes, two partitioned edits removed the tag `during`, and the winner
+also added that word to the synopsis. The checker reported a loss, although the stored winner lacked the tag. It now compares words per field.
+Four generated traces at 3,000 edits a minute gave no report even before that change.

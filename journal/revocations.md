@@ -20,7 +20,7 @@ Now a block, a demotion and a rollback are revocations, and validity is a functi
 | Grants that an edit of format 1 may use | All of its signer; or those of format 1 | Those of format 1. Otherwise readmitting a key would reinstate its rolled-back edits, and a new member could sign relay endorsements |
 | Who adds kept lists to old blocks | Any moderator; or one whose store held the block before the upgrade | The latter. A newcomer has refused the blocked key's edits, so its list would revoke them all |
 | Closing an invite | A new record type; or a revocation that covers no record | The revocation, which already has a log entry and an undo |
-| Edits in flight during a block | Review all; or all but a blocked author's | The latter. A blocked key can sign such edits at any time, and would refill the queue |
+| Edits in flight during a block | Review all; or all but a blocked author's | At first the latter, because a blocked key can sign such edits at any time. That dropped honest edits under a blocked invite. Now all, with a durable limit of 200 for each block |
 | Digest of the role table | One hash of all ids; or 256 buckets | Buckets. A change rehashes a 256th of the ids |
 
 These were decided by reasoning, not measured against each other.
@@ -40,6 +40,25 @@ differed after 300 s, and nothing would have ended that.
 
 The cost: edits that the target signs while the pages are in transit are shown, and then revoked. A hostile neighbor gains nothing, since it
 could as well withhold the header. After a lost page the key shows as unblocked, and the moderator blocks it again.
+
+## Rejections of a rolled-back moderator
+
+A rejection counts as absent while a rollback by the owner covers its signer and its date. It stays stored, so an undo needs no
+message. Listing rejections by id in the revocation would also cover false dates, but was not built.
+
+## Checks in an executable model
+
+An executable model of the rules for one video ran random schedules with these additions. None broke an invariant.
+
+| Addition | Schedules |
+|---|---|
+| A revocation has no effect, and is not in the epoch, until its separately delivered page arrives | 20,000 |
+| A peer keeps no voucher | 20,000 |
+| Consecutive own edits become one reapplication that names the last | 10,000 |
+| All three, and a conflict for each overlap with a revert | 10,000 |
+
+The third at first reported a lost change: the model's check did not count the later of the combined edits as a successor of the earlier one.
+Batches of vouchers and the review queue are outside that model.
 
 ## Wrong guesses
 

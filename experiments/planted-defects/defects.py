@@ -6,7 +6,7 @@ for the text, and `DEFECT` for a condition that holds while this defect is selec
 
 RECORD, PROTOCOL = "crates/bifrost-record/src/", "crates/bifrost-protocol/src/"
 VALIDITY, REVOCATIONS = RECORD + "roles/validity.rs", RECORD + "roles/revocations.rs"
-CATALOG, GENERATIONS = PROTOCOL + "catalog.rs", PROTOCOL + "sync/generations.rs"
+CATALOG, GENERATIONS = PROTOCOL + "catalog/mod.rs", PROTOCOL + "sync/generations.rs"
 
 # These changes come first, and keep the behavior.
 PREPARATIONS = [
@@ -72,7 +72,7 @@ DEFECTS = {
     ],
     "term_first": [
         (
-            PROTOCOL + "custody/submit.rs",
+            PROTOCOL + "signing.rs",
             "draft.original = original;",
             """@
         if DEFECT && let bifrost_record::Basis::ProtectedFix { fix_time } = &mut draft.basis {
@@ -84,7 +84,7 @@ DEFECTS = {
     ],
     "block_keeps_winner": [
         (
-            PROTOCOL + "restoration/mod.rs",
+            PROTOCOL + "catalog/revalidation.rs",
             "if task.principals.is_empty()",
             "@ || DEFECT",
         )
@@ -123,7 +123,7 @@ DEFECTS = {
     "dated_retirement": [
         (
             REVOCATIONS,
-            "let is_in_interval = status.contains_timestamp(part.timestamp_ms)",
+            "} else if status.contains_timestamp(part.timestamp_ms)",
             """@
         && !(DEFECT && matches!(status.revocation.target, Target::Appointment(_))
             && part.timestamp_ms < status.revocation.timestamp_ms + 7 * 86_400_000)""",
@@ -131,12 +131,13 @@ DEFECTS = {
     ],
     "automatic_closing": [
         (
-            PROTOCOL + "sync/readiness.rs",
-            "self.on_ready();",
+            PROTOCOL + "peer/events.rs",
+            "fn route_event(&mut self, event: PeerEvent) {",
             """@
-        let appointment = (self.roles.list_moderators().first()).and_then(|key| self.roles.list_appointments(key).next());
-        let is_due = self.roles.list_revocations().any(|status| status.revocation.timestamp_ms + 7 * 86_400_000 < self.unix_ms);
-        if DEFECT && is_due && let Some(id) = appointment {
+        let roles = self.context.roles.clone();
+        let appointment = || (roles.list_moderators().first()).and_then(|key| roles.list_appointments(key).next());
+        let is_due = || roles.list_revocations().any(|status| status.revocation.timestamp_ms + 7 * 86_400_000 < self.unix_ms);
+        if DEFECT && matches!(event, PeerEvent::Ready) && is_due() && let Some(id) = appointment() {
             let _ = self.block_target(bifrost_record::Target::Appointment(id), "");
         }""",
         )
@@ -169,7 +170,7 @@ DEFECTS = {
     ],
     "unblock_by_date": [
         (
-            PROTOCOL + "moderation/rollback_period.rs",
+            PROTOCOL + "authority/rollback_period.rs",
             "scope.revoked_ids.push(id);",
             "if !(DEFECT && is_blocking) { @ }",
         )
@@ -179,6 +180,13 @@ DEFECTS = {
             PROTOCOL + "authoring/examination.rs",
             "if witness.is_some() && witness <= transition.common_ancestor",
             "@ || DEFECT && witness.is_some()",
+        )
+    ],
+    "merge_over_revert": [
+        (
+            PROTOCOL + "authoring/rebase.rs",
+            "&& let Some(cause) = check_reverts(",
+            "&& !DEFECT @",
         )
     ],
     "no_generation": [(CATALOG, "u64::from(has_fallen", "@ && !DEFECT")],
@@ -244,7 +252,7 @@ DEFECTS = {
             GENERATIONS,
             "if claim.generation == edit.signed_generation()",
             """
-        if DEFECT && let Ok(Some(winner)) = self.reader.get_winner(claim.key) && winner.version() > edit.version() {
+        if DEFECT && let Ok(Some(winner)) = context.reader.get_winner(claim.key) && winner.version() > edit.version() {
             return Acceptance::Superseded { winner };
         }
         @""",
@@ -253,7 +261,7 @@ DEFECTS = {
     "edit_needs_voucher": [
         (
             GENERATIONS,
-            "let acceptance = self.accept_edit(edit);",
+            "let acceptance = context.accept_edit(edit);",
             "if DEFECT { return Acceptance::Refused(bifrost_record::Validity::Pending); } @",
         )
     ],
@@ -265,14 +273,14 @@ DEFECTS = {
         )
     ],
     "voucher_not_required": [
-        (GENERATIONS, "if self.is_member_link(source)", "@ || DEFECT")
+        (GENERATIONS, "if context.is_member_link(source)", "@ || DEFECT")
     ],
     # Peers store no voucher. The counterpart is a peer that never requests a second one.
     "voucher_not_renewed": [
         (
             GENERATIONS,
-            "self.sync.claims.first_claim_at.get_or_insert(self.now);",
-            "if DEFECT && self.sync.claims.first_claim_at.is_some() { return acceptance; } @",
+            "self.claims.first_claim_at.get_or_insert(context.now);",
+            "if DEFECT && self.claims.first_claim_at.is_some() { return acceptance; } @",
         )
     ],
     "no_guest_voucher": [
@@ -281,9 +289,9 @@ DEFECTS = {
     "guest_shows_header": [
         (
             GENERATIONS,
-            "&& (self.restoration.limits).try_serve_guest(",
+            "&& (context.generation_limits).try_serve_guest(",
             """
-        && (!DEFECT || (self.reader.list_versions(claim.key, usize::MAX).iter().flatten())
+        && (!DEFECT || (context.reader.list_versions(claim.key, usize::MAX).iter().flatten())
             .any(|edit| self.roles.check_edit(edit) == bifrost_record::Validity::Revoked))
         @""",
         )
@@ -291,7 +299,7 @@ DEFECTS = {
     "guest_chooses_generation": [
         (
             GENERATIONS,
-            "self.raise_generation(GenerationClaim {",
+            "self.raise_generation(",
             "let generation = if DEFECT { claim.generation } else { generation }; @",
         )
     ],

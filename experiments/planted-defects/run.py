@@ -2,7 +2,7 @@
 """Plants every defect of defects.py in a copy of the source, builds it once, and runs the seed sweep
 with each defect until a seed fails. Exits with 1 if a defect is not detected.
 
-The changes match source text, so the copy is that of SOURCE_COMMIT, whatever is checked out."""
+The changes match source text, and the copy is that of HEAD. A change that no longer matches is an error."""
 
 import argparse
 import json
@@ -16,7 +16,6 @@ from pathlib import Path
 from defects import DEFECTS, PREPARATIONS
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-SOURCE_COMMIT = "224aba1"
 BATCH_SEED_COUNT = 16
 
 
@@ -25,7 +24,7 @@ def build_simulator(directory: Path, target_directory: Path) -> str:
     command = [
         "git",
         "archive",
-        SOURCE_COMMIT,
+        "HEAD",
         "crates",
         ".cargo",
         "Cargo.toml",

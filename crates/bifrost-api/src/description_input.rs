@@ -33,7 +33,7 @@ pub(crate) async fn prepare_request(
         Some(parent),
     ) = (&request.change, request.parent)
         && let Some(winner) = state.get_winner(request.video).await?
-        && winner.id() == parent
+        && winner.version_id() == parent
         && (title, tags, synopsis) == (&winner.body.title, &winner.body.tags, &winner.body.synopsis)
         && request
             .protect

@@ -391,7 +391,11 @@ impl Examiner<'_> {
         } = transition;
         rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
             let fork_rank = (ancestry.find_common_ancestor(*own.get_last_attempt().rank()))
-                .or(own.parent.as_ref().map(|parent| *parent.rank()));
+                .or_else(|| {
+                    // The fork is below the stored ancestors, or in a gap of the winner's history.
+                    let oldest = self.iter_ancestors(own).last()?;
+                    oldest.parent().map(|_| *oldest.rank())
+                });
             let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
             let mut versions = ancestry.list_ancestors(fork_rank);
             versions.retain(|node| {
@@ -409,6 +413,12 @@ impl Examiner<'_> {
         })
     }
 
+    /// Iterates over the nearest stored ancestors of `own`, its parent first.
+    fn iter_ancestors(&self, own: &OwnEdit) -> impl Iterator<Item = VerifiedEdit> {
+        let read_parent = |edit: &VerifiedEdit| self.reader.get_edit(&edit.parent()?).ok()?;
+        std::iter::successors(own.parent.clone(), read_parent).take(MAX_LOST_ANCESTOR_COUNT)
+    }
+
     /// Lists the change ids of the selected ancestors of `own` that are none of the winner.
     fn list_lost_ancestors(
         &self,
@@ -416,9 +426,7 @@ impl Examiner<'_> {
         ancestry: &mut Ancestry<'_>,
         is_selected: impl Fn(&VerifiedEdit) -> bool,
     ) -> Vec<EditId> {
-        let read_parent = |edit: &VerifiedEdit| self.reader.get_edit(&edit.parent()?).ok()?;
-        std::iter::successors(own.parent.clone(), read_parent)
-            .take(MAX_LOST_ANCESTOR_COUNT)
+        self.iter_ancestors(own)
             .take_while(|edit| {
                 let descent = ancestry.find_ancestor(edit.rank(), |node| node.rank == *edit.rank());
                 !matches!(descent, Descent::Found(_))

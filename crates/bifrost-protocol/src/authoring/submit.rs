@@ -140,11 +140,8 @@ impl Authoring {
         if !context.store.is_accepting_writes() {
             return Err(SubmitError::StoreBusy);
         }
-        let must_wait = !context.roles.is_member(&context.peer_id())
-            || kind == EditKind::Ordinary
-                && winner.as_ref().is_some_and(VerifiedEdit::is_protected);
         let parent_rank = winner.as_ref().map(VerifiedEdit::rank);
-        let min_timestamp_ms = match must_wait {
+        let min_timestamp_ms = match kind == EditKind::Ordinary {
             true => self.get_min_edit_timestamp(context, request.video.compute_key(), parent_rank),
             false => 0,
         };

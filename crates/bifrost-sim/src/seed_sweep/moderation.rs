@@ -104,7 +104,7 @@ impl Scenario {
             trusts_timestamps: self.rng.random_bool(0.8),
             is_confirmed: true,
         };
-        (self.checker).record_rollback(self.simulation.get_peer_id(issuer), request.since_ms);
+        (self.checker).record_rollback(&self.simulation, issuer, request.since_ms);
         let text = format_args!("starts {request:?}");
         self.run_command(issuer, text, |peer| {
             peer.start_rollback(request.clone(), |result| {

@@ -168,12 +168,8 @@ fn remove_overridden_changes(
 }
 
 /// Returns whether `other` can have reversed a change of `copy`. An ancestor makes the opposite
-/// change when it adds a word that `copy` removes. Its author may reapply that only without `copy`.
+/// change when it adds a word that `copy` removes.
 fn is_successor(ledger: &Ledger, other: &EditCopy, copy: &EditCopy) -> bool {
     let change_id = other.edit.get_change_id();
-    let is_ancestor = (ledger.list_ancestors(Some(copy)))
-        .any(|ancestor| ancestor.edit.get_change_id() == change_id);
-    let stored_copies = (ledger.get_disk(other.edit.author())).list_copies(copy.edit.video());
-    let mut earlier_copies = stored_copies.take_while(|stored| stored.rank != other.rank);
-    !is_ancestor || other.rank > copy.rank && earlier_copies.all(|stored| stored.rank != copy.rank)
+    (ledger.list_ancestors(Some(copy))).all(|ancestor| ancestor.edit.get_change_id() != change_id)
 }

@@ -174,8 +174,11 @@ impl Checker {
     }
 
     /// The user of `issuer` ordered a rollback of the period from `since_ms`.
-    pub fn record_rollback(&mut self, issuer: PeerId, since_ms: u64) {
-        self.signing.ordered_rollbacks.insert((issuer, since_ms));
+    pub fn record_rollback(&mut self, simulation: &Simulation, issuer: usize, since_ms: u64) {
+        let clock_ms = simulation.scheduler.get_node(issuer).read_clock().unix_ms;
+        self.signing
+            .ordered_rollbacks
+            .insert((simulation.get_peer_id(issuer), since_ms), clock_ms);
     }
 
     /// The scenario signed the record `id` itself, as a modified program would.

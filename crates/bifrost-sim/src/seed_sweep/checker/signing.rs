@@ -1,6 +1,6 @@
 //! Compares what peers sign with what their users ordered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
     Basis, EditId, EndorsementKind, PeerId, RecordId, Revocation, RevocationCommand, Target,
@@ -21,8 +21,8 @@ pub(super) struct SigningChecker {
     pub imported_titles: BTreeSet<(PeerId, String)>,
     /// The peer whose user has ordered a command since the last update.
     pub commanding_key: Option<PeerId>,
-    /// The issuer and `since_ms` of each ordered rollback, which is signed later.
-    pub ordered_rollbacks: BTreeSet<(PeerId, u64)>,
+    /// The issuer and `since_ms` of each ordered rollback, which is signed later, with the issuer's clock.
+    pub ordered_rollbacks: BTreeMap<(PeerId, u64), u64>,
     /// The records that no honest peer signed.
     pub crafted_ids: BTreeSet<RecordId>,
     /// Each is a rollback, and a part on its issuer's disk that it covered when it was signed.
@@ -60,7 +60,16 @@ impl SigningChecker {
                         simulation.scheduler.get_node(index).read_clock().unix_ms
                     });
                 // A signer skips the dates that are revoked for it, which extends no period.
-                let end_ms = revocation.timestamp_ms.min(clock_ms);
+                let ordered_at_ms = match revocation.command {
+                    RevocationCommand::Rollback { since_ms, .. } => self
+                        .ordered_rollbacks
+                        .get(&(revocation.issuer, since_ms))
+                        .copied(),
+                    _ => None,
+                };
+                let end_ms = revocation
+                    .timestamp_ms
+                    .min(clock_ms.max(ordered_at_ms.unwrap_or(0)));
                 self.check_revocation(ledger, *id, revocation, end_ms)?;
             }
         }
@@ -140,7 +149,7 @@ impl SigningChecker {
     ) -> CheckResult {
         let is_ordered = match revocation.command {
             RevocationCommand::Rollback { since_ms, .. } => {
-                (self.ordered_rollbacks).contains(&(revocation.issuer, since_ms))
+                (self.ordered_rollbacks).contains_key(&(revocation.issuer, since_ms))
             }
             _ => self.commanding_key == Some(revocation.issuer),
         };

@@ -269,7 +269,7 @@ impl Run {
         };
         let result = std::sync::Arc::new(std::sync::OnceLock::new());
         let shared_result = result.clone();
-        (self.checker).record_rollback(self.simulation.get_peer_id(signer), since_ms);
+        (self.checker).record_rollback(&self.simulation, signer, since_ms);
         self.simulation.call(signer, |peer| {
             peer.start_rollback(request, move |id| shared_result.set(id.unwrap()).unwrap());
         });

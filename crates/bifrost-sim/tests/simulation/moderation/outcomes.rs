@@ -377,3 +377,30 @@ fn edit_is_listed_as_waiting_while_the_history_of_a_new_winner_is_fetched() {
         [edit.id()]
     );
 }
+
+#[test]
+fn edit_of_a_new_member_prevails_over_its_pending_one_although_the_clock_was_set_back() {
+    let mut simulation = start_community(SimulationConfig::with_roles(17, 1, 1, 3).with_catalog(1));
+    (simulation.call(0, |peer| peer.block_target(Target::GuestAllowance, ""))).unwrap();
+    simulation.run_for(seconds(2));
+    let pending = set_title(&mut simulation, AUTHOR, "First");
+    simulation.set_clock_offset(AUTHOR, -60_000);
+    let key = simulation.get_peer_id(AUTHOR);
+    // A syncing peer learns its role, but does not endorse its pending edit yet.
+    simulation
+        .set_filter(|_, message| !matches!(message, bifrost_protocol::message::Message::Sync(_)));
+    simulation.stop(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(1));
+    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+    wait_until_role(&mut simulation, seconds(2), AUTHOR, Role::Member);
+    let request = EditRequest {
+        allow_while_syncing: true,
+        ..make_request(0, "Second")
+    };
+    let edit = (simulation.call(AUTHOR, |peer| peer.submit_edit(request))).unwrap();
+    assert_eq!(edit.parent(), pending.parent());
+    simulation.clear_filter();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 0, 0), "Second");
+}

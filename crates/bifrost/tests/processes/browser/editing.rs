@@ -19,6 +19,7 @@ fn author_keeps_drafts_and_resolves_conflicts() -> Result<()> {
         &[
             check_draft_after_reload,
             check_conflicts,
+            check_unchanged_form_of_moderator,
             check_conflicting_proposal,
             check_mistaken_rejection,
             check_protected_deletion,
@@ -153,4 +154,16 @@ fn check_lone_peer(scenario: &Scenario) -> Result<()> {
     browser.replace_text("title", "Written alone")?;
     browser.press_control("Publish")?;
     browser.wait_for_text("0 of 3 acknowledgements").map(drop)
+}
+
+fn check_unchanged_form_of_moderator(scenario: &Scenario) -> Result<()> {
+    let path = format!("/videos/{}", "7e".repeat(20));
+    let body = json!({ "title": "Open", "tags": ["drama"], "synopsis": "A story." });
+    scenario.call_api(MODERATOR, "PUT", &format!("/v1{path}"), Some(body))?;
+    let browser = scenario.show_route(MODERATOR, &format!("{path}/edit"))?;
+    browser.wait_for_text("Protect: only moderators")?;
+    browser.press_control("Publish")?;
+    browser
+        .wait_for_text("the text equals the current version")
+        .map(drop)
 }
