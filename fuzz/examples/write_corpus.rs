@@ -75,6 +75,31 @@ fn main() -> io::Result<()> {
         write_input("ticket", text.as_bytes())?;
         write_input("ticket", &content[..content.len() - 4])?;
     }
+    write_text_inputs()
+}
+
+fn write_text_inputs() -> io::Result<()> {
+    let inputs = [
+        ("delta", "The tide rises at night. The tide falls at noon."),
+        ("merge", "a 1 b 2 c 3|a 4 b 2 c 3|a 1 b 2 c 5 東京"),
+        (
+            "query",
+            r#"Night-Owl's café 東京の夜 hou* tag:"film noir" "by the sea""#,
+        ),
+        ("query", "Night-Owl's café 東京の夜 8½ แม่น้ำ كِتَابُ नदी 서울"),
+        ("file", "d4:infod9:file treede6:lengthi1e6:pieces0:ee"),
+        ("file", "magnet:?xt=urn:btih:VIDEO&dn=a"),
+        (
+            "file",
+            "Films\r\nvideo_id,title,tags,synopsis\r\nVIDEO,A,\"['a', 'b']\",\"B\nC\"\r\n",
+        ),
+        ("file", r#"{"video_id":"VIDEO","title":"A","tags":"a; b"}"#),
+        ("file", r#"[{"infohash":"VIDEO","name":1917,"tags":["a"]}]"#),
+    ];
+    let video = make_video(0).to_string();
+    for (target, text) in inputs {
+        write_input(target, text.replace("VIDEO", &video).as_bytes())?;
+    }
     Ok(())
 }
 

@@ -1,0 +1,31 @@
+//! Every text parses as a search query, and a title matches itself, as words and as a phrase.
+
+#![no_main]
+// The parser is private to `bifrost-store`, so its source files are compiled here.
+#![allow(dead_code)]
+
+#[path = "../../crates/bifrost-store/src/search/analyzer.rs"]
+mod analyzer;
+#[path = "../../crates/bifrost-store/src/search/folding.rs"]
+mod folding;
+#[path = "../../crates/bifrost-store/src/search/query.rs"]
+mod query;
+
+use analyzer::{Analysis, TAG_TIER};
+use bifrost_record::Body;
+use query::Query;
+
+libfuzzer_sys::fuzz_target!(|title: &str| {
+    let analysis = Analysis::from_body(&Body {
+        title: title.into(),
+        ..Body::default()
+    });
+    let has_operator = title.contains(['"', '“', '”', '„', ':']);
+    for text in [title, &format!("\"{title}\"")] {
+        let condition = Query::parse(text).build_exact_condition();
+        assert!(
+            condition.is_match(&analysis, TAG_TIER) || has_operator,
+            "the query {text:?} does not match the title {title:?}"
+        );
+    }
+});
