@@ -18,6 +18,7 @@ mod restoration;
 mod review;
 mod revocations;
 mod rollback;
+mod rollback_faults;
 mod suspects;
 
 use std::collections::BTreeMap;
