@@ -16,7 +16,7 @@ use crate::staging::Shared;
 /// Winners whose body is marked `deleted` are returned like any other.
 #[derive(Clone)]
 pub struct CatalogReader {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 /// An edit, and when this peer stored it.

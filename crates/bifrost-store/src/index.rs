@@ -35,9 +35,9 @@ const DIRECTORY_PREFIX: &str = "index-";
 const CACHE_BYTES: u64 = 2 << 20;
 /// The same for a partitioned index, whose filters pass through the cache.
 const PARTITIONED_CACHE_BYTES: u64 = 12 << 20;
-/// An index that is this large when it opens, as only an archive's is, partitions the filters and
+/// An index that is this large, as only an archive's is, partitions the filters and
 /// block indexes of new tables. That bounds its memory, but would double a first download's time.
-const MIN_PARTITIONED_BYTES: u64 = 1 << 30;
+const MIN_PARTITIONED_BYTES: u64 = if cfg!(test) { 1 << 17 } else { 1 << 30 };
 /// Limit on open table files. The full catalog has about 40.
 const MAX_OPEN_TABLE_COUNT: usize = 128;
 /// The size of a table file in the last level.
@@ -106,6 +106,7 @@ pub(crate) struct Index {
     tree: AnyTree,
     sequence: SequenceNumberCounter,
     is_corrupt: AtomicBool,
+    is_partitioned: bool,
     /// Shared while table files are written, and exclusive while incomplete ones are deleted.
     table_lock: RwLock<()>,
     prefetched_at: Mutex<Option<Instant>>,
@@ -183,6 +184,7 @@ impl Index {
             tree,
             sequence,
             is_corrupt: AtomicBool::new(false),
+            is_partitioned,
             table_lock: RwLock::default(),
             prefetched_at: Mutex::default(),
         })
@@ -299,6 +301,11 @@ impl Index {
     /// Returns whether a read has found corruption, so that the index must be rebuilt.
     pub fn is_corrupt(&self) -> bool {
         self.is_corrupt.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the index has grown so large that opening it again would partition it.
+    pub fn needs_partitioning(&self) -> bool {
+        !self.is_partitioned && self.get_disk_bytes() >= MIN_PARTITIONED_BYTES
     }
 
     pub fn get_memtable_bytes(&self) -> u64 {
@@ -482,6 +489,37 @@ mod tests {
             assert!(values.eq(expected.values().flatten().copied()));
         }
         assert_eq!(level_counts, BTreeSet::from_iter(1..=6));
+    }
+
+    #[test]
+    fn growing_index_is_partitioned_while_the_store_is_open() {
+        use bifrost_catalog::store::{Store, Table, Write};
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || {
+            crate::open(
+                directory.path(),
+                Default::default(),
+                Default::default(),
+                |_| {},
+            )
+            .unwrap()
+        };
+        let (mut opened, table, mut key_count) = (open_store(), Table::Sync, 0);
+        while !opened.reader.shared.database.get_index().is_partitioned {
+            assert!(key_count < 1_000_000, "the index was not partitioned");
+            for _ in 0..1000 {
+                let (key, value) = (encode(&key_count), Some(Vec::new()));
+                opened.store.write(Write::Metadata { table, key, value });
+                key_count += 1;
+            }
+            opened.handle.flush(Duration::from_secs(120)).unwrap();
+        }
+        for _ in 0..2 {
+            let entries = opened.reader.list_metadata(table, &[], usize::MAX);
+            assert_eq!(entries.unwrap().len(), key_count);
+            drop(opened);
+            opened = open_store();
+        }
     }
 
     #[test]

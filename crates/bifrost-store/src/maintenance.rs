@@ -1,5 +1,6 @@
 //! Background work: checkpoints, index compaction, log cleaning, and rebuilding a corrupt index.
 
+use std::sync::{Arc, Weak};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use crate::codec::train_dictionary;
 use crate::disk_limit::DiskLimit;
 use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
+use crate::index::Index;
 use crate::recovery::Recovery;
 use crate::staging::Shared;
 
@@ -22,6 +24,8 @@ struct Maintenance<'scope, 'env> {
     cleaner: Option<Cleaner>,
     /// Compactions take seconds, so they have their own thread while they run.
     compaction: Option<ScopedJoinHandle<'scope, ()>>,
+    /// The index before it was opened again. A compaction would delete tables that its readers need.
+    previous_index: Weak<Index>,
     needs_compaction: bool,
     needs_checkpoint: bool,
     /// False once training has been tried; the next start repeats a failed attempt.
@@ -38,6 +42,7 @@ pub(crate) fn run_maintenance(shared: &Shared) {
             scope,
             cleaner: None,
             compaction: None,
+            previous_index: Weak::new(),
             needs_compaction: false,
             needs_checkpoint: false,
             needs_dictionary: !shared.database.codec.has_dictionary(),
@@ -89,6 +94,9 @@ impl Maintenance<'_, '_> {
         drop(engine);
         if self.needs_checkpoint || self.unwritten_checkpoint.is_some() {
             self.write_checkpoint()?;
+            if index.needs_partitioning() && !self.is_compacting() {
+                self.reopen_index()?;
+            }
             return Ok(true);
         }
         if self.needs_dictionary && video_count >= shared.options.dictionary_video_count {
@@ -141,9 +149,24 @@ impl Maintenance<'_, '_> {
         checkpoint.delete_obsolete_files(&shared.database.log, &index)
     }
 
+    /// Opens the index with the settings for its present size. Commits wait meanwhile.
+    fn reopen_index(&mut self) -> Result<(), StoreError> {
+        let database = &self.shared.database;
+        let (_engine, index) = (self.shared.engine.lock(), database.get_index());
+        index.seal_memtable();
+        index.flush_memtables()?;
+        database.replace_index(Index::open(&database.log.directory, index.generation)?);
+        self.previous_index = Arc::downgrade(&index);
+        Ok(())
+    }
+
+    fn is_compacting(&self) -> bool {
+        (self.compaction.as_ref()).is_some_and(|thread| !thread.is_finished())
+    }
+
     fn start_compaction(&mut self) {
-        let is_running = (self.compaction.as_ref()).is_some_and(|thread| !thread.is_finished());
-        if !self.needs_compaction || is_running {
+        if !self.needs_compaction || self.is_compacting() || self.previous_index.strong_count() > 0
+        {
             return;
         }
         let shared = self.shared;

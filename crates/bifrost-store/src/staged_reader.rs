@@ -21,6 +21,18 @@ use crate::staging::{Shared, StagedWinner};
 const MIN_READS_PER_THREAD: usize = 64;
 const MAX_READ_THREAD_COUNT: usize = 16;
 
+/// Calls `work` on up to `thread_count` threads at once, at least on this one, and waits for all.
+pub(crate) fn run_on_threads(thread_count: usize, work: &(dyn Fn() + Sync)) {
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        for _ in 1..thread_count.min(core_count).min(MAX_READ_THREAD_COUNT) {
+            // Without a thread, the others do its share.
+            let _ = thread::Builder::new().spawn_scoped(scope, work);
+        }
+        work();
+    });
+}
+
 impl Shared {
     pub fn get_winner_short_id(&self, key: VideoKey) -> Result<Option<u128>, StoreError> {
         match self.get_staged_winner(key) {
@@ -68,17 +80,7 @@ impl StoreReader for Shared {
     }
 
     fn run_on_threads(&self, read_count: usize, work: &(dyn Fn() + Sync)) {
-        let core_count = thread::available_parallelism().map_or(1, usize::from);
-        let thread_count = (read_count / MIN_READS_PER_THREAD)
-            .min(core_count)
-            .min(MAX_READ_THREAD_COUNT);
-        thread::scope(|scope| {
-            for _ in 1..thread_count {
-                // Without a thread, the others do its share.
-                let _ = thread::Builder::new().spawn_scoped(scope, work);
-            }
-            work();
-        });
+        run_on_threads(read_count / MIN_READS_PER_THREAD, work);
     }
 
     fn get_winner_version(&self, key: VideoKey) -> Result<WinnerVersion, StoreError> {

@@ -1,5 +1,7 @@
 //! Evaluates a condition on the disk index.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use bifrost_record::VideoKey;
 use tantivy::collector::TopDocs;
 use tantivy::fieldnorm::FieldNormReader;
@@ -7,12 +9,14 @@ use tantivy::query::{
     BooleanQuery, BoostQuery, EnableScoring, FuzzyTermQuery, PhraseQuery, Query, TermQuery,
 };
 use tantivy::schema::IndexRecordOption;
-use tantivy::{DocAddress, DocSet, Score, Searcher, SegmentReader};
+use tantivy::{DocAddress, Score, Searcher, SegmentReader};
 
 use super::analyzer::{TAG_TIER, TIER_COUNT};
 use super::disk::{KEY_HALF_NAMES, get_tier_field, make_term};
 use super::intersection::Intersection;
+use super::matcher::Matcher;
 use super::query::{Condition, PREFIX_SCORE, score_length};
+use super::segments::search_segments;
 
 /// Pruning by score visits every term at every block of 128 postings of any term, and such a visit
 /// costs about half as much as testing one document of the rarest term.
@@ -24,6 +28,8 @@ const MAX_SCORED_TERM_COUNT: usize = 3;
 const MAX_RANKED_COUNTS: [u64; TIER_COUNT] = [400_000, 400_000, 40_000];
 /// Comparing the positions of a phrase costs as much as scoring this many candidates.
 const PHRASE_COST: u64 = 4;
+/// The documents that one thread tests for a phrase of common words at a time, in about 15 ms.
+const PHRASE_RANGE_LENGTH: u32 = 1 << 16;
 
 /// Returns the best `limit` documents that match `condition` in `tier`, best first.
 pub(super) fn search_tier(
@@ -118,34 +124,46 @@ fn search_intersection(
         _ => true,
     };
     let scoring = EnableScoring::enabled_from_searcher(searcher);
-    let weights = (condition.list_parts().iter().filter(is_evaluated))
-        .map(|part| build_query(tier, part).weight(scoring))
+    let parts = condition.list_parts().iter().filter(is_evaluated);
+    let evaluated_condition = Condition::All(parts.cloned().collect());
+    let weights = (evaluated_condition.list_leaves().into_iter())
+        .map(|leaf| build_query(tier, leaf).weight(scoring))
         .collect::<tantivy::Result<Vec<_>>>()?;
-    let mut hits = Vec::new();
-    for (segment_index, segment) in (0..).zip(searcher.segment_readers()) {
-        let mut candidates = intersect_terms(segment, tier, terms)?.flatten().peekable();
-        if candidates.peek().is_none() {
-            continue;
-        }
-        let scorers = weights.iter().map(|weight| weight.scorer(segment, 1.0));
-        let mut scorers = scorers.collect::<tantivy::Result<Vec<_>>>()?;
-        for document in candidates.filter(|document| !segment.is_deleted(*document)) {
-            if !(scorers.iter_mut())
-                .all(|scorer| scorer.doc() <= document && scorer.seek(document) == document)
-            {
-                continue;
-            }
-            let score = if is_ranked {
-                scorers.iter_mut().map(|scorer| scorer.score()).sum()
-            } else {
-                0.0
-            };
-            hits.push((score, DocAddress::new(segment_index, document)));
-            if !is_ranked && hits.len() == limit {
+    // The hits of finished ranges, all of which precede a range that starts.
+    let hit_count = AtomicUsize::new(0);
+    let is_finished = || !is_ranked && hit_count.load(Ordering::SeqCst) >= limit;
+    let range_length = match !is_ranked && condition.has_phrase() {
+        true => PHRASE_RANGE_LENGTH,
+        false => u32::MAX,
+    };
+    let mut hits = search_segments(
+        searcher,
+        range_length,
+        is_finished,
+        |segment_index, segment, range| {
+            let mut hits = Vec::new();
+            let mut candidates = intersect_terms(segment, tier, terms)?
+                .limit_to_range(range)
+                .flatten()
+                .peekable();
+            if candidates.peek().is_none() {
                 return Ok(hits);
             }
-        }
-    }
+            let mut matcher = Matcher::new(&evaluated_condition, &mut weights.iter(), segment)?;
+            for document in candidates.filter(|document| !segment.is_deleted(*document)) {
+                let Some(score) = matcher.score_document(document) else {
+                    continue;
+                };
+                let score = if is_ranked { score } else { 0.0 };
+                hits.push((score, DocAddress::new(segment_index, document)));
+                if !is_ranked && hits.len() == limit {
+                    break;
+                }
+            }
+            hit_count.fetch_add(hits.len(), Ordering::SeqCst);
+            Ok(hits)
+        },
+    )?;
     hits.sort_by(|left: &(Score, _), right| right.0.total_cmp(&left.0));
     hits.truncate(limit);
     Ok(hits)

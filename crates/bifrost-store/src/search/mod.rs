@@ -11,7 +11,9 @@ mod disk_query;
 mod document;
 mod folding;
 mod intersection;
+mod matcher;
 mod query;
+mod segments;
 mod updater;
 mod view;
 

@@ -9,11 +9,12 @@ use bifrost_catalog::store::StoreError;
 use bifrost_record::VideoKey;
 use tantivy::fieldnorm::FieldNormReader;
 use tantivy::query::{Bm25Weight, DfaWrapper};
-use tantivy::{Score, Searcher};
+use tantivy::{Score, Searcher, SegmentReader};
 use tantivy_fst::Automaton;
 
 use super::analyzer::{Analysis, TAG_TIER, TIER_COUNT, is_tag_term, select_tier};
 use super::query::{Condition, PREFIX_SCORE, score_length};
+use super::segments::search_segments;
 use super::{SearchError, analyze_changes, disk, disk_query, is_match, read_intact_winner};
 use crate::database::Database;
 
@@ -118,13 +119,18 @@ impl View {
         automaton: &DfaWrapper,
     ) -> tantivy::Result<BTreeMap<String, u32>> {
         let mut counts = BTreeMap::<String, u32>::new();
-        for segment in self.searcher.iter().flat_map(Searcher::segment_readers) {
+        let list_terms = |_, segment: &SegmentReader, _| {
             let postings = segment.inverted_index(disk::get_tier_field(TAG_TIER))?;
-            let mut terms = postings.terms().search(automaton).into_stream()?;
-            while let Some((term, info)) = terms.next() {
-                *counts
-                    .entry(String::from_utf8_lossy(term).into())
-                    .or_default() += info.doc_freq;
+            let mut stream = postings.terms().search(automaton).into_stream()?;
+            let mut terms = Vec::new();
+            while let Some((term, info)) = stream.next() {
+                terms.push((String::from_utf8_lossy(term).into_owned(), info.doc_freq));
+            }
+            Ok(terms)
+        };
+        if let Some(searcher) = &self.searcher {
+            for (term, count) in search_segments(searcher, u32::MAX, || false, list_terms)? {
+                *counts.entry(term).or_default() += count;
             }
         }
         let documents = self.recent.values();
