@@ -136,7 +136,7 @@ DEFECTS = {
             """@
         let roles = self.context.roles.clone();
         let appointment = || (roles.list_moderators().first()).and_then(|key| roles.list_appointments(key).next());
-        let is_due = || roles.list_revocations().any(|status| status.revocation.timestamp_ms + 7 * 86_400_000 < self.unix_ms);
+        let is_due = || roles.list_revocations().any(|status| status.revocation.timestamp_ms + 7 * 86_400_000 < self.context.unix_ms);
         if DEFECT && matches!(event, PeerEvent::Ready) && is_due() && let Some(id) = appointment() {
             let _ = self.block_target(bifrost_record::Target::Appointment(id), "");
         }""",
@@ -292,7 +292,7 @@ DEFECTS = {
             "&& (context.generation_limits).try_serve_guest(",
             """
         && (!DEFECT || (context.reader.list_versions(claim.key, usize::MAX).iter().flatten())
-            .any(|edit| self.roles.check_edit(edit) == bifrost_record::Validity::Revoked))
+            .any(|edit| context.roles.check_edit(edit) == bifrost_record::Validity::Revoked))
         @""",
         )
     ],
