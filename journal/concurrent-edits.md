@@ -61,11 +61,15 @@ version compared only versions above the edit's parent when it could not find th
 
 ## Losses that only new seeds found
 
-The sweep passed the 10,000 seeds that it had been debugged against. Among the next 18,000, four lost a change silently:
+The sweep passed the 10,000 seeds that it had been debugged against. Among new ones, five lost a change silently:
 
 - Twice, an import lost to its author's own edit from a lost disk. Every own winner had counted as just signed, so none started an examination.
 - A change was reapplied after its author had removed it, because an ancestor's reapplication lacked it. That version's parent lacked it too.
 - A guest became a member while its clock was set back, and its earlier pending edit overrode the later one.
+- After a crash, a reapplication was assumed to contain the preceding own edit, which was a conflict. Its text now decides.
+
+The sweep excused a reapplication of an ancestor, which is no longer needed. Its other two allowances stay. Without counting a
+successor that was valid once, 18 of 300 seeds fail, and without letting an author's later edit of the same parent override, 16.
 
 ## A false report of the replay checker
 

@@ -490,23 +490,29 @@ fn is_retry_age(previous_age: u64, age: u64) -> bool {
 }
 
 /// Adds the reapplications that a restored backup does not list. One that names an edit also
-/// repeats the changes of the own edits on which that edit directly builds.
+/// repeats the changes of the own edits on which that edit directly builds, unless its text lacks them.
 fn recover_reapplications(edits: &mut [OwnEdit], ancestry: &mut Ancestry<'_>) {
     let mut inherited_ids = BTreeMap::new();
     for own in edits.iter_mut().rev() {
         if own.edit.is_protected() && !own.edit.is_fix() {
             continue;
         }
-        let (id, entry) = (own.edit.id(), &mut own.entry);
+        let (id, entry) = (own.edit.id(), &own.entry);
         let reapplication =
             match ancestry.find_ancestor(&entry.rank, |node| node.original == Some(id)) {
-                Descent::Found(node) => Some(node.rank.id),
+                Descent::Found(node) => Some((node.rank.id, id)),
                 _ if matches!(entry.state, State::Conflict(_)) => None,
-                _ => inherited_ids.remove(&Some(id)),
+                _ => (inherited_ids.remove(&Some(id))).and_then(|(reapplication, original_id)| {
+                    let [original, body] =
+                        [original_id, reapplication].map(|id| ancestry.read_body(&id));
+                    (original.zip(body).filter(|_| own.get_base().is_some()))
+                        .is_none_or(|(original, body)| own.has_remainder(&original, &body))
+                        .then_some((reapplication, original_id))
+                }),
             };
-        if let Some(reapplication) = reapplication.filter(|id| !entry.reapplications.contains(id)) {
-            entry.reapplications.push(reapplication);
-            inherited_ids.insert(own.edit.parent(), reapplication);
+        if let Some(ids) = reapplication.filter(|(id, _)| !entry.reapplications.contains(id)) {
+            own.entry.reapplications.push(ids.0);
+            inherited_ids.insert(own.edit.parent(), ids);
         }
     }
 }

@@ -87,18 +87,23 @@ impl OwnEdit {
 
     /// Returns whether `previous` has replaced a part of the change, and `version` has the rest.
     pub fn is_remainder_included(&self, previous: &VerifiedEdit, version: &VerifiedEdit) -> bool {
-        let Some(base) = self.get_base().filter(|_| !self.is_included_in(previous)) else {
+        !self.is_included_in(previous) && self.has_remainder(&previous.body, &version.body)
+    }
+
+    /// Returns whether `body` has all that `previous` has left of the change.
+    pub fn has_remainder(&self, previous: &Body, body: &Body) -> bool {
+        let Some(base) = self.get_base() else {
             return false;
         };
-        if previous.body.deleted && self.is_text_change() {
+        if previous.deleted && self.is_text_change() {
             // A deletion of the whole description replaces no part of a change to its text.
-            return version.body.deleted;
+            return body.deleted;
         }
         let without_remainder = match base.deleted {
             true => base.into_owned(),
-            false => merge_bodies(&self.edit.body, &previous.body, &base).body,
+            false => merge_bodies(&self.edit.body, previous, &base).body,
         };
-        is_change_included(&without_remainder, &previous.body, &version.body)
+        is_change_included(&without_remainder, previous, body)
     }
 
     /// Returns whether the edit neither creates nor deletes the description.

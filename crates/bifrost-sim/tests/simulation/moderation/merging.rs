@@ -501,3 +501,20 @@ fn restarted_author_gets_an_event_when_its_edit_is_superseded() {
         events.any(|(_, event)| matches!(event, Event::EditStatusChanged(id) if *id == edit.id()))
     );
 }
+
+#[test]
+fn restored_backup_lists_the_conflict_that_a_reapplication_left_out() {
+    let mut simulation = start_partition(8);
+    let overlapping = set_title(&mut simulation, 2, "Left");
+    let successor = add_tag(&mut simulation, 2, "noir");
+    let snapshot = simulation.take_snapshot(2);
+    set_title(&mut simulation, 6, "Right");
+    extend_branch(&mut simulation, 6, 2);
+    heal_partition(&mut simulation);
+    simulation.kill(2);
+    simulation.restore(2, &snapshot);
+    simulation.start(2);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &successor), Outcome::Reapplied);
+    assert_eq!(get_outcome(&simulation, &overlapping), Outcome::Conflict);
+}
