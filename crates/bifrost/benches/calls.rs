@@ -45,14 +45,15 @@ const API_CALLS: &[&str] = &[
     r#"PUT /v1/roles/{key} {"role":"member"}"#,
     "GET /v1/roles",
     "GET /v1/roles/{key}",
-    "PUT /v1/blocks/{key}",
+    "GET /v1/blocks/{key}/preview",
+    "PUT /v1/blocks/{key}?local=true",
     "GET /v1/blocks",
     "DELETE /v1/blocks/{key}",
     r#"PATCH /v1/policy {"endorsement_price_bytes":1000000}"#,
     "GET /v1/policy",
     "GET /v1/review",
     r#"POST /v1/rollbacks/preview {"targets":["{key}"]}"#,
-    r#"POST /v1/rollbacks {"targets":["{key}"]}"#,
+    r#"POST /v1/rollbacks?local=true {"targets":["{key}"]}"#,
     "GET /v1/rollbacks",
     "GET /v1/moderation-log",
     r#"POST /v1/transfers [{"partner":"{key}","uploaded_bytes":1,"downloaded_bytes":2}]"#,
@@ -119,6 +120,7 @@ fn main() -> Result<()> {
     let run_command = |line: &str| -> Result<Vec<u8>> {
         let output = Command::new(env!("CARGO_BIN_EXE_bifrost"))
             .args(line.split(' '))
+            .arg("--local")
             .env("BIFROST_DATA_DIR", &data_directory)
             .output()?;
         ensure!(

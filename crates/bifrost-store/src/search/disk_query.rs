@@ -149,7 +149,12 @@ fn search_intersection(
             if candidates.peek().is_none() {
                 return Ok(hits);
             }
-            let mut matcher = Matcher::new(&evaluated_condition, &mut weights.iter(), segment)?;
+            let mut matcher = Matcher::new(
+                &evaluated_condition,
+                &mut weights.iter(),
+                segment,
+                (!is_ranked).then_some(tier),
+            )?;
             for document in candidates.filter(|document| !segment.is_deleted(*document)) {
                 let Some(score) = matcher.score_document(document) else {
                     continue;
