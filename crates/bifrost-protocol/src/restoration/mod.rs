@@ -244,9 +244,13 @@ fn examine_video(
     Examination { key, scope }: Examination,
 ) -> Result<Action, StoreError> {
     let previous = reader.get_winner_version(key)?;
-    // At generation 0 the rank has never fallen, so the history has no higher edit. Custody offers
-    // the retained edits that were never accepted.
-    let needs_history = scope != Scope::Winner && previous.generation > 0;
+    // At generation 0 the rank has never fallen, so only a lookup adds a higher edit to the history.
+    // Custody offers the retained edits that were never accepted.
+    let needs_history = match scope {
+        Scope::Winner => false,
+        Scope::AllEdits => previous.generation > 0,
+        Scope::AfterLookup { .. } => true,
+    };
     let remaining = match search_versions(reader, roles, key, None, needs_history, usize::MAX) {
         // The repair of a corrupt winner accepts the neighbors' restoration.
         Err(StoreError::Corrupt(_)) if reader.get_winner(key).is_err() => return Ok(Action::None),

@@ -66,3 +66,19 @@ fn missing_parent_of_a_revoked_winner_is_requested() {
     assert_eq!(keys, [parent.key()]);
     assert!(fixture.context.is_revalidating());
 }
+
+#[test]
+fn higher_edit_from_a_lookup_replaces_a_winner_that_is_valid_again() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let winner = fixture.add_winner(MEMBER, None, "reinstated");
+    let fetched = fixture.sign_edit(OWNER, Some(&winner), "fetched");
+    let context = &mut fixture.context;
+    context.stage_history(&fetched);
+
+    let (key, scope) = (winner.key(), Scope::AfterLookup { epoch: 1 });
+    let action = examine_video(&*context.reader, &context.roles, Examination { key, scope });
+
+    assert!(
+        matches!(action, Ok(Action::Replace { replacement: Replacement::Edit(edit), .. }) if edit == fetched)
+    );
+}
