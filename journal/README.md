@@ -16,6 +16,7 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [custody-totals](custody-totals.md) | Bounding what a custodian keeps |
 | Moderation | [revocations](revocations.md) | Record format 2: revocations in place of reverts |
 | | [restorations](restorations.md) | Applying a revocation at every peer |
+| | [revocation-speed](revocation-speed.md) | Faster rollbacks, and blocks in two steps |
 | | [rollback-period](rollback-period.md) | Which versions a rollback covers |
 | | [role-replication](role-replication.md) | Replicating roles, and redeeming invites |
 | | [review-bursts](review-bursts.md) | Filling the review queue |

@@ -110,6 +110,21 @@ its build from 524 to 863 s of CPU. A position counts letters and not words, so 
 I expected the second row's time in the posting lists. In the profile, a quarter of it was the final check of the 20
 results. A phrase of very common words that occurs nowhere still compares positions in most documents, and takes 0.2 s.
 
+## Threads
+
+Of the index's 1.9 GB, positions take 1.1 and postings 0.7. In profiles, 24 words of a synopsis spent their time on opening and seeking
+24 lists in 15 segments. A typo spent 18% in the library's union, which scores far beyond each document that it seeks, and 16% in listing
+similar words. Segments are now searched in parallel, and each alternative is sought alone. The results were equal for 420 queries.
+
+| p99 of 200 queries in ms, three alternating runs at a load average of 37 to 93 | 24 words | A title with a typo |
+|---|---|---|
+| One thread | 98, 38, 27 | 212, 46, 39 |
+| Up to 8 | 62, 11, 11 | 218, 20, 22 |
+
+In the first, most loaded run, the threads nearly doubled the median. Phrases of common words gained little from them.
+Splitting segments into ranges made those four times slower: the library's scorer reads on until its next match, so every
+thread read to the end of the segment. Unranked phrases now compare positions one document at a time.
+
 ## A third wrong answer
 
 A search missed a video while it was being edited. The list of changes has one entry per video, so the edit moved the
