@@ -9,8 +9,9 @@ use super::body::flatten;
 /// Limit on the blocks by which a receiver describes one body.
 const MAX_BLOCK_COUNT: usize = 64;
 const MIN_BLOCK_BYTES: usize = 16;
-/// The square of the block size, per byte of text. It balances hashes against resent text.
-const BLOCK_SIZE_FACTOR: usize = 2;
+/// The square of the block size, per byte of text. It balances hashes against resent text, for an
+/// uplink with a quarter of the downlink's rate.
+const BLOCK_SIZE_FACTOR: usize = 4;
 
 /// A false match has a probability of 2^-24 for each block and each changed byte.
 type BlockHash = [u8; 3];

@@ -113,9 +113,11 @@ impl Synchronizer {
                 || (context.is_stale() && context.links.values().any(|link| link.is_ready())))
     }
 
-    /// Returns a stream of the changes since the checkpoint, if that can save anything.
+    /// Returns a stream of the changes since the checkpoint or the previous stream, if that can save anything.
     pub(super) fn make_recent_stream(&self, context: &Context) -> Option<ChangeStream> {
-        let seconds = (context.get_checkpoint_age()? + CHECKPOINT_MARGIN).as_secs();
+        let streamed_at = self.streamed_at.filter(|_| !context.is_ready());
+        let stream_age = streamed_at.map_or(Duration::MAX, |time| context.now - time);
+        let seconds = (context.get_checkpoint_age()?.min(stream_age) + CHECKPOINT_MARGIN).as_secs();
         let has_videos = Prefix::ROOT.get_fingerprint(&*context.reader).count > 0;
         (context.config.sync.use_change_stream && has_videos)
             .then(|| ChangeStream::new(ChangeStart::Age { seconds }))
@@ -189,7 +191,14 @@ impl Synchronizer {
         if let Some(stream) = pull.stream.as_mut().filter(is_tail_old) {
             *stream = ChangeStream::new(stream.next);
         } else {
-            pull.stream = None;
+            let ended_at = pull.stream.take().and_then(|stream| stream.ended_at);
+            if pull.scope == Scope::Catalog
+                && pull.was_partner_ready
+                && pull.won_count >= BEHIND_WON_COUNT
+                && !context.is_ready()
+            {
+                self.streamed_at = self.streamed_at.max(ended_at);
+            }
             self.release_lease(context, id);
         }
     }

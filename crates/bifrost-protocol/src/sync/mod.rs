@@ -75,6 +75,8 @@ pub(crate) struct Synchronizer {
     downloader: downloader::Downloader,
     /// The position for the advertisement that is about to be sent.
     advertisement: Option<Option<u64>>,
+    /// When the last stream ended whose versions a syncing peer has all fetched from ready neighbors.
+    streamed_at: Option<Instant>,
     timeouts: slow_link::TimeoutHistory,
     readiness: readiness::Readiness,
     distant_source_wait: source_distance::DistantSourceWait,

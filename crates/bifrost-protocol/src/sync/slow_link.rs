@@ -10,6 +10,8 @@ use super::requests::PIN_DURATION;
 use crate::{Context, Instant, LinkId};
 
 const MAX_TIMEOUT_FACTOR: u32 = 8;
+/// The factor while the processor is saturated, which a repeated request would only make worse.
+const SATURATED_TIMEOUT_FACTOR: u32 = 4;
 /// Timeouts are forgotten once there has been none for this long.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(300);
 /// Timeouts that are closer together count as one.
@@ -33,6 +35,8 @@ impl Synchronizer {
         let history = &self.timeouts;
         if context.was_recently_congested() {
             MAX_TIMEOUT_FACTOR
+        } else if context.is_processor_saturated() && context.now >= history.expires_at {
+            SATURATED_TIMEOUT_FACTOR
         } else if context.now < history.expires_at {
             2u32.saturating_pow(history.count / 2)
                 .min(MAX_TIMEOUT_FACTOR)
