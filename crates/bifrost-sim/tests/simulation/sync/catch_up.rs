@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc;
 
+use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::message::prefix::ShortKey;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -172,6 +173,32 @@ fn check_delta_catch_up(seed: u64) {
     for (index, initial_bytes) in initial_bytes.into_iter().enumerate() {
         assert!(get_sent_bytes(&simulation, index) - initial_bytes < total_bytes / 2);
     }
+}
+
+#[test]
+fn edits_pushed_during_a_download_arrive_without_repair_requests() {
+    let mut simulation = start_community(SimulationConfig::with_members(12, 5).with_catalog(5000));
+    simulation.stop(4);
+    edit_on_active_peers(&simulation, 0..3000);
+    simulation.run_for(seconds(600));
+    simulation.set_bandwidth(4, 500_000);
+    simulation.start(4);
+    simulation.run_for(seconds(2));
+    for number in 0..40 {
+        let request = EditRequest::new(make_video(number), Change::Delete);
+        simulation
+            .call(0, |peer| peer.submit_edit(request))
+            .unwrap();
+    }
+    simulation.wait_until(seconds(60), "readiness", |simulation| {
+        simulation.is_ready(4)
+    });
+    assert_eq!(
+        simulation.get_store(4).get_fingerprint(0, 0),
+        simulation.get_store(0).get_fingerprint(0, 0)
+    );
+    assert!(simulation.get_counter(4, "pushes", "left_to_pull") > 0);
+    assert_eq!(simulation.get_counter(4, "pulls", "sent"), 0);
 }
 
 #[test]
