@@ -186,3 +186,12 @@ fn exactly_the_component_modules_implement_the_trait() {
         modules.filter(|module| *module != "lib" && get_layer(module) == Layer::Component);
     assert_eq!(implementers, components.collect());
 }
+
+#[test]
+fn only_the_catalog_writes_winners() {
+    for SourceFile { path, module, code } in read_source_files() {
+        let writes_winners = code.contains("Write::Winner") || code.contains("Write::Absence");
+        let is_allowed = module == "catalog" || module == "fixture" || path.ends_with("tests.rs");
+        assert!(is_allowed || !writes_winners, "{path:?} writes a winner");
+    }
+}

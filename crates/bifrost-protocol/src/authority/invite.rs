@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use bifrost_record::{Identity, Invite, InviteId, PeerId, Role, Target, Ticket, decode, encode};
+use bifrost_record::{Identity, Invite, InviteId, PeerId, Role, Target, Ticket};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +19,12 @@ use crate::message::authority::{
 };
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::routes::PeerRoute;
+use crate::runtime::MetadataTable;
 use crate::runtime::Timer;
-use crate::store::{StoreError, Table, visit_metadata};
+use crate::store::{StoreError, Table};
 use crate::{Channel, Context};
+
+const INVITES: MetadataTable<InviteInfo> = MetadataTable::new(Table::Invites);
 
 /// The time between attempts is a quarter of the time since the start, within these bounds.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(400);
@@ -69,7 +72,7 @@ impl AuthorityComponent {
                     max_uses: uses,
                     created_at_ms: context.unix_ms,
                 };
-                context.write_metadata(Table::Invites, &info.id.0, Some(encode(&info)));
+                INVITES.write_value(context, &info.id.0, &info);
                 Some(invite)
             }
             _ => {
@@ -87,9 +90,7 @@ impl AuthorityComponent {
 
     pub(crate) fn list_invites(&self, context: &Context) -> Result<Vec<InviteInfo>, StoreError> {
         let mut invites = Vec::new();
-        visit_metadata(&*context.reader, Table::Invites, &[], |(_, value)| {
-            invites.extend(decode::<InviteInfo>(&value).ok());
-        })?;
+        INVITES.visit_values(&*context.reader, |info| invites.push(info))?;
         Ok(invites)
     }
 
@@ -194,10 +195,8 @@ impl AuthorityComponent {
             Err(_) => return Ok(()),
             // A member that lost its disk gets its grant back by reconciliation.
             Ok(()) if context.roles.was_ever_member(&member) => return Ok(()),
-            Ok(()) => match context.reader.get_metadata(Table::Invites, &invite.0) {
-                Ok(value) => self
-                    .check_invite(context, value.and_then(|value| decode(&value).ok()), member)
-                    .err(),
+            Ok(()) => match INVITES.read_value(&*context.reader, &invite.0) {
+                Ok(value) => self.check_invite(context, value, member).err(),
                 Err(_) => return Ok(()),
             },
         };

@@ -1,10 +1,11 @@
 //! Keeps the used part of a member's burst on disk, so that a restart does not refill it.
 
-use bifrost_record::{decode, encode};
-
 use super::Custody;
 use crate::Context;
+use crate::runtime::MetadataTable;
 use crate::store::Table;
+
+const DEBTS: MetadataTable<(u64, u32)> = MetadataTable::new(Table::OwnEdits);
 
 const DEBT_KEY: &[u8] = b"signing_debt";
 /// A smaller part of the burst is not stored, which saves a write for nearly every edit.
@@ -18,15 +19,14 @@ impl Custody {
             && let used_count = f64::from(rate.burst) - bucket.get_tokens(now)
             && used_count >= f64::from(rate.burst) * MIN_STORED_BURST_RATIO
         {
-            let value = encode(&(context.unix_ms, used_count.round() as u32));
-            context.write_metadata(Table::OwnEdits, DEBT_KEY, Some(value));
+            let debt = (context.unix_ms, used_count.round() as u32);
+            DEBTS.write_value(context, DEBT_KEY, &debt);
         }
     }
 
     pub(super) fn load_signing_debt(&mut self, context: &mut Context) {
         let (now, unix_ms) = (context.now, context.unix_ms);
-        if let Ok(Some(value)) = context.reader.get_metadata(Table::OwnEdits, DEBT_KEY)
-            && let Ok((saved_at_ms, used_count)) = decode::<(u64, u32)>(&value)
+        if let Ok(Some((saved_at_ms, used_count))) = DEBTS.read_value(&*context.reader, DEBT_KEY)
             && let Some(rate) = self.get_own_rate(context)
             && let Some(bucket) = context.get_signing_bucket()
         {

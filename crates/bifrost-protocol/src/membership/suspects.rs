@@ -12,33 +12,21 @@ use bifrost_record::VerifiedEdit;
 
 use super::{Membership, MembershipTimer};
 use crate::message::membership::{MembershipMessage, SUSPICION_MINUTES, SuspectReport};
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, CloseReason, Context, LinkId};
 
 const MAX_SUSPECT_COUNT: usize = 4096;
-/// Limit on the long-term rate of accepted reports, which bounds the traffic of false ones.
-const REPORTS_PER_SECOND: f64 = 2.0;
 /// Reports within this time share a message.
 const GOSSIP_DELAY: Duration = Duration::from_millis(300);
 /// The members that a peer asks for their suspects after its start.
 const LIST_REQUEST_COUNT: usize = 2;
 
+#[derive(Default)]
 pub(super) struct SuspectState {
-    report_budget: TokenBucket,
     /// The links on which this peer has asked for the list of suspects.
     asked_links: Vec<LinkId>,
     /// The reports to pass on, each with the link that it came from.
     unsent_reports: Vec<(LinkId, SuspectReport)>,
-}
-
-impl Default for SuspectState {
-    fn default() -> Self {
-        Self {
-            report_budget: TokenBucket::new(REPORTS_PER_SECOND, MAX_SUSPECT_COUNT as f64),
-            asked_links: Vec::new(),
-            unsent_reports: Vec::new(),
-        }
-    }
 }
 
 impl Membership {
@@ -156,7 +144,7 @@ impl Membership {
         let is_accepted = context.is_trusted_member_link(link)
             && (1..=SUSPICION_MINUTES).contains(&report.remaining_minutes)
             && self.is_report_new(context, report)
-            && self.suspect_gossip.report_budget.try_take(context.now, 1.0);
+            && context.try_acquire(Resource::SuspectReports, Account::Everyone, 1.0);
         if is_accepted {
             self.insert_suspect(context, report);
         }

@@ -11,7 +11,7 @@ mod tests;
 
 use std::time::Duration;
 
-use bifrost_record::{PeerId, Signed, Verified, decode, encode};
+use bifrost_record::{PeerId, Signed, Verified};
 use rand::seq::SliceRandom;
 
 use self::index::NicknameIndex;
@@ -22,12 +22,15 @@ use crate::message::Violation;
 pub use crate::message::names::{
     KeyRange, MAX_NICKNAME_BYTES, NamesMessage, Nickname, RangeContent,
 };
+use crate::runtime::MetadataTable;
 use crate::runtime::{Component, NamesTimer, Timer};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::store::StoreError;
-use crate::store::{StoreReader, Table, visit_metadata};
+use crate::store::{StoreReader, Table};
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, LinkId};
+
+const NICKNAMES: MetadataTable<Signed<Nickname>> = MetadataTable::new(Table::Names);
 
 /// A range with at most this many records is sent instead of being split.
 const MAX_LEAF_RECORD_COUNT: usize = 3;
@@ -67,7 +70,7 @@ impl Default for Names {
 }
 
 fn read_nickname(reader: &dyn StoreReader, key: &PeerId) -> Option<Signed<Nickname>> {
-    decode(&reader.get_metadata(Table::Names, &key.0).ok()??).ok()
+    NICKNAMES.read_value(reader, &key.0).ok()?
 }
 
 impl Names {
@@ -134,10 +137,8 @@ impl Component for Names {
         );
         let load_index = move || {
             let mut index = NicknameIndex::default();
-            let result = visit_metadata(&*reader, Table::Names, &[], |(_, value)| {
-                if let Ok(signed) = decode::<Signed<Nickname>>(&value)
-                    && roles.is_member(&signed.payload.member)
-                {
+            let result = NICKNAMES.visit_values(&*reader, |signed| {
+                if roles.is_member(&signed.payload.member) {
                     index.insert(&signed.restore_from_storage(&community));
                 }
             });
@@ -307,8 +308,7 @@ impl Names {
             if !context.roles.is_member(&nickname.member) {
                 self.has_ignored_signer = true;
             } else if self.index.insert(&nickname) {
-                let value = encode(nickname.as_signed());
-                context.write_metadata(Table::Names, &nickname.member.0, Some(value));
+                NICKNAMES.write_value(context, &nickname.member.0, nickname.as_signed());
             }
         }
         if self.index.get_digest() != previous_digest {

@@ -3,6 +3,7 @@
 mod component;
 mod io;
 mod jobs;
+mod metadata;
 mod timers;
 mod writes;
 
@@ -10,6 +11,7 @@ pub(crate) use self::component::Component;
 pub use self::io::{Channel, CloseReason, Event, Input, LinkId, Output};
 pub(crate) use self::jobs::{Callback, ComponentHost, Continuation, create_host_continuation};
 pub use self::jobs::{Job, JobResult};
+pub(crate) use self::metadata::MetadataTable;
 pub(crate) use self::timers::{
     AdmissionTimer, AuthoringTimer, AuthorityTimer, BroadcastTimer, CustodyTimer, MembershipTimer,
     ModerationTimer, NamesTimer, SyncTimer, Timer, TransfersTimer,

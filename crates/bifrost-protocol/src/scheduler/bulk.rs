@@ -186,3 +186,39 @@ impl Context {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Output;
+    use crate::fixture::{Fixture, GUEST, MEMBER, OWNER};
+
+    /// Returns whether an answer of 1 MB on a new link to the peer with `key_seed` leaves at once.
+    fn try_send_answer(fixture: &mut Fixture<()>, key_seed: u8) -> bool {
+        let link = fixture.add_link(key_seed);
+        let context = &mut fixture.context;
+        let account = Account::TrustLevel(context.links[&link].is_trusted);
+        let (bytes, is_last) = (vec![0; 1_000_000].into(), true);
+        context.send_paced(
+            link,
+            &[Fragment { bytes, is_last }.into()],
+            Some((Resource::TotalRoleBytes, account)),
+        );
+        matches!(context.outputs.pop_front(), Some(Output::Send { .. }))
+    }
+
+    #[test]
+    fn new_links_share_the_quota_and_the_backlog_of_their_trust_level() {
+        let mut fixture = Fixture::new(OWNER, ());
+        let served_guests = (GUEST..50).filter(|key_seed| try_send_answer(&mut fixture, *key_seed));
+        assert_eq!(served_guests.count(), 16);
+        assert!(try_send_answer(&mut fixture, MEMBER));
+        while fixture.advance_to_next_timer() == Some(Timer::Bulk) {
+            fixture.context.send_due_fragments();
+        }
+        assert_eq!(
+            fixture.context.outputs.len(),
+            MAX_QUOTA_BACKLOG_BYTES / 1_000_000
+        );
+    }
+}

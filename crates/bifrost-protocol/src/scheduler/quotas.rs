@@ -44,6 +44,8 @@ pub(crate) enum Resource {
     ArchiveDeposits,
     /// One neighbor's own requests, and as many relayed ones.
     VoucherRequests,
+    /// The accepted reports of suspects, which bounds the traffic of false ones.
+    SuspectReports,
 }
 
 /// Those who share one budget of a resource.
@@ -94,6 +96,7 @@ impl Resource {
             (Self::UnproductiveWork, _) => (50.0, 500.0),
             (Self::ArchiveDeposits, _) => (2.0, 50.0),
             (Self::ArchiveAnswers, _) => (10.0, 50.0),
+            (Self::SuspectReports, _) => (2.0, 4096.0),
             (Self::VoucherRequests, _) => (10.0, 10.0),
         };
         Quota { per_second, burst }

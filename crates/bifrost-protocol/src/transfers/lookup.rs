@@ -12,6 +12,7 @@ use rand::seq::IndexedRandom;
 use super::walk::SUBSCRIPTION_LIFETIME;
 use super::{Transfers, TransfersTimer};
 use crate::message::transfers::{ReporterKey, TransfersMessage, Walk, WalkPurpose};
+use crate::requests::Backoff;
 use crate::runtime::Timer;
 use crate::token_bucket::TokenBucket;
 use crate::{Channel, Context, Instant, LinkId};
@@ -327,6 +328,6 @@ impl Transfers {
 }
 
 fn compute_retry_delay(attempt_count: u32) -> Duration {
-    let factor = 3_u32.saturating_pow(attempt_count.saturating_sub(1));
-    (FIRST_RETRY_DELAY.saturating_mul(factor)).min(MAX_RETRY_DELAY)
+    let backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY).with_factor(3);
+    backoff.compute_delay(attempt_count.saturating_sub(1))
 }
