@@ -10,6 +10,7 @@ use bifrost_reputation::{Counters, DEFAULT_MEMORY_BUDGET_BYTES, Reputation, Tran
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
+use crate::catalog::Catalog;
 use crate::catalog::checkpoint::SyncCheckpoint;
 use crate::catalog::generation_limits::GenerationLimits;
 use crate::catalog::pulled_winners::PulledWinners;
@@ -101,7 +102,7 @@ pub(crate) struct Context {
     pub(crate) ticket: Ticket,
     pub(crate) community: CommunityId,
     pub(crate) roles: Arc<RoleTable>,
-    pub(crate) store: Box<dyn Store>,
+    pub(crate) catalog: Catalog,
     pub(crate) reader: Arc<dyn StoreReader>,
     pub(crate) rng: ChaCha12Rng,
     pub(crate) now: Instant,
@@ -119,11 +120,6 @@ pub(crate) struct Context {
     /// Events that the peer has yet to route.
     pub(crate) events: VecDeque<PeerEvent>,
     pub(crate) timers: TimerTable<Timer>,
-    /// The last value of [`crate::store::Write::SetArchive`].
-    pub(crate) is_store_archive: bool,
-    pub(crate) staged_sequence: WriteSequence,
-    /// The last write to each table.
-    pub(crate) table_sequences: BTreeMap<Table, WriteSequence>,
     pub(crate) durable_sequence: WriteSequence,
     pub(crate) durable_continuations: VecDeque<(WriteSequence, Continuation)>,
     pub(crate) reputation: Reputation,
@@ -174,7 +170,7 @@ impl Context {
             identity,
             ticket,
             roles,
-            store,
+            catalog: Catalog::new(store),
             reader,
             rng: ChaCha12Rng::from_seed(seed),
             now: clock.now,
@@ -211,9 +207,6 @@ impl Context {
             reputation: Reputation::new(empty_log, DEFAULT_MEMORY_BUDGET_BYTES),
             events: VecDeque::new(),
             timers: TimerTable::new(),
-            is_store_archive: false,
-            staged_sequence: WriteSequence(0),
-            table_sequences: BTreeMap::new(),
             durable_sequence: WriteSequence(0),
             durable_continuations: VecDeque::new(),
         })

@@ -121,10 +121,7 @@ impl<C: Any> Fixture<C> {
         title: &str,
     ) -> VerifiedEdit {
         let edit = self.sign_edit(key_seed, parent, title);
-        self.context.write(Write::Winner {
-            edit: edit.clone(),
-            unix_ms: self.context.unix_ms,
-        });
+        self.context.insert_test_winner(edit.clone());
         edit
     }
 
@@ -138,7 +135,7 @@ impl<C: Any> Fixture<C> {
     pub fn run_until_idle(&mut self) -> Vec<(LinkId, Message)> {
         let mut messages = Vec::new();
         loop {
-            self.context.durable_sequence = self.context.staged_sequence;
+            self.context.durable_sequence = self.context.catalog.get_staged_sequence();
             if let Some(continuation) = self.context.pop_durable_continuation() {
                 continuation(self);
                 continue;

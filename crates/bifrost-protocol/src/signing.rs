@@ -85,7 +85,7 @@ impl Context {
     pub(crate) fn check_moderator(&self) -> Result<(), CommandError> {
         if !self.roles.is_moderator(&self.peer_id()) {
             Err(CommandError::NotModerator)
-        } else if !self.store.is_accepting_writes() {
+        } else if !self.catalog.is_accepting_writes() {
             Err(CommandError::StoreBusy)
         } else {
             Ok(())

@@ -260,7 +260,7 @@ impl Admission {
             .get_signing_bucket()
             .is_none_or(|bucket| bucket.get_tokens(now) >= 1.0)
             && context.is_ready()
-            && context.store.is_accepting_writes()
+            && context.catalog.is_accepting_writes()
             && context.roles.is_member(&context.peer_id())
             && !context.is_own_key_blocked()
     }

@@ -39,7 +39,7 @@ impl Authoring {
         };
         let (reader, has_imports) = (context.reader.clone(), checkpoint.has_imports);
         let timer = Timer::Authoring(AuthoringTimer::Examine);
-        if !context.store.is_accepting_writes() {
+        if !context.catalog.is_accepting_writes() {
             return context.advance_timer(timer, RETRY_INTERVAL);
         }
         let batch = self.schedule.take_batch(context.now);

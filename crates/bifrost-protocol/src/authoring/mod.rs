@@ -77,7 +77,7 @@ impl Authoring {
             CommandError::NotFound(format!("edit {id} is not in the list of this peer's edits"))
         })?;
         match entry.state {
-            State::Conflict(_) if !context.store.is_accepting_writes() => {
+            State::Conflict(_) if !context.catalog.is_accepting_writes() => {
                 Err(CommandError::StoreBusy)
             }
             State::Conflict(_) | State::Closed => {

@@ -137,7 +137,7 @@ impl Authoring {
             .change
             .apply(winner.as_ref().map(|edit| &edit.body), request.summary)
             .ok_or(SubmitError::NotFound(request.video))?;
-        if !context.store.is_accepting_writes() {
+        if !context.catalog.is_accepting_writes() {
             return Err(SubmitError::StoreBusy);
         }
         let parent_rank = winner.as_ref().map(VerifiedEdit::rank);

@@ -142,7 +142,7 @@ impl AuthorityComponent {
         if !context.roles.is_authorized(&record, &id) {
             return Err(CommandError::UnauthorizedSigner);
         }
-        if !context.store.is_accepting_writes() {
+        if !context.catalog.is_accepting_writes() {
             return Err(CommandError::StoreBusy);
         }
         self.publish_authority_records(context, vec![record]);

@@ -8,10 +8,6 @@ use std::time::Duration;
 use crate::Instant;
 use crate::token_bucket::TokenBucket;
 
-/// The generations that a current peer takes from members without a new edit. After a partition,
-/// that covers a rollback of 200,000 descriptions within 10 minutes.
-const RAISE_BURST: f64 = 100_000.0;
-const RAISES_PER_SECOND: f64 = 200.0;
 /// The generations that all members together raise at the request of guests, and in what time.
 const GUEST_BUDGET: f64 = 30_000.0;
 const GUEST_BUDGET_SECONDS: f64 = 600.0;
@@ -21,7 +17,6 @@ const SETTLING_DURATION: Duration = Duration::from_secs(30);
 
 /// The budgets for changes of generations.
 pub(crate) struct GenerationLimits {
-    raises: TokenBucket,
     /// Each member charges a request once for every member, which gives it an equal share.
     guest_requests: TokenBucket,
     /// The end of the last period in which no guest was served.
@@ -32,7 +27,6 @@ impl Default for GenerationLimits {
     fn default() -> Self {
         Self {
             settles_at: None,
-            raises: TokenBucket::new(RAISES_PER_SECOND, RAISE_BURST),
             guest_requests: TokenBucket::new(GUEST_BUDGET / GUEST_BUDGET_SECONDS, GUEST_BUDGET),
         }
     }
@@ -47,11 +41,6 @@ impl GenerationLimits {
         {
             self.settles_at = Some(now + SETTLING_DURATION);
         }
-    }
-
-    /// Returns whether a member's generation may be taken now.
-    pub fn try_raise(&mut self, now: Instant) -> bool {
-        self.raises.try_take(now, 1.0)
     }
 
     /// Returns whether this peer, one of `member_count`, may raise a generation for a guest. The

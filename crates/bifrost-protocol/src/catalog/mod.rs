@@ -12,11 +12,14 @@ mod packing;
 pub(crate) mod pulled_winners;
 pub(crate) mod revalidation;
 pub(crate) mod revalidation_queue;
+mod writes;
 
 use bifrost_catalog::remaining::{is_revoked, read_version, search_versions};
 use bifrost_record::{Validity, VerifiedEdit, VideoId, VideoKey};
 
+pub(crate) use self::writes::Catalog;
 use crate::events::PeerEvent;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreError, WinnerVersion, Write};
 use crate::{Context, Event};
 
@@ -63,7 +66,7 @@ impl Context {
         if validity != Validity::Valid {
             return Acceptance::Refused(validity);
         }
-        if !self.store.is_accepting_writes() {
+        if !self.catalog.is_accepting_writes() {
             return Acceptance::StoreBusy;
         }
         match self.merge_version(edit, vouched_generation) {
@@ -91,7 +94,7 @@ impl Context {
     }
 
     /// Stages `edit`, which the caller has found valid and higher than the current winner.
-    pub(crate) fn stage_winner(&mut self, edit: &VerifiedEdit) {
+    pub(crate) fn accept_imported_edit(&mut self, edit: &VerifiedEdit) {
         let generation = match self.roles.get_epoch() {
             0 => 0,
             _ => self.get_generation(edit.key()).unwrap_or(0),
@@ -133,7 +136,7 @@ impl Context {
             Replacement::Absence(video) => {
                 self.offer_in_flight_winner(video.compute_key());
                 let generation = previous.generation + 1;
-                self.write(Write::Absence {
+                self.catalog.stage_write(Write::Absence {
                     key: video.compute_key(),
                     generation,
                     unix_ms: self.unix_ms,
@@ -176,7 +179,8 @@ impl Context {
         };
         let mut generation = previous.generation.max(self.get_usable_generation(edit));
         if vouched_generation > generation
-            && (!self.is_ready() || self.generation_limits.try_raise(self.now))
+            && (!self.is_ready()
+                || self.try_acquire(Resource::GenerationRaises, Account::Everyone, 1.0))
         {
             generation = vouched_generation;
         }
@@ -231,7 +235,7 @@ impl Context {
     /// Stages `edit` as the winner under `generation`, and returns it so.
     fn stage_version(&mut self, edit: &VerifiedEdit, generation: u64) -> VerifiedEdit {
         let edit = edit.with_generation(generation);
-        self.write(Write::Winner {
+        self.catalog.stage_write(Write::Winner {
             edit: edit.clone(),
             unix_ms: self.unix_ms,
         });

@@ -61,7 +61,7 @@ impl Context {
     /// Gives the store the current roles, if it needs any.
     pub(crate) fn update_read_filter(&mut self) {
         if self.is_revalidating() {
-            self.store.set_read_filter(Some(self.roles.clone()));
+            self.catalog.store.set_read_filter(Some(self.roles.clone()));
         }
     }
 

@@ -158,7 +158,7 @@ impl Custody {
             (self.get_custody_link(context, link)).map_or(0, |state| state.inbound.job_count);
         let are_jobs_full =
             link_job_count >= MAX_JOBS_PER_LINK || self.custodian.job_count >= MAX_JOBS;
-        if !context.store.is_accepting_writes() || edit_count > 1 && are_jobs_full {
+        if !context.catalog.is_accepting_writes() || edit_count > 1 && are_jobs_full {
             return Err(BUSY_PAUSE);
         }
         // A single edit is charged after its verification, which shows whether it is endorsed.

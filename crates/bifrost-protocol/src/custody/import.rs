@@ -114,7 +114,7 @@ impl Custody {
 
     fn check_import_capacity(&self, context: &Context) -> Result<(), SubmitError> {
         self.check_import_allowed(context)?;
-        (context.store.is_accepting_writes().then_some(())).ok_or(SubmitError::StoreBusy)
+        (context.catalog.is_accepting_writes().then_some(())).ok_or(SubmitError::StoreBusy)
     }
 
     fn stage_signed_rows(
@@ -176,7 +176,7 @@ impl Custody {
         context.push_event(PeerEvent::ImportSigned(edit.id()));
         // A batch is staged whole, even if it takes the store past its budget.
         if !(should_push && super::retained::is_in_catalog(&context.publish_edit(&edit))) {
-            context.stage_winner(&edit);
+            context.accept_imported_edit(&edit);
         }
         Ok(edit)
     }

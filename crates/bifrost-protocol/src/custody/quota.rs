@@ -153,7 +153,7 @@ impl Custody {
     ) -> bool {
         let totals =
             (payer.list_account_keys()).map(|key| self.read_total(context, &key) + byte_count);
-        let disk_limit = context.store.get_disk_limit();
+        let disk_limit = context.catalog.get_store().get_disk_limit();
         let quota = payer.pool.get_quota(disk_limit.map(|limit| limit.bytes));
         disk_limit.is_none_or(|limit| !limit.is_reached) && quota.permits_totals(totals)
     }

@@ -256,7 +256,7 @@ impl Custody {
                 context.push_event(PeerEvent::RetainedEditWaiting(edit));
             }
         }
-        if !context.store.is_accepting_writes() {
+        if !context.catalog.is_accepting_writes() {
             return false;
         }
         let state = &mut self.review;

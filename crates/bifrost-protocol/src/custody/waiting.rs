@@ -164,7 +164,7 @@ impl Custody {
 
     pub(super) fn run_waiting_round(&mut self, context: &mut Context) {
         self.cancel_requests_on_attack(context);
-        if context.is_ready() && context.store.is_accepting_writes() {
+        if context.is_ready() && context.catalog.is_accepting_writes() {
             for id in self.waiting.take_due_ids(context.now) {
                 match self.read_waiting_edit(context, &id) {
                     Some((edit, holding)) => self.check_waiting_edit(context, &edit, holding),
@@ -293,7 +293,7 @@ impl Custody {
         request_count: u8,
     ) -> Result<(), Violation> {
         if !context.is_ready()
-            || !context.store.is_accepting_writes()
+            || !context.catalog.is_accepting_writes()
             || self
                 .charge_custody_rate(context, link, 1, false, false)
                 .is_err()

@@ -116,7 +116,7 @@ impl Membership {
                 .map(convert_entry)
                 .collect(),
         };
-        if context.store.is_accepting_writes() {
+        if context.catalog.is_accepting_writes() {
             context.write_metadata(Table::Overlay, STORE_KEY, Some(encode(&book)));
         }
     }

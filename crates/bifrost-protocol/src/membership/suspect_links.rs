@@ -21,13 +21,10 @@ use crate::links::Link;
 use crate::message::membership::{
     AddressDigest, AddressProof, Probe, Solution, compute_address_digest,
 };
-use crate::token_bucket::TokenBucket;
+use crate::scheduler::quotas::{Account, Resource};
 use crate::{Context, Output};
 
-/// A link of a ring's identity costs under 10 kB until it is closed again. At this rate, that is
-/// under a tenth of what a reachable peer receives at 300 edits a minute.
-const SUSPECT_LINKS_PER_SECOND: f64 = 1.0 / 60.0;
-const SUSPECT_LINK_BURST: usize = 2;
+const SUSPECT_LINK_BURST: usize = Resource::SuspectLinks.get_quota(false).burst as usize;
 /// The time for which the transport drops the handshakes of an address.
 const HANDSHAKE_FILTER_DURATION: Duration = Duration::from_secs(600);
 /// An untrusted neighbor whose link lasted this long without a violation may return once.
@@ -36,25 +33,14 @@ const MAX_FORMER_NEIGHBOR_COUNT: usize = 256;
 /// The upload recipients among which a guest looks for the sender of a challenge.
 const MAX_RECIPIENT_COUNT: usize = 128;
 
+#[derive(Default)]
 pub(super) struct SuspectLinkState {
-    budget: TokenBucket,
     /// The latest suspects that got a pong, and may each open one link.
     invited_digests: VecDeque<AddressDigest>,
     /// The latest neighbors that may return; each may open one link too.
     former_digests: VecDeque<AddressDigest>,
     /// Drawn for the first challenge.
     cookie_key: Option<[u8; 32]>,
-}
-
-impl Default for SuspectLinkState {
-    fn default() -> Self {
-        Self {
-            budget: TokenBucket::new(SUSPECT_LINKS_PER_SECOND, SUSPECT_LINK_BURST as f64),
-            invited_digests: VecDeque::new(),
-            former_digests: VecDeque::new(),
-            cookie_key: None,
-        }
-    }
 }
 
 impl Membership {
@@ -148,15 +134,15 @@ impl Membership {
         let cookie = self.compute_cookie(context, address);
         let level = (self.make_puzzle(context, self.get_key_prefix(context), cookie))
             .compute_level(solution);
-        let budget = &mut self.suspect_links.budget;
+        let balance = context.get_balance(Resource::SuspectLinks, Account::Everyone);
         // Each link sold beyond the rate quadruples the work for the next.
-        let required_level = MIN_LEVEL + (-2.0 * budget.get_tokens(context.now)).max(0.0) as u32;
+        let required_level = MIN_LEVEL + (-2.0 * balance).max(0.0) as u32;
         if level < required_level.min(MAX_LEVEL) {
             return;
         }
         // A debt beyond the highest level would only prolong it after an attack.
         if required_level <= MAX_LEVEL {
-            budget.take_with_debt(context.now, 1.0);
+            context.charge_cost(Resource::SuspectLinks, Account::Everyone, 1.0);
         }
         if let Some(payments) = context.get_payments(digest) {
             payments.has_unused = true;
@@ -215,7 +201,7 @@ impl Membership {
         {
             return true;
         }
-        let is_invited = state.budget.try_take(context.now, 1.0);
+        let is_invited = context.try_acquire(Resource::SuspectLinks, Account::Everyone, 1.0);
         if is_invited {
             push_bounded(&mut state.invited_digests, digest, SUSPECT_LINK_BURST);
             context.metrics.add("suspects", "invited", 1);

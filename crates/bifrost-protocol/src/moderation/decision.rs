@@ -302,7 +302,7 @@ impl Moderation {
         let (id, decision) = (signed.payload.edit, &signed.payload);
         if !context.roles.is_moderator(&decision.moderator)
             || is_decision_revoked(&context.roles, decision)
-            || !context.store.is_accepting_writes()
+            || !context.catalog.is_accepting_writes()
         {
             return Ok(false);
         }

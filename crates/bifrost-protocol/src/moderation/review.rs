@@ -300,7 +300,7 @@ impl Moderation {
             .filter(|entry| entry.author == *author)
             .count();
         !entries.contains_key(&shorten_id(id))
-            && context.store.is_accepting_writes()
+            && context.catalog.is_accepting_writes()
             && (context.roles.get_role(author) == Role::Blocked
                 || author_count
                     < MAX_COUNT_PER_AUTHOR[self.classify_author(context, author) as usize])

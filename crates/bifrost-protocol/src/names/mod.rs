@@ -83,7 +83,7 @@ impl Names {
         if !context.roles.is_member(&member) {
             return Err(SubmitError::NotMember);
         }
-        if self.is_loading || !context.store.is_accepting_writes() {
+        if self.is_loading || !context.catalog.is_accepting_writes() {
             return Err(SubmitError::StoreBusy);
         }
         let previous_ms = read_nickname(&*context.reader, &member)
@@ -228,7 +228,7 @@ impl Names {
 
     fn request_nicknames(&mut self, context: &mut Context) {
         let timer = Timer::Names(NamesTimer::Pull);
-        if !context.is_ready() || self.is_loading || !context.store.is_accepting_writes() {
+        if !context.is_ready() || self.is_loading || !context.catalog.is_accepting_writes() {
             return context.set_timer(timer, RETRY_DELAY);
         }
         if self.request_limit.get_tokens(context.now) < 1.0 {

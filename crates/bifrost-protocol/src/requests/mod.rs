@@ -51,6 +51,10 @@ impl<K: Ord + Copy, T> RequestTable<K, T> {
         self.requests.get_mut(&key)
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&K, &mut T)> {
+        self.requests.iter_mut()
+    }
+
     pub fn len(&self) -> usize {
         self.requests.len()
     }

@@ -124,7 +124,7 @@ impl Restoration {
             && self.lookup_count < MAX_REMAINING_LOOKUP_COUNT
             && context.revalidation.queue.has_examinations()
         {
-            if !context.store.is_accepting_writes() {
+            if !context.catalog.is_accepting_writes() {
                 return context.advance_timer(Timer::Restoration, STORE_RETRY_DELAY);
             }
             self.start_examinations(context);
@@ -229,7 +229,7 @@ impl Restoration {
         let role_change_count = context.revalidation.role_change_count;
         context.defer_until_durable(move |_: &mut Self, context| {
             if context.revalidation.role_change_count == role_change_count {
-                context.store.set_read_filter(None);
+                context.catalog.clear_read_filter();
                 context.metrics.add("revalidations", "finished", 1);
             }
         });

@@ -86,7 +86,7 @@ impl Context {
 
     pub(crate) fn push_durable_continuation(&mut self, continuation: Continuation) {
         self.durable_continuations
-            .push_back((self.staged_sequence, continuation));
+            .push_back((self.catalog.get_staged_sequence(), continuation));
     }
 
     /// Removes the oldest continuation, if its writes are on disk.

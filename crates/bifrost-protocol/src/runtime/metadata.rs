@@ -37,6 +37,10 @@ impl<V: Serialize + DeserializeOwned> MetadataTable<V> {
         })
     }
 
+    pub fn remove_value(&self, context: &mut Context, key: &[u8]) {
+        context.write_metadata(self.0, key, None);
+    }
+
     pub fn write_value(&self, context: &mut Context, key: &[u8], value: &V) {
         context.write_metadata(self.0, key, Some(encode(value)));
     }

@@ -5,7 +5,6 @@ mod io;
 mod jobs;
 mod metadata;
 mod timers;
-mod writes;
 
 pub(crate) use self::component::Component;
 pub use self::io::{Channel, CloseReason, Event, Input, LinkId, Output};

@@ -181,10 +181,10 @@ pub(crate) enum SyncTimer {
     Resume,
     /// The oldest request on this link has timed out.
     Response(LinkId),
-    /// No archive peer has supplied this edit.
-    Archive(EditId),
-    /// The current stage of this history lookup has timed out.
-    History(u64),
+    /// No archive peer has supplied a requested edit.
+    Archive,
+    /// The current stage of a history lookup has timed out.
+    History,
     /// Examines the next winners for missing ancestors.
     Backfill,
     /// Sends own edits that lost to an archive.

@@ -46,6 +46,12 @@ pub(crate) enum Resource {
     VoucherRequests,
     /// The accepted reports of suspects, which bounds the traffic of false ones.
     SuspectReports,
+    /// The links to suspects. Each costs under 10 kB, and together under a tenth of what a reachable
+    /// peer receives at 300 edits a minute.
+    SuspectLinks,
+    /// The generations that a current peer takes from members without a new edit. After a partition,
+    /// that covers a rollback of 200,000 descriptions within 10 minutes.
+    GenerationRaises,
 }
 
 /// Those who share one budget of a resource.
@@ -97,6 +103,8 @@ impl Resource {
             (Self::ArchiveDeposits, _) => (2.0, 50.0),
             (Self::ArchiveAnswers, _) => (10.0, 50.0),
             (Self::SuspectReports, _) => (2.0, 4096.0),
+            (Self::SuspectLinks, _) => (1.0 / 60.0, 2.0),
+            (Self::GenerationRaises, _) => (200.0, 100e3),
             (Self::VoucherRequests, _) => (10.0, 10.0),
         };
         Quota { per_second, burst }

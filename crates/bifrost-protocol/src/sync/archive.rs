@@ -14,6 +14,7 @@ use crate::events::PeerEvent;
 use crate::message::Violation;
 use crate::message::routing::{RoutedContent, SearchTarget};
 use crate::message::sync::ArchiveMessage;
+use crate::requests::RequestTable;
 use crate::routes::PeerRoute;
 use crate::scheduler::quotas::{Account, Resource};
 
@@ -26,13 +27,12 @@ const ROUTED_PAGE_BYTES: usize = 48 * 1024;
 /// A page counts as this many answers.
 const PAGE_ANSWER_COST: f64 = 4.0;
 
-/// The versions being asked for, and the limit on answering others.
+/// The versions being asked for.
 #[derive(Default)]
 pub(super) struct ArchiveLookups {
-    lookups: BTreeMap<EditId, ArchiveLookup>,
+    lookups: RequestTable<EditId, ArchiveLookup>,
 }
 
-#[derive(Default)]
 struct ArchiveLookup {
     asked: Vec<PeerId>,
     callbacks: Vec<Callback<Option<VerifiedEdit>>>,
@@ -50,12 +50,30 @@ impl Synchronizer {
         if moderators.is_empty() {
             return finish(self, context, None);
         }
-        let lookup = self.archives.lookups.entry(id).or_default();
-        lookup.callbacks.push(finish);
-        if lookup.callbacks.len() == 1 {
-            context.set_timer(Timer::Sync(SyncTimer::Archive(id)), ARCHIVE_TIMEOUT);
-            self.contact_archives(context, &moderators);
+        let lookups = &mut self.archives.lookups;
+        if let Some(lookup) = lookups.get_mut(id) {
+            return lookup.callbacks.push(finish);
         }
+        let lookup = ArchiveLookup {
+            asked: Vec::new(),
+            callbacks: vec![finish],
+        };
+        lookups.insert(id, lookup, context.now + ARCHIVE_TIMEOUT);
+        context.schedule_expiry(Timer::Sync(SyncTimer::Archive), lookups);
+        self.contact_archives(context, &moderators);
+    }
+
+    pub(super) fn expire_archive_lookups(&mut self, context: &mut Context) {
+        while let Some((_, lookup)) = self.archives.lookups.poll_expired(context.now) {
+            // The routes may be broken, so the next lookup searches again.
+            for peer in &lookup.asked {
+                context.remove_route(peer);
+            }
+            for finish in lookup.callbacks {
+                finish(self, context, None);
+            }
+        }
+        context.schedule_expiry(Timer::Sync(SyncTimer::Archive), &self.archives.lookups);
     }
 
     /// Lists the moderators that only a route can reach.
@@ -94,7 +112,7 @@ impl Synchronizer {
         };
         self.send_archive_history_requests(context, peer, &route);
         let mut ids = Vec::new();
-        for (id, lookup) in &mut self.archives.lookups {
+        for (id, lookup) in self.archives.lookups.iter_mut() {
             if lookup.asked.len() < MAX_ASKED_COUNT && !lookup.asked.contains(peer) {
                 lookup.asked.push(*peer);
                 ids.push(*id);
@@ -151,32 +169,15 @@ impl Synchronizer {
             ArchiveMessage::Deposited(id) => self.deposits.handle_confirmation(context, &id),
             ArchiveMessage::Response(edit) => {
                 let id = edit.compute_rank(&context.community)?.id;
-                if self.archives.lookups.contains_key(&id) {
+                if self.archives.lookups.get_mut(id).is_some() {
                     let edit = edit.verify(&context.community)?;
-                    self.finish_archive_lookup(context, id, Some(edit));
+                    let lookup = self.archives.lookups.complete(id);
+                    for finish in lookup.into_iter().flat_map(|lookup| lookup.callbacks) {
+                        finish(self, context, Some(edit.clone()));
+                    }
                 }
             }
         }
         Ok(())
-    }
-
-    pub(super) fn finish_archive_lookup(
-        &mut self,
-        context: &mut Context,
-        id: EditId,
-        edit: Option<VerifiedEdit>,
-    ) {
-        context.cancel_timer(Timer::Sync(SyncTimer::Archive(id)));
-        let lookup = self.archives.lookups.remove(&id).unwrap_or_default();
-        if edit.is_none() {
-            // The routes may be broken, so the next lookup searches again.
-            lookup
-                .asked
-                .iter()
-                .for_each(|peer| context.remove_route(peer));
-        }
-        for finish in lookup.callbacks {
-            finish(self, context, edit.clone());
-        }
     }
 }

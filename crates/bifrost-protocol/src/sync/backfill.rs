@@ -8,8 +8,11 @@ use std::time::Duration;
 use bifrost_record::{EditId, decode, encode};
 
 use super::{SyncTimer, Synchronizer, Timer};
+use crate::runtime::MetadataTable;
 use crate::store::{StoreError, StoreReader, Table};
 use crate::{Acceptance, Context, LinkId};
+
+const CURSORS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
 
 const CURSOR_KEY: &[u8] = b"backfill_cursor";
 /// The winners that one job examines, and so the limit on requests in progress.
@@ -76,7 +79,7 @@ impl Synchronizer {
             || !context.is_ready()
             || context.is_flood_spreading()
             || !self.downloader.pacer.get_delay(context.now).is_zero()
-            || !context.store.is_accepting_writes()
+            || !context.catalog.is_accepting_writes()
             || self.list_backfill_sources(context).is_empty()
         {
             return;
@@ -155,16 +158,10 @@ impl Synchronizer {
     }
 
     fn read_backfill_cursor(&self, context: &Context) -> Option<u64> {
-        decode(
-            &context
-                .reader
-                .get_metadata(Table::Sync, CURSOR_KEY)
-                .ok()??,
-        )
-        .ok()
+        CURSORS.read_value(&*context.reader, CURSOR_KEY).ok()?
     }
 
     fn write_backfill_cursor(&mut self, context: &mut Context, position: u64) {
-        context.write_metadata(Table::Sync, CURSOR_KEY, Some(encode(&position)));
+        CURSORS.write_value(context, CURSOR_KEY, &position);
     }
 }

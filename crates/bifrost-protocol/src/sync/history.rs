@@ -17,6 +17,7 @@ use super::{SyncTimer, Synchronizer, Timer};
 use crate::events::PeerEvent;
 use crate::message::routing::RoutedContent;
 use crate::message::sync::{ArchiveMessage, HistoryQuery, Request};
+use crate::requests::RequestTable;
 use crate::routes::PeerRoute;
 use crate::store::StoreError;
 use crate::{Context, LinkId};
@@ -39,7 +40,7 @@ pub enum HistoryScope {
 
 /// The lookups in progress, by a random number that authenticates routed responses.
 #[derive(Default)]
-pub(super) struct HistoryLookups(BTreeMap<u64, HistoryLookup>);
+pub(super) struct HistoryLookups(RequestTable<u64, HistoryLookup>);
 
 /// Asks the best neighbor, then the others for what is still missing, then the archive peers.
 struct HistoryLookup {
@@ -89,8 +90,7 @@ impl Synchronizer {
                     finish: Box::new(finish),
                 };
                 let number = context.rng.random();
-                this.histories.0.insert(number, lookup);
-                this.start_history_stage(context, number);
+                this.start_history_stage(context, number, lookup);
             };
         context.spawn_job(
             move || read_history_page(&query, &*reader, &roles),
@@ -98,13 +98,21 @@ impl Synchronizer {
         );
     }
 
+    pub(super) fn expire_history_stages(&mut self, context: &mut Context) {
+        while let Some((number, lookup)) = self.histories.0.poll_expired(context.now) {
+            self.start_history_stage(context, number, lookup);
+        }
+        context.schedule_expiry(Timer::Sync(SyncTimer::History), &self.histories.0);
+    }
+
     /// Starts the next stage of the lookup `number`, or ends it.
-    pub(super) fn start_history_stage(&mut self, context: &mut Context, number: u64) {
+    fn start_history_stage(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        mut lookup: HistoryLookup,
+    ) {
         let moderators = self.list_distant_moderators(context);
-        let timer = Timer::Sync(SyncTimer::History(number));
-        let Some(mut lookup) = self.histories.0.remove(&number) else {
-            return;
-        };
         let links = lookup.stages.pop().unwrap_or_default();
         let needs_archive =
             !lookup.has_archive_answer && lookup.asked_archives.is_none() && !moderators.is_empty();
@@ -116,14 +124,15 @@ impl Synchronizer {
                 (lookup.asked_archives.iter().flatten())
                     .for_each(|peer| context.remove_route(peer));
             }
-            context.cancel_timer(timer);
             return (lookup.finish)(self, context, Ok(lookup.page.into_page()));
         }
         let request = Box::new(lookup.page.make_request());
         lookup.asked_archives = links.is_empty().then(Vec::new);
         lookup.awaited_links.clone_from(&links);
-        self.histories.0.insert(number, lookup);
-        context.set_timer(timer, STAGE_TIMEOUT);
+        self.histories
+            .0
+            .insert(number, lookup, context.now + STAGE_TIMEOUT);
+        context.schedule_expiry(Timer::Sync(SyncTimer::History), &self.histories.0);
         if links.is_empty() {
             self.contact_archives(context, &moderators);
         }
@@ -150,7 +159,7 @@ impl Synchronizer {
         route: &PeerRoute,
     ) {
         let mut messages = Vec::new();
-        for (number, lookup) in &mut self.histories.0 {
+        for (number, lookup) in self.histories.0.iter_mut() {
             if let Some(asked) = &mut lookup.asked_archives
                 && asked.len() < MAX_ASKED_COUNT
                 && !asked.contains(peer)
@@ -179,7 +188,7 @@ impl Synchronizer {
                     && state.status.is_some_and(|status| status.is_archive)
             })
         });
-        let Some(lookup) = (self.histories.0.get_mut(&number))
+        let Some(lookup) = (self.histories.0.get_mut(number))
             .filter(|lookup| link.is_some() || !lookup.has_archive_answer)
         else {
             return;
@@ -189,7 +198,7 @@ impl Synchronizer {
         context.spawn_job(
             move || VersionsResponse::from_bytes(&community, &query, &payload),
             move |this: &mut Self, context, response| {
-                match (response, this.histories.0.get_mut(&number), link) {
+                match (response, this.histories.0.get_mut(number), link) {
                     (Ok(response), Some(lookup), _) => {
                         (lookup.page).add_response(response, &context.roles, lookup.required_id);
                     }
@@ -209,13 +218,16 @@ impl Synchronizer {
         number: u64,
         link: Option<LinkId>,
     ) {
-        let Some(lookup) = self.histories.0.get_mut(&number) else {
+        let Some(lookup) = self.histories.0.get_mut(number) else {
             return;
         };
         let is_awaited = link.is_none_or(|link| lookup.awaited_links.contains(&link));
         lookup.awaited_links.retain(|other| Some(*other) != link);
-        if is_awaited && lookup.awaited_links.is_empty() {
-            self.start_history_stage(context, number);
+        if is_awaited
+            && lookup.awaited_links.is_empty()
+            && let Some(lookup) = self.histories.0.complete(number)
+        {
+            self.start_history_stage(context, number, lookup);
         }
     }
 }

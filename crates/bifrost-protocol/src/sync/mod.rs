@@ -191,10 +191,10 @@ impl Component for Synchronizer {
                     self.advance_pull(context, id);
                 }
             }
-            SyncTimer::History(number) => self.start_history_stage(context, number),
+            SyncTimer::History => self.expire_history_stages(context),
             SyncTimer::Deposit => self.deposits.start_round(context),
             SyncTimer::Backfill => self.backfill_next_page(context),
-            SyncTimer::Archive(id) => self.finish_archive_lookup(context, id, None),
+            SyncTimer::Archive => self.expire_archive_lookups(context),
             SyncTimer::Response(link) => self.handle_response_timeout(context, link),
         }
     }

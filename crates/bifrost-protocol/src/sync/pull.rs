@@ -367,7 +367,7 @@ impl Synchronizer {
     }
 
     fn store_fetched_edits(&mut self, context: &mut Context, id: PullId) -> Result<(), PullError> {
-        while context.store.is_accepting_writes() {
+        while context.catalog.is_accepting_writes() {
             let pull = self.pulls.get_mut(&id);
             let Some((source, edit)) = pull.and_then(|pull| pull.fetched.pop_front()) else {
                 break;

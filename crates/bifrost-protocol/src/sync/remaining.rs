@@ -180,7 +180,7 @@ impl Synchronizer {
         if lookup.unasked_keys.is_empty() || is_overdue {
             return (lookup.finish)(self, context);
         }
-        if !context.store.is_accepting_writes() {
+        if !context.catalog.is_accepting_writes() {
             return self.delay_remaining_lookup(context, lookup);
         }
         if lookup.sources.is_none() {

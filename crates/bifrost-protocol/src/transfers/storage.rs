@@ -9,7 +9,10 @@ use bifrost_reputation::{Counters, ReportVersion, TransferReport};
 use super::Transfers;
 use crate::Context;
 use crate::message::transfers::{KeyPrefix, ReporterKey};
+use crate::runtime::MetadataTable;
 use crate::store::{StoreReader, Table};
+
+const REPORTS: MetadataTable<Signed<TransferReport>> = MetadataTable::new(Table::TransferReports);
 
 /// Limit on the disk space of the reports that this peer keeps for others.
 const MAX_REPLICA_BYTES: usize = 8 << 20;
@@ -66,12 +69,7 @@ pub(super) fn read_report(
     reader: &dyn StoreReader,
     reporter: &PeerId,
 ) -> Option<Signed<TransferReport>> {
-    decode(
-        &reader
-            .get_metadata(Table::TransferReports, &reporter.0)
-            .ok()??,
-    )
-    .ok()
+    REPORTS.read_value(reader, &reporter.0).ok()?
 }
 
 /// A page of stored reports with their sizes, and the first key of the next page.
@@ -270,7 +268,7 @@ impl Transfers {
 
     fn remove_report(&mut self, context: &mut Context, key: ReporterKey) {
         if let Some(stored) = self.storage.reports.remove(&key) {
-            context.write_metadata(Table::TransferReports, &stored.reporter.0, None);
+            REPORTS.remove_value(context, &stored.reporter.0);
         }
     }
 }

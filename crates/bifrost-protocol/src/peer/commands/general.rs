@@ -55,13 +55,17 @@ impl Peer {
         first_key: &[u8],
         limit: usize,
     ) -> Result<Vec<crate::store::MetadataEntry>, StoreError> {
-        (self.context.store.get_reader()).list_metadata(Table::Application, first_key, limit)
+        (self.context.catalog.get_store().get_reader()).list_metadata(
+            Table::Application,
+            first_key,
+            limit,
+        )
     }
 
     /// Stages, or with `None` deletes, a value of [`Table::Application`]. Returns false, and
     /// changes nothing, while the store accepts no writes.
     pub fn try_set_application_value(&mut self, key: &[u8], value: Option<Vec<u8>>) -> bool {
-        let is_accepted = self.context.store.is_accepting_writes();
+        let is_accepted = self.context.catalog.is_accepting_writes();
         if is_accepted {
             self.context.write_metadata(Table::Application, key, value);
         }
@@ -70,7 +74,8 @@ impl Peer {
 
     /// Returns whether all writes to `table` are on disk.
     pub fn is_table_durable(&self, table: Table) -> bool {
-        self.context.table_sequences.get(&table) <= Some(&self.context.durable_sequence)
+        self.context.catalog.get_table_sequences().get(&table)
+            <= Some(&self.context.durable_sequence)
     }
 
     /// Lists the open links.

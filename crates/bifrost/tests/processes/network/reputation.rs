@@ -104,16 +104,16 @@ async fn record_transfer(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn verdicts_rest_on_the_subjects_own_report_and_on_the_neighbors_votes() -> Result<()> {
-    let [witness, uploader, downloader, free_rider] = [0, 2, 3, 4];
+    let [reporter, uploader, downloader, free_rider] = [0, 2, 3, 4];
     let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4)]).await?;
     for (sender, receiver, megabytes) in [
         (uploader, VIEWER, 100),
-        (uploader, witness, 4000),
+        (uploader, reporter, 4000),
         (VIEWER, downloader, 40),
-        (downloader, witness, 4000),
+        (downloader, reporter, 4000),
         (downloader, free_rider, 100),
         (free_rider, VIEWER, 60),
-        (witness, free_rider, 20_000),
+        (reporter, free_rider, 20_000),
     ] {
         record_transfer(&cluster, sender, receiver, megabytes * 1_000_000).await?;
     }

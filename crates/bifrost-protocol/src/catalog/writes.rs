@@ -1,0 +1,85 @@
+//! Stages writes to the store.
+
+use std::collections::BTreeMap;
+
+use crate::Context;
+use crate::store::{Store, Table, Write, WriteSequence};
+
+/// The writing side of the store, which code outside this module cannot reach directly.
+pub(crate) struct Catalog {
+    pub(super) store: Box<dyn Store>,
+    /// The last value of [`Write::SetArchive`].
+    is_archive: bool,
+    staged_sequence: WriteSequence,
+    table_sequences: BTreeMap<Table, WriteSequence>,
+}
+
+impl Catalog {
+    pub fn new(store: Box<dyn Store>) -> Self {
+        Self {
+            store,
+            is_archive: false,
+            staged_sequence: WriteSequence(0),
+            table_sequences: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_store(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    pub fn is_accepting_writes(&self) -> bool {
+        self.store.is_accepting_writes()
+    }
+
+    pub fn clear_read_filter(&mut self) {
+        self.store.set_read_filter(None);
+    }
+
+    pub fn get_staged_sequence(&self) -> WriteSequence {
+        self.staged_sequence
+    }
+
+    /// Returns the last write to each table.
+    pub fn get_table_sequences(&self) -> &BTreeMap<Table, WriteSequence> {
+        &self.table_sequences
+    }
+
+    pub(super) fn stage_write(&mut self, write: Write) {
+        self.staged_sequence = self.store.write(write);
+    }
+}
+
+impl Context {
+    /// Stages a write that changes no winner.
+    pub(crate) fn write(&mut self, write: Write) {
+        assert!(
+            !matches!(write, Write::Winner { .. } | Write::Absence { .. }),
+            "only the catalog writes winners"
+        );
+        self.catalog.stage_write(write);
+    }
+
+    /// Makes `edit` the winner, without any check or event.
+    #[cfg(test)]
+    pub(crate) fn insert_test_winner(&mut self, edit: bifrost_record::VerifiedEdit) {
+        let unix_ms = self.unix_ms;
+        self.catalog.stage_write(Write::Winner { edit, unix_ms });
+    }
+
+    pub(crate) fn write_metadata(&mut self, table: Table, key: &[u8], value: Option<Vec<u8>>) {
+        let key = key.to_vec();
+        self.write(Write::Metadata { table, key, value });
+        let catalog = &mut self.catalog;
+        catalog
+            .table_sequences
+            .insert(table, catalog.staged_sequence);
+    }
+
+    pub(crate) fn update_store_archive(&mut self) {
+        if self.catalog.is_archive != self.is_archive() {
+            self.catalog.is_archive = self.is_archive();
+            self.write(Write::SetArchive(self.catalog.is_archive));
+        }
+    }
+}
