@@ -32,7 +32,7 @@ use crate::scheduler::Scheduler;
 use crate::scheduler::bulk::BulkSender;
 use crate::scheduler::quotas::{Account, RateLimiter, Resource};
 use crate::signing::SigningState;
-use crate::store::{Store, StoreError, StoreReader, Table, WriteSequence, load_role_table};
+use crate::store::{Store, StoreError, StoreReader, WriteSequence, load_role_table};
 use crate::stripes::{NeighborRoutes, Stripe};
 use crate::time::TimerTable;
 use crate::trust::GrantRates;

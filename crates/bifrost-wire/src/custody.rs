@@ -22,11 +22,6 @@ pub enum CustodyMessage {
     },
     /// The sender cannot resolve an abbreviated [`BatchContent`], and needs the next fuller form.
     Resend { batch: BatchNumber },
-    /// The sender takes no batch from the receiver for `retry_after_ms`.
-    Refuse {
-        batch: BatchNumber,
-        retry_after_ms: u32,
-    },
     /// Asks an archive peer which of these retained edits it lacks.
     Offer { ids: Vec<EditId> },
     /// The indexes, in the last `Offer`, of the edits that are not on the sender's disk.

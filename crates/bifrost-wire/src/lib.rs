@@ -76,6 +76,26 @@ define_messages! {
     Routing(RoutingMessage) = "routing",
     Names(NamesMessage) = "names",
     Fragment(Fragment) = "fragment",
+    Busy(Busy) = "busy",
+}
+
+/// The refusal of a request that exceeds a limit of the sender, or that it cannot serve yet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Busy {
+    pub resource: BusyResource,
+    /// Zero leaves the delay to the requester's backoff.
+    pub retry_after_ms: u32,
+}
+
+/// What a [`Busy`] refuses.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum BusyResource {
+    /// All requests of this kind. The receiver must confirm and obey the pause.
+    Requests(membership::RequestKind),
+    /// This batch, and any other until the retry.
+    Custody(custody::BatchNumber),
+    SyncRequest(u32),
+    Nicknames(names::KeyRange),
 }
 
 /// A part of an encoded [`Message`] of another kind. A link carries one such message at a time.

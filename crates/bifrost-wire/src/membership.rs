@@ -56,11 +56,7 @@ pub enum MembershipMessage {
     /// Asks for a `SuspectList`, which is sent only if it is not empty.
     SuspectListRequest,
     SuspectList(Vec<SuspectReport>),
-    /// The receiver must send no request of `kind` for `pause_ms`, and confirms that.
-    Pause {
-        kind: RequestKind,
-        pause_ms: u32,
-    },
+    /// Confirms a [`crate::BusyResource::Requests`].
     PauseConfirmation(RequestKind),
     /// A datagram from the receiver did not arrive.
     Loss,

@@ -58,7 +58,6 @@ pub enum NamesMessage {
 pub enum RangeContent {
     ChildDigests(Box<[u64; FANOUT]>),
     Records(Vec<Signed<Nickname>>),
-    Busy,
 }
 
 /// The keys whose first `digit_count` hex digits equal `prefix`. The default covers all keys.

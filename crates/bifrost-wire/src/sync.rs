@@ -39,10 +39,10 @@ pub enum SyncMessage {
         id: u32,
         request: Request,
     },
-    /// `payload` encodes the type that the request names. `None` means: busy, ask again later.
+    /// `payload` encodes the type that the request names.
     Response {
         id: u32,
-        payload: Option<Bytes>,
+        payload: Bytes,
         /// If set, the requester returns it in a [`Self::Receipt`].
         token: Option<[u8; 4]>,
     },

@@ -2,7 +2,6 @@
 //! release, `WIRE_FORMAT_VERSION` must change too.
 
 use bifrost_record::encode;
-use bifrost_wire::Message;
 use bifrost_wire::admission::AdmissionMessage;
 use bifrost_wire::authority::{AuthorityMessage, RangeDigest};
 use bifrost_wire::broadcast::{BroadcastMessage, Tag};
@@ -13,6 +12,7 @@ use bifrost_wire::routing::{RoutedContent, RoutingMessage};
 use bifrost_wire::source_route::SourceRoute;
 use bifrost_wire::sync::SyncMessage;
 use bifrost_wire::transfers::TransfersMessage;
+use bifrost_wire::{Busy, BusyResource, Fragment, Message};
 
 fn list_samples() -> Vec<(Message, &'static [u8])> {
     let digest = RangeDigest {
@@ -30,14 +30,14 @@ fn list_samples() -> Vec<(Message, &'static [u8])> {
     vec![
         (
             MembershipMessage::ShortcutRequest { stripe: 9 }.into(),
-            &[0, 25, 9],
+            &[0, 24, 9],
         ),
         (
             BroadcastMessage::Receipt(Tag([1, 2, 3, 4])).into(),
             &[1, 16, 1, 2, 3, 4],
         ),
         (SyncMessage::SourceDistance(Some(3)).into(), &[2, 5, 1, 3]),
-        (CustodyMessage::Full { batch: 300 }.into(), &[3, 8, 0xac, 2]),
+        (CustodyMessage::Full { batch: 300 }.into(), &[3, 7, 0xac, 2]),
         (
             AuthorityMessage::PullEnd(vec![digest]).into(),
             &[4, 6, 1, 2, 9, 9, 9, 9, 9, 9, 9, 9],
@@ -46,8 +46,24 @@ fn list_samples() -> Vec<(Message, &'static [u8])> {
         (TransfersMessage::ClientAbsent.into(), &[6, 6]),
         (forward.into(), &[7, 1, 1, 3, 0, 5, 9, 9, 9, 9, 9, 9, 9, 9]),
         (
-            NamesMessage::Response(range, RangeContent::Busy).into(),
-            &[8, 2, 1, 15, 2],
+            NamesMessage::Response(range, RangeContent::Records(Vec::new())).into(),
+            &[8, 2, 1, 15, 1, 0],
+        ),
+        (
+            Fragment {
+                bytes: vec![7].into(),
+                is_last: true,
+            }
+            .into(),
+            &[9, 1, 7, 1],
+        ),
+        (
+            Busy {
+                resource: BusyResource::Nicknames(range),
+                retry_after_ms: 5,
+            }
+            .into(),
+            &[10, 3, 1, 15, 5],
         ),
     ]
 }

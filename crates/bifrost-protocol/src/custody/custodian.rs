@@ -13,6 +13,7 @@ use super::{
     Acknowledgement, Custody, CustodyTimer, check_batch_length, compute_batch_digest, list_ids,
 };
 use crate::events::PeerEvent;
+use crate::message::BusyResource;
 use crate::message::Violation;
 use crate::message::admission::exceeds_attack_limit;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
@@ -359,11 +360,7 @@ impl Custody {
             false => RequestKind::Custody,
         };
         context.demand_pause(link, kind, pause);
-        let message = CustodyMessage::Refuse {
-            batch,
-            retry_after_ms: u32::try_from(pause.as_millis()).unwrap_or(u32::MAX),
-        };
-        context.send(link, Channel::Datagram, message);
+        context.send_busy(link, BusyResource::Custody(batch), pause);
     }
 
     /// Returns whether the listed `edits` are readable with the same endorsements, and are listed

@@ -108,10 +108,6 @@ impl Component for Custody {
                 self.handle_acknowledgement(context, link, batch, signature)?;
             }
             CustodyMessage::Resend { batch } => self.resend_batch(context, link, batch),
-            CustodyMessage::Refuse {
-                batch,
-                retry_after_ms,
-            } => self.handle_custody_refusal(context, link, batch, retry_after_ms),
             CustodyMessage::Defer { batch } => self.handle_custody_deferral(context, link, batch),
             CustodyMessage::Full { batch } => self.handle_full_custodian(context, link, batch),
             CustodyMessage::Renew {

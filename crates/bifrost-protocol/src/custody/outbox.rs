@@ -310,7 +310,7 @@ impl Custody {
         Ok(())
     }
 
-    pub(super) fn handle_custody_refusal(
+    pub(crate) fn handle_custody_refusal(
         &mut self,
         context: &mut Context,
         link: LinkId,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::events::PeerEvent;
 use crate::message::membership::{MembershipMessage, RequestKind};
+use crate::message::{Busy, BusyResource};
 use crate::{Channel, Context, Instant, LinkId};
 
 /// Datagrams that were sent before a confirmation arrive at most this long after it.
@@ -51,6 +52,30 @@ impl Pauses {
 }
 
 impl Context {
+    /// Refuses a request of the neighbor on `link`.
+    pub(crate) fn send_busy(
+        &mut self,
+        link: LinkId,
+        resource: BusyResource,
+        retry_after: Duration,
+    ) {
+        // An author repeats an unanswered custody request soon anyway.
+        let channel = match resource {
+            BusyResource::Custody(_) => Channel::Datagram,
+            _ => Channel::Control,
+        };
+        let retry_after_ms = u32::try_from(retry_after.as_millis()).unwrap_or(u32::MAX);
+        self.record_unpaced_refusal();
+        self.send(
+            link,
+            channel,
+            Busy {
+                resource,
+                retry_after_ms,
+            },
+        );
+    }
+
     /// Demands `pause` of the neighbor on `link`, whose request this peer refuses. Closes the link
     /// if the neighbor keeps ignoring such demands. Trusted neighbors are exempt.
     pub(crate) fn demand_pause(&mut self, link: LinkId, kind: RequestKind, pause: Duration) {
@@ -82,19 +107,13 @@ impl Context {
             };
             self.push_event(PeerEvent::PauseIgnored(link, label));
         } else {
-            let pause_ms = pause.as_millis() as u32;
-            self.send(
-                link,
-                Channel::Control,
-                MembershipMessage::Pause { kind, pause_ms },
-            );
+            self.send_busy(link, BusyResource::Requests(kind), pause);
         }
     }
 
-    pub(crate) fn handle_pause(&mut self, link: LinkId, kind: RequestKind, pause_ms: u32) {
+    pub(crate) fn handle_pause(&mut self, link: LinkId, kind: RequestKind, pause: Duration) {
         if let Some(state) = self.links.get_mut(&link) {
-            let pause = Duration::from_millis(pause_ms.into()).min(MAX_PAUSE);
-            state.pauses.own_pause_ends[kind as usize] = self.now + pause;
+            state.pauses.own_pause_ends[kind as usize] = self.now + pause.min(MAX_PAUSE);
             self.send(
                 link,
                 Channel::Control,

@@ -124,9 +124,6 @@ impl Component for Membership {
             MembershipMessage::SuspectReports(reports) => {
                 self.handle_suspect_reports(context, link, reports)
             }
-            MembershipMessage::Pause { kind, pause_ms } => {
-                context.handle_pause(link, kind, pause_ms)
-            }
             MembershipMessage::PauseConfirmation(kind) => {
                 context.handle_pause_confirmation(link, kind)
             }

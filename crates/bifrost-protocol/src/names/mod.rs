@@ -18,6 +18,7 @@ use self::index::NicknameIndex;
 use self::pull::Puller;
 use crate::errors::SubmitError;
 use crate::events::PeerEvent;
+use crate::message::BusyResource;
 use crate::message::Violation;
 pub use crate::message::names::{
     KeyRange, MAX_NICKNAME_BYTES, NamesMessage, Nickname, RangeContent,
@@ -259,6 +260,13 @@ impl Names {
         context.set_timer(timer, REQUEST_TIMEOUT);
     }
 
+    pub(crate) fn handle_refusal(&mut self, context: &mut Context, link: LinkId, range: KeyRange) {
+        if self.puller.complete_request(link, range) {
+            self.puller.add_ranges([range]);
+            context.set_timer(Timer::Names(NamesTimer::Pull), RETRY_DELAY);
+        }
+    }
+
     fn handle_range_content(
         &mut self,
         context: &mut Context,
@@ -267,10 +275,6 @@ impl Names {
         content: RangeContent,
     ) {
         match content {
-            RangeContent::Busy => {
-                self.puller.add_ranges([range]);
-                context.set_timer(Timer::Names(NamesTimer::Pull), RETRY_DELAY);
-            }
             RangeContent::ChildDigests(digests) => {
                 let mut children: Vec<_> = (range.split().into_iter().flatten().zip(*digests))
                     .filter(|(child, digest)| {
@@ -343,7 +347,7 @@ impl Names {
             Account::TrustLevel(is_trusted),
             cost as f64,
         ) {
-            return send_response(context, RangeContent::Busy);
+            return context.send_busy(link, BusyResource::Nicknames(range), RETRY_DELAY);
         }
         if let (None, Some(children)) = (&keys, range.split()) {
             let digests = children.map(|child| self.index.compute_range_digest(child));

@@ -1,9 +1,11 @@
 //! Splits received payloads into messages, and charges the cost of each to its link.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::message::routing::RoutedContent;
-use crate::message::{Fragment, Message, Violation};
+use crate::message::{Busy, BusyResource, Fragment, Message, Violation};
 use crate::routes::PeerRoute;
 use crate::runtime::{Component, Timer};
 use crate::{CloseReason, LinkId, MAX_DATAGRAM_BYTES, MAX_FRAME_BYTES, Peer};
@@ -45,7 +47,11 @@ impl Tariff {
 /// Returns the cost of `message`, which had `byte_count` bytes.
 fn compute_cost(message: &Message, byte_count: usize) -> Result<usize, Violation> {
     let tariff = match message {
-        Message::Membership(_) => Tariff::REQUEST,
+        Message::Membership(_)
+        | Message::Busy(Busy {
+            resource: BusyResource::Requests(_),
+            ..
+        }) => Tariff::REQUEST,
         Message::Broadcast(_) => Tariff::PUSH,
         Message::Sync(_) | Message::Custody(_) | Message::Fragment(_) => Tariff::BULK,
         _ => Tariff::RECORDS,
@@ -164,8 +170,28 @@ impl Peer {
             Message::Admission(message) => self.admission.handle_message(context, link, message),
             Message::Transfers(message) => self.transfers.handle_message(context, link, message),
             Message::Fragment(fragment) => self.handle_fragment(link, &fragment),
+            Message::Busy(busy) => {
+                self.handle_busy(link, busy);
+                Ok(())
+            }
             Message::Names(message) => self.names.handle_message(context, link, message),
             Message::Routing(message) => self.routing.handle_message(context, link, message),
+        }
+    }
+
+    fn handle_busy(&mut self, link: LinkId, busy: Busy) {
+        let (context, delay_ms) = (&mut self.context, busy.retry_after_ms);
+        match busy.resource {
+            BusyResource::Requests(kind) => {
+                context.handle_pause(link, kind, Duration::from_millis(delay_ms.into()))
+            }
+            BusyResource::Custody(batch) => self
+                .custody
+                .handle_custody_refusal(context, link, batch, delay_ms),
+            BusyResource::SyncRequest(id) => {
+                self.sync.handle_sync_response(context, link, id, None)
+            }
+            BusyResource::Nicknames(range) => self.names.handle_refusal(context, link, range),
         }
     }
 

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use bifrost_record::EditId;
-
 use crate::message::broadcast::Tag;
 use crate::message::transfers::ReporterKey;
 use crate::requests::RequestTable;

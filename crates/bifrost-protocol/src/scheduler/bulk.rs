@@ -79,14 +79,15 @@ impl BulkSender {
 }
 
 impl Context {
+    /// A refusal never waits, but takes its time on the uplink from the answers.
+    pub(crate) fn record_unpaced_refusal(&mut self) {
+        let uplink_kbps = self.get_capacity().uplink_kbps;
+        self.bulk.pacer.record_send(self.now, 0, uplink_kbps);
+    }
+
     /// Returns whether an answer with `byte_count` bytes of content may bypass [`Self::send_paced`].
-    /// A refusal has none, and never waits.
     pub(crate) fn try_skip_pacing(&mut self, link: LinkId, byte_count: usize) -> bool {
         let uplink_kbps = self.get_capacity().uplink_kbps;
-        if byte_count == 0 {
-            self.bulk.pacer.record_send(self.now, 0, uplink_kbps);
-            return true;
-        }
         byte_count <= MAX_SMALL_ANSWER_BYTES
             && self.try_acquire(
                 Resource::UnpacedBytes,

@@ -1,6 +1,5 @@
 //! Asks moderators, whose peers keep all history by default, for versions that no neighbor has.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_record::{Edit, EditId, PeerId, VerifiedEdit};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use bifrost_record::{EditId, decode, encode};
+use bifrost_record::EditId;
 
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::runtime::MetadataTable;

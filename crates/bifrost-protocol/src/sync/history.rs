@@ -3,7 +3,6 @@
 //! Anti-entropy skips superseded versions and the history has a budget, so any one peer may lack
 //! some. Fetched versions are not stored.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_record::{EditId, PeerId};

@@ -153,7 +153,7 @@ impl Component for Synchronizer {
                 if let Some(token) = token {
                     context.send(link, Channel::Control, SyncMessage::Receipt { token });
                 }
-                self.handle_sync_response(context, link, id, payload);
+                self.handle_sync_response(context, link, id, Some(payload));
             }
             SyncMessage::Greeting(greeting) => self.handle_greeting(context, link, greeting),
             SyncMessage::DuplicateIdentity => self.handle_duplicate_report(context, link),

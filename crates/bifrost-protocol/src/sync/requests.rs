@@ -68,7 +68,7 @@ impl Synchronizer {
     }
 
     /// An unknown `id` is ignored: its request has timed out.
-    pub(super) fn handle_sync_response(
+    pub(crate) fn handle_sync_response(
         &mut self,
         context: &mut Context,
         link: LinkId,

@@ -1,14 +1,15 @@
 //! Schedules the answers to neighbors' requests, with bounded work and memory.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 
 use super::Synchronizer;
 use super::responder::Responder;
-use crate::message::Violation;
 use crate::message::sync::{Request, SyncMessage};
+use crate::message::{BusyResource, Violation};
 use crate::scheduler::FairQueue;
 use crate::scheduler::bulk::MAX_SMALL_ANSWER_BYTES;
 use crate::store::StoreError;
@@ -144,7 +145,10 @@ impl Synchronizer {
         if !context.links.contains_key(&link) {
             return;
         }
-        let byte_count = payload.as_ref().map_or(0, Bytes::len);
+        let Some(payload) = payload else {
+            return context.send_busy(link, BusyResource::SyncRequest(id), Duration::ZERO);
+        };
+        let byte_count = payload.len();
         self.charge_flood_budget(context, link, byte_count);
         if context.try_skip_pacing(link, byte_count) {
             let token = None;

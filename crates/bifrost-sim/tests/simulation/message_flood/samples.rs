@@ -207,7 +207,7 @@ fn add_missing_variants(samples: &mut BTreeMap<String, Vec<u8>>) {
         .min(names.len());
         let (path, content) = (names[..depth].join("::"), &names[depth..]);
         let is_new_path = known_names.insert(path.clone());
-        let scope = if names[0] == "Transfers" {
+        let scope = if ["Transfers", "Busy"].contains(&&names[0][..]) {
             &path[..]
         } else {
             ""
@@ -263,6 +263,7 @@ fn samples_cover_every_variant_of_every_message() {
     assert_eq!(kinds.len(), Message::KINDS.len());
     let mut enums: Vec<_> = kinds.iter().map(|kind| (&kind[..], r#""?""#)).collect();
     enums.extend([
+        ("Busy", r#"{"resource": "?"}"#),
         ("Sync", r#"{"Request": {"request": "?"}}"#),
         ("Custody", r#"{"Request": {"content": "?"}}"#),
         ("Transfers", r#"{"Routed": {"content": "?"}}"#),
@@ -275,7 +276,11 @@ fn samples_cover_every_variant_of_every_message() {
     ]);
     for (kind, json) in enums {
         let variants = list_expected_variants(&format!(r#"{{"{kind}": {json}}}"#));
-        assert_eq!(variants.is_empty(), kind == "Fragment", "{kind}: {json}");
+        assert_eq!(
+            variants.is_empty(),
+            ["Fragment", "Busy"].contains(&kind) && !json.starts_with('{'),
+            "{kind}: {json}"
+        );
         for variant in variants.into_iter().chain([kind.into()]) {
             let is_covered = names
                 .iter()
