@@ -82,7 +82,7 @@ pub(crate) fn is_foreign_content(message: &Message, own_tags: &[Tag]) -> bool {
         Message::Broadcast(
             Push { edit, .. } | PushToRoot { edit, .. } | UnroutedPush(edit) | Repair { edit, .. },
         ) => !own_tags.contains(&Tag::from_signature(&edit.edit.signature)),
-        Message::Sync(SyncMessage::Response { .. }) => true,
+        Message::Sync(SyncMessage::Response { .. }) | Message::Fragment(_) => true,
         _ => false,
     }
 }
