@@ -121,7 +121,8 @@ impl<C: Any> Fixture<C> {
         title: &str,
     ) -> VerifiedEdit {
         let edit = self.sign_edit(key_seed, parent, title);
-        self.context.insert_test_winner(edit.clone());
+        self.context
+            .insert_test_winner(edit.clone(), self.context.unix_ms);
         edit
     }
 

@@ -191,7 +191,7 @@ fn exactly_the_component_modules_implement_the_trait() {
 fn only_the_catalog_writes_winners() {
     for SourceFile { path, module, code } in read_source_files() {
         let writes_winners = code.contains("Write::Winner") || code.contains("Write::Absence");
-        let is_allowed = module == "catalog" || module == "fixture" || path.ends_with("tests.rs");
+        let is_allowed = module == "catalog" || module == "fixture";
         assert!(is_allowed || !writes_winners, "{path:?} writes a winner");
     }
 }

@@ -2,7 +2,6 @@ use super::*;
 use crate::errors::SubmitError;
 use crate::events::PeerEvent;
 use crate::fixture::{Fixture, MEMBER, OWNER, VIDEO};
-use crate::store::Write;
 
 fn submit_synopsis(fixture: &mut Fixture<Authoring>) -> Result<VerifiedEdit, SubmitError> {
     let change = Change::Patch {
@@ -21,7 +20,7 @@ fn edit_that_loses_is_reapplied_on_the_winner() {
     let base = fixture.add_winner(OWNER, None, "first title");
     let edit = submit_synopsis(&mut fixture).unwrap();
     fixture.context.events.clear();
-    fixture.context.write(Write::Winner { edit, unix_ms: 0 });
+    fixture.context.insert_test_winner(edit, 0);
     fixture.context.unix_ms += 1000;
     let winner = fixture.add_winner(OWNER, Some(&base), "second title");
 

@@ -260,7 +260,7 @@ mod tests {
         let context = &mut fixture.context;
         for number in 0..MAX_IDS_PER_PAGE {
             let edit = sign_edit(context, number, if number == 0 { first_ms } else { 1 });
-            context.write(Write::Winner { edit, unix_ms: 1 });
+            context.insert_test_winner(edit, 1);
         }
         let command = RoleCommand::Block(Target::Key(create_identity(MEMBER).peer_id()));
         (fixture.component).start_role_command(context, command, String::new(), |_, _, result| {

@@ -62,8 +62,7 @@ impl Context {
 
     /// Makes `edit` the winner, without any check or event.
     #[cfg(test)]
-    pub(crate) fn insert_test_winner(&mut self, edit: bifrost_record::VerifiedEdit) {
-        let unix_ms = self.unix_ms;
+    pub(crate) fn insert_test_winner(&mut self, edit: bifrost_record::VerifiedEdit, unix_ms: u64) {
         self.catalog.stage_write(Write::Winner { edit, unix_ms });
     }
 
