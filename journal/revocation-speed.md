@@ -17,6 +17,8 @@ A peer must read 120,000 headers and write 18,798 restorations. At an estimated 
 | New edits queued behind up to 18 MB of restorations | At most 768 restorations are pending | slowest edit 705 to 970 ms | 99 ms |
 | All together | | converged after 5.1 to 6.0 s | 2.9 s |
 
+With 20 peers, three alternating pairs at a load average of 28 to 62 gave 8.2, 7.3 and 7.3 s before, and 9.3, 4.6 and 4.5 s after.
+
 A member still needs 3.4 s of CPU, spread over index seeks, compression and the checksum, so 20 peers on one machine remain limited by
 its cores. An archive needs more, because a pack omits body hashes: reading one header decodes all its bodies. A cache of 8 packs serves
 walks along parents, which had decoded a pack for each step. One index scan for many videos, and reusing the compressed body, were each

@@ -123,7 +123,8 @@ similar words. Segments are now searched in parallel, and each alternative is so
 
 In the first, most loaded run, the threads nearly doubled the median. Phrases of common words gained little from them.
 Splitting segments into ranges made those four times slower: the library's scorer reads on until its next match, so every
-thread read to the end of the segment. Unranked phrases now compare positions one document at a time.
+thread read to the end of the segment. Unranked phrases now compare positions one document at a time. In three alternating
+runs of 20 such phrases, the median fell from 449–487 to 50–67 ms, and the maximum from 676–760 to 62–126 ms.
 
 ## A third wrong answer
 
