@@ -390,12 +390,11 @@ impl Examiner<'_> {
             ..
         } = transition;
         rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
-            let fork_rank = (ancestry.find_common_ancestor(*own.get_last_attempt().rank()))
-                .or_else(|| {
-                    // The fork is below the stored ancestors, or in a gap of the winner's history.
-                    let oldest = self.iter_ancestors(own).last()?;
-                    oldest.parent().map(|_| *oldest.rank())
-                });
+            let fork_rank = (ancestry.find_common_ancestor(own.entry.rank)).or_else(|| {
+                // The fork is below the stored ancestors, or in a gap of the winner's history.
+                let oldest = self.iter_ancestors(own).last()?;
+                oldest.parent().map(|_| *oldest.rank())
+            });
             let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
             let mut versions = ancestry.list_ancestors(fork_rank);
             versions.retain(|node| {
