@@ -28,6 +28,7 @@ and the figures of its time. The [manual](../README.md#documentation) describes 
 | | [suspects](suspects.md) | A ring that ignores refusals |
 | | [suspect-puzzles](suspect-puzzles.md) | Links for a falsely reported guest |
 | | [work-bound](work-bound.md) | The work that a neighbor can cause |
+| | [bulk-pacing](bulk-pacing.md) | Pacing large answers to the uplink |
 | Network | [transport](transport.md) | QUIC for streams, and datagrams beside it |
 | | [overlay](overlay.md) | How many links, and to whom |
 | | [broadcast](broadcast.md) | Shortest-path stripes |

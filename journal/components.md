@@ -53,3 +53,13 @@ In the last row, the seeds range from 293 to 343 bytes before, and from 296 to 3
 standard error of 1.7, so a cost of about 1% is possible. Requests for changes rose by 39%, which was not traced to a cause.
 
 `bifrost-sim seed-sweep --seeds 0..500` passes every seed at `5479361`, `26f3a07` and `1577003`.
+
+## Second pass
+
+Two verdicts above were reversed. A `Component` trait now puts each component's reactions to shared events in its own module. A
+`RequestTable` serves the three trackers that have one deadline per request: role records, archive lookups and history lookups.
+Continuations remain closures. One `FairQueue` orders pushes, sync requests and paced answers, one `Busy` reply replaced four
+refusals, and a `Catalog` owns the store's writing side.
+
+For the last two changes and the lookups (`6e0fe40` to `796a30c`), p99 and bytes per edit were equal in all of 8 seeds. The crate did not
+shrink: with pacing and new unit tests, this pass added about 930 lines.

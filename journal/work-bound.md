@@ -56,5 +56,5 @@ staleness for every sample. With the cap, even heartbeats raise it to 113 ms (me
 downlink. That is now the baseline. Requests for catalog or role data also fill the uplink, as an honest catch-up does: up to 279 ms.
 
 The test does not show the real time on the event loop or on worker threads, since the simulator charges none per message. A role pull
-may still take 16 MB on each new link, and a neighbor that sends receipts may use the whole uplink. My first bound on sync bytes
+could take 16 MB on each new link, and a neighbor that sends receipts the whole uplink, until [bulk-pacing](bulk-pacing.md). My first bound on sync bytes
 overlooked the latter.
