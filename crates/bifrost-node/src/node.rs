@@ -163,8 +163,7 @@ impl Node {
             commit_trigger,
             dials: HashMap::new(),
             test_dials: HashMap::new(),
-            sentinel_rotator: SentinelRotator::start(store_directory)
-                .expect("a thread can be spawned"),
+            sentinel_rotator: SentinelRotator::start(store_directory).map_err(NodeError::System)?,
             incompatible_peers: Default::default(),
         };
         let thread = std::thread::Builder::new()
