@@ -84,6 +84,8 @@ The requester declined the text model as soon as 4 responses awaited verificatio
 absence from 2 million videos takes 2.62 to 2.63 MB (3 runs), against 2.65 and 2.75. Sources no longer try zstd on text that the model compresses as expected;
 that gain was not measured apart.
 
+At `9e99b6b`, with warm caches †, a day took 24.3 and 33.0 s for 55.7 MB, and a first download 55 and 63 s, with 168 and 172 s of CPU time.
+
 ## Not built
 
 Overlapping the final comparison with the last transfers saves a round trip only if no edit arrives meanwhile. Loading the roles while

@@ -45,9 +45,10 @@ pushes, so it requested each whole, verified it alone, encoded it again and comm
 | No repair requests during the main download, and no encoding while syncing | 25.5, 25.8 s | Event loops: 40% of the samples |
 | No push is decoded during it either, and zstd replaces the model while timers are 20 ms late | 18.1, 33.9 s | Event loops: 31%. In the fast run, 47,000 edits were pulled twice |
 | Timeouts are four times as long then, and a later listing starts where the first ended | 19.4, 18.6 s | 16,000 were pulled twice, and listings fell from 8.2 to 6.0 MB, in the first run |
+| Saturation needs repeated late timers (`9e99b6b`) | 19.4 s | Before, a lone return with cold caches declined the model too, and took 3.2 MB for an hour instead of 2.6 |
 
 The host took 13% of the busy time from these cores over all runs, and the runs of 28.7 and 33.9 s were consecutive. So the times
-are noisy, but the last build was faster than every run of 0.3.0. The slowest run also had 1,434 missed deliveries, whose cause I did not trace.
+are noisy, but the last two builds were faster than every run of 0.3.0. The slowest run also had 1,434 missed deliveries, whose cause I did not trace.
 The profile is now flat: the workers, which read stores and verify, have 42% of it.
 
 ## The meter
