@@ -127,8 +127,9 @@ if [ "$1" = run ]; then
     echo >> "$3.runs"
     case $(wc -l < "$3.runs") in
         2) cp -a "$3" "$3.copy" ;;
-        3) find "$3" -mindepth 1 ! -name store ! -name format -delete &&
-            rm "$3.copy/store/format" && cp -a "$3.copy/." "$3" ;;
+        3) find "$3" -mindepth 1 ! -name store ! -name format ! -name marker ! -name "sentinel-*" -delete &&
+            rm "$3.copy/store/format" "$3.copy/store/marker" "$3.copy/store/"sentinel-* &&
+            cp -a "$3.copy/." "$3" ;;
     esac
 fi
 exec "BINARY" "$@"

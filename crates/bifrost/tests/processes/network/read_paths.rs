@@ -67,6 +67,7 @@ async fn read_all_paths(
         let path = (template.replace("{video_id}", &make_video_id(1)))
             .replace("{edit_id}", edit_id)
             .replace("{prefix}", &edit_id[..8])
+            .replace("{target}", cluster.get_peer_id(VANDAL))
             .replace("{peer_id}", cluster.get_peer_id(VANDAL));
         let path = format!("{path}?q=synopsis&local={is_local}");
         let response = client.build_request(Method::GET, &path).send().await?;
