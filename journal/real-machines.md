@@ -31,3 +31,13 @@ Offsets are now fitted for each minute, over all pairs of shards, and interpolat
 recorded as complete before the measurement ended. A long wait is now polled at a fiftieth of its length, and a large scan is one export; with both changes, 141 to 160 complete.
 They were not measured apart. On saturated cores the catch-up's median still exceeds the median time until `ready` by 2 to 8 s, probably because a description that changes before the
 export reads it counts from its event. Polling was not why readiness was slow: that did not improve.
+
+## Where the tail on 200 machines comes from
+
+The guess was packet loss. The histories show the same p99 at 300 and at 3,000 edits a minute, and far pairs of regions at 30 ms above the floor in the median: hops inside
+a region cost 20 to 30 ms each. In the worst run, 85% of the tail went from Oceania to Europe, with a median of 222 ms against a floor of 146.
+
+## Power loss
+
+80 processes on 4 machines took 1,500 edits a minute for 4 minutes. One machine lost its power, then all four, then the founder's. The checker found no violation
+in 5,660 saved edits, 22,526 held copies and 610,654 observed versions.

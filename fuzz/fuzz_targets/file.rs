@@ -1,9 +1,11 @@
 //! Parses the input as a torrent, a video id and a catalog file of each format. CSV cells and tag
 //! lists must round-trip.
 
+// The unit tests of the included files build only in their own crate.
+#![cfg(not(test))]
 #![no_main]
 // The parsers are private to `bifrost-api`, so their source files are compiled here.
-#![allow(dead_code)]
+#![allow(dead_code, clippy::duplicate_mod)]
 
 #[path = "../../crates/bifrost-api/src/catalog_file/mod.rs"]
 mod catalog_file;

@@ -121,7 +121,7 @@ async fn promises_hold_under_every_kind_of_fault() {
 }
 
 /// A `bifrost` that loses its writes: the third run of a peer gets the disk of its second start.
-/// `store/format` stays in place, or the peer would detect the restore and show nothing.
+/// The disk marker's files stay, or the peer would detect the restore and show nothing.
 const LOSSY_WRAPPER: &str = r#"#!/bin/sh
 if [ "$1" = run ]; then
     echo >> "$3.runs"
