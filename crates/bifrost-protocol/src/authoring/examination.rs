@@ -288,10 +288,8 @@ impl Examiner<'_> {
         if let Descent::Found(node) = descent {
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
-                false if reapplications.contains(&node.rank.id) => {
-                    self.resolve_reapplied_state(own, node.rank, later_edits, transition)?
-                }
-                false => make_applied(node.rank),
+                false if node.rank == *rank => make_applied(node.rank),
+                false => self.resolve_reapplied_state(own, node.rank, later_edits, transition)?,
             });
         }
         if matches!(state, State::Conflict(ConflictCause::Overlap(_)))
@@ -335,8 +333,9 @@ impl Examiner<'_> {
         }
     }
 
-    /// Returns the state of `own`, whose reapplication `witness` is an ancestor of the winner. An edit
-    /// that `own` corrected can be reapplied after it, by an author that has not seen the correction.
+    /// Returns the state of `own`, whose reapplication or accepting edit `witness` is an ancestor of
+    /// the winner. An edit that `own` corrected can be reapplied after `witness`, by an author that
+    /// has not seen the correction.
     fn resolve_reapplied_state(
         &self,
         own: &OwnEdit,
