@@ -129,7 +129,7 @@ fn get_usage_limit(name: &str, work_us: u64) -> Usage {
         staleness_ms: 10,
     };
     // Each relayed request brings an answer, on the link and the quota of an honest neighbor.
-    if name.starts_with("Routing::Forward") {
+    if name.contains("SourceRoute::Check") || name.contains("SourceRoute::Endorsement::Request") {
         return Usage {
             work_us: work_us + 60_000,
             staleness_ms: 30,
