@@ -76,3 +76,9 @@ successor that was valid once, 18 of 300 seeds fail, and without letting an auth
 `saved_change_vanished` pooled the words of all fields. On 8 real processes, two partitioned edits removed the tag `during`, and the winner
 also added that word to the synopsis. The checker reported a loss, although the stored winner lacked the tag. It now compares words per field.
 Four generated traces at 3,000 edits a minute gave no report even before that change.
+
+## An accepted edit whose parent is reapplied
+
+An edit that a moderator accepted counted as applied while the winner descended from the accepting fix. A later reapplication of its lost parent then reversed it without
+a conflict. The author now examines an accepting edit like its own reapplication. One sweep seed found this under an experimental broadcast, and passes with the change.
+It has no directed test.
