@@ -102,7 +102,7 @@ paths:
       summary: Publish the text of an earlier version, by default the last one by another author
       parameters: [*video_id, *local, { $ref: "#/components/parameters/timeout_ms" }]
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { edit_id: *id, summary: *string, parent: *id, protect: *boolean } } } }
+        content: { application/json: { schema: { type: object, properties: { edit_id: *id, summary: *string, parent: *id, expect_absent: *boolean, protect: *boolean } } } }
       responses: *edit_responses
   /v1/search:
     get:
@@ -199,7 +199,7 @@ paths:
       summary: Publish an own edit that is in conflict on top of the winner; its words prevail, and a given field replaces the merged one
       parameters: &edit_parameters [*edit_id, *local, { $ref: "#/components/parameters/timeout_ms" }]
       requestBody:
-        content: { application/json: { schema: { allOf: [&text { $ref: "#/components/schemas/Text" }], properties: &edit_options { summary: *string, parent: *id, protect: *boolean } } } }
+        content: { application/json: { schema: { allOf: [&text { $ref: "#/components/schemas/Text" }], properties: &edit_options { summary: *string, parent: *id, expect_absent: *boolean, protect: *boolean } } } }
       responses: *edit_responses
   /v1/edits/{edit_id}/dismiss:
     post:
@@ -304,7 +304,7 @@ paths:
       summary: Change the role of a key; only the owner appoints or removes moderators
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, required: [role], properties: { role: *role, reason: *string, rate: &rate { $ref: "#/components/schemas/Rate" } } } } }
+        content: { application/json: { schema: { type: object, required: [role], properties: { role: *role, expected_role: { allOf: [*role], description: 409 unless the key has this role }, reason: *string, rate: &rate { $ref: "#/components/schemas/Rate" } } } } }
       responses: *role_responses
   /v1/blocks:
     get:
@@ -374,7 +374,7 @@ paths:
     patch:
       summary: As the owner, change the given values
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { endorsement_price_bytes: *count, guest_allowance: *rate, member_rate: *rate, reason: *string } } } }
+        content: { application/json: { schema: { type: object, properties: { endorsement_price_bytes: *count, guest_allowance: *rate, member_rate: *rate, reason: *string, expected: { type: object, description: 409 unless the policy has these values, properties: { endorsement_price_bytes: *count, guest_allowance: *rate, member_rate: *rate } } } } } }
       responses: *policy_responses
   /v1/review:
     get:
@@ -415,7 +415,7 @@ paths:
       summary: Accept a queued or rejected edit, and merge it into the winner; 409 on a conflict, unless there is a resolution
       parameters: [*edit_id]
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { reason: *string, parent: *id, resolution: *text } } } }
+        content: { application/json: { schema: { type: object, properties: { reason: *string, parent: *id, resolution: *text, expect_absent: *boolean, expect_queued: { type: boolean, description: 409 if the edit is rejected } } } } }
       responses: &decision_responses
         "200": { description: The decision, content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } } }
         default: *problem
@@ -757,6 +757,7 @@ components:
         synopsis: { type: string, description: At most 16000 bytes }
         summary: { type: string, description: The reason for the edit; at most 500 bytes }
         parent: { type: string, description: An edit id; 409 if it is no longer the winner }
+        expect_absent: { type: boolean, description: 409 if the video has a description }
         protect: { type: boolean, description: For moderators; by default true if the description exists }
     Version:
       type: object

@@ -2,6 +2,7 @@
 
 use bifrost_protocol::authoring::{Change, EditRequest};
 use bifrost_protocol::custody::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
+use bifrost_record::normalize_text;
 
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
@@ -13,7 +14,14 @@ pub(crate) async fn prepare_request(
     mut request: EditRequest,
 ) -> ApiResult<EditRequest> {
     let (title, tags) = match &mut request.change {
-        Change::Replace { title, tags, .. } => (Some(title), Some(tags)),
+        Change::Replace {
+            title,
+            tags,
+            synopsis,
+        } => {
+            (tags.iter_mut().chain([&mut *title, synopsis])).for_each(normalize_text);
+            (Some(title), Some(tags))
+        }
         Change::Patch { title, tags, .. } => (title.as_mut(), tags.as_mut()),
         _ => return Ok(request),
     };

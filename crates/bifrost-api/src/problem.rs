@@ -187,6 +187,10 @@ impl From<SubmitError> for Problem {
                 Self::new(StatusCode::CONFLICT, "parent_conflict", error)
                     .with_extensions(json!({ "winner": winner }))
             }
+            SubmitError::AlreadyDescribed(winner) => {
+                Self::new(StatusCode::CONFLICT, "parent_conflict", error)
+                    .with_extensions(json!({ "winner": winner }))
+            }
             SubmitError::RateLimited(delay) => {
                 Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", error)
                     .with_retry_after(delay)

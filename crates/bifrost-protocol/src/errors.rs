@@ -26,6 +26,8 @@ pub enum SubmitError {
         parent: EditId,
         winner: Option<EditId>,
     },
+    #[error("the video has a description by now, version {0}; reapply the change to it")]
+    AlreadyDescribed(EditId),
     #[error("the rate of this member's grant is used up; retry in {} ms", .0.as_millis())]
     RateLimited(Duration),
     #[error("the store has too many unwritten changes; the disk is slow or full")]

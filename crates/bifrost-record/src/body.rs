@@ -23,6 +23,29 @@ pub const MAX_ENCODED_BODY_BYTES: usize = MAX_TITLE_BYTES
     + MAX_SUMMARY_BYTES
     + 16;
 
+/// The summary of a version whose text, and that of all its ancestors, came from imports.
+pub const IMPORTED_SUMMARY: &str = "Imported";
+/// The summary of an imported version on top of an edit, of which it may keep some text.
+pub const UPDATED_SUMMARY: &str = "Updated by an import";
+
+/// Returns whether `summary` marks a version as one that a later import may replace.
+pub fn is_import_summary(summary: &str) -> bool {
+    [IMPORTED_SUMMARY, UPDATED_SUMMARY].contains(&summary)
+}
+
+/// Converts `text` to Unicode NFC.
+pub fn normalize_text(text: &mut String) {
+    if !is_nfc(text) {
+        *text = text.nfc().collect();
+    }
+}
+
+/// Returns a form that is equal for tags that differ only in letter case, outer spaces or Unicode
+/// normalization.
+pub fn fold_tag(tag: &str) -> String {
+    tag.trim().to_lowercase().nfc().collect()
+}
+
 /// One version of a video's description.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Body {
@@ -39,11 +62,7 @@ impl Body {
     /// Converts all text to Unicode NFC. Authors do this before signing; receivers never do.
     pub fn normalize(&mut self) {
         let fields = [&mut self.title, &mut self.synopsis, &mut self.summary];
-        for text in fields.into_iter().chain(&mut self.tags) {
-            if !is_nfc(text) {
-                *text = text.nfc().collect();
-            }
-        }
+        (fields.into_iter().chain(&mut self.tags)).for_each(normalize_text);
     }
 
     /// Checks every size limit.

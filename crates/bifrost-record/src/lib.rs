@@ -33,8 +33,9 @@ pub use authority::{
 pub use authority_record::{AuthorityRecord, VerifiedAuthority, verify_authority_records};
 pub use batch::KeyCache;
 pub use body::{
-    Body, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES, MAX_TAG_BYTES,
-    MAX_TAG_COUNT, MAX_TITLE_BYTES,
+    Body, IMPORTED_SUMMARY, MAX_ENCODED_BODY_BYTES, MAX_SUMMARY_BYTES, MAX_SYNOPSIS_BYTES,
+    MAX_TAG_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, UPDATED_SUMMARY, fold_tag, is_import_summary,
+    normalize_text,
 };
 pub use carried::{
     CarriedHeader, EditHeaders, MAX_CARRIED_HEADER_COUNT, PartKind, SignedPart,

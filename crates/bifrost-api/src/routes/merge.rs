@@ -31,6 +31,8 @@ pub(super) fn create_router() -> Router<ApiState> {
 pub(super) struct EditOptions {
     pub summary: Option<String>,
     pub parent: Option<EditId>,
+    #[serde(default)]
+    pub expect_absent: bool,
     /// By default, a moderator's edit keeps the protection as it is.
     pub protect: Option<bool>,
 }
@@ -161,6 +163,7 @@ pub(super) async fn publish_body(
     let request = EditRequest {
         summary: options.summary.unwrap_or_else(|| body.summary.clone()),
         parent: options.parent,
+        expects_absence: options.expect_absent,
         protect: options.protect.or(is_moderator.then_some(is_protected)),
         ..EditRequest::new(video, Change::from(body))
     };
@@ -220,6 +223,7 @@ async fn resolve_conflict(
     }
     let winner = state.get_winner(edit.video()).await?;
     let body = (fields.resolve_edit(&state, &edit, winner.as_ref(), readable.is_local)).await?;
+    options.expect_absent |= winner.is_none();
     options.parent = options.parent.or(winner.map(|winner| winner.version_id()));
     let reply = publish_body(&state, edit.video(), body, options, query, readable).await?;
     // An examination may have ended the conflict already, since the winner now has the change.

@@ -3,6 +3,8 @@
 use axum::extract::{Path, Query, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use bifrost_protocol::authority::CommandError;
+use bifrost_protocol::custody::SubmitError;
 use bifrost_protocol::moderation::{AuthorClass, MergeInput, ReviewFilter};
 use bifrost_record::{EditId, PeerId, merge_edit};
 use serde::Deserialize;
@@ -47,6 +49,12 @@ struct AcceptBody {
     /// If present, the edit's words prevail in a conflict, and these fields replace the result's.
     resolution: Option<TextFields>,
     parent: Option<EditId>,
+    /// Refuses a resolution if the video has a description.
+    #[serde(default)]
+    expect_absent: bool,
+    /// Refuses to replace a rejection.
+    #[serde(default)]
+    expect_queued: bool,
 }
 
 async fn list_review_queue(
@@ -109,6 +117,12 @@ async fn accept_edit(
     };
     if let Some(fields) = body.resolution {
         let winner = state.get_winner(edit.video()).await?;
+        if let Some(winner) = &winner
+            && body.expect_absent
+            && !winner.body.deleted
+        {
+            return Err(SubmitError::AlreadyDescribed(winner.version_id()).into());
+        }
         input.resolution =
             Some((fields.resolve_edit(&state, &edit, winner.as_ref(), is_local)).await?);
         input.winner_id = body.parent.or(winner.map(|winner| winner.version_id()));
@@ -116,6 +130,12 @@ async fn accept_edit(
         input.base = fetch_edit(&state, parent_id, is_local).await?;
     }
     let decision = run_command(&state, move |peer| {
+        let reviewed_id = peer.get_reviewed_edit(&id)?.id();
+        if body.expect_queued && !(peer.iter_review_ids()).any(|(id, ..)| id == reviewed_id) {
+            return Err(CommandError::Conflict(format!(
+                "a moderator has rejected edit {id} meanwhile"
+            )));
+        }
         peer.accept_reviewed_edit(&id, input, &body.reason)
     });
     Ok(Json(decision.await?.into()))

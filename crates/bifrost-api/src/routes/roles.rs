@@ -11,8 +11,8 @@ use bifrost_protocol::authority::{
     CommandError, MAX_UNCONFIRMED_VIDEO_COUNT, RoleCommand, list_target_principals,
 };
 use bifrost_record::{
-    AuthorityRecord, InviteId, PeerId, PolicyFields, Rate, RevocationCommand, Role, RoleTable,
-    Target,
+    AuthorityRecord, InviteId, PeerId, Policy, PolicyFields, Rate, RevocationCommand, Role,
+    RoleTable, Target,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Value, json};
@@ -59,6 +59,8 @@ struct RoleQuery {
 #[serde(deny_unknown_fields)]
 struct RoleBody {
     role: Role,
+    /// If set, the call fails unless the key has this role.
+    expected_role: Option<Role>,
     #[serde(default)]
     reason: String,
     rate: Option<Rate>,
@@ -83,10 +85,19 @@ struct BlockBody {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct PolicyBody {
+struct PolicyValues {
     endorsement_price_bytes: Option<u64>,
     guest_allowance: Option<RateChange>,
     member_rate: Option<RateChange>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PolicyBody {
+    #[serde(flatten)]
+    values: PolicyValues,
+    /// If set, the call fails unless the policy has these values.
+    expected: Option<PolicyValues>,
     #[serde(default)]
     reason: String,
 }
@@ -132,6 +143,24 @@ impl PageQuery {
     }
 }
 
+impl PolicyValues {
+    fn to_fields(&self, policy: &Policy) -> PolicyFields {
+        PolicyFields {
+            endorsement_price_bytes: self.endorsement_price_bytes,
+            guest_allowance: (self.guest_allowance)
+                .and_then(|change| change.apply(policy.guest_allowance)),
+            member_rate: (self.member_rate).and_then(|change| change.apply(policy.member_rate)),
+        }
+    }
+
+    fn matches_policy(&self, policy: &Policy) -> bool {
+        let fields = self.to_fields(policy);
+        (fields.endorsement_price_bytes).is_none_or(|price| price == policy.endorsement_price_bytes)
+            && (fields.guest_allowance).is_none_or(|rate| rate == policy.guest_allowance)
+            && (fields.member_rate).is_none_or(|rate| rate == policy.member_rate)
+    }
+}
+
 impl RateChange {
     /// Returns the changed `rate`, or `None` if no value is given.
     fn apply(self, rate: Rate) -> Option<Rate> {
@@ -153,8 +182,16 @@ pub(super) async fn run_command<T: Send + 'static>(
 }
 
 /// Like [`run_command`], for a command that reads the store in a job.
-async fn run_role_command(state: &ApiState, command: RoleCommand, reason: String) -> ApiResult<()> {
+async fn run_role_command(
+    state: &ApiState,
+    command: RoleCommand,
+    reason: String,
+    check_precondition: impl FnOnce(&RoleTable) -> Result<(), CommandError> + Send + 'static,
+) -> ApiResult<()> {
     let result = state.call_deferred(move |peer, reply| {
+        if let Err(error) = check_precondition(peer.get_roles()) {
+            return reply.send(Err(error));
+        }
         peer.start_role_command(command, reason, |_, result| reply.send(result));
     });
     result.await??;
@@ -242,7 +279,12 @@ async fn set_role(
     Query(query): Query<LocalQuery>,
     JsonBody(body): JsonBody<RoleBody>,
 ) -> ApiResult<Json<Value>> {
-    let RoleBody { role, reason, rate } = body;
+    let RoleBody {
+        role,
+        expected_role,
+        reason,
+        rate,
+    } = body;
     if rate.is_some_and(|rate| role != Role::Member || rate.per_minute == 0 || rate.burst == 0) {
         return Err(Problem::bad_request(
             "rate needs the role member, and per_minute and burst of at least 1",
@@ -252,7 +294,21 @@ async fn set_role(
     if is_revocation.await? && !query.local {
         state.wait_until_connected().await?;
     }
-    run_role_command(&state, RoleCommand::SetRole { key, role, rate }, reason).await?;
+    let check_role = move |roles: &RoleTable| match roles.get_role(&key).min(Role::Moderator) {
+        role if expected_role.is_none_or(|expected| expected == role) => Ok(()),
+        role => Err(CommandError::Conflict(format!(
+            "the role of {key} is {} by now, and not {}",
+            json!(role),
+            json!(expected_role)
+        ))),
+    };
+    run_role_command(
+        &state,
+        RoleCommand::SetRole { key, role, rate },
+        reason,
+        check_role,
+    )
+    .await?;
     get_role(State(state), Path(key)).await
 }
 
@@ -303,6 +359,7 @@ async fn close_invite(
         &state,
         RoleCommand::Block(Target::Redemption(invite)),
         body.reason,
+        |_| Ok(()),
     )
     .await?;
     Ok(Json(json!({ "invite_id": invite, "closed": true })))
@@ -419,7 +476,13 @@ async fn add_block(
             detail,
         ));
     }
-    run_role_command(&state, RoleCommand::Block(target.0), body.reason).await?;
+    run_role_command(
+        &state,
+        RoleCommand::Block(target.0),
+        body.reason,
+        |_| Ok(()),
+    )
+    .await?;
     Ok(Json(
         json!({ "target": target, "blocked": true, "member_count": member_count }),
     ))
@@ -459,12 +522,12 @@ async fn change_policy(
 ) -> ApiResult<Json<Value>> {
     run_command(&state, move |peer| {
         let policy = peer.get_roles().get_policy();
-        let fields = PolicyFields {
-            endorsement_price_bytes: body.endorsement_price_bytes,
-            guest_allowance: (body.guest_allowance)
-                .and_then(|change| change.apply(policy.guest_allowance)),
-            member_rate: (body.member_rate).and_then(|change| change.apply(policy.member_rate)),
-        };
+        if (body.expected).is_some_and(|expected| !expected.matches_policy(&policy)) {
+            return Err(CommandError::Conflict(
+                "the policy has changed meanwhile, and no longer has the expected values".into(),
+            ));
+        }
+        let fields = body.values.to_fields(&policy);
         peer.set_policy(fields, &body.reason)
     })
     .await?;

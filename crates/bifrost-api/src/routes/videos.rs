@@ -59,6 +59,8 @@ struct EditBody {
     synopsis: Option<String>,
     summary: Option<String>,
     parent: Option<EditId>,
+    #[serde(default)]
+    expect_absent: bool,
     protect: Option<bool>,
     #[serde(flatten)]
     other_fields: Map<String, Value>,
@@ -91,12 +93,13 @@ impl EditBody {
         let mut names = self.other_fields.keys();
         if let Some(name) = names.find(|name| !READ_ONLY_FIELDS.contains(&name.as_str())) {
             return Err(Problem::bad_request(format!(
-                "unknown field {name:?}; expected title, tags, synopsis, summary, parent or protect"
+                "unknown field {name:?}; expected title, tags, synopsis, summary, parent, expect_absent or protect"
             )));
         }
         Ok(EditRequest {
             summary: self.summary.unwrap_or_default(),
             parent: self.parent,
+            expects_absence: self.expect_absent,
             protect: self.protect,
             ..EditRequest::new(video, change)
         })

@@ -1,6 +1,8 @@
 //! Signing and publishing one edit of this peer's user, and taking a record from that user.
 
-use bifrost_record::{Body, Edit, EditId, EditKind, Role, VerifiedEdit, VideoId};
+use bifrost_record::{
+    Body, Edit, EditId, EditKind, Role, VerifiedEdit, VideoId, is_import_summary,
+};
 
 use super::Authoring;
 use crate::errors::SubmitError;
@@ -16,6 +18,8 @@ pub struct EditRequest {
     pub summary: String,
     /// If set, the request fails unless this edit is the winner.
     pub parent: Option<EditId>,
+    /// If true, the request fails if the video has a description.
+    pub expects_absence: bool,
     /// For moderators. `None` protects an existing description, and leaves a new one open.
     pub protect: Option<bool>,
     /// Permits an edit of the local copy while the peer is `syncing`.
@@ -48,6 +52,7 @@ impl EditRequest {
             change,
             summary: String::new(),
             parent: None,
+            expects_absence: false,
             protect: None,
             allow_while_syncing: false,
         }
@@ -123,6 +128,12 @@ impl Authoring {
                 winner: winner_id,
             });
         }
+        if let Some(winner) = &winner
+            && request.expects_absence
+            && !winner.body.deleted
+        {
+            return Err(SubmitError::AlreadyDescribed(winner.version_id()));
+        }
         let kind = match (role >= Role::Moderator, request.protect, winner.is_some()) {
             (false, Some(true), _) => return Err(SubmitError::NotModerator),
             (false, ..) | (true, None | Some(false), false) => EditKind::Ordinary,
@@ -133,9 +144,14 @@ impl Authoring {
         if kind == EditKind::Ordinary && context.is_own_key_blocked() {
             return Err(SubmitError::Blocked);
         }
+        // A client may have copied it from the parent, and the next import would replace this edit.
+        let summary = Some(request.summary).filter(|summary| !is_import_summary(summary));
         let body = request
             .change
-            .apply(winner.as_ref().map(|edit| &edit.body), request.summary)
+            .apply(
+                winner.as_ref().map(|edit| &edit.body),
+                summary.unwrap_or_default(),
+            )
             .ok_or(SubmitError::NotFound(request.video))?;
         if !context.catalog.is_accepting_writes() {
             return Err(SubmitError::StoreBusy);

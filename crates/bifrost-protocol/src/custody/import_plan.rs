@@ -1,14 +1,11 @@
 //! Decides what an import does with one row.
 
-use bifrost_record::{Body, EditId, PeerId, VerifiedEdit, VideoId};
+use bifrost_record::{
+    Body, EditId, IMPORTED_SUMMARY, PeerId, UPDATED_SUMMARY, VerifiedEdit, VideoId,
+};
 
 use super::text_rules::{BLANK_TITLE_MESSAGE, deduplicate_tags, is_blank};
 use crate::store::StoreReader;
-
-/// The summary of a version whose text, and that of all its ancestors, came from imports.
-const IMPORTED_SUMMARY: &str = "Imported";
-/// The summary of an imported version on top of an edit, of which it may keep some text.
-const UPDATED_SUMMARY: &str = "Updated by an import";
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ImportOptions {
@@ -143,8 +140,9 @@ fn is_unedited_import(
     let Some(parent_id) = winner.parent() else {
         return Ok(is_imported(winner));
     };
-    // An import that was merged with a concurrent edit has that edit as its parent.
+    // A reapplication keeps the summary, although it has the text of a concurrent edit too.
     Ok(is_imported(winner)
+        && winner.original().is_none()
         && winner.author() == importer
         && (reader.get_edit(&parent_id).map_err(create_failure)?)
             .is_some_and(|parent| is_imported(&parent)))

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use bifrost_record::fold_tag;
+
 pub const BLANK_TITLE_MESSAGE: &str = "title is empty; every description needs one";
 
 /// Returns whether `text` has only white space and invisible characters.
@@ -19,5 +21,5 @@ pub fn is_blank(text: &str) -> bool {
 /// Removes blank tags, and those that differ from an earlier one only in letter case or outer spaces.
 pub fn deduplicate_tags(tags: &mut Vec<String>) {
     let mut seen_tags = BTreeSet::new();
-    tags.retain(|tag| !is_blank(tag) && seen_tags.insert(tag.trim().to_lowercase()));
+    tags.retain(|tag| !is_blank(tag) && seen_tags.insert(fold_tag(tag)));
 }
