@@ -73,7 +73,8 @@ impl EventLoop {
             self.deliver_transport_events();
             self.peer.handle_timeouts();
             self.execute_outputs();
-            // Only now, because the writer thread would compete with forwarding for this core.
+            // No handler or event is unfinished here, so the writes of each are atomic. Any earlier,
+            // the writer thread would also compete with forwarding for this core.
             self.commit_trigger.start_commit();
             if trimmed_at.elapsed() >= TRIM_INTERVAL {
                 trimmed_at = Instant::now();

@@ -7,6 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use bifrost_protocol::store::StoreError;
 use bifrost_protocol::{Input, Peer, PeerSetup, WIRE_FORMAT_VERSION};
 use bifrost_store::{StoreHandle, StoreOptions};
 use bifrost_transport::Transport;
@@ -78,8 +79,16 @@ pub struct Node {
 
 impl Node {
     /// Locks the data directory, binds the socket, and starts the event loop's thread.
-    pub fn start(mut config: NodeConfig) -> Result<Self, NodeError> {
+    pub fn start(config: NodeConfig) -> Result<Self, NodeError> {
         configure_allocator();
+        match Self::try_start(config.clone()) {
+            // The first attempt has rebuilt the index.
+            Err(NodeError::LoadState(StoreError::Corrupt(_))) => Self::try_start(config),
+            result => result,
+        }
+    }
+
+    fn try_start(mut config: NodeConfig) -> Result<Self, NodeError> {
         let Membership { identity, ticket } = load(&config.data_directory)?;
         let (peer_id, community) = (identity.peer_id(), ticket.charter.community_id());
         let clock = SystemClock::from_environment()?;
@@ -128,7 +137,7 @@ impl Node {
 
         let new_identity_path = config.data_directory.join(crate::NEW_IDENTITY_FILE_NAME);
         config.protocol.sync.is_new_identity = new_identity_path.exists();
-        let mut peer = Peer::new(PeerSetup {
+        let peer = Peer::new(PeerSetup {
             config: config.protocol,
             identity,
             ticket,
@@ -136,8 +145,16 @@ impl Node {
             roles: None,
             seed: generate_seed()?,
             clock: clock.read(),
-        })
-        .map_err(NodeError::LoadState)?;
+        });
+        // A peer that started despite a failed read may lack state. None of its writes is committed.
+        if store.handle.wait_for_index_rebuild() {
+            let message = format!(
+                "the index in {} cannot be rebuilt; check the disk and its free space",
+                store_directory.display()
+            );
+            return Err(NodeError::LoadState(StoreError::Corrupt(message)));
+        }
+        let mut peer = peer.map_err(NodeError::LoadState)?;
         // From then on, the store records that the key is new.
         peer.run_when_durable(|_| drop(std::fs::remove_file(new_identity_path)));
 

@@ -26,7 +26,7 @@ impl Simulation {
         self.change_node(index, Node::kill);
     }
 
-    /// Crashes the peer with exactly the first `kept_count` of its staged writes on disk.
+    /// Crashes the peer with the whole groups among its first `kept_count` staged writes on disk.
     pub fn kill_keeping_writes(&mut self, index: usize, kept_count: usize) {
         self.change_node(index, |node| node.end_process(kept_count));
     }

@@ -138,7 +138,10 @@ impl Cleaner {
                 apply_decision(batch, &shared.database, location, decision)
             })
         })?;
-        if is_finished {
+        if is_finished && self.scanner.has_unreadable_sector {
+            // The error may be temporary, and the sector may hold the only copy of a record.
+            engine.totals.mark_segment_live(self.victim.segment);
+        } else if is_finished {
             engine.totals.segments.remove(&self.victim.segment);
         }
         shared.state.lock().update_totals(&engine, &shared.options);
@@ -165,6 +168,7 @@ fn decide_frame(
             winner.is_some_and(|entry| entry.location == location)
         }
         Frame::History { .. } | Frame::Pack { .. } => false,
+        Frame::SegmentStart { .. } | Frame::GroupStart | Frame::GroupEnd => false,
         Frame::Pin { id, .. } => is_indexed(Key::Retained(*id))?,
         Frame::Retained { edit, .. } => is_indexed(Key::Retained(edit.compute_id(community)))?,
         Frame::Metadata { table, key, .. } => is_indexed(Key::Metadata(*table, key))?,

@@ -16,9 +16,12 @@ use crate::log;
 use crate::{OpenError, STORE_FORMAT_VERSION};
 
 pub(crate) const FORMAT_FILE_NAME: &str = "format";
+pub(crate) const LOCK_FILE_NAME: &str = "lock";
 const DICTIONARY_FILE_NAME: &str = "dictionary";
 /// The format without a `dictionary` file.
 const VERSION_WITHOUT_DICTIONARY: u32 = 2;
+/// The first format whose index has entries for principals.
+const VERSION_WITH_PRINCIPALS: u32 = 4;
 /// The only file of format version 1, which had no `format` file.
 const VERSION_1_FILE_NAME: &str = "store.sqlite";
 
@@ -37,6 +40,11 @@ impl Format {
     pub fn is_outdated(&self) -> bool {
         self.version < STORE_FORMAT_VERSION
     }
+
+    /// Returns whether the index has entries for principals.
+    pub fn has_principals(&self) -> bool {
+        self.version >= VERSION_WITH_PRINCIPALS
+    }
 }
 
 /// Creates `directory`, and takes the lock that the operating system releases on process exit.
@@ -47,7 +55,7 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File, OpenError> {
     let lock_file = File::options()
         .create(true)
         .append(true)
-        .open(directory.join("lock"))
+        .open(directory.join(LOCK_FILE_NAME))
         .map_err(convert_error)?;
     match lock_file.try_lock() {
         Ok(()) => Ok(lock_file),
@@ -136,7 +144,18 @@ pub(crate) fn write_copies(directory: &Path, name: &str, value: &impl Serialize)
 /// Decodes a prefix of the first intact copy that [`write_copies`] wrote.
 pub(crate) fn decode_copies<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (first_copy, second_copy) = bytes.split_at(bytes.len() / 2);
-    decode_checksummed(first_copy).or_else(|| decode_checksummed(second_copy))
+    (decode_checksummed(first_copy).or_else(|| decode_checksummed(second_copy)))
+        .or_else(|| decode_first_copy(bytes))
+}
+
+/// Finds the end of the first copy by its checksum, for a file whose length has changed.
+fn decode_first_copy<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let mut hasher = crc32fast::Hasher::new();
+    bytes.windows(5).enumerate().find_map(|(index, window)| {
+        hasher.update(&window[..1]);
+        let is_copy_end = hasher.clone().finalize().to_le_bytes() == window[1..];
+        is_copy_end.then(|| postcard::from_bytes(&bytes[..=index]).ok())?
+    })
 }
 
 fn report_lost_file(directory: &Path, name: &str) -> StoreError {

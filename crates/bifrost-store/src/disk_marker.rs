@@ -12,11 +12,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{
-    FORMAT_FILE_NAME, Format, decode_copies, list_numbered_entries, sync_directory, write_copies,
+    FORMAT_FILE_NAME, Format, LOCK_FILE_NAME, decode_copies, list_numbered_entries, sync_directory,
+    write_copies,
 };
 
-/// Holds the format file's change times from before and after an upgrade replaced it.
+/// Holds the format file's original change time and its present one. While an upgrade replaces
+/// that file, the change time of the lock file follows.
 const UPGRADE_FILE_NAME: &str = "upgrade";
+/// Holds a random number that is replaced whenever a rebuild of the index finds frames missing.
+const LOSS_FILE_NAME: &str = "loss";
 const MARKER_FILE_NAME: &str = "marker";
 const SENTINEL_PREFIX: &str = "sentinel-";
 
@@ -29,10 +33,17 @@ struct Sentinel {
     marker_offset: u64,
 }
 
-/// Returns a value that changes when the store in `directory` is copied, or is restored to a state
-/// from before the last call of [`rotate_sentinel`].
+/// Returns a value that changes when the store in `directory` is copied, has lost frames, or is
+/// restored to a state from before the last call of [`rotate_sentinel`].
 pub fn read_disk_marker(directory: &Path) -> Option<u64> {
-    Some(read_original_change_time(directory)?.wrapping_add(compute_marker_offset(directory)))
+    let loss_offset: u64 = read_copies(directory, LOSS_FILE_NAME).unwrap_or(0);
+    let offset = compute_marker_offset(directory).wrapping_add(loss_offset);
+    Some(read_original_change_time(directory)?.wrapping_add(offset))
+}
+
+/// Changes the disk marker, because the store may no longer know a version that it has shown.
+pub(crate) fn record_data_loss(directory: &Path) -> io::Result<()> {
+    write_copies(directory, LOSS_FILE_NAME, &rand::random::<u64>())
 }
 
 /// Makes every existing backup of `directory` detectable. The disk marker stays the same, also after
@@ -55,18 +66,48 @@ pub fn rotate_sentinel(directory: &Path) -> io::Result<()> {
         .try_for_each(|other_number| fs::remove_file(get_sentinel_path(directory, other_number)))
 }
 
-/// Replaces the format file with `format`, and keeps the disk marker.
+/// Replaces the format file with `format`. The disk marker stays the same, also after a crash or an
+/// error. The caller then calls [`finish_format_replacement`].
 pub(crate) fn replace_format_file(directory: &Path, format: &Format) -> io::Result<()> {
-    let original_time = read_original_change_time(directory);
-    write_copies(directory, FORMAT_FILE_NAME, format)?;
+    let times = (
+        read_original_change_time(directory),
+        read_change_time(&directory.join(FORMAT_FILE_NAME)).ok(),
+        read_change_time(&directory.join(LOCK_FILE_NAME))?,
+    );
+    write_copies(directory, UPGRADE_FILE_NAME, &times)?;
+    write_copies(directory, FORMAT_FILE_NAME, format)
+}
+
+/// Records the change time of a format file that was replaced, unless that is already done.
+pub(crate) fn finish_format_replacement(directory: &Path) -> io::Result<()> {
+    if !is_replacement_unfinished(directory) {
+        return Ok(());
+    }
     let upgrade_time = read_change_time(&directory.join(FORMAT_FILE_NAME)).ok();
-    write_copies(directory, UPGRADE_FILE_NAME, &(original_time, upgrade_time))
+    write_copies(
+        directory,
+        UPGRADE_FILE_NAME,
+        &(read_original_change_time(directory), upgrade_time),
+    )
+}
+
+/// The lock file never changes, so its change time tells this directory from a copy.
+fn is_replacement_unfinished(directory: &Path) -> bool {
+    let lock_time = read_change_time(&directory.join(LOCK_FILE_NAME)).ok();
+    read_copies::<(Option<u64>, Option<u64>, u64)>(directory, UPGRADE_FILE_NAME)
+        .is_some_and(|(.., stored_time)| Some(stored_time) == lock_time)
+        && read_copies::<Format>(directory, FORMAT_FILE_NAME)
+            .is_some_and(|format| !format.is_outdated())
 }
 
 fn read_original_change_time(directory: &Path) -> Option<u64> {
     let change_time = read_change_time(&directory.join(FORMAT_FILE_NAME)).ok();
     match read_copies::<(Option<u64>, Option<u64>)>(directory, UPGRADE_FILE_NAME) {
-        Some((original_time, upgrade_time)) if upgrade_time == change_time => original_time,
+        Some((original_time, upgrade_time))
+            if upgrade_time == change_time || is_replacement_unfinished(directory) =>
+        {
+            original_time
+        }
         _ => change_time,
     }
 }
@@ -126,6 +167,29 @@ mod tests {
         assert_ne!(restored_marker, original_marker);
         rotate_sentinel(path).unwrap();
         assert_eq!(read_disk_marker(path), restored_marker);
+    }
+
+    #[test]
+    fn upgrade_that_fails_at_any_file_keeps_the_marker() {
+        for blocked_name in ["upgrade.tmp", "format.tmp", "unused.tmp"] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path();
+            let open_store = || crate::open(path, Default::default(), Default::default(), |_| {});
+            drop(open_store().unwrap());
+            let format: Format = read_copies(path, FORMAT_FILE_NAME).unwrap();
+            let expected = read_disk_marker(path);
+            std::thread::sleep(Duration::from_millis(20));
+            fs::create_dir(path.join(blocked_name)).unwrap();
+            let _ = replace_format_file(path, &format);
+            assert_eq!(read_disk_marker(path), expected, "{blocked_name}");
+            fs::remove_dir(path.join(blocked_name)).unwrap();
+            drop(open_store().unwrap());
+            assert_eq!(read_disk_marker(path), expected, "{blocked_name}");
+
+            std::thread::sleep(Duration::from_millis(20));
+            write_copies(path, FORMAT_FILE_NAME, &format).unwrap();
+            assert_ne!(read_disk_marker(path), expected, "{blocked_name}");
+        }
     }
 
     #[test]

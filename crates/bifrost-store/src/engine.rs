@@ -8,7 +8,7 @@ use crate::StoreOptions;
 use crate::appender::Appender;
 use crate::database::Database;
 use crate::directory::{decode_checksummed, encode_checksummed, replace_file, sync_directory};
-use crate::error::convert_io_error;
+use crate::error::{convert_io_error, convert_read_error};
 use crate::frame::{Frame, shorten_id};
 use crate::index::{Index, Key};
 use crate::log::{Address, Location, Log, encode_frame, list_segments};
@@ -46,7 +46,7 @@ pub(crate) struct Engine {
 /// A transaction, and the frames that it will append.
 pub(crate) struct Batch<'a> {
     pub transaction: Transaction<'a>,
-    checksum_seed: u32,
+    log: &'a Log,
     address: Address,
     bytes: Vec<u8>,
 }
@@ -104,7 +104,7 @@ impl Engine {
         let totals = self.totals.clone();
         let mut batch = Batch {
             transaction: Transaction::new(&index, database.community, epoch_bytes, totals),
-            checksum_seed: database.log.checksum_seed,
+            log: &database.log,
             address: self.appender.prepare_append().map_err(convert_io_error)?,
             bytes: Vec::new(),
         };
@@ -166,8 +166,18 @@ impl Batch<'_> {
     }
 
     pub fn append_frame(&mut self, frame: &mut Frame) -> Result<(), StoreError> {
+        if self.bytes.is_empty() && self.address.offset == 0 && self.address.segment > 1 {
+            let previous_segment_bytes = self.log.get_segment_bytes(self.address.segment - 1)?;
+            self.add_resolved_frame(&Frame::SegmentStart {
+                previous_segment_bytes,
+            })?;
+        }
         self.transaction.resolve_frame(frame)?;
-        let location = encode_frame(frame, self.checksum_seed, &mut self.bytes, self.address);
+        self.add_resolved_frame(frame)
+    }
+
+    fn add_resolved_frame(&mut self, frame: &Frame) -> Result<(), StoreError> {
+        let location = encode_frame(frame, self.log.checksum_seed, &mut self.bytes, self.address);
         self.transaction.apply_frame(frame, location)
     }
 }
@@ -175,7 +185,7 @@ impl Batch<'_> {
 impl Checkpoint {
     pub fn read_file(log: &Log) -> Result<Self, StoreError> {
         let bytes = std::fs::read(log.directory.join(CHECKPOINT_FILE_NAME));
-        let bytes = bytes.map_err(convert_io_error)?;
+        let bytes = bytes.map_err(convert_read_error)?;
         let (mut checkpoint, checksum) = decode_checksummed::<(Self, u32, _)>(&bytes)
             .filter(|(_, version, _)| *version == CatalogChecksum::VERSION)
             .map(|(checkpoint, _, checksum)| (checkpoint, Some(checksum)))

@@ -51,6 +51,20 @@ pub(crate) fn convert_io_error(error: io::Error) -> StoreError {
     }
 }
 
+/// Like [`convert_io_error`], for a read. An unreadable sector, or a stored offset that is invalid,
+/// needs a new copy of the data just as a checksum mismatch does.
+pub(crate) fn convert_read_error(error: io::Error) -> StoreError {
+    if is_unreadable_sector(&error) || error.kind() == io::ErrorKind::InvalidInput {
+        return StoreError::Corrupt(error.to_string());
+    }
+    convert_io_error(error)
+}
+
+/// Returns whether the `error` of a read is `EIO`.
+pub(crate) fn is_unreadable_sector(error: &io::Error) -> bool {
+    rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
 /// Reports a failure to decode stored bytes.
 pub(crate) fn convert_decode_error(error: impl Display) -> StoreError {
     StoreError::Corrupt(error.to_string())

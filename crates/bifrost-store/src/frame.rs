@@ -76,6 +76,13 @@ pub(crate) enum Frame {
         #[serde(skip)]
         previous: Vec<HistoryEntry>,
     },
+    /// The first frame of each later segment. A replay detects a gap in the log by it.
+    SegmentStart {
+        previous_segment_bytes: u64,
+    },
+    /// After a crash, the frames from here to the next `GroupEnd` are kept or dropped together.
+    GroupStart,
+    GroupEnd,
 }
 
 /// An edit with a compressed body.
@@ -123,9 +130,7 @@ impl Frame {
             } => Ok(Some((edit, position, stored_at_ms))),
             Self::Retained { edit, .. } => Ok(Some((edit, 0, 0))),
             Self::Pin { .. } | Self::Absence { .. } => Ok(None),
-            Self::Metadata { .. } | Self::MetadataDeletion { .. } | Self::Pack { .. } => {
-                Err(report_wrong_frame())
-            }
+            _ => Err(report_wrong_frame()),
         }
     }
 

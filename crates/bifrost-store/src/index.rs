@@ -25,9 +25,9 @@ use serde::{Deserialize, Serialize};
 use crate::directory::list_numbered_entries;
 use crate::disk_limit::sum_file_bytes;
 use crate::engine::MAX_MEMTABLE_BYTES;
-use crate::error::{convert_decode_error, convert_io_error};
+use crate::error::{convert_decode_error, convert_io_error, convert_read_error};
 use crate::frame::IdPrefix128;
-use crate::log::{Location, prefetch_range};
+use crate::log::{Address, Location, prefetch_range};
 use crate::principals::PrincipalTag;
 
 const DIRECTORY_PREFIX: &str = "index-";
@@ -64,6 +64,8 @@ pub(crate) enum Key<'a> {
     Edit(IdPrefix128),
     /// [`HistoryEntry`] of the version that was stored at a position.
     History(VideoKey, u64),
+    /// [`Address`] up to which the index had the log at the last checkpoint. Format 4 lacks it.
+    LogEnd,
     /// [`Location`] of a table's value.
     Metadata(u8, &'a [u8]),
     /// [`HistoryEntry`] of the pack that ends at a position. It sorts among the `History` keys.
@@ -121,6 +123,7 @@ impl Key<'_> {
             Self::History(key, position) => {
                 join(&[b"h", &key.0.to_be_bytes(), &position.to_be_bytes()])
             }
+            Self::LogEnd => join(&[b"l"]),
             Self::Metadata(table, key) => join(&[b"m", &[table], key]),
             Self::Pack(key, position) => join(&[&Self::History(key, position).encode(), &[0]]),
             Self::Principal(tag, key, copy) => {
@@ -176,7 +179,7 @@ impl Index {
             .filter_block_partitioning_policy(PinningPolicy::new([false, is_partitioned]))
             .index_block_partitioning_policy(PinningPolicy::new([false, is_partitioned]))
             .open()
-            .map_err(convert_tree_error)?;
+            .map_err(|error| convert_tree_error(error, convert_read_error))?;
         sequence.set(tree.get_highest_persisted_seqno().unwrap_or(0) + 1);
         Ok(Self {
             generation,
@@ -321,6 +324,13 @@ impl Index {
         self.tree.rotate_memtable();
     }
 
+    /// Like [`Self::seal_memtable`], and records that the mutations cover the log up to `log_end`.
+    pub fn seal_checkpoint(&self, log_end: Address) {
+        let value = bifrost_record::encode(&log_end);
+        self.apply_mutations(vec![(Key::LogEnd.encode(), Some(value.into()))]);
+        self.seal_memtable();
+    }
+
     /// Makes the sealed memtables durable.
     pub fn flush_memtables(&self) -> Result<(), StoreError> {
         self.write_tables(|| {
@@ -393,15 +403,18 @@ impl Index {
                 }
             }
         }
-        self.check_result(result)
+        result.map_err(|error| self.record_error(convert_tree_error(error, convert_io_error)))
     }
 
     fn check_result<T>(&self, result: lsm_tree::Result<T>) -> Result<T, StoreError> {
-        result.map_err(convert_tree_error).inspect_err(|error| {
-            if matches!(error, StoreError::Corrupt(_)) {
-                self.is_corrupt.store(true, Ordering::Relaxed);
-            }
-        })
+        result.map_err(|error| self.record_error(convert_tree_error(error, convert_read_error)))
+    }
+
+    fn record_error(&self, error: StoreError) -> StoreError {
+        if matches!(error, StoreError::Corrupt(_)) {
+            self.is_corrupt.store(true, Ordering::Relaxed);
+        }
+        error
     }
 }
 
@@ -421,9 +434,12 @@ fn get_index_path(directory: &Path, generation: u64) -> PathBuf {
     directory.join(format!("{DIRECTORY_PREFIX}{generation}"))
 }
 
-fn convert_tree_error(error: lsm_tree::Error) -> StoreError {
+fn convert_tree_error(
+    error: lsm_tree::Error,
+    convert_io: fn(std::io::Error) -> StoreError,
+) -> StoreError {
     match error {
-        lsm_tree::Error::Io(error) => convert_io_error(error),
+        lsm_tree::Error::Io(error) => convert_io(error),
         error => StoreError::Corrupt(format!("invalid index: {error}")),
     }
 }
@@ -431,10 +447,10 @@ fn convert_tree_error(error: lsm_tree::Error) -> StoreError {
 /// lsm-tree 3.1 writes the number and the XXH3 hash of its list of tables to the file `current`,
 /// but does not compare that hash on opening.
 fn verify_manifest(path: &Path) -> Result<(), StoreError> {
-    let current = fs::read(path.join("current")).map_err(convert_io_error)?;
+    let current = fs::read(path.join("current")).map_err(convert_read_error)?;
     if let Some((number, rest)) = current.split_first_chunk() {
         let manifest = fs::read(path.join(format!("v{}", u64::from_le_bytes(*number))));
-        let hash = xxhash_rust::xxh3::xxh3_128(&manifest.map_err(convert_io_error)?);
+        let hash = xxhash_rust::xxh3::xxh3_128(&manifest.map_err(convert_read_error)?);
         if rest.starts_with(&hash.to_le_bytes()) {
             return Ok(());
         }

@@ -57,7 +57,7 @@ pub use version_scan::{VersionFilter, VersionScanner};
 pub use writer::{CommitTrigger, DiskStore, StoreHandle};
 
 /// The version of the disk format. A store of a later version is refused, and left unchanged.
-pub const STORE_FORMAT_VERSION: u32 = 4;
+pub const STORE_FORMAT_VERSION: u32 = 5;
 
 /// The budgets of a store.
 #[derive(Clone, Debug)]
@@ -115,6 +115,9 @@ pub fn open(
     shared.database.codec.set_dictionary(&dictionary);
     if format.is_outdated() {
         migration::migrate_store(&shared.database, format)?;
+    }
+    if let Err(error) = disk_marker::finish_format_replacement(directory) {
+        tracing::warn!(%error, "the upgrade file is not updated; the next start retries");
     }
     let handle = writer::start_threads(&shared, lock_file, Box::new(on_durable))
         .map_err(|source| OpenError::from_io(directory, source))?;

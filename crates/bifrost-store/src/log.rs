@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,8 +15,11 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::list_numbered_entries;
-use crate::error::{convert_decode_error, convert_io_error};
+use crate::error::{
+    convert_decode_error, convert_io_error, convert_read_error, is_unreadable_sector,
+};
 use crate::frame::Frame;
+use crate::wal::BLOCK_BYTES;
 
 const SEGMENT_PREFIX: &str = "log-";
 const HEADER_BYTES: usize = 9;
@@ -55,6 +59,8 @@ pub(crate) struct Scanner {
     end_offset: u64,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    /// Whether the scan has met an unreadable sector, whose frames count as invalid.
+    pub has_unreadable_sector: bool,
 }
 
 /// What a [`Scanner`] found next.
@@ -175,7 +181,16 @@ impl Log {
             address,
             buffer: Vec::new(),
             buffer_offset: address.offset,
+            has_unreadable_sector: false,
         })
+    }
+
+    /// Returns the size of the file of `segment`, or 0 if it is deleted.
+    pub fn get_segment_bytes(&self, segment: u64) -> Result<u64, StoreError> {
+        match fs::metadata(get_segment_path(&self.directory, segment)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            result => Ok(result.map_err(convert_io_error)?.len()),
+        }
     }
 
     pub fn delete_segment(&self, segment: u64) -> Result<(), StoreError> {
@@ -201,12 +216,35 @@ impl Log {
     }
 }
 
-/// An unreadable sector gives `EIO`. Like a checksum mismatch, it needs a new copy of the record.
-fn convert_read_error(error: std::io::Error) -> StoreError {
-    if rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO) {
-        return StoreError::Corrupt(error.to_string());
+/// Fills `buffer` from `offset`, with zeros for unreadable blocks. Returns whether there were none.
+pub(crate) fn read_available_blocks(
+    file: &File,
+    buffer: &mut [u8],
+    offset: u64,
+) -> io::Result<bool> {
+    let read_range = |range: &mut [u8], offset| {
+        let result = file.read_exact_at(range, offset);
+        #[cfg(test)]
+        let result = result.and_then(|()| tests::intercept_read(file, offset, range.len()));
+        match result {
+            Err(error) if is_unreadable_sector(&error) => {
+                range.fill(0);
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
+    };
+    if read_range(buffer, offset)? {
+        return Ok(true);
     }
-    convert_io_error(error)
+    let (mut start, mut is_complete) = (0, true);
+    while start < buffer.len() {
+        let block_offset = offset + start as u64;
+        let end = (start + BLOCK_BYTES - block_offset as usize % BLOCK_BYTES).min(buffer.len());
+        is_complete &= read_range(&mut buffer[start..end], block_offset)?;
+        start = end;
+    }
+    Ok(is_complete)
 }
 
 impl Scanner {
@@ -256,12 +294,18 @@ impl Scanner {
             let read_length = length.max(buffer_bytes).min(self.end_offset - offset);
             self.buffer.resize(read_length as usize, 0);
             self.buffer_offset = offset;
-            if let Err(error) = self.file.read_exact_at(&mut self.buffer, offset) {
-                self.buffer.clear();
-                return Err(StoreError::Io(error.to_string()));
+            match read_available_blocks(&self.file, &mut self.buffer, offset) {
+                Ok(is_complete) => self.has_unreadable_sector |= !is_complete,
+                Err(error) => {
+                    self.buffer.clear();
+                    return Err(StoreError::Io(error.to_string()));
+                }
             }
         }
         let start = (offset - self.buffer_offset) as usize;
         Ok(Some(&self.buffer[start..start + length as usize]))
     }
 }
+
+#[cfg(test)]
+mod tests;

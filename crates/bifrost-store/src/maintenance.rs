@@ -128,7 +128,7 @@ impl Maintenance<'_, '_> {
             Some(checkpoint) => checkpoint,
             None => {
                 let mut engine = shared.engine.lock();
-                index.seal_memtable();
+                index.seal_checkpoint(engine.totals.log_end);
                 engine.replay_bytes = 0;
                 self.needs_checkpoint = false;
                 Checkpoint {
@@ -203,6 +203,7 @@ impl Maintenance<'_, '_> {
             options,
             // This also removes the frames of a failed append.
             durable_end: engine.appender.prepare_append().map_err(convert_io_error)?,
+            has_lost_frames: false.into(),
         };
         let (index, checkpoint) = recovery.rebuild_index(Some(&database.get_index()))?;
         database.replace_index(index);

@@ -1,5 +1,6 @@
-//! Upgrades a store of format 2 or 3. Its frames and index entries are valid in format 4, which
-//! adds index entries for principals and for the retained edits of each video.
+//! Upgrades a store of format 2, 3 or 4, whose frames and index entries stay valid. Format 4 adds
+//! index entries for principals and for the retained edits of each video. Format 5 only adds kinds
+//! of frames, records and metadata.
 
 use bifrost_catalog::store::StoreError;
 use lsm_tree::Slice;
@@ -15,6 +16,13 @@ use crate::principals::list_frame_keys;
 /// Adds the entries, and only then raises the version in `format`. An interrupted migration leaves
 /// a store that both releases open.
 pub(crate) fn migrate_store(database: &Database, format: Format) -> Result<(), StoreError> {
+    if !format.has_principals() {
+        add_index_entries(database)?;
+    }
+    upgrade_format(&database.log.directory, format).map_err(convert_io_error)
+}
+
+fn add_index_entries(database: &Database) -> Result<(), StoreError> {
     tracing::info!("upgrading the store, which reads it once");
     let (log, index, community) = (&database.log, database.get_index(), &database.community);
     for segment in list_segments(&log.directory)? {
@@ -40,6 +48,5 @@ pub(crate) fn migrate_store(database: &Database, format: Format) -> Result<(), S
     index.seal_memtable();
     index.flush_memtables()?;
     // An earlier table has one filter that is too large for the cache, which every lookup would read.
-    index.merge_all_tables()?;
-    upgrade_format(&log.directory, format).map_err(convert_io_error)
+    index.merge_all_tables()
 }

@@ -1,5 +1,6 @@
 //! Opening a store: replaying the log since the last checkpoint, or rebuilding the index.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -10,9 +11,10 @@ use crate::StoreOptions;
 use crate::appender::Appender;
 use crate::database::Database;
 use crate::directory::Format;
+use crate::disk_marker::record_data_loss;
 use crate::engine::{Checkpoint, Engine};
 use crate::error::convert_io_error;
-use crate::frame::WinnerEntry;
+use crate::frame::{Frame, WinnerEntry};
 use crate::index::{Index, Key, get_key_suffix};
 use crate::log::{Address, Log, Scanned, list_segments};
 use crate::staging::Shared;
@@ -30,6 +32,8 @@ pub(crate) struct Recovery<'a> {
     pub options: &'a StoreOptions,
     /// Invalid bytes before this address are corruption. From it on, they are a torn tail.
     pub durable_end: Address,
+    /// Whether frames that were durable have been found missing or corrupt.
+    pub has_lost_frames: Cell<bool>,
 }
 
 /// How the frames' references to the index entries that they replace are treated.
@@ -56,6 +60,7 @@ pub(crate) fn recover_store(
         community: format.community,
         options: &options,
         durable_end: appender.end,
+        has_lost_frames: false.into(),
     };
     let mut previous_index = None;
     let mut replay_bytes = 0;
@@ -64,10 +69,20 @@ pub(crate) fn recover_store(
             recovery.durable_end = recovery.durable_end.max(checkpoint.totals.log_end);
         }
         let index = previous_index.insert(Index::open(directory, checkpoint.index_generation)?);
+        check_segments(&checkpoint, &segments)
+            .inspect_err(|_| recovery.has_lost_frames.set(true))?;
+        let indexed_end = index.get_entry::<Address>(Key::LogEnd)?;
+        if indexed_end.is_some_and(|end| end < checkpoint.totals.log_end) {
+            return Err(StoreError::Corrupt(
+                "the index is older than the checkpoint".into(),
+            ));
+        }
         checkpoint.delete_obsolete_files(&log, index)?;
-        check_segments(&checkpoint, &segments)?;
         let checkpoint_log_bytes = checkpoint.totals.sum_log_bytes();
         recovery.apply_log(index, &mut checkpoint, Mode::Replay)?;
+        if indexed_end > Some(checkpoint.totals.log_end) {
+            return Err(recovery.report_lost_frames("the index is newer than the log".into()));
+        }
         replay_bytes = checkpoint.totals.sum_log_bytes() - checkpoint_log_bytes;
         if checkpoint.lacks_checksum {
             checkpoint.totals.checksum = compute_checksum(index)?;
@@ -134,7 +149,10 @@ impl Recovery<'_> {
         if let Some(previous) = previous {
             self.keep_lost_winners(previous, &index, &mut checkpoint)?;
         }
-        index.seal_memtable();
+        if self.has_lost_frames.get() {
+            record_data_loss(&self.log.directory).map_err(convert_io_error)?;
+        }
+        index.seal_checkpoint(checkpoint.totals.log_end);
         checkpoint.write_file(self.log, &index)?;
         Ok((index, checkpoint))
     }
@@ -151,6 +169,9 @@ impl Recovery<'_> {
         for segment in
             segments.filter(|segment| (start.segment..=self.durable_end.segment).contains(segment))
         {
+            if mode == Mode::Replay && segment > start.segment {
+                self.check_segment_start(segment, checkpoint.totals.log_end)?;
+            }
             let mut scanner = self
                 .log
                 .scan_segment(start.max(Address { segment, offset: 0 }))?;
@@ -174,10 +195,47 @@ impl Recovery<'_> {
         }
         let log_end = &mut checkpoint.totals.log_end;
         if mode == Mode::Replay && self.durable_end.offset > 0 && *log_end < self.durable_end {
-            return Err(StoreError::Corrupt("the log is truncated".into()));
+            return Err(self.report_lost_frames("the log is truncated".into()));
         }
         *log_end = self.durable_end.max(*log_end);
         Ok(())
+    }
+
+    /// Fails unless `segment` is empty, or was started when the log ended at `log_end`.
+    fn check_segment_start(&self, segment: u64, log_end: Address) -> Result<(), StoreError> {
+        let mut scanner = self.log.scan_segment(Address { segment, offset: 0 })?;
+        let Some(Scanned::Frame(_, frame)) = scanner.read_next()? else {
+            return Ok(());
+        };
+        let Frame::SegmentStart {
+            previous_segment_bytes,
+        } = *frame
+        else {
+            return Err(StoreError::Corrupt(format!(
+                "log segment {segment} has an earlier format, which cannot exclude a gap before it"
+            )));
+        };
+        if (log_end.segment + 1, log_end.offset) != (segment, previous_segment_bytes) {
+            let message = format!("the log has a gap before segment {segment}");
+            return Err(self.report_lost_frames(message));
+        }
+        Ok(())
+    }
+
+    /// Returns whether all frames are valid from `address` to the next [`Frame::GroupEnd`].
+    fn is_group_complete(&self, address: Address) -> Result<bool, StoreError> {
+        let mut scanner = self.log.scan_segment(address)?;
+        while let Some(Scanned::Frame(_, frame)) = scanner.read_next()? {
+            if matches!(*frame, Frame::GroupEnd) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn report_lost_frames(&self, message: String) -> StoreError {
+        self.has_lost_frames.set(true);
+        StoreError::Corrupt(message)
     }
 
     /// Returns whether the scan continues.
@@ -188,15 +246,22 @@ impl Recovery<'_> {
         mode: Mode,
     ) -> Result<bool, StoreError> {
         match scanned {
-            // A complete frame past the durable end is kept, since the cause may be corruption of
-            // the write-ahead log.
+            // A complete frame or group past the durable end is kept, since the cause may be
+            // corruption of the write-ahead log.
             Some(Scanned::Frame(location, mut frame)) => {
+                if matches!(*frame, Frame::GroupStart)
+                    && location.address >= self.durable_end
+                    && !self.is_group_complete(location.address)?
+                {
+                    return Ok(false);
+                }
                 if mode == Mode::Rebuild {
                     transaction.resolve_frame(&mut frame)?;
                 }
                 transaction.apply_frame(&frame, location)?;
             }
             Some(Scanned::Invalid(location)) if location.address < self.durable_end => {
+                self.has_lost_frames.set(true);
                 if mode == Mode::Replay {
                     return Err(StoreError::Corrupt(format!(
                         "invalid frame at {location:?}"
@@ -227,10 +292,14 @@ impl Recovery<'_> {
         for (encoded_key, _) in entries {
             let key = VideoKey(u128::from_be_bytes(get_key_suffix(&encoded_key)));
             let rebuilt = index.get_entry::<WinnerEntry>(Key::Winner(key))?;
-            if let Ok(Some(lost)) = previous.get_entry::<WinnerEntry>(Key::Winner(key))
+            if let Ok(Some(mut lost)) = previous.get_entry::<WinnerEntry>(Key::Winner(key))
                 && rebuilt
                     .is_none_or(|rebuilt| rebuilt.version.to_version() < lost.version.to_version())
             {
+                if lost.location.address >= checkpoint.totals.log_end {
+                    // Later frames will have that address. No segment has the number 0.
+                    lost.location.address = Address::default();
+                }
                 self.run_transaction(index, checkpoint, |transaction| {
                     transaction.replace_winner(key, rebuilt, lost, 0);
                     Ok(())

@@ -38,6 +38,8 @@ pub(crate) struct StagedWrite {
     pub position: u64,
     pub write: Write,
     pub memory_bytes: usize,
+    /// Whether a commit may end after this write.
+    pub is_group_end: bool,
     /// What this write contributes to [`State::staged_fingerprints`].
     replacement: Option<Replacement>,
 }
@@ -69,6 +71,8 @@ pub(crate) struct State {
     pub durable_video_count: u64,
     pub staged_bytes: usize,
     pub staged_sequence: WriteSequence,
+    /// The end of the last complete group of writes.
+    group_end_sequence: WriteSequence,
     pub durable_sequence: WriteSequence,
     /// Whether new edits must wait until the cleaner has restored the history budget.
     pub is_over_budget: bool,
@@ -173,10 +177,24 @@ impl State {
             position,
             write,
             memory_bytes,
+            is_group_end: false,
             replacement,
         });
         self.staged_sequence.0 += 1;
         self.staged_sequence
+    }
+
+    /// Makes the writes since the previous call one atomic group, which may now be committed.
+    pub fn end_group(&mut self) {
+        self.group_end_sequence = self.staged_sequence;
+        if let Some(staged) = self.queue.back_mut() {
+            staged.is_group_end = true;
+        }
+    }
+
+    /// Returns the length of the prefix of `queue` that consists of complete groups.
+    pub fn count_committable_writes(&self) -> usize {
+        (self.group_end_sequence.0 - self.durable_sequence.0) as usize
     }
 
     /// Lists the staged writes of the edits of `key`, newest first.
@@ -193,6 +211,7 @@ impl State {
             write,
             memory_bytes,
             replacement,
+            ..
         } in self.queue.drain(..write_count)
         {
             self.staged_bytes -= memory_bytes;

@@ -69,6 +69,16 @@ impl Totals {
         }
     }
 
+    /// Counts all of `segment` as needed, so that the cleaner does not select it again.
+    pub fn mark_segment_live(&mut self, segment: u64) {
+        if let Some(usage) = self.segments.get_mut(&segment) {
+            *usage = SegmentUsage {
+                total_bytes: usage.total_bytes,
+                ..SegmentUsage::default()
+            };
+        }
+    }
+
     /// Counts a frame as history that was superseded in `epoch`.
     pub fn add_history(&mut self, location: Location, epoch: u64) {
         if let Some(history_bytes) = self.get_history_bytes(location, epoch) {

@@ -76,7 +76,10 @@ impl<'a> Transaction<'a> {
             Frame::Absence { key, previous, .. } => {
                 *previous = self.get_entry(Key::Winner(*key))?
             }
-            Frame::History { .. } => {}
+            Frame::History { .. }
+            | Frame::SegmentStart { .. }
+            | Frame::GroupStart
+            | Frame::GroupEnd => {}
             Frame::Pack { pack, previous, .. } => {
                 previous.clear();
                 for key in list_replaced_keys(&pack.unpack(&self.community)?) {
@@ -209,6 +212,9 @@ impl<'a> Transaction<'a> {
                 }
                 *previous
             }
+            // As garbage, it would make the cleaner copy its own segments endlessly.
+            Frame::SegmentStart { .. } => None,
+            Frame::GroupStart | Frame::GroupEnd => Some(location),
         };
         if let Some(garbage) = garbage {
             self.totals.add_garbage(garbage);

@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::directory::replace_file;
-use crate::log::Address;
+use crate::log::{Address, read_available_blocks};
 
 const FILE_NAME: &str = "wal";
 /// Holds about 90 typical commits between two syncs of the main log.
@@ -64,7 +64,7 @@ impl WriteAheadLog {
     pub fn read_entries(&self) -> io::Result<Vec<(Address, Vec<u8>)>> {
         let mut storage = Vec::new();
         let content = allocate_aligned(&mut storage, FILE_BYTES);
-        self.file.read_exact_at(content, 0)?;
+        read_available_blocks(&self.file, content, 0)?;
         let offsets = (0..FILE_BYTES).step_by(SECTOR_BYTES);
         let entries = offsets.filter_map(|offset| self.parse_entry(&content[offset..]));
         Ok(entries

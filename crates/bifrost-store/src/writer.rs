@@ -21,7 +21,8 @@ use crate::maintenance::run_maintenance;
 use crate::staging::{Shared, StagedWinner, StagedWrite, State};
 use crate::totals::Replacement;
 
-/// Limit on the staged size of one commit: about 2,000 edits, which amortize its two syncs.
+/// A commit ends with the group that reaches this staged size: about 2,000 edits, which amortize
+/// its two syncs.
 const MAX_COMMIT_BYTES: u64 = 6 << 20;
 /// The writes whose compression, about 1 ms, repays starting a thread.
 const MIN_WRITES_PER_THREAD: usize = 64;
@@ -37,8 +38,8 @@ type DurableCallback = Box<dyn FnMut(WriteSequence) + Send>;
 /// The protocol's write side of the store.
 pub struct DiskStore {
     shared: Arc<Shared>,
-    /// Up to this many queued writes wait for a [`CommitTrigger`].
-    max_deferred_writes: usize,
+    /// Whether writes wait for a [`CommitTrigger`]. Otherwise each write is a group of its own.
+    is_deferred: bool,
 }
 
 /// Starts the commits that [`DiskStore::defer_commits`] holds back.
@@ -57,14 +58,14 @@ impl DiskStore {
     pub(crate) fn new(shared: &Arc<Shared>) -> Self {
         Self {
             shared: shared.clone(),
-            max_deferred_writes: 0,
+            is_deferred: false,
         }
     }
 
-    /// Lets the caller finish urgent work after a write: the woken writer thread can take its core.
-    /// From now on, a few writes become durable only after [`CommitTrigger::start_commit`].
+    /// From now on, writes become durable only after [`CommitTrigger::start_commit`]. Those between
+    /// two such calls are one atomic group: a crash keeps all of them or none.
     pub fn defer_commits(&mut self) -> CommitTrigger {
-        self.max_deferred_writes = MIN_WRITES_PER_THREAD;
+        self.is_deferred = true;
         CommitTrigger {
             shared: self.shared.clone(),
         }
@@ -72,9 +73,12 @@ impl DiskStore {
 }
 
 impl CommitTrigger {
-    /// Wakes the writer thread if any write is queued.
+    /// Ends the current group of writes, and wakes the writer thread if any write is queued.
     pub fn start_commit(&self) {
-        if !self.shared.state.lock().queue.is_empty() {
+        let mut state = self.shared.state.lock();
+        state.end_group();
+        if !state.queue.is_empty() {
+            drop(state);
             self.shared.write_staged.notify_one();
         }
     }
@@ -95,7 +99,8 @@ impl Store for DiskStore {
         });
         let mut state = self.shared.state.lock();
         let sequence = state.stage_write(write, replacement);
-        if state.queue.len() > self.max_deferred_writes {
+        if !self.is_deferred {
+            state.end_group();
             self.shared.write_staged.notify_one();
         }
         sequence
@@ -133,6 +138,23 @@ impl StoreHandle {
             pending_write_count: sequence.0 - state.durable_sequence.0,
             cause: cause.unwrap_or_else(|| format!("the timeout of {timeout:?} expired")),
         })
+    }
+
+    /// Returns whether a read has found the index corrupt since the store was opened. If so, it
+    /// first blocks until the index is rebuilt, or until an attempt to rebuild it has failed.
+    pub fn wait_for_index_rebuild(&self) -> bool {
+        let shared = &self.shared;
+        let get_error_count = || shared.state.lock().metrics.maintenance_error_count;
+        let error_count = get_error_count();
+        while shared.database.get_index().is_corrupt() {
+            if get_error_count() > error_count {
+                return true;
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
+        // A rebuild holds this lock until it has been counted.
+        let _engine = shared.engine.lock();
+        shared.state.lock().metrics.index_rebuild_count > 0
     }
 
     /// Flushes for at most `timeout`, stops the writer thread and releases the lock.
@@ -240,22 +262,24 @@ fn commit_until_durable(
 fn wait_for_writes(shared: &Shared) -> Option<Vec<StagedWrite>> {
     let mut state = shared.state.lock();
     (shared.write_staged).wait_while(&mut state, |state| {
-        state.queue.is_empty() && !state.is_closing
+        state.count_committable_writes() == 0 && !state.is_closing
     });
     (!state.is_closing).then(|| select_writes(shared, &state, 0))
 }
 
-/// Returns as many writes from `first_index` of the queue as fit in one commit.
+/// Returns as many whole groups from `first_index` of the queue as fit in one commit.
 fn select_writes(shared: &Shared, state: &State, first_index: usize) -> Vec<StagedWrite> {
     let mut remaining_bytes = MAX_COMMIT_BYTES.min(shared.options.get_segment_bytes());
+    let mut is_inside_group = false;
     let fits_in_commit = |staged: &&StagedWrite| {
-        let has_space = remaining_bytes > 0;
+        let has_space = remaining_bytes > 0 || is_inside_group;
+        is_inside_group = !staged.is_group_end;
         remaining_bytes = remaining_bytes.saturating_sub(staged.memory_bytes as u64);
         has_space
     };
     state
         .queue
-        .range(first_index..)
+        .range(first_index..state.count_committable_writes())
         .take_while(fits_in_commit)
         .cloned()
         .collect()
@@ -312,8 +336,15 @@ fn commit_frames(
 ) -> Result<(), StoreError> {
     let mut engine = lock_engine(shared)?;
     let replacements = engine.commit_batch(&shared.database, &shared.options, |batch| {
+        let needs_group_frames = writes.iter().any(|staged| !staged.is_group_end);
+        if needs_group_frames {
+            batch.append_frame(&mut Frame::GroupStart)?;
+        }
         for (staged, frame) in writes.iter().zip(frames) {
             append_write(&shared.database, batch, staged, frame)?;
+        }
+        if needs_group_frames {
+            batch.append_frame(&mut Frame::GroupEnd)?;
         }
         Ok(())
     })?;

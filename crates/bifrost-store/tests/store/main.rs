@@ -1,7 +1,9 @@
 //! Tests of the store through its public interface, against an in-memory model.
 
+mod atomic_groups;
 mod corruption;
 mod crash;
+mod damaged_files;
 mod dictionary;
 mod formats;
 mod full_disk;

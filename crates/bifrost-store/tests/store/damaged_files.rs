@@ -1,0 +1,107 @@
+//! Files that are truncated, deleted, or replaced with an older copy.
+
+use std::fs;
+use std::path::Path;
+
+use bifrost_catalog::store::{CatalogChecksum, Store};
+use bifrost_store::{OpenedStore, read_disk_marker};
+
+use crate::model::{ALL_KEYS, Model};
+use crate::{TIMEOUT, copy_store, flip_bit, list_files, list_segments, open_store};
+
+/// Gives 128 KiB segments, and evicts none of the history of these tests.
+const BUDGET_BYTES: u64 = 4 << 20;
+
+fn extend_store(directory: &Path, model: &mut Model, write_count: usize) {
+    let mut opened = open_store(directory, BUDGET_BYTES);
+    model.commit_writes(&mut opened, write_count);
+    opened.handle.close(TIMEOUT).unwrap();
+}
+
+/// Copies the files of `backup` whose relative path starts with one of `prefixes`, and deletes none.
+fn restore_files(backup: &Path, directory: &Path, prefixes: &[&str]) {
+    for path in list_files(backup) {
+        let name = path.strip_prefix(backup).unwrap().to_str().unwrap();
+        if prefixes.iter().any(|prefix| name.starts_with(prefix)) {
+            fs::copy(&path, directory.join(name)).unwrap();
+        }
+    }
+}
+
+fn assert_totals_match_winners(opened: &OpenedStore) {
+    let reader = opened.store.get_reader();
+    let winners = reader.list_winners(ALL_KEYS, usize::MAX).unwrap();
+    let (fingerprint, checksum) = reader.get_checksum();
+    assert_eq!(fingerprint.count, winners.len() as u64);
+    assert!(checksum == CatalogChecksum::from_iter(winners.iter().map(|winner| winner.short_id)));
+}
+
+#[test]
+fn restore_in_place_beside_later_segments_gives_correct_totals() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(1, 100));
+    extend_store(directory.path(), &mut model, 20);
+    let backup = copy_store(directory.path());
+    while list_segments(directory.path()).len() < 3 {
+        extend_store(directory.path(), &mut model, 200);
+    }
+    restore_files(backup.path(), directory.path(), &[""]);
+    for _ in 0..2 {
+        assert_totals_match_winners(&open_store(directory.path(), BUDGET_BYTES));
+    }
+}
+
+#[test]
+fn older_copy_of_a_derived_file_loses_nothing() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(2, 100));
+    extend_store(directory.path(), &mut model, 100);
+    let backup = copy_store(directory.path());
+    extend_store(directory.path(), &mut model, 900);
+    for prefix in ["index-", "checkpoint", "wal"] {
+        let copy = copy_store(directory.path());
+        restore_files(backup.path(), copy.path(), &[prefix]);
+        model.assert_durable_reads(&open_store(copy.path(), BUDGET_BYTES));
+    }
+}
+
+#[test]
+fn truncated_index_table_is_rebuilt() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(3, 50));
+    extend_store(directory.path(), &mut model, 100);
+    for length in [0, 20] {
+        let copy = copy_store(directory.path());
+        for path in list_files(&copy.path().join("index-0/tables")) {
+            fs::write(&path, &fs::read(&path).unwrap()[..length]).unwrap();
+        }
+        model.assert_durable_reads(&open_store(copy.path(), BUDGET_BYTES));
+    }
+}
+
+#[test]
+fn truncated_file_with_an_intact_first_copy_is_read() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(4, 50));
+    extend_store(directory.path(), &mut model, 100);
+    for name in ["format", "dictionary"] {
+        let path = directory.path().join(name);
+        let bytes = fs::read(&path).unwrap();
+        for length in [bytes.len() - 1, bytes.len() / 2] {
+            fs::write(&path, &bytes[..length]).unwrap();
+            model.assert_durable_reads(&open_store(directory.path(), BUDGET_BYTES));
+        }
+    }
+}
+
+#[test]
+fn rebuild_changes_the_disk_marker_only_if_frames_are_lost() {
+    let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new(5, 100));
+    let path = directory.path();
+    extend_store(path, &mut model, 1500);
+    let rebuild_index = || {
+        fs::remove_file(path.join("checkpoint")).unwrap();
+        assert_totals_match_winners(&open_store(path, BUDGET_BYTES));
+        read_disk_marker(path)
+    };
+    let marker = read_disk_marker(path);
+    assert_eq!(rebuild_index(), marker);
+    flip_bit(&list_segments(path)[0], 100, 0);
+    assert_ne!(rebuild_index(), marker);
+}
