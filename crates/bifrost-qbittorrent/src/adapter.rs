@@ -25,6 +25,9 @@ const LIST_INTERVAL: Duration = Duration::from_secs(1);
 /// With many active torrents, polls take at most one part in this many of qBittorrent's time.
 const POLL_DUTY_DIVISOR: u32 = 10;
 
+/// Limit on the delay that [`POLL_DUTY_DIVISOR`] causes.
+const MAX_POLL_DELAY: Duration = Duration::from_secs(3);
+
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Each batch costs a disk write, so bytes are collected for this long.
@@ -118,6 +121,7 @@ struct Adapter {
 impl Adapter {
     fn run(mut self) -> Result<(), NodeStopped> {
         let mut logged_at = Instant::now();
+        let mut previous_duration = Duration::ZERO;
         loop {
             let started_at = Instant::now();
             let result = self.poll_client();
@@ -129,13 +133,14 @@ impl Adapter {
             let (state, delay) = match result {
                 Ok(()) => (
                     AdapterState::Connected,
-                    POLL_INTERVAL.max(poll_duration * POLL_DUTY_DIVISOR),
+                    compute_poll_delay(poll_duration, previous_duration),
                 ),
                 Err(ClientError::CredentialsRefused | ClientError::CredentialsMissing) => {
                     (AdapterState::LoginFailed, Duration::ZERO)
                 }
                 Err(_) => (AdapterState::Retrying, RETRY_INTERVAL),
             };
+            previous_duration = poll_duration;
             if logged_at.elapsed() >= LOG_INTERVAL || state == AdapterState::LoginFailed {
                 self.log_transfers()?;
                 logged_at = started_at;
@@ -223,6 +228,11 @@ impl Adapter {
     }
 }
 
+/// Returns the delay after a poll. One slow poll shows a stall, not the cost of polling.
+fn compute_poll_delay(poll_duration: Duration, previous_duration: Duration) -> Duration {
+    (poll_duration.min(previous_duration) * POLL_DUTY_DIVISOR).clamp(POLL_INTERVAL, MAX_POLL_DELAY)
+}
+
 /// Returns the source address of packets from `listen_address` to `remote_ip`. It sends none.
 fn find_local_ip(listen_address: SocketAddr, remote_ip: IpAddr) -> io::Result<IpAddr> {
     let destination_ip = match (listen_address, remote_ip) {
@@ -232,4 +242,18 @@ fn find_local_ip(listen_address: SocketAddr, remote_ip: IpAddr) -> io::Result<Ip
     let socket = UdpSocket::bind((listen_address.ip(), 0))?;
     socket.connect((destination_ip, listen_address.port()))?;
     Ok(socket.local_addr()?.ip().to_canonical())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_replies_do_not_suspend_polling() {
+        let [fast, costly, stalled] = [2, 100, 15_000].map(Duration::from_millis);
+        assert_eq!(compute_poll_delay(stalled, fast), POLL_INTERVAL);
+        assert_eq!(compute_poll_delay(fast, stalled), POLL_INTERVAL);
+        assert_eq!(compute_poll_delay(stalled, stalled), MAX_POLL_DELAY);
+        assert_eq!(compute_poll_delay(costly, costly), Duration::from_secs(1));
+    }
 }

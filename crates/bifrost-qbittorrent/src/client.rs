@@ -68,6 +68,10 @@ pub(crate) struct ServerState {
 pub(crate) struct TorrentChange {
     pub num_seeds: Option<i64>,
     pub num_leechs: Option<i64>,
+    /// The totals since the torrent was added.
+    pub uploaded: Option<u64>,
+    pub downloaded: Option<u64>,
+    /// Resuming the torrent resets these, but not the counters of its addresses.
     pub uploaded_session: Option<u64>,
     pub downloaded_session: Option<u64>,
     /// The bytes of the selected files that the client has.

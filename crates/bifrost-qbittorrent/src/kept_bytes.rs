@@ -2,7 +2,8 @@
 //!
 //! A connection's counter includes unrequested, duplicate and corrupt blocks. Only the torrent's
 //! counters show how many were discarded, not whose. So each recent sender loses that amount, and
-//! what remains is a lower bound for each of them.
+//! what remains is a lower bound for each of them. A connection's counter can show bytes long after
+//! they were discarded, so an increment also loses what was discarded before it was read.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
@@ -19,9 +20,27 @@ pub(crate) struct KeptBytes {
     /// The growth of the completed bytes that no sender has been given.
     unassigned_bytes: u64,
     completion_lead_bytes: i128,
+    total_discarded_bytes: u64,
+    /// For each sender of the last reading, the bytes discarded since beyond its held increments.
+    uncharged_bytes: BTreeMap<IpAddr, u64>,
 }
 
 impl KeptBytes {
+    /// Returns how much of the next increment of `sender` may have been discarded already. The
+    /// restored counter of a new connection can include bytes from any earlier time.
+    pub fn get_uncharged_bytes(&self, sender: IpAddr, is_new_connection: bool) -> u64 {
+        let recent_bytes = self
+            .uncharged_bytes
+            .get(&sender)
+            .filter(|_| !is_new_connection);
+        recent_bytes.copied().unwrap_or(self.total_discarded_bytes)
+    }
+
+    /// Records that the increments of all connected `senders` are held.
+    pub fn finish_reading(&mut self, senders: impl Iterator<Item = IpAddr>) {
+        self.uncharged_bytes = senders.map(|sender| (sender, 0)).collect();
+    }
+
     pub fn hold_increment(&mut self, sender: IpAddr, bytes: u64, release_at: Instant) {
         if bytes > 0 {
             (self.held_increments.entry(sender).or_default()).push_back((release_at, bytes));
@@ -38,6 +57,14 @@ impl KeptBytes {
         self.completion_lead_bytes =
             balance_bytes.clamp(0, MAX_COMPLETION_LEAD_BYTES.min(received_bytes.into()));
         let discarded_bytes = (-balance_bytes).clamp(0, u64::MAX.into()) as u64;
+        self.total_discarded_bytes = self.total_discarded_bytes.saturating_add(discarded_bytes);
+        for (sender, uncharged_bytes) in &mut self.uncharged_bytes {
+            let increments = self.held_increments.get(sender).into_iter().flatten();
+            let excess_bytes = increments.fold(discarded_bytes, |rest, (_, bytes)| {
+                rest.saturating_sub(*bytes)
+            });
+            *uncharged_bytes = uncharged_bytes.saturating_add(excess_bytes);
+        }
         for increments in self.held_increments.values_mut() {
             let mut remaining_bytes = discarded_bytes;
             for (_, bytes) in increments {

@@ -55,14 +55,25 @@ impl Bytes {
 /// The hash of a torrent, and the address of a partner in it.
 pub(crate) type ConnectionId = (String, IpAddr);
 
+/// What the counters of a new connection may include.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum History {
+    /// Bytes from before the first poll, which an earlier run may have counted.
+    #[default]
+    Partial,
+    /// The first poll showed no traded byte. A list from this time on is recent enough to confirm it.
+    Unconfirmed(Instant),
+    /// Nothing above `peak_readings` has been counted.
+    Full,
+}
+
 #[derive(Default)]
 struct Torrent {
     /// The connections of the previous poll.
     connections: BTreeMap<SocketAddr, Bytes>,
     /// The highest counters read for each address.
     peak_readings: BTreeMap<IpAddr, Bytes>,
-    /// Whether an address that is absent from `peak_readings` has never been counted.
-    has_full_history: bool,
+    history: History,
     seed_count: i64,
     leecher_count: i64,
     /// `None` until the client has sent a state.
@@ -97,13 +108,25 @@ impl Meter {
         for hash in &changes.torrents_removed {
             self.torrents.remove(hash);
         }
+        let refreshed_at = self.compute_refresh_time(now);
         for (hash, change) in changes.torrents {
+            let counters = [
+                change.uploaded,
+                change.downloaded,
+                change.uploaded_session,
+                change.downloaded_session,
+            ];
             let torrent = self.torrents.entry(hash).or_insert_with(|| Torrent {
-                // An earlier run may have counted any torrent that had traded before the first poll.
-                has_full_history: self.has_polled
-                    || [change.uploaded_session, change.downloaded_session] == [Some(0); 2],
+                history: match self.has_polled {
+                    true => History::Full,
+                    false if counters == [Some(0); 4] => History::Unconfirmed(refreshed_at),
+                    false => History::Partial,
+                },
                 ..Torrent::default()
             });
+            if torrent.history != History::Full && counters.iter().any(|&bytes| bytes > Some(0)) {
+                torrent.history = History::Partial;
+            }
             torrent.seed_count = change.num_seeds.unwrap_or(torrent.seed_count);
             torrent.leecher_count = change.num_leechs.unwrap_or(torrent.leecher_count);
             let old_bytes = torrent.session_bytes;
@@ -136,6 +159,9 @@ impl Meter {
         }
         self.has_polled = true;
         for (hash, torrent) in &mut self.torrents {
+            if matches!(torrent.history, History::Unconfirmed(time) if time <= now) {
+                torrent.history = History::Full;
+            }
             for (ip, downloaded_bytes) in torrent.kept_bytes.release_increments(now) {
                 let increment = Bytes {
                     uploaded_bytes: 0,
@@ -176,31 +202,28 @@ impl Meter {
         connections: BTreeMap<SocketAddr, Bytes>,
         now: Instant,
     ) {
+        let release_at = self.compute_refresh_time(now);
         let Some(torrent) = self.torrents.get_mut(hash) else {
             return;
         };
-        let release_at =
-            now + self.refresh_interval.unwrap_or(DEFAULT_REFRESH_INTERVAL) + REFRESH_MARGIN;
         if torrent.peak_readings.len() > MAX_ADDRESSES_PER_TORRENT {
             torrent.peak_readings.clear();
-            torrent.has_full_history = false;
+            torrent.history = History::Partial;
         }
         for (address, &reading) in &connections {
-            let unknown_peak = if torrent.has_full_history {
-                Bytes::default()
-            } else {
-                reading
-            };
-            let peak = torrent
-                .peak_readings
-                .entry(address.ip())
-                .or_insert(unknown_peak);
-            let baseline = torrent.connections.get(address).copied().unwrap_or(*peak);
+            let peak = torrent.peak_readings.entry(address.ip()).or_default();
+            let previous_reading = torrent.connections.get(address).copied();
+            let baseline = previous_reading.unwrap_or(match torrent.history {
+                History::Full => *peak,
+                History::Partial | History::Unconfirmed(_) => reading,
+            });
             *peak = peak.combine(reading, u64::max);
             let increment = reading.saturating_sub(baseline);
-            torrent
-                .kept_bytes
-                .hold_increment(address.ip(), increment.downloaded_bytes, release_at);
+            let kept_bytes = &mut torrent.kept_bytes;
+            let discarded_bytes =
+                kept_bytes.get_uncharged_bytes(address.ip(), previous_reading.is_none());
+            let downloaded_bytes = increment.downloaded_bytes.saturating_sub(discarded_bytes);
+            kept_bytes.hold_increment(address.ip(), downloaded_bytes, release_at);
             if increment.uploaded_bytes > 0 {
                 let upload = Bytes {
                     downloaded_bytes: 0,
@@ -210,7 +233,15 @@ impl Meter {
                     .push(((hash.to_owned(), address.ip()), upload));
             }
         }
+        torrent
+            .kept_bytes
+            .finish_reading(connections.keys().map(SocketAddr::ip));
         (torrent.connections, torrent.read_at) = (connections, Some(now));
+    }
+
+    /// Returns the time from which the list of torrents includes all bytes up to `now`.
+    fn compute_refresh_time(&self, now: Instant) -> Instant {
+        now + self.refresh_interval.unwrap_or(DEFAULT_REFRESH_INTERVAL) + REFRESH_MARGIN
     }
 
     /// Returns the uploaded and the kept bytes that no earlier call has returned.
@@ -230,6 +261,9 @@ impl Meter {
         self.total_bytes.saturating_sub(self.observed_bytes)
     }
 }
+
+#[cfg(test)]
+mod reconnection_tests;
 
 #[cfg(test)]
 mod tests {

@@ -1,0 +1,118 @@
+//! Counters that libtorrent restores when an address reconnects.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+const HASH: &str = "hash";
+const MEGABYTE: u64 = 1_000_000;
+
+struct Fixture {
+    meter: Meter,
+    now: Instant,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self {
+            meter: Meter::default(),
+            now: Instant::now(),
+        }
+    }
+
+    /// Returns a meter that saw a download being added.
+    fn with_download() -> Self {
+        let mut fixture = Self::new();
+        (fixture.meter).update_torrents(TorrentChanges::default(), fixture.now);
+        fixture.list_torrent(json!({ "state": "downloading" }));
+        fixture
+    }
+
+    /// Advances the time by a second, and lists the changed `fields`.
+    fn list_torrent(&mut self, fields: Value) {
+        self.now += Duration::from_secs(1);
+        let changes = serde_json::from_value(json!({ "torrents": { HASH: fields } })).unwrap();
+        self.meter.update_torrents(changes, self.now);
+    }
+
+    fn wait_for_refresh(&mut self) {
+        (0..4).for_each(|_| self.list_torrent(json!({})));
+    }
+
+    /// Each connection is `(last byte of the IP address, port, uploaded MB, downloaded MB)`.
+    fn read_connections(&mut self, connections: &[(u8, u16, u64, u64)]) {
+        let readings = connections
+            .iter()
+            .map(|&(host, port, uploaded, downloaded)| {
+                let bytes = Bytes {
+                    uploaded_bytes: uploaded * MEGABYTE,
+                    downloaded_bytes: downloaded * MEGABYTE,
+                };
+                (([127, 0, 0, host], port).into(), bytes)
+            });
+        (self.meter).update_connections(HASH, readings.collect(), self.now);
+    }
+
+    fn sum_increments(&self, host: u8) -> Bytes {
+        (self.meter.increments.iter())
+            .filter(|((_, ip), _)| *ip == IpAddr::from([127, 0, 0, host]))
+            .fold(Bytes::default(), |sum, (_, bytes)| {
+                sum.saturating_add(*bytes)
+            })
+    }
+}
+
+fn make_resumed_torrent(uploaded_bytes: u64) -> Value {
+    json!({ "uploaded_session": 0, "downloaded_session": 0, "uploaded": uploaded_bytes, "downloaded": 0 })
+}
+
+#[test]
+fn first_reading_counts_only_if_the_torrent_never_traded_before_the_start() {
+    for (earlier_megabytes, expected_megabytes) in [(200, 90), (0, 100)] {
+        let mut fixture = Fixture::new();
+        fixture.list_torrent(make_resumed_torrent(earlier_megabytes * MEGABYTE));
+        fixture.wait_for_refresh();
+        fixture.read_connections(&[(2, 1, earlier_megabytes + 10, 0)]);
+        fixture.read_connections(&[(2, 1, earlier_megabytes + 100, 0)]);
+        let counted_bytes = fixture.sum_increments(2).uploaded_bytes;
+        assert_eq!(counted_bytes, expected_megabytes * MEGABYTE);
+    }
+}
+
+#[test]
+fn upload_that_the_first_list_does_not_show_yet_is_not_counted() {
+    let mut fixture = Fixture::new();
+    fixture.list_torrent(make_resumed_torrent(0));
+    fixture.read_connections(&[(2, 1, 50, 0)]);
+    assert_eq!(fixture.sum_increments(2), Bytes::default());
+}
+
+#[test]
+fn second_connection_of_an_address_counts_nothing_from_before_the_start() {
+    let mut fixture = Fixture::new();
+    fixture.list_torrent(json!({ "uploaded_session": 60 * MEGABYTE }));
+    fixture.read_connections(&[(2, 1, 10, 0), (2, 2, 50, 0)]);
+    assert_eq!(fixture.sum_increments(2), Bytes::default());
+}
+
+#[test]
+fn bytes_that_were_discarded_before_their_reading_earn_no_credit() {
+    // The sender of the discarded bytes is unseen, or is seen on the same port or on another.
+    for seen_port in [None, Some(1), Some(2)] {
+        let mut fixture = Fixture::with_download();
+        let mut connections = vec![(3, 1, 0, 20)];
+        connections.extend(seen_port.map(|port| (2, port, 0, 0)));
+        fixture.read_connections(&connections);
+        fixture.list_torrent(
+            json!({ "downloaded_session": 36 * MEGABYTE, "completed": 20 * MEGABYTE }),
+        );
+        fixture.wait_for_refresh();
+        fixture.read_connections(&[(2, 1, 0, 16), (3, 1, 0, 50)]);
+        fixture.list_torrent(
+            json!({ "downloaded_session": 66 * MEGABYTE, "completed": 50 * MEGABYTE }),
+        );
+        fixture.wait_for_refresh();
+        assert_eq!(fixture.sum_increments(2).downloaded_bytes, 0);
+        assert_eq!(fixture.sum_increments(3).downloaded_bytes, 34 * MEGABYTE);
+    }
+}
