@@ -70,8 +70,6 @@ pub(crate) struct LocalStatus {
     pub is_first_pull_pending: bool,
     /// Whether the peer has pulled all that its neighbors offer, and needs other ones to become ready.
     pub lacks_partners: bool,
-    /// The id of the stored transfer log, while no report includes any byte of it.
-    pub unpublished_log_id: Option<PeerId>,
     /// The time at which a member's last report of an attack expires.
     pub attack_reported_until: Instant,
     /// The refusals of this peer's requests for endorsement.

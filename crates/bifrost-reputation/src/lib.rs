@@ -25,14 +25,16 @@ mod report;
 mod reputation;
 mod row;
 mod row_filter;
+mod runs;
 mod verdict;
 
 pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT};
 pub use counters::Counters;
 pub use delta::{ReportDelta, ReportDigest};
 pub use log::{MAX_TOTAL_BYTES, Transfer, TransferError, TransferLog};
-pub use report::{
-    CLIENT_TOTALS_ID, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport, make_log_id,
-};
+pub use report::{CLIENT_TOTALS_ID, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport};
 pub use reputation::{DEFAULT_MEMORY_BUDGET_BYTES, Reputation};
-pub use verdict::{FAIR_BACKING_BYTES, Judgement, NeighborPoll, Reason, Verdict, Votes};
+pub use runs::RunList;
+pub use verdict::{
+    FAIR_BACKING_BYTES, Judgement, NeighborPoll, Reason, Verdict, Votes, has_low_ratio,
+};

@@ -1,18 +1,24 @@
 //! The first-hand transfer log.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bifrost_record::PeerId;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::report::{MAX_LOG_ID_COUNT, is_log_id};
+use crate::runs::{Run, RunList, is_log_id, make_log_id, parse_log_id};
 use crate::{
     CLIENT_TOTALS_ID, Counters, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport,
 };
 
 /// The limit of each total counter (1 EiB). It keeps every sum of flows within a `u64`.
 pub const MAX_TOTAL_BYTES: u64 = 1 << 60;
+
+/// Limit on the runs that a log remembers. Older ones merge with a report by maxima.
+const MAX_RUN_COUNT: usize = 64;
+
+/// Limit on the increments of earlier runs (0.9 MB), beyond one for each partner.
+const MAX_RUN_PAIR_COUNT: usize = 16_384;
 
 /// An increment of the bytes traded with one partner, as this peer saw them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,31 +55,19 @@ pub enum TransferError {
 pub struct TransferLog {
     owner: PeerId,
     run_id: u32,
-    /// Whether a report of another run has raised this log.
-    has_recovered: bool,
-    entries: BTreeMap<PeerId, Entry>,
+    /// See [`Run::sequence`].
+    sequence: u32,
+    /// Whether this run has signed a report.
+    pub(crate) is_run_published: bool,
+    entries: BTreeMap<PeerId, Counters>,
     /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
-    totals: Entry,
-    client_totals: Entry,
-    /// The logs whose bytes this one includes. See [`crate::make_log_id`].
-    log_ids: BTreeSet<PeerId>,
-    /// The log that [`Entry::unpublished`] belongs to.
-    unpublished_id: Option<PeerId>,
-}
-
-/// Counters, split at the start of this process so that recovery counts no byte twice.
-#[derive(Clone, Copy, Debug, Default)]
-struct Entry {
-    earlier_runs: Counters,
-    /// Stored bytes that no report includes, unless the store is a restored backup.
-    unpublished: Counters,
-    current_run: Counters,
-}
-
-impl Entry {
-    fn get_counters(&self) -> Counters {
-        (self.earlier_runs.saturating_add(self.unpublished)).saturating_add(self.current_run)
-    }
+    totals: Counters,
+    client_totals: Counters,
+    runs: RunList,
+    /// What this run has added to `entries` and `client_totals`.
+    current_run: BTreeMap<PeerId, Counters>,
+    /// The same for the latest earlier runs on this disk, by run id.
+    earlier_runs: BTreeMap<u32, Vec<Pair>>,
 }
 
 impl Transfer {
@@ -97,35 +91,93 @@ impl TransferLog {
         let mut log = Self {
             owner,
             run_id,
-            has_recovered: false,
+            sequence: 1,
+            is_run_published: false,
             entries: BTreeMap::new(),
-            totals: Entry::default(),
-            client_totals: Entry::default(),
-            log_ids: BTreeSet::new(),
-            unpublished_id: None,
+            totals: Counters::default(),
+            client_totals: Counters::default(),
+            runs: RunList::default(),
+            current_run: BTreeMap::new(),
+            earlier_runs: BTreeMap::new(),
         };
-        log.merge_earlier_run(pairs, totals);
+        let (log_ids, pairs): (Vec<_>, Vec<_>) =
+            pairs.into_iter().partition(|pair| is_log_id(&pair.partner));
+        // Releases before 0.5.0 stored their log ids as partners.
+        for (run_id, _) in log_ids
+            .iter()
+            .filter_map(|pair| parse_log_id(&pair.partner))
+        {
+            log.runs.merge_run(run_id, Run::default());
+        }
+        log.raise_counters(
+            pairs.iter().map(|pair| (pair.partner, pair.counters)),
+            totals,
+        );
         log
     }
 
-    /// Builds the log `log_id` from `pairs` that were stored before its first report. They stay on
-    /// top of a recovered report, unless that lists `log_id`.
-    pub fn from_unpublished(owner: PeerId, run_id: u32, log_id: PeerId, pairs: Vec<Pair>) -> Self {
-        let mut log = Self::new(owner, run_id, pairs, Counters::default());
-        for entry in log.iter_entries_mut() {
-            entry.unpublished = std::mem::take(&mut entry.earlier_runs);
+    /// Adds the stored `runs` and their `increments`, by log id and partner, to a new log. Returns
+    /// the log ids whose increments are no longer needed.
+    pub fn load_runs(
+        &mut self,
+        runs: &RunList,
+        increments: &BTreeMap<PeerId, Vec<Pair>>,
+        unix_seconds: u32,
+    ) -> Vec<PeerId> {
+        self.merge_runs(runs);
+        // A run whose sequence number was raised is stored under several log ids, in ascending order.
+        let mut counters_by_run = BTreeMap::<u32, BTreeMap<_, _>>::new();
+        for (log_id, pairs) in increments {
+            if let Some((run_id, sequence)) = parse_log_id(log_id) {
+                let counters = counters_by_run.entry(run_id).or_default();
+                counters.extend(pairs.iter().map(|pair| (pair.partner, pair.counters)));
+                let byte_count =
+                    ReportVersion::from(counters.values().copied().sum::<Counters>()).0;
+                self.runs.merge_run(
+                    run_id,
+                    Run {
+                        sequence,
+                        byte_count,
+                    },
+                );
+            }
         }
-        log.insert_log_id(log_id);
-        log.unpublished_id = Some(log_id);
-        log
+        self.runs.retain_latest(MAX_RUN_COUNT);
+        let mut pair_count = 0;
+        for (run_id, _) in self.runs.iter_runs() {
+            let counters = counters_by_run.remove(&run_id).unwrap_or_default();
+            pair_count += counters.len();
+            if pair_count <= MAX_RUN_PAIR_COUNT + self.entries.len() {
+                let pairs =
+                    (counters.into_iter()).map(|(partner, counters)| Pair { partner, counters });
+                self.earlier_runs.insert(run_id, pairs.collect());
+            }
+        }
+        self.sequence = self.runs.get_next_sequence().max(unix_seconds);
+        let is_obsolete = |log_id: &PeerId| {
+            parse_log_id(log_id).is_none_or(|(run_id, _)| !self.earlier_runs.contains_key(&run_id))
+        };
+        increments.keys().copied().filter(is_obsolete).collect()
+    }
+
+    /// Returns the runs to store for [`Self::load_runs`].
+    pub fn get_runs(&self) -> &RunList {
+        &self.runs
+    }
+
+    /// Returns the id under which the increments of the current run are stored.
+    pub fn get_log_id(&self) -> PeerId {
+        make_log_id(self.run_id, self.sequence)
+    }
+
+    /// Returns what the current run has added for `partner`.
+    pub fn get_run_increment(&self, partner: &PeerId) -> Option<Counters> {
+        self.current_run.get(partner).copied()
     }
 
     /// Returns the version of [`Self::build_report`].
     pub fn get_version(&self) -> ReportVersion {
-        (self
-            .get_totals()
-            .saturating_add(self.client_totals.get_counters()))
-        .into()
+        self.totals.saturating_add(self.client_totals).into()
     }
 
     /// Returns the peer whose log this is.
@@ -136,25 +188,21 @@ impl TransferLog {
     /// Returns the counters for `partner`, which are zero for a stranger.
     pub fn get_counters(&self, partner: &PeerId) -> Counters {
         if *partner == CLIENT_TOTALS_ID {
-            return self.client_totals.get_counters();
+            return self.client_totals;
         }
-        self.entries
-            .get(partner)
-            .map(Entry::get_counters)
-            .unwrap_or_default()
+        self.entries.get(partner).copied().unwrap_or_default()
     }
 
     /// Returns the totals over all partners.
     pub fn get_totals(&self) -> Counters {
-        self.totals.get_counters()
+        self.totals
     }
 
     /// Returns all pairs in ascending order of partner.
     pub fn iter_pairs(&self) -> impl ExactSizeIterator<Item = Pair> {
-        self.entries.iter().map(|(&partner, entry)| Pair {
-            partner,
-            counters: entry.get_counters(),
-        })
+        self.entries
+            .iter()
+            .map(|(&partner, &counters)| Pair { partner, counters })
     }
 
     /// Returns the unsigned report of the current state.
@@ -174,28 +222,26 @@ impl TransferLog {
             let largest = candidates.iter().take(MAX_PAIRS_PER_DIRECTION);
             pairs.extend(largest.filter(|pair| get_bytes(&pair.counters) > 0));
         }
-        pairs.extend(self.log_ids.iter().map(|&partner| Pair {
-            partner,
-            counters: Counters::default(),
-        }));
         pairs.sort_unstable_by_key(|pair: &Pair| pair.partner);
         pairs.dedup();
-        let counters = self.client_totals.get_counters();
+        let counters = self.client_totals;
         pairs.extend((counters != Counters::default()).then_some(Pair {
             partner: CLIENT_TOTALS_ID,
             counters,
         }));
-        TransferReport {
+        let mut report = TransferReport {
             reporter: self.owner,
             run_id: self.run_id,
             totals: self.get_totals(),
             pairs,
-        }
+        };
+        report.insert_runs(&self.runs);
+        report
     }
 
     /// Adds all of `transfers`, or none.
     pub(crate) fn record(&mut self, transfers: &[Transfer]) -> Result<(), TransferError> {
-        let mut sums = [self.get_totals(), self.client_totals.get_counters()];
+        let mut sums = [self.get_totals(), self.client_totals];
         for (index, transfer) in transfers.iter().enumerate() {
             if transfer.partner == self.owner {
                 return Err(TransferError::PartnerIsSelf { index });
@@ -229,90 +275,111 @@ impl TransferLog {
         is_affordable
     }
 
-    /// Returns the new log ids, and then the partners whose counters rose. Stored in this order,
-    /// no bytes survive a crash without their log id.
+    /// Raises each counter to that of `report` plus the increments of the runs that it lacks.
+    /// Returns the partners whose counters rose.
     pub(crate) fn recover(&mut self, report: &TransferReport) -> Vec<PeerId> {
-        if report.reporter != self.owner || report.run_id == self.run_id {
+        if report.reporter != self.owner {
             return Vec::new();
         }
-        if self.has_recovered {
-            // The other run may be a second machine with the same key, whose report includes this
-            // run's increments. Adding them on top each time would grow both logs without end.
-            for entry in self.iter_entries_mut() {
-                *entry = Entry {
-                    earlier_runs: entry.get_counters(),
-                    ..Entry::default()
-                };
-            }
-        } else if (self.unpublished_id).is_some_and(|id| report.may_include_log(&id)) {
-            for entry in self.iter_entries_mut() {
-                let published = std::mem::take(&mut entry.unpublished);
-                entry.earlier_runs = entry.earlier_runs.saturating_add(published);
+        let reported_runs = report.list_runs();
+        if !self.is_run_published && reported_runs.get_run(self.run_id).is_none() {
+            // This run is later than those of the report, even if the clock says otherwise.
+            self.sequence = self.sequence.max(reported_runs.get_next_sequence());
+            self.count_run_bytes(0);
+        }
+        let mut sums: BTreeMap<_, _> = (report.pairs.iter())
+            .filter(|pair| !is_log_id(&pair.partner))
+            .map(|pair| (pair.partner, pair.counters))
+            .collect();
+        let mut totals = report.totals;
+        for (run_id, run) in self.runs.iter_runs() {
+            if reported_runs.lacks_run(run_id, run.sequence) {
+                for pair in self.iter_run_increments(run_id) {
+                    let sum = sums.entry(pair.partner).or_default();
+                    *sum = sum.saturating_add(pair.counters);
+                    if pair.partner != CLIENT_TOTALS_ID {
+                        totals = totals.saturating_add(pair.counters);
+                    }
+                }
             }
         }
-        let old_version = self.get_version();
-        let mut changed_partners =
-            self.merge_earlier_run(report.pairs.iter().copied(), report.totals);
-        changed_partners.sort_by_key(|partner| !is_log_id(partner));
-        self.has_recovered |= self.get_version() != old_version;
-        changed_partners
+        self.merge_runs(&reported_runs);
+        self.raise_counters(sums, totals)
     }
 
     /// Returns an upper estimate of the heap size, which allows for half-full tree nodes.
     pub(crate) fn estimate_memory_bytes(&self) -> usize {
-        self.entries.len() * 2 * size_of::<(PeerId, Entry)>()
+        let earlier_count: usize = self.earlier_runs.values().map(Vec::len).sum();
+        (2 * (self.entries.len() + self.current_run.len()) + earlier_count) * size_of::<Pair>()
+    }
+
+    fn iter_run_increments(&self, run_id: u32) -> impl Iterator<Item = Pair> {
+        let current_run = (run_id == self.run_id).then_some(&self.current_run);
+        (current_run.into_iter().flatten())
+            .map(|(&partner, &counters)| Pair { partner, counters })
+            .chain(
+                self.earlier_runs
+                    .get(&run_id)
+                    .into_iter()
+                    .flatten()
+                    .copied(),
+            )
+    }
+
+    fn merge_runs(&mut self, runs: &RunList) {
+        for (run_id, run) in runs.iter_runs() {
+            self.runs.merge_run(run_id, run);
+        }
+    }
+
+    /// Adds `added_bytes` to the current run, which is listed from its first increment on.
+    fn count_run_bytes(&mut self, added_bytes: u64) {
+        let known_run = self.runs.get_run(self.run_id).unwrap_or_default();
+        let run = Run {
+            sequence: self.sequence,
+            byte_count: known_run.byte_count.saturating_add(added_bytes),
+        };
+        if run.byte_count > 0 {
+            self.runs.merge_run(self.run_id, run);
+        }
     }
 
     fn add_increment(&mut self, partner: PeerId, increment: Counters) {
         if increment == Counters::default() {
             return;
         }
-        let entry = self.get_or_insert_entry(partner);
-        entry.current_run = entry.current_run.saturating_add(increment);
+        let add_to = |counters: &mut Counters| *counters = counters.saturating_add(increment);
+        add_to(self.get_or_insert_entry(partner));
+        add_to(self.current_run.entry(partner).or_default());
         if partner != CLIENT_TOTALS_ID {
-            self.totals.current_run = self.totals.current_run.saturating_add(increment);
+            add_to(&mut self.totals);
         }
+        self.count_run_bytes(ReportVersion::from(increment).0);
     }
 
-    /// Returns whether `log_id` was added.
-    fn insert_log_id(&mut self, log_id: PeerId) -> bool {
-        self.log_ids.len() < MAX_LOG_ID_COUNT && self.log_ids.insert(log_id)
-    }
-
-    fn iter_entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
-        (self.entries.values_mut()).chain([&mut self.totals, &mut self.client_totals])
-    }
-
-    fn get_or_insert_entry(&mut self, partner: PeerId) -> &mut Entry {
+    fn get_or_insert_entry(&mut self, partner: PeerId) -> &mut Counters {
         match partner {
             CLIENT_TOTALS_ID => &mut self.client_totals,
             _ => self.entries.entry(partner).or_default(),
         }
     }
 
-    fn merge_earlier_run(
+    /// Returns the partners whose counters rose.
+    fn raise_counters(
         &mut self,
-        pairs: impl IntoIterator<Item = Pair>,
+        pairs: impl IntoIterator<Item = (PeerId, Counters)>,
         totals: Counters,
     ) -> Vec<PeerId> {
         let mut changed_partners = Vec::new();
-        for pair in pairs {
-            if is_log_id(&pair.partner) {
-                changed_partners.extend(self.insert_log_id(pair.partner).then_some(pair.partner));
-                continue;
-            }
-            let counters = &mut self.get_or_insert_entry(pair.partner).earlier_runs;
-            let merged = counters.merge_maxima(pair.counters);
+        for (partner, minimum) in pairs {
+            let counters = self.get_or_insert_entry(partner);
+            let merged = counters.merge_maxima(minimum);
             if std::mem::replace(counters, merged) != merged {
-                changed_partners.push(pair.partner);
+                changed_partners.push(partner);
             }
         }
-        let listed_totals = self.entries.values().map(|entry| entry.earlier_runs).sum();
-        self.totals.earlier_runs = self
-            .totals
-            .earlier_runs
-            .merge_maxima(totals)
-            .merge_maxima(listed_totals);
+        let listed_totals = self.entries.values().copied().sum();
+        self.totals = self.totals.merge_maxima(totals).merge_maxima(listed_totals);
         changed_partners
     }
 }

@@ -4,34 +4,17 @@ use bifrost_record::{Payload, PeerId, RecordError, RecordKind};
 use serde::{Deserialize, Serialize};
 
 use crate::Counters;
+use crate::runs::{MAX_LOG_ID_COUNT, Run, RunList, is_log_id, make_log_id, parse_log_id};
 
 /// A report lists this many of the largest uploaders, and as many of the largest downloaders.
 pub const MAX_PAIRS_PER_DIRECTION: usize = 1024;
 
-/// Limit on the log ids in a report. A report with this many may include any log.
-pub(crate) const MAX_LOG_ID_COUNT: usize = 16;
-
 /// Further pairs hold the client totals and the log ids.
 pub(crate) const MAX_PAIR_COUNT: usize = 2 * MAX_PAIRS_PER_DIRECTION + 1 + MAX_LOG_ID_COUNT;
-
-const LOG_ID_PREFIX: [u8; 24] = *b"bifrost transfer log id:";
 
 /// The partner under which a log and a report count all bytes of the torrent client, attributed or
 /// not. It is no valid key. These bytes carry no flow, and are no part of the totals over partners.
 pub const CLIENT_TOTALS_ID: PeerId = PeerId([u8::MAX; 32]);
-
-/// Returns the id of the log that the run `run_id` started after a disk loss. Every report that
-/// includes bytes of that log lists the id as a partner with zero counters.
-pub fn make_log_id(run_id: u32) -> PeerId {
-    let mut id = [0; 32];
-    id[..LOG_ID_PREFIX.len()].copy_from_slice(&LOG_ID_PREFIX);
-    id[LOG_ID_PREFIX.len()..].copy_from_slice(&u64::from(run_id).to_be_bytes());
-    PeerId(id)
-}
-
-pub(crate) fn is_log_id(partner: &PeerId) -> bool {
-    partner.0.starts_with(&LOG_ID_PREFIX)
-}
 
 /// The counters for one partner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,21 +63,80 @@ impl TransferReport {
         self.totals.merge_maxima(self.get_client_totals())
     }
 
-    /// Returns whether no counter is lower than in `earlier`, as holds unless a log was lost.
+    /// Returns whether all transfers of `earlier` are included, as holds unless a log was lost.
     pub fn is_successor_of(&self, earlier: &Self) -> bool {
         let is_truncated = self.pairs.len() >= MAX_PAIRS_PER_DIRECTION;
         let is_at_least = |new: Counters, old| new.merge_maxima(old) == new;
         is_at_least(self.totals, earlier.totals)
-            && earlier.pairs.iter().all(|pair| {
-                (self.find_counters(&pair.partner)).map_or(is_truncated, |counters| {
-                    is_at_least(counters, pair.counters)
+            && self.includes_runs_of(earlier)
+            && earlier
+                .pairs
+                .iter()
+                .filter(|pair| !is_log_id(&pair.partner))
+                .all(|pair| {
+                    (self.find_counters(&pair.partner)).map_or(is_truncated, |counters| {
+                        is_at_least(counters, pair.counters)
+                    })
                 })
-            })
     }
 
-    /// Returns whether the counters may include bytes of the log `log_id`.
-    pub(crate) fn may_include_log(&self, log_id: &PeerId) -> bool {
-        self.find_counters(log_id).is_some() || self.count_log_ids() >= MAX_LOG_ID_COUNT
+    /// Returns the latest runs whose bytes the counters include.
+    pub(crate) fn list_runs(&self) -> RunList {
+        let mut runs = RunList::default();
+        for pair in &self.pairs {
+            if let Some((run_id, sequence)) = parse_log_id(&pair.partner) {
+                let byte_count =
+                    self.convert_run_bytes(run_id, sequence, pair.counters.spent_bytes);
+                runs.merge_run(
+                    run_id,
+                    Run {
+                        sequence,
+                        byte_count,
+                    },
+                );
+            }
+        }
+        runs
+    }
+
+    /// Lists the latest of `runs` as pairs. Only their `spent_bytes` are set, which carry no flow.
+    pub(crate) fn insert_runs(&mut self, runs: &RunList) {
+        for (run_id, run) in runs.iter_runs().take(MAX_LOG_ID_COUNT) {
+            self.pairs.push(Pair {
+                partner: make_log_id(run_id, run.sequence),
+                counters: Counters {
+                    spent_bytes: self.convert_run_bytes(run_id, run.sequence, run.byte_count),
+                    ..Counters::default()
+                },
+            });
+        }
+        self.pairs.sort_by_key(|pair| pair.partner);
+    }
+
+    /// Converts the bytes of a run to the value of its pair, and back. The signing run lists the
+    /// rest of the version instead, which is constant and so stays out of deltas.
+    fn convert_run_bytes(&self, run_id: u32, sequence: u32, value: u64) -> u64 {
+        match run_id == self.run_id && sequence > 0 {
+            true => self.get_version().0.saturating_sub(value),
+            false => value,
+        }
+    }
+
+    fn includes_runs_of(&self, earlier: &Self) -> bool {
+        let (runs, earlier_runs) = (self.list_runs(), earlier.list_runs());
+        if earlier_runs.iter_runs().all(|(_, run)| run.sequence == 0) {
+            // `earlier` is from a release before 0.5.0, which did not count the bytes of its runs.
+            let later_bytes = (runs.iter_runs())
+                .filter(|(run_id, run)| earlier_runs.lacks_run(*run_id, run.sequence))
+                .fold(0, |sum, (_, run)| run.byte_count.saturating_add(sum));
+            return self.get_version().0.saturating_sub(later_bytes) >= earlier.get_version().0;
+        }
+        earlier_runs
+            .iter_runs()
+            .all(|(run_id, earlier_run)| match runs.get_run(run_id) {
+                Some(run) => run.byte_count >= earlier_run.byte_count,
+                None => runs.may_omit_run(earlier_run.sequence),
+            })
     }
 
     fn count_log_ids(&self) -> usize {

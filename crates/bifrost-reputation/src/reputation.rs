@@ -175,13 +175,19 @@ impl Reputation {
     }
 
     /// Raises the log to what the viewer's own verified `report` from an earlier run states, after
-    /// its disk was lost or restored. Increments of the current run stay on top of the first such
-    /// report. Later ones only raise each counter to their own value, and a report of the current
-    /// run is ignored, so no byte counts twice. Returns the partners that changed.
+    /// its disk was lost or restored. The increments of each run that the report lacks stay on top of
+    /// it, so the order of reports is irrelevant and no byte counts twice. Returns the partners that
+    /// changed.
     pub fn recover_log(&mut self, report: &TransferReport) -> Vec<PeerId> {
         let changed_partners = self.log.recover(report);
         self.rescale_flows(changed_partners.iter());
         changed_partners
+    }
+
+    /// Returns the report to sign. It makes the sequence number of the current run final.
+    pub fn prepare_publication(&mut self) -> TransferReport {
+        self.log.is_run_published = true;
+        self.log.build_report()
     }
 
     /// Replaces the pairs of the verified `report`'s reporter. Returns `false`, and changes nothing,

@@ -148,15 +148,29 @@ fn is_unfair_ratio(totals: Counters) -> bool {
         >= MIN_UNFAIR_DOWNLOAD_FACTOR * u128::from(totals.uploaded_bytes) + FREE_DOWNLOAD_BYTES
 }
 
+/// Raises the totals that a peer states to the viewer's `first_hand` counters for it.
+fn raise_totals(stated_totals: Counters, first_hand: Counters) -> Counters {
+    Counters {
+        uploaded_bytes: stated_totals
+            .uploaded_bytes
+            .max(first_hand.downloaded_bytes),
+        downloaded_bytes: stated_totals
+            .downloaded_bytes
+            .max(first_hand.uploaded_bytes),
+        ..stated_totals
+    }
+}
+
+/// Returns whether a peer that is not blocked is `unfair`, without counting votes.
+pub fn has_low_ratio(stated_totals: Counters, first_hand: Counters) -> bool {
+    is_unfair_ratio(raise_totals(stated_totals, first_hand))
+}
+
 impl Evidence {
     /// Calls `is_backed`, which can be slow, only if the verdict depends on it.
     pub fn decide_verdict(self, is_backed: impl FnOnce() -> bool) -> Judgement {
-        let stated_totals =
-            (self.stated_totals.filter(|_| !self.is_blocked)).map(|totals| Counters {
-                uploaded_bytes: totals.uploaded_bytes.max(self.first_hand.downloaded_bytes),
-                downloaded_bytes: totals.downloaded_bytes.max(self.first_hand.uploaded_bytes),
-                ..totals
-            });
+        let stated_totals = (self.stated_totals.filter(|_| !self.is_blocked))
+            .map(|totals| raise_totals(totals, self.first_hand));
         let mut votes = self.votes;
         votes.supporting_millivotes +=
             self.first_hand.downloaded_bytes / (FIRST_HAND_VOTE_BYTES / MILLIVOTES_PER_VOTE);

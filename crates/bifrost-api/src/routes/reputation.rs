@@ -1,7 +1,7 @@
 //! The transfer log, and this peer's opinion of others.
 
 use std::cmp::Reverse;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
@@ -24,6 +24,9 @@ const MAX_LIMIT: usize = 1000;
 
 /// The interval at which a request checks whether its evidence has arrived.
 const EVIDENCE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Limit on the wait for evidence. It leaves time to answer within 2 s.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_millis(1900);
 
 /// Limit on the rows of one list that `ask_neighbors` applies to.
 const MAX_POLLED_ROW_COUNT: usize = 100;
@@ -138,20 +141,25 @@ struct ReputationQuery {
 
 /// Asks the network about `subjects`, and waits for the answers or their timeouts.
 async fn collect_evidence(state: &ApiState, mut subjects: Vec<PeerId>) -> ApiResult<()> {
+    let deadline = Instant::now() + EVIDENCE_TIMEOUT;
+    let mut is_first_check = true;
     loop {
         subjects = state
             .call(move |peer| {
                 subjects.retain(|subject| {
-                    peer.request_subject_report(subject);
-                    peer.poll_neighbors(subject);
+                    if is_first_check {
+                        peer.request_subject_report(subject);
+                        peer.poll_neighbors(subject);
+                    }
                     peer.is_evidence_pending(subject)
                 });
                 subjects
             })
             .await?;
-        if subjects.is_empty() {
+        if subjects.is_empty() || Instant::now() >= deadline {
             return Ok(());
         }
+        is_first_check = false;
         tokio::time::sleep(EVIDENCE_CHECK_INTERVAL).await;
     }
 }

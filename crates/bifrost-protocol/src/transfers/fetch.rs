@@ -78,6 +78,8 @@ pub(super) struct FetchState {
     /// Limits the network's bytes for small updates. The first report of an uploader is exempt,
     /// since its cost is small beside the upload.
     update_budget: TokenBucket,
+    /// The same for the reports that a user has requested.
+    request_budget: TokenBucket,
     /// Each failed dial takes a token, so that redirects cannot aim many handshakes at a stranger.
     failed_dial_budget: TokenBucket,
 }
@@ -87,9 +89,18 @@ impl Default for FetchState {
         Self {
             fetches: BTreeMap::new(),
             update_budget: TokenBucket::new(10.0, 24e3),
+            request_budget: TokenBucket::new(200.0, 2e6),
             failed_dial_budget: TokenBucket::new(1.0 / 300.0, 8.0),
         }
     }
+}
+
+/// The budget that pays for a fetch.
+enum FetchBudget {
+    Exempt,
+    Replica,
+    Update,
+    Request,
 }
 
 impl Fetch {
@@ -223,6 +234,12 @@ impl Transfers {
             || key == self.get_own_reporter_key(context)
     }
 
+    /// Returns whether an offered version of the report of `key` is being fetched, or waits for that.
+    pub(super) fn is_fetch_pending(&self, key: ReporterKey) -> bool {
+        (self.fetch.fetches.get(&key))
+            .is_some_and(|fetch| !matches!(fetch.progress, Progress::Lingering))
+    }
+
     fn is_version_useful(
         &self,
         context: &Context,
@@ -241,7 +258,7 @@ impl Transfers {
     }
 
     /// Asks the next source if none is being asked, or ends the fetch if there is none.
-    fn advance_fetch(&mut self, context: &mut Context, key: ReporterKey) {
+    pub(super) fn advance_fetch(&mut self, context: &mut Context, key: ReporterKey) {
         let fetches = &mut self.fetch.fetches;
         let is_idle =
             |fetch: &Fetch| matches!(fetch.progress, Progress::Idle | Progress::Lingering);
@@ -252,20 +269,20 @@ impl Transfers {
         let (is_needed, now) = (self.is_report_needed(context, key), context.now);
         fetch.sources.retain(|source| {
             self.is_version_useful(context, key, source.version)
-                && (is_needed
-                    || context.limiter.get_balance(
-                        Resource::RelayedReportBytes,
-                        Account::TrustLevel(source.route.is_trusted),
-                        now,
-                    ) > 0.0)
+                && (is_needed || has_replica_budget(context, source))
         });
         let timer = Timer::Transfers(TransfersTimer::Fetch(key));
         let stored_version = self.get_stored_version(key);
-        let budget = &self.fetch.update_budget;
-        let delay = budget.get_wait(now, 0.0);
-        let must_wait = budget.get_tokens(now) < 0.0
-            && (fetch.sources.first())
-                .is_some_and(|source| self.is_minor_update(context, key, source.version));
+        let is_replica = !fetch.replications.is_empty();
+        let budget = (fetch.sources.first()).and_then(|source| {
+            match self.select_fetch_budget(context, key, source, is_replica) {
+                FetchBudget::Update => Some(&self.fetch.update_budget),
+                FetchBudget::Request => Some(&self.fetch.request_budget),
+                FetchBudget::Exempt | FetchBudget::Replica => None,
+            }
+        });
+        let delay = budget.map_or(Duration::ZERO, |budget| budget.get_wait(now, 0.0));
+        let must_wait = budget.is_some_and(|budget| budget.get_tokens(now) < 0.0);
         let is_finished = |walk: &mut Walk| {
             must_wait || fetch.sources.is_empty() || walk.version <= stored_version
         };
@@ -288,6 +305,27 @@ impl Transfers {
         match source {
             Some(source) => self.request_report(context, key, source),
             None => context.set_timer(timer, delay),
+        }
+    }
+
+    /// A replica that is also a viewer follows the reporter as promptly as any other replica.
+    fn select_fetch_budget(
+        &self,
+        context: &Context,
+        key: ReporterKey,
+        source: &Source,
+        is_replica: bool,
+    ) -> FetchBudget {
+        if !self.is_report_needed(context, key) {
+            FetchBudget::Replica
+        } else if !self.is_minor_update(context, key, source.version) {
+            FetchBudget::Exempt
+        } else if is_replica && has_replica_budget(context, source) {
+            FetchBudget::Replica
+        } else if self.requested_at.contains_key(&key) {
+            FetchBudget::Request
+        } else {
+            FetchBudget::Update
         }
     }
 
@@ -386,18 +424,22 @@ impl Transfers {
     ) {
         let link_bytes =
             size_bytes + FETCH_OVERHEAD_BYTES + usize::from(source.is_dialed) * DIAL_COST_BYTES;
-        if !self.is_report_needed(context, key) {
-            let account = Account::TrustLevel(source.route.is_trusted);
-            context.limiter.charge_cost(
-                Resource::RelayedReportBytes,
-                account,
-                link_bytes as f64,
-                context.now,
-            );
-        } else if self.is_minor_update(context, key, source.version) {
-            let budget = &mut self.fetch.update_budget;
-            budget.take_with_debt(context.now, (link_bytes * hop_count) as f64);
-        }
+        let is_replica =
+            (self.fetch.fetches.get(&key)).is_some_and(|fetch| !fetch.replications.is_empty());
+        let budget = match self.select_fetch_budget(context, key, source, is_replica) {
+            FetchBudget::Exempt => return,
+            FetchBudget::Replica => {
+                let account = Account::TrustLevel(source.route.is_trusted);
+                let (resource, now) = (Resource::RelayedReportBytes, context.now);
+                context
+                    .limiter
+                    .charge_cost(resource, account, link_bytes as f64, now);
+                return;
+            }
+            FetchBudget::Update => &mut self.fetch.update_budget,
+            FetchBudget::Request => &mut self.fetch.request_budget,
+        };
+        budget.take_with_debt(context.now, (link_bytes * hop_count) as f64);
     }
 
     /// Stores the report of a valid `answer`. An invalid one ends the link `responsible_link`.
@@ -448,6 +490,11 @@ impl Transfers {
         }
         self.store_report(context, prepared);
     }
+}
+
+fn has_replica_budget(context: &Context, source: &Source) -> bool {
+    let account = Account::TrustLevel(source.route.is_trusted);
+    (context.limiter).get_balance(Resource::RelayedReportBytes, account, context.now) > 0.0
 }
 
 /// Returns `None` for a delta that does not give a valid report. Its sender is not at fault: the

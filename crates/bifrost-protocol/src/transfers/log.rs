@@ -1,20 +1,24 @@
 //! The durable first-hand log, and the queries on the reputation.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{PeerId, Role, decode};
 use bifrost_reputation::{
-    Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, Transfer, TransferError, TransferLog,
-    TransferReport, make_log_id,
+    Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, RunList, Transfer, TransferError,
+    TransferLog, TransferReport,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Transfers;
+use super::storage::read_report;
 use crate::Context;
 use crate::message::transfers::ReporterKey;
 use crate::store::{StoreError, Table};
-use crate::trust::{TOTALS_KEY, UNPUBLISHED_KEY};
+use crate::trust::{RUNS_KEY, TOTALS_KEY};
+
+/// Releases before 0.5.0 stored a log id here while all stored bytes belonged to that log.
+const UNPUBLISHED_KEY: &[u8] = b"unpublished";
 
 /// Bounds the time for which one batch delays edits.
 pub const MAX_TRANSFERS_PER_BATCH: usize = 10_000;
@@ -92,35 +96,42 @@ impl Transfers {
         let entries = context
             .reader
             .list_metadata(Table::Transfers, &[], usize::MAX)?;
-        let stored_log_id = (entries.iter().find(|(key, _)| key == UNPUBLISHED_KEY))
-            .and_then(|(_, value)| Some(PeerId(value[..].try_into().ok()?)));
-        self.recovery.may_have_lost_log = stored_log_id.is_some();
-        // A log id stays in all later reports, so only a log that may replace a lost one gets one.
-        let may_have_lost_log = entries.is_empty()
-            && !context.config.sync.is_new_identity
-            && context.reader.get_last_position() == 0;
-        let (owner, run_id) = (context.peer_id(), context.rng.random());
-        context.status.unpublished_log_id =
-            stored_log_id.or_else(|| may_have_lost_log.then(|| make_log_id(run_id)));
-        let mut totals = Counters::default();
-        let mut pairs = Vec::new();
+        let (mut totals, mut runs) = (Counters::default(), RunList::default());
+        let (mut pairs, mut increments) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut unpublished_log_id = None;
         for (key, value) in entries {
-            let Ok(counters) = decode::<Counters>(&value) else {
-                continue;
+            let decode_pair = |partner| {
+                let (partner, counters) = (PeerId(partner), decode(&value).ok()?);
+                Some(Pair { partner, counters })
             };
-            match <[u8; 32]>::try_from(key) {
-                Ok(partner) => pairs.push(Pair {
-                    partner: PeerId(partner),
-                    counters,
-                }),
-                Err(key) if key == TOTALS_KEY => totals = counters,
-                Err(_) => {}
+            match key.as_chunks::<32>() {
+                ([], TOTALS_KEY) => totals = decode(&value).unwrap_or_default(),
+                ([], RUNS_KEY) => runs = decode(&value).unwrap_or_default(),
+                ([], UNPUBLISHED_KEY) => unpublished_log_id = value[..].try_into().ok().map(PeerId),
+                (&[partner], []) => pairs.extend(decode_pair(partner)),
+                (&[log_id, partner], []) => {
+                    (increments.entry(PeerId(log_id)).or_default()).extend(decode_pair(partner));
+                }
+                _ => {}
             }
         }
-        let log = match context.status.unpublished_log_id {
-            Some(log_id) => TransferLog::from_unpublished(owner, run_id, log_id, pairs),
-            None => TransferLog::new(owner, run_id, pairs, totals),
-        };
+        if let Some(log_id) = unpublished_log_id {
+            for pair in &pairs {
+                context.save_run_increment(&log_id, &pair.partner, Some(pair.counters));
+            }
+            context.write_metadata(Table::Transfers, UNPUBLISHED_KEY, None);
+            increments.insert(log_id, pairs.clone());
+        }
+        let owner = context.peer_id();
+        self.recovery.may_have_lost_log =
+            !pairs.is_empty() && read_report(&*context.reader, &owner).is_none();
+        let mut log = TransferLog::new(owner, context.rng.random(), pairs, totals);
+        let unix_seconds = (context.unix_ms / 1000).try_into().unwrap_or(0);
+        for log_id in log.load_runs(&runs, &increments, unix_seconds) {
+            for pair in &increments[&log_id] {
+                context.save_run_increment(&log_id, &pair.partner, None);
+            }
+        }
         self.uploaders = (log.iter_pairs())
             .filter(|pair| pair.counters.downloaded_bytes > 0)
             .map(|pair| (ReporterKey::from(&pair.partner), pair.partner))
@@ -128,15 +139,6 @@ impl Transfers {
         context.reputation = Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES);
         self.apply_roles_to_transfers(context);
         Ok(())
-    }
-
-    /// Records that a report may include bytes of the stored log, before any such report exists.
-    pub(super) fn mark_log_published(&mut self, context: &mut Context) {
-        if let Some(log_id) = context.status.unpublished_log_id.take() {
-            let counters = bifrost_record::encode(&Counters::default());
-            context.write_metadata(Table::Transfers, &log_id.0, Some(counters));
-            context.write_metadata(Table::Transfers, UNPUBLISHED_KEY, None);
-        }
     }
 
     /// Raises the log to what this peer's own verified `report` states.
@@ -150,7 +152,6 @@ impl Transfers {
             partner_count = partners.len(),
             "recovered transfers from the own report"
         );
-        self.mark_log_published(context);
         context.save_log_entries(partners.iter().copied());
         self.follow_uploaders(context, partners);
         self.schedule_publication(context, true);

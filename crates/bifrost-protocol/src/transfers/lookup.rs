@@ -38,6 +38,12 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1800);
 /// The period of the lookup of one uploader whose report is held.
 pub(super) const REFRESH_INTERVAL: Duration = Duration::from_secs(600);
 
+/// A user's requests repeat the lookup of a report that makes its reporter `unfair` this often.
+const UNFAIR_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// How long after the start of a lookup its offers are expected. No peer answers without one.
+const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// A start refreshes the reports of this many of the largest uploaders.
 const START_REFRESH_COUNT: usize = 4;
 
@@ -55,6 +61,16 @@ struct Lookup {
     is_pending: bool,
     /// Whether an upload in this run, or a user's request, caused it.
     is_urgent: bool,
+    request: Option<Request>,
+    started_at: Option<Instant>,
+}
+
+/// A user's request for a verdict, in ascending order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Request {
+    OtherSubject,
+    /// The subject is `unfair` by the held report.
+    UnfairSubject,
 }
 
 pub(super) struct LookupState {
@@ -68,6 +84,10 @@ pub(super) struct LookupState {
     retry_budget: TokenBucket,
     /// Limits the lookups of reports that are held.
     refresh_budget: TokenBucket,
+    /// The same for a user's requests.
+    request_budget: TokenBucket,
+    /// The same for requests whose subject is `unfair` by the held report.
+    unfair_request_budget: TokenBucket,
     /// The highest version of the own report that this run has started with or fetched.
     recovered_version: ReportVersion,
 }
@@ -80,6 +100,8 @@ impl Default for LookupState {
             backlog_budget: TokenBucket::new(1.0 / 120.0, 64.0),
             retry_budget: TokenBucket::new(1.0 / 240.0, 16.0),
             refresh_budget: TokenBucket::new(1.0 / 240.0, 12.0),
+            request_budget: TokenBucket::new(1.0 / 10.0, 128.0),
+            unfair_request_budget: TokenBucket::new(1.0 / 2.0, 128.0),
             recovered_version: ReportVersion(0),
         }
     }
@@ -108,11 +130,31 @@ impl Transfers {
         }
     }
 
+    /// Looks up the report of `subject` for a user, unless a lookup ran recently.
+    pub(super) fn request_lookup(
+        &mut self,
+        context: &mut Context,
+        subject: PeerId,
+        is_unfair: bool,
+    ) {
+        let (request, max_age) = match is_unfair {
+            true => (Request::UnfairSubject, UNFAIR_REFRESH_INTERVAL),
+            false => (Request::OtherSubject, SUBSCRIPTION_LIFETIME),
+        };
+        let is_recent = self.lookup.lookups.get(&subject).is_some_and(|old| {
+            (old.attempt_count > 0 || old.request >= Some(request))
+                && context.now - old.scheduled_at < max_age
+        });
+        if !is_recent {
+            self.insert_lookup(context, subject, true, Some(request));
+        }
+    }
+
     /// Subscribes to the report of the neighbor on `link`, if that has uploaded to this peer.
     pub(super) fn subscribe_at_reporter(&mut self, context: &mut Context, link: LinkId) {
         let Some(key) = (context.links.get(&link))
             .map(|state| ReporterKey::from(&state.peer))
-            .filter(|key| self.uploaders.contains_key(key))
+            .filter(|key| self.uploaders.contains_key(key) || self.requested_at.contains_key(key))
         else {
             return;
         };
@@ -160,6 +202,15 @@ impl Transfers {
         Some(context.now - self.lookup.lookups.get(reporter)?.scheduled_at)
     }
 
+    /// Returns whether the lookup of `reporter` has not started, or may still bring an offer.
+    pub(super) fn is_offer_expected(&self, context: &Context, reporter: &PeerId) -> bool {
+        self.lookup.lookups.get(reporter).is_some_and(|lookup| {
+            lookup
+                .started_at
+                .is_none_or(|time| context.now - time < OFFER_TIMEOUT)
+        })
+    }
+
     /// Looks `key` up again, after no offer of it led to a report.
     pub(super) fn repeat_lookup(&mut self, context: &mut Context, key: ReporterKey) {
         let lookups = &mut self.lookup.lookups;
@@ -183,8 +234,8 @@ impl Transfers {
         self.get_stored_version(key)
     }
 
-    /// Starts the lookups that are due and affordable: the own report, then first attempts and
-    /// large uploaders.
+    /// Starts the lookups that are due and affordable: the own report, then first attempts, and of
+    /// those a user's requests and large uploaders.
     pub(super) fn run_due_lookups(&mut self, context: &mut Context) {
         if !self.is_gossip_started {
             return;
@@ -196,7 +247,11 @@ impl Transfers {
         self.lookup.lookups = lookups;
         let rank_lookup = |(reporter, lookup): (&PeerId, &Lookup)| {
             let bytes = context.reputation.get_first_hand_bytes(reporter);
-            let rank = (*reporter != own_id, lookup.attempt_count, Reverse(bytes));
+            let rank = (
+                *reporter != own_id,
+                lookup.attempt_count,
+                Reverse((lookup.request, bytes)),
+            );
             (lookup.is_pending).then_some((rank, *reporter, lookup.due_at))
         };
         let lookups = self.lookup.lookups.iter();
@@ -251,16 +306,28 @@ impl Transfers {
             None => lookups.len() < MAX_LOOKUP_COUNT || !is_uploader,
         };
         if is_allowed {
-            let lookup = Lookup {
-                scheduled_at: context.now,
-                attempt_count: 0,
-                due_at: context.now,
-                is_pending: true,
-                is_urgent,
-            };
-            lookups.insert(reporter, lookup);
-            context.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
+            self.insert_lookup(context, reporter, is_urgent, None);
         }
+    }
+
+    fn insert_lookup(
+        &mut self,
+        context: &mut Context,
+        reporter: PeerId,
+        is_urgent: bool,
+        request: Option<Request>,
+    ) {
+        let lookup = Lookup {
+            scheduled_at: context.now,
+            attempt_count: 0,
+            due_at: context.now,
+            is_pending: true,
+            is_urgent,
+            request,
+            started_at: None,
+        };
+        self.lookup.lookups.insert(reporter, lookup);
+        context.advance_timer(Timer::Transfers(TransfersTimer::LookUp), Duration::ZERO);
     }
 
     /// Starts a walk if the budgets allow, and returns the time until the next attempt.
@@ -283,13 +350,18 @@ impl Transfers {
         let budget = match (is_missing, is_first_attempt) {
             (true, true) => &mut state.backlog_budget,
             (true, false) => &mut state.retry_budget,
-            (false, _) => &mut state.refresh_budget,
+            (false, _) => match lookup.request {
+                Some(Request::UnfairSubject) => &mut state.unfair_request_budget,
+                Some(Request::OtherSubject) => &mut state.request_budget,
+                None => &mut state.refresh_budget,
+            },
         };
         if !is_exempt && !budget.try_take(now, 1.0) {
             return budget.get_wait(now, 1.0);
         }
         state.pacing.take_with_debt(now, 1.0);
         lookup.attempt_count += 1;
+        lookup.started_at.get_or_insert(now);
         lookup.is_pending = match is_own {
             true => {
                 let is_log_new = state.recovered_version == ReportVersion(0);

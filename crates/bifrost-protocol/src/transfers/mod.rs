@@ -17,11 +17,13 @@
 //! | `poll` | asking the neighbors for their votes on a peer |
 //! | `verdicts` | collecting the evidence for a verdict |
 //! | `recovery` | keeping a lost disk from erasing the last report |
+//! | `displaced` | returning the reports that their reporter has missed |
 //! | `storage` | the stored reports, within their size limits |
 //! | `hosts` | which peer runs at the IP address of a torrent client |
 //! | `connections`, `rendezvous` | finding and verifying the other end of a torrent connection |
 
 mod connections;
+mod displaced;
 mod fetch;
 mod hosts;
 mod log;
@@ -60,9 +62,10 @@ use crate::{Context, Instant, LinkId};
 pub(crate) struct Transfers {
     /// The full ids of the peers that uploaded to this one.
     uploaders: BTreeMap<ReporterKey, PeerId>,
-    /// The other peers whose verdict a user has requested.
+    /// The peers whose verdict a user has requested.
     requested_at: BTreeMap<ReporterKey, Instant>,
     recovery: recovery::RecoveryState,
+    displaced: displaced::DisplacedReports,
     hosts: hosts::HostTable,
     connections: connections::ConnectionTable,
     rendezvous: rendezvous::RendezvousTable,
@@ -172,6 +175,7 @@ impl Transfers {
             return;
         }
         self.subscribe_at_reporter(context, link);
+        self.return_reports_to_neighbor(context, link);
         if !std::mem::replace(&mut self.is_gossip_started, true) {
             self.run_due_lookups(context);
             self.start_recovery(context);

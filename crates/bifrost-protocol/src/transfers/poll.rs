@@ -3,7 +3,7 @@
 //! Each neighbor has its own two-hop view, so a few answers cover far more of the community than
 //! this peer's graph. Only trusted neighbors are asked, and a request is never forwarded.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bifrost_record::PeerId;
@@ -11,7 +11,6 @@ use bifrost_reputation::{NeighborPoll, Votes};
 
 use super::Transfers;
 use super::route::QUERY_COST_BYTES;
-use crate::collections::push_bounded;
 use crate::message::transfers::{ReporterKey, TransfersMessage};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
@@ -22,27 +21,29 @@ const POLL_LIFETIME: Duration = Duration::from_secs(60);
 /// How long a caller should wait for missing answers.
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Past this, the oldest poll is dropped.
-const MAX_POLL_COUNT: usize = 256;
+/// Limit on the polls. At this limit, those older than [`MIN_POLL_LIFETIME`] are dropped, and if
+/// there are none, no neighbor is asked.
+const MAX_POLL_COUNT: usize = 4096;
+
+/// Longer than a caller waits, so that no poll is started twice for one request.
+const MIN_POLL_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Limit on the neighbors that one poll asks; the nearest go first. Votes add up, so more answers
 /// would let more free riders reach the minimum.
 const MAX_ASKED_COUNT: usize = 9;
 
 struct Poll {
-    subject: PeerId,
     started_at: Instant,
     unanswered_links: Vec<LinkId>,
     result: NeighborPoll,
 }
 
 #[derive(Default)]
-pub(super) struct PollTable(VecDeque<Poll>);
+pub(super) struct PollTable(BTreeMap<PeerId, Poll>);
 
 impl PollTable {
     fn find_poll(&self, subject: &PeerId, now: Instant) -> Option<&Poll> {
-        (self.0.iter())
-            .find(|poll| poll.subject == *subject && now - poll.started_at < POLL_LIFETIME)
+        (self.0.get(subject)).filter(|poll| now - poll.started_at < POLL_LIFETIME)
     }
 
     /// Returns whether answers on `subject` are still expected.
@@ -54,8 +55,13 @@ impl PollTable {
 
     /// Counts the first answer of each neighbor that was asked.
     pub fn add_answer(&mut self, link: LinkId, key: ReporterKey, votes: Votes) {
-        for poll in &mut self.0 {
-            if ReporterKey::from(&poll.subject) == key && poll.unanswered_links.contains(&link) {
+        let [first, last] = [0, u8::MAX].map(|padding| {
+            PeerId(std::array::from_fn(|index| {
+                key.0.get(index).copied().unwrap_or(padding)
+            }))
+        });
+        for (_, poll) in self.0.range_mut(first..=last) {
+            if poll.unanswered_links.contains(&link) {
                 poll.unanswered_links.retain(|other| *other != link);
                 poll.result.add_answer(votes);
             }
@@ -71,6 +77,13 @@ impl Transfers {
     ) -> NeighborPoll {
         if let Some(poll) = self.polls.find_poll(subject, context.now) {
             return poll.result;
+        }
+        let polls = &mut self.polls.0;
+        if polls.len() >= MAX_POLL_COUNT {
+            polls.retain(|_, poll| context.now - poll.started_at < MIN_POLL_LIFETIME);
+        }
+        if polls.len() >= MAX_POLL_COUNT {
+            return NeighborPoll::default();
         }
         let mut links = context.list_usable_link_ids();
         links.retain(|link| context.links[link].is_trusted && context.links[link].peer != *subject);
@@ -88,12 +101,11 @@ impl Transfers {
             ..NeighborPoll::default()
         };
         let poll = Poll {
-            subject: *subject,
             started_at: context.now,
             unanswered_links: links,
             result,
         };
-        push_bounded(&mut self.polls.0, poll, MAX_POLL_COUNT);
+        polls.insert(*subject, poll);
         result
     }
 

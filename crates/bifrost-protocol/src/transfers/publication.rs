@@ -138,10 +138,9 @@ impl Transfers {
         if !self.is_own_report_outdated(context) {
             return;
         }
-        self.mark_log_published(context);
         self.publication.backoff.try_take(context.now, 1.0);
         self.publication.published_at = Some(context.now);
-        let report = context.reputation.get_log().build_report();
+        let report = context.reputation.prepare_publication();
         let (identity, community) = (context.identity.clone(), context.community);
         context.spawn_job(
             move || identity.sign(&community, report).map(PreparedReport::new),

@@ -1,19 +1,15 @@
 //! Keeping a reporter that lost its disk from erasing its own last report.
 //!
 //! A peer signs nothing before it has looked for its report among ready neighbors. If it still
-//! missed that report, the first holder that gets the new version sends the displaced one back.
+//! missed that report, a holder offers it if its version is higher, and otherwise sends it back.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bifrost_record::Signed;
 use bifrost_reputation::TransferReport;
 
 use super::Transfers;
-use super::route::ReportRoute;
-use crate::collections::push_bounded;
 use crate::message::sync::DiskState;
-use crate::message::transfers::{ReportMessage, ReporterKey};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Context, Instant};
 
@@ -25,9 +21,6 @@ const RECOVERY_LEADS: [Duration; 2] = [Duration::from_millis(500), Duration::fro
 /// with. Transfers logged meanwhile then cannot hide a report from before a wipe.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
 
-/// Limit on the displaced reports in memory, each up to 130 kB.
-const MAX_DISPLACED_COUNT: usize = 16;
-
 /// Verifying a returned report is charged as relaying this many bytes.
 const VERIFICATION_COST_BYTES: usize = 4000;
 
@@ -37,16 +30,11 @@ pub(super) struct RecoveryState {
     started_at: Option<Instant>,
     /// Whether this run began with a replaced disk, or with a log that the last run never published.
     pub may_have_lost_log: bool,
-    displaced_reports: VecDeque<Signed<TransferReport>>,
 }
 
 impl RecoveryState {
     pub fn is_in_progress(&self, now: Instant) -> bool {
         (self.started_at).is_none_or(|time| now - time < RECOVERY_PERIOD)
-    }
-
-    pub fn keep_displaced_report(&mut self, report: Signed<TransferReport>) {
-        push_bounded(&mut self.displaced_reports, report, MAX_DISPLACED_COUNT);
     }
 }
 
@@ -69,20 +57,6 @@ impl Transfers {
             self.restart_own_lookup(context);
         }
         self.allow_publication(context, RECOVERY_LEADS[usize::from(may_have_lost_log)]);
-    }
-
-    /// Sends the displaced report of `key`, if any, on `route`, which leads to its reporter.
-    pub(super) fn return_displaced_report(
-        &mut self,
-        context: &mut Context,
-        key: ReporterKey,
-        route: ReportRoute,
-    ) {
-        let reports = &mut self.recovery.displaced_reports;
-        let index = (reports.iter()).position(|report| key == (&report.payload.reporter).into());
-        if let Some(report) = index.and_then(|index| reports.remove(index)) {
-            self.send_on_route(context, key, route, ReportMessage::Displaced(report.into()));
-        }
     }
 
     pub(super) fn merge_displaced_report(

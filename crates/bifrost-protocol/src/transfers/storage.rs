@@ -12,7 +12,9 @@ use crate::message::transfers::{KeyPrefix, ReporterKey};
 use crate::runtime::MetadataTable;
 use crate::store::{StoreReader, Table};
 
-const REPORTS: MetadataTable<Signed<TransferReport>> = MetadataTable::new(Table::TransferReports);
+/// The key is the reporter's id. That of a displaced report also has its run id.
+pub(super) const REPORTS: MetadataTable<Signed<TransferReport>> =
+    MetadataTable::new(Table::TransferReports);
 
 /// Limit on the disk space of the reports that this peer keeps for others.
 const MAX_REPLICA_BYTES: usize = 8 << 20;
@@ -21,7 +23,7 @@ const MAX_REPLICA_BYTES: usize = 8 << 20;
 const MAX_UPLOADER_REPORT_BYTES: usize = 256 << 20;
 
 /// What a report counts for at least, which limits the replicas to 1,024.
-const MIN_COUNTED_BYTES: usize = 8 << 10;
+pub(super) const MIN_COUNTED_BYTES: usize = 8 << 10;
 
 /// The reports loaded in one step. Adding one to the graph takes up to a millisecond.
 const LOAD_BATCH_SIZE: usize = 8;
@@ -75,6 +77,7 @@ pub(super) fn read_report(
 /// A page of stored reports with their sizes, and the first key of the next page.
 struct ReportPage {
     reports: Vec<(TransferReport, usize)>,
+    displaced_reports: Vec<Signed<TransferReport>>,
     next_key: Option<Vec<u8>>,
 }
 
@@ -89,6 +92,9 @@ fn read_report_page(reader: &dyn StoreReader, first_key: &[u8], limit: usize) ->
     let next_key = entries
         .get(limit - 1)
         .map(|(key, _)| [key.as_slice(), &[0]].concat());
+    let (entries, displaced_entries): (Vec<_>, Vec<_>) =
+        (entries.into_iter()).partition(|(key, _)| key.len() == size_of::<PeerId>());
+    let displaced_reports = (displaced_entries.iter()).filter_map(|(_, bytes)| decode(bytes).ok());
     let reports = entries.iter().filter_map(|(_, bytes)| {
         Some((
             decode::<Signed<TransferReport>>(bytes).ok()?.payload,
@@ -97,6 +103,7 @@ fn read_report_page(reader: &dyn StoreReader, first_key: &[u8], limit: usize) ->
     });
     ReportPage {
         reports: reports.collect(),
+        displaced_reports: displaced_reports.collect(),
         next_key,
     }
 }
@@ -137,10 +144,17 @@ impl Transfers {
         if !self.index_report(context, &report, bytes.len()) {
             return false;
         }
-        context.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
-        if let Some(displaced_report) = displaced_report {
-            self.recovery.keep_displaced_report(displaced_report);
+        self.displaced.remove_merged_reports(context, &report);
+        // This peer has merged each of its own reports before it stored it.
+        if let Some(displaced_report) = displaced_report
+            && report.reporter != context.peer_id()
+        {
+            self.displaced.store_report(context, displaced_report);
+            if let Some(link) = context.find_link(&report.reporter) {
+                self.return_reports_to_neighbor(context, link);
+            }
         }
+        context.write_metadata(Table::TransferReports, &report.reporter.0, Some(bytes));
         if get_traded_bytes(self) != old_traded_bytes {
             self.notify_subscribers(context, key, report.get_version());
         }
@@ -178,6 +192,9 @@ impl Transfers {
     }
 
     fn load_report_page(&mut self, context: &mut Context, page: ReportPage) {
+        for report in page.displaced_reports {
+            self.displaced.index_report(report, context.now);
+        }
         for (report, size_bytes) in page.reports {
             if report.reporter == context.peer_id() {
                 self.recover_transfer_log(context, &report);

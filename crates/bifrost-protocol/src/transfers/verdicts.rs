@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bifrost_record::{PeerId, Role};
-use bifrost_reputation::{Judgement, NeighborPoll};
+use bifrost_reputation::{Counters, Judgement, NeighborPoll, has_low_ratio};
 
 use super::Transfers;
 use crate::Context;
@@ -12,10 +12,10 @@ use crate::message::transfers::ReporterKey;
 /// For this long after a request, new versions of the subject's report are accepted.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(300);
 
-/// Limit on the requested reports. Further subjects have no report until others expire.
+/// Limit on the requested reports. Past this, the oldest request is dropped.
 const MAX_REQUEST_COUNT: usize = 512;
 
-/// How long a caller should wait for a missing report.
+/// How long a caller should wait for a report.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Transfers {
@@ -25,9 +25,7 @@ impl Transfers {
         subject: &PeerId,
         poll: &NeighborPoll,
     ) -> Judgement {
-        let stated_totals = (self.storage.reports.get(&subject.into()))
-            .filter(|stored| stored.reporter == *subject)
-            .map(|stored| stored.stated_totals);
+        let stated_totals = self.get_stated_totals(subject);
         let is_blocked = context.roles.get_role(subject) == Role::Blocked;
         context
             .reputation
@@ -37,17 +35,46 @@ impl Transfers {
     pub(crate) fn request_subject_report(&mut self, context: &mut Context, subject: &PeerId) {
         let key = ReporterKey::from(subject);
         self.remove_expired_report_requests(context);
-        if !self.is_report_needed(context, key) && self.requested_at.len() < MAX_REQUEST_COUNT {
-            self.requested_at.insert(key, context.now);
-            self.schedule_lookup(context, *subject, true);
+        if key == self.get_own_reporter_key(context) {
+            return;
+        }
+        if !self.requested_at.contains_key(&key)
+            && self.requested_at.len() >= MAX_REQUEST_COUNT
+            && let Some((&oldest, _)) = self.requested_at.iter().min_by_key(|(_, time)| **time)
+        {
+            self.requested_at.remove(&oldest);
+        }
+        self.requested_at.insert(key, context.now);
+        self.request_lookup(context, *subject, self.is_subject_unfair(context, subject));
+        // An offered version may be waiting for the budget of background updates.
+        if self.is_fetch_pending(key) {
+            self.advance_fetch(context, key);
         }
     }
 
     pub(crate) fn is_evidence_pending(&self, context: &Context, subject: &PeerId) -> bool {
+        let key = ReporterKey::from(subject);
+        let is_fetching = self.is_fetch_pending(key)
+            && (self.requested_at.get(&key))
+                .is_some_and(|&time| context.now - time < REPORT_TIMEOUT);
+        let is_looking_up = (self.get_lookup_age(context, subject))
+            .is_some_and(|age| age < REPORT_TIMEOUT)
+            && (self.get_stored_reporter(key).is_none()
+                || self.is_offer_expected(context, subject)
+                || self.is_subject_unfair(context, subject));
         self.polls.is_pending(subject, context.now)
-            || !context.links.is_empty()
-                && self.get_stored_reporter(subject.into()).is_none()
-                && (self.get_lookup_age(context, subject)).is_some_and(|age| age < REPORT_TIMEOUT)
+            || !context.links.is_empty() && (is_fetching || is_looking_up)
+    }
+
+    fn get_stated_totals(&self, subject: &PeerId) -> Option<Counters> {
+        (self.storage.reports.get(&subject.into()))
+            .filter(|stored| stored.reporter == *subject)
+            .map(|stored| stored.stated_totals)
+    }
+
+    fn is_subject_unfair(&self, context: &Context, subject: &PeerId) -> bool {
+        let first_hand = context.reputation.get_first_hand_counters(subject);
+        (self.get_stated_totals(subject)).is_some_and(|totals| has_low_ratio(totals, first_hand))
     }
 
     pub(super) fn remove_expired_report_requests(&mut self, context: &Context) {

@@ -115,6 +115,16 @@ impl Transfers {
         let is_success = *source_index > 0 && missed_count <= MAX_REPLICA_FAILURE_COUNT;
         let (key, version, route) = (walk.key, walk.version, ReportRoute::from_walk(&walk, 0));
         self.return_displaced_report(context, key, route.clone());
+        let stored_version = self.get_stored_version(key);
+        if stored_version > version {
+            // The reporter may have lost that version with its disk.
+            self.send_on_route(
+                context,
+                key,
+                route.clone(),
+                ReportMessage::Offer(stored_version),
+            );
+        }
         if !self.forward_walk(context, walk) && is_success {
             self.send_on_route(context, key, route, ReportMessage::Replicated(version));
         }
@@ -242,7 +252,20 @@ impl Transfers {
         }
         // The newest version of a wiped peer's report may be one from after the wipe.
         if walk.purpose == WalkPurpose::Recovery {
-            return;
+            return self.return_displaced_report(
+                context,
+                walk.key,
+                ReportRoute::from_walk(walk, 0),
+            );
+        }
+        if walk.version > version && walk.key == self.get_own_reporter_key(context) {
+            // The viewer holds a version that this peer has lost.
+            self.handle_report_offer(
+                context,
+                walk.key,
+                walk.version,
+                ReportRoute::from_walk(walk, 0),
+            );
         }
         if can_serve && version >= walk.version && version > ReportVersion(0) {
             walk.version = version;

@@ -9,12 +9,12 @@ use crate::Context;
 use crate::events::PeerEvent;
 use crate::store::Table;
 
-/// The key of the totals in [`Table::Transfers`]. A key of 32 bytes is a partner's id.
+/// The key of the totals in [`Table::Transfers`]. A key of 32 bytes is a partner's id. One of 64
+/// bytes is a log id and a partner's id, and has what that run added for the partner.
 pub(crate) const TOTALS_KEY: &[u8] = b"totals";
 
-/// Present while no report includes any byte of the stored log. The value is the id of that log,
-/// by which a restored backup recognizes the reports that were signed later.
-pub(crate) const UNPUBLISHED_KEY: &[u8] = b"unpublished";
+/// The key of the [`bifrost_reputation::RunList`].
+pub(crate) const RUNS_KEY: &[u8] = b"runs";
 
 impl Context {
     /// Returns the credit of `peer` in bytes. This is on the path of every edit.
@@ -64,15 +64,29 @@ impl Context {
     }
 
     pub(crate) fn save_log_entries(&mut self, partners: impl IntoIterator<Item = PeerId>) {
-        if let Some(log_id) = self.status.unpublished_log_id {
-            self.write_metadata(Table::Transfers, UNPUBLISHED_KEY, Some(log_id.0.to_vec()));
-        }
+        let log = self.reputation.get_log();
+        let (log_id, runs) = (log.get_log_id(), encode(log.get_runs()));
+        self.write_metadata(Table::Transfers, RUNS_KEY, Some(runs));
         for partner in partners {
             let counters = self.reputation.get_log().get_counters(&partner);
             self.write_metadata(Table::Transfers, &partner.0, Some(encode(&counters)));
+            if let Some(increment) = self.reputation.get_log().get_run_increment(&partner) {
+                self.save_run_increment(&log_id, &partner, Some(increment));
+            }
         }
         let totals = self.reputation.get_log().get_totals();
         self.write_metadata(Table::Transfers, TOTALS_KEY, Some(encode(&totals)));
+    }
+
+    /// Stages what the run `log_id` added for `partner`, or with `None` its removal.
+    pub(crate) fn save_run_increment(
+        &mut self,
+        log_id: &PeerId,
+        partner: &PeerId,
+        increment: Option<Counters>,
+    ) {
+        let key = [log_id.0, partner.0].concat();
+        self.write_metadata(Table::Transfers, &key, increment.as_ref().map(encode));
     }
 
     /// Returns whether the credit of `peer` is worth at least one endorsement. A lower threshold

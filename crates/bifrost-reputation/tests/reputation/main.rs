@@ -1,6 +1,7 @@
 //! Tests of the public interface.
 
 mod properties;
+mod recovery;
 mod reports;
 mod scenarios;
 

@@ -1,5 +1,8 @@
 //! The transfer log and the gossip of transfer reports.
 
+mod recovery;
+mod verdict_requests;
+
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;

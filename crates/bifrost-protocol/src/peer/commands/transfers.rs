@@ -41,13 +41,13 @@ impl Peer {
         self.transfers.judge_peer(&self.context, subject, poll)
     }
 
-    /// Looks up the report of `subject`, unless that is an uploader, whose report is followed anyway.
+    /// Looks up the current report of `subject`, unless a recent lookup covers it.
     pub fn request_subject_report(&mut self, subject: &PeerId) {
         self.transfers
             .request_subject_report(&mut self.context, subject)
     }
 
-    /// Returns whether votes on `subject`, or its first report, are likely to arrive shortly.
+    /// Returns whether votes on `subject`, or a newer report, are likely to arrive shortly.
     pub fn is_evidence_pending(&self, subject: &PeerId) -> bool {
         self.transfers.is_evidence_pending(&self.context, subject)
     }

@@ -1,0 +1,62 @@
+//! Merging a log with its own reports.
+
+use bifrost_reputation::{Counters, Reputation, TransferReport};
+
+use crate::{make_peer_id, make_view, record_transfer};
+
+fn get_counters(view: &Reputation) -> Counters {
+    view.get_log().get_counters(&make_peer_id(1))
+}
+
+/// Returns the report of the run `run_id`, which recovers `base` and downloads `downloaded_bytes`.
+fn extend_report(
+    base: Option<&TransferReport>,
+    run_id: u32,
+    downloaded_bytes: u64,
+) -> TransferReport {
+    let mut view = make_view(run_id, usize::MAX);
+    base.inspect(|base| drop(view.recover_log(base)));
+    record_transfer(&mut view, 1, 0, downloaded_bytes);
+    view.get_log().build_report()
+}
+
+#[test]
+fn reports_in_any_order_keep_the_transfers_and_payments_of_the_current_run() {
+    let older = extend_report(None, 1, 10_000);
+    let newer = extend_report(Some(&older), 2, 900);
+    for reports in [[&older, &newer, &older], [&newer, &older, &newer]] {
+        let mut view = make_view(3, usize::MAX);
+        record_transfer(&mut view, 1, 0, 800);
+        assert!(view.spend_bytes(&make_peer_id(1), 50));
+        for report in reports {
+            view.recover_log(report);
+        }
+        let counters = get_counters(&view);
+        assert_eq!(
+            (counters.downloaded_bytes, counters.spent_bytes),
+            (11_700, 50)
+        );
+    }
+}
+
+#[test]
+fn run_whose_clock_is_behind_stays_on_top_of_a_report_with_many_runs() {
+    let mut report = extend_report(None, 1, 100);
+    for run_id in 2..=100 {
+        report = extend_report(Some(&report), run_id, 100);
+    }
+    let mut view = make_view(101, usize::MAX);
+    record_transfer(&mut view, 1, 0, 7);
+    view.recover_log(&report);
+    view.recover_log(&report);
+    assert_eq!(get_counters(&view).downloaded_bytes, 10_007);
+}
+
+#[test]
+fn higher_counters_without_all_bytes_of_a_run_are_no_successor() {
+    let [partial, complete] = [100, 109].map(|bytes| extend_report(None, 1, bytes));
+    assert!(complete.is_successor_of(&partial));
+    assert!(!extend_report(Some(&partial), 2, 50).is_successor_of(&complete));
+    assert!(!extend_report(None, 2, 500).is_successor_of(&complete));
+    assert!(extend_report(Some(&complete), 2, 50).is_successor_of(&complete));
+}
