@@ -81,7 +81,7 @@ pub enum Table {
     Authoring = 12,
     /// Role changes that are not yet applied to the catalog.
     Revalidation = 16,
-    /// What the store held when a release with record format 2 first opened it.
+    /// Only release 0.4.0 wrote it, for the kept lists of its upgrade.
     Upgrade = 17,
 }
 

@@ -95,7 +95,10 @@ impl Context {
     /// Returns whether a block revokes this peer's new ordinary edits and endorsements. That also
     /// holds for a moderator whom another one blocked concurrently with the appointment.
     pub(crate) fn is_own_key_blocked(&self) -> bool {
-        self.roles.is_blocked(Target::Key(self.peer_id()))
+        let (roles, key) = (&self.roles, self.peer_id());
+        // Moderators are exempt from the blocks of format 1, which are no revocations.
+        (roles.list_blocks(Target::Key(key)))
+            .any(|id| !roles.is_moderator(&key) || roles.get_revocation(&id).is_some())
     }
 
     /// Returns `edit` with this peer's endorsement.

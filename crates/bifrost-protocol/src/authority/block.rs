@@ -74,11 +74,10 @@ fn is_large_target(
 fn compute_first_scopes(
     reader: &dyn StoreReader,
     roles: &RoleTable,
-    command: RoleCommand,
     targets: &[Target],
     unix_ms: u64,
 ) -> Result<Vec<RevocationScope>, StoreError> {
-    if matches!(command, RoleCommand::Upgrade(_)) || !is_large_target(reader, roles, targets[0])? {
+    if !is_large_target(reader, roles, targets[0])? {
         return compute_block_scopes(reader, roles, targets, unix_ms);
     }
     let position = (reader.get_last_position()).saturating_sub(RECENT_POSITION_COUNT);
@@ -139,7 +138,7 @@ impl AuthorityComponent {
         let unix_ms = context.unix_ms;
         context.spawn_job(
             move || {
-                let scopes = compute_first_scopes(&*reader, &roles, command, &targets, unix_ms);
+                let scopes = compute_first_scopes(&*reader, &roles, &targets, unix_ms);
                 (scopes, targets)
             },
             move |this: &mut Self, context, (scopes, targets)| {

@@ -58,8 +58,7 @@ pub(crate) struct AuthorityComponent {
     redemption: invite::RedemptionState,
     /// The date of the last record that this peer signed.
     last_command_ms: u64,
-    /// The targets of format 1 records for which this peer has yet to check for a kept list.
-    upgrade_targets: Vec<bifrost_record::Target>,
+    upgrade: upgrade::UpgradeState,
 }
 
 fn check_batch_count(count: usize) -> Result<(), Violation> {
@@ -79,7 +78,6 @@ impl Component for AuthorityComponent {
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.schedule_periodic_summary(context);
         self.start_redemption(context);
-        self.load_upgrade_targets(context);
         Ok(())
     }
 
@@ -143,6 +141,7 @@ impl Component for AuthorityComponent {
                 self.upgrade_next_target(context);
                 self.resume_blocks(context);
             }
+            PeerEvent::RolesChanged => self.upgrade_next_target(context),
             PeerEvent::PeerReachable(ref peer) => self.redeem_invite_at(context, peer),
             _ => {}
         }

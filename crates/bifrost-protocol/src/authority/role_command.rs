@@ -18,8 +18,6 @@ pub enum RoleCommand {
     },
     /// Does nothing if the target is blocked.
     Block(Target),
-    /// Adds a kept list to a block or a demotion of record format 1, unless it has one.
-    Upgrade(Target),
 }
 
 impl RoleCommand {
@@ -41,11 +39,6 @@ impl RoleCommand {
             Self::Block(target) => {
                 return Ok(Vec::from_iter(
                     (!roles.is_blocked(target)).then_some(target),
-                ));
-            }
-            Self::Upgrade(target) => {
-                return Ok(Vec::from_iter(
-                    roles.list_targets_to_upgrade().take(&target),
                 ));
             }
             Self::SetRole { key, role, rate } => {
@@ -113,9 +106,8 @@ impl RoleCommand {
             }
         }
         for scope in scopes {
-            let command = match (self, scope.target) {
-                (Self::Upgrade(_), _) => RevocationCommand::Upgrade,
-                (_, Target::Appointment(_) | Target::Grant(_)) => RevocationCommand::Demotion,
+            let command = match scope.target {
+                Target::Appointment(_) | Target::Grant(_) => RevocationCommand::Demotion,
                 _ => RevocationCommand::Block,
             };
             signer.sign_revocation(scope, command)?;

@@ -1,53 +1,102 @@
 //! Adding kept lists to the blocks and demotions of record format 1.
 //!
 //! Those records refuse their targets' edits on arrival, so a new peer would never get the ones
-//! that the others show. Only a store that held such a record before its upgrade also holds those
-//! edits, so the first start notes the targets, and a moderator's peer signs for no others.
+//! that the others show. Each moderator's peer therefore lists those in its own catalog that no list
+//! has yet. Such a list revokes nothing and the lists add up, so an outdated signer does no harm.
 
-use bifrost_record::{Target, decode, encode};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
-use super::{AuthorityComponent, RoleCommand};
+use bifrost_record::{IdPrefix128, RevocationCommand, RoleTable, Target, Validity};
+
+use super::scope::list_target_videos;
+use super::{AuthorityComponent, CommandResult, RevocationScope};
 use crate::Context;
-use crate::store::Table;
+use crate::store::{StoreError, StoreReader, VersionKind};
 
-/// The key in [`Table::Upgrade`] of the targets that the store held at its first start.
-const TARGETS_KEY: &[u8] = b"format 1 targets";
+#[derive(Default)]
+pub(super) struct UpgradeState {
+    /// The targets that have been examined, each with its number of revocations at that time.
+    examined_targets: BTreeMap<Target, usize>,
+    is_job_running: bool,
+}
+
+/// Lists the parts under `target` of the withheld edits in the catalog.
+fn list_withheld_ids(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    target: Target,
+) -> Result<Vec<IdPrefix128>, StoreError> {
+    let mut ids = Vec::new();
+    for key in list_target_videos(reader, roles, target)? {
+        reader.visit_versions(key, &mut |version| {
+            let headers = version.get_headers();
+            // An edit that is only retained may never have been valid.
+            if version.kind != VersionKind::Retained
+                && roles.check_headers(headers) == Validity::Withheld
+            {
+                let parts = headers
+                    .list_parts()
+                    .filter(|part| roles.is_under_target(part, target));
+                ids.extend(parts.map(|part| IdPrefix128::from(part.compute_id())));
+            }
+            ControlFlow::Continue(())
+        })?;
+    }
+    Ok(ids)
+}
 
 impl AuthorityComponent {
-    pub(super) fn load_upgrade_targets(&mut self, context: &mut Context) {
-        if let Some(value) = context
-            .reader
-            .get_metadata(Table::Upgrade, TARGETS_KEY)
-            .transpose()
-        {
-            // With a corrupt value, another moderator's peer signs the lists.
-            let targets = value.ok().and_then(|value| decode(&value).ok());
-            self.upgrade_targets = targets.unwrap_or_default();
-            return;
-        }
-        let has_withheld_edits = |target: &Target| {
-            let keys = context.roles.list_target_keys(*target);
-            keys.iter().any(|key| !context.roles.is_member(key))
-        };
-        let targets = context.roles.list_targets_to_upgrade().into_iter();
-        self.upgrade_targets = targets.filter(has_withheld_edits).collect();
-        let value = encode(&self.upgrade_targets);
-        context.write_metadata(Table::Upgrade, TARGETS_KEY, Some(value));
-    }
-
     /// Signs the missing kept lists, one target at a time, if this peer is a ready moderator.
     pub(super) fn upgrade_next_target(&mut self, context: &mut Context) {
-        if context.is_ready()
-            && context.check_moderator().is_ok()
-            && let Some(target) = self.upgrade_targets.pop()
+        let state = &mut self.upgrade;
+        if state.is_job_running
+            || !context.is_ready()
+            || !context.roles.is_moderator(&context.peer_id())
         {
-            let command = RoleCommand::Upgrade(target);
-            self.start_role_command(context, command, String::new(), move |_: &mut Self, context, result| {
+            return;
+        }
+        let targets = context.roles.list_targets_to_upgrade();
+        (state.examined_targets).retain(|target, count| targets.get(target) == Some(count));
+        let Some((target, count)) =
+            (targets.into_iter()).find(|(target, _)| !state.examined_targets.contains_key(target))
+        else {
+            return;
+        };
+        state.examined_targets.insert(target, count);
+        state.is_job_running = true;
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        context.spawn_job(
+            move || list_withheld_ids(&*reader, &roles, target),
+            move |this: &mut Self, context, ids| {
+                let result = (ids.map_err(Into::into)).and_then(|ids| this.publish_kept_list(context, target, ids));
                 if let Err(error) = result {
                     tracing::warn!(%error, ?target, "cannot sign a kept list; the next start retries");
                 }
-                context.defer_until_durable(Self::upgrade_next_target);
-            });
+                context.defer_until_durable(|this: &mut Self, context| {
+                    this.upgrade.is_job_running = false;
+                    this.upgrade_next_target(context);
+                });
+            },
+        );
+    }
+
+    fn publish_kept_list(
+        &mut self,
+        context: &mut Context,
+        target: Target,
+        kept_ids: Vec<IdPrefix128>,
+    ) -> CommandResult<()> {
+        if kept_ids.is_empty() || !context.roles.is_moderator(&context.peer_id()) {
+            return Ok(());
         }
+        let scope = RevocationScope {
+            kept_ids,
+            ..RevocationScope::new(target, 0..0)
+        };
+        let mut signer = self.create_record_signer(context, "");
+        signer.sign_revocation(scope, RevocationCommand::Upgrade)?;
+        self.publish_authority_records(context, signer.records);
+        Ok(())
     }
 }

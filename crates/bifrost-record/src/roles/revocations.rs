@@ -1,6 +1,6 @@
 //! What is left of each revocation after its reinstatements, and which records it covers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::RoleTable;
 use crate::{
@@ -109,9 +109,9 @@ impl RoleTable {
         targets.filter(|target| self.is_blocked(*target)).collect()
     }
 
-    /// Lists the targets of blocks and demotions of format 1 that have no kept list yet. Their
-    /// stored edits are [`crate::Validity::Withheld`], so they reach no new peer.
-    pub fn list_targets_to_upgrade(&self) -> BTreeSet<Target> {
+    /// Lists the targets of blocks and demotions of format 1 whose stored edits can be
+    /// [`crate::Validity::Withheld`], each with the number of its revocations that are not cancelled.
+    pub fn list_targets_to_upgrade(&self) -> BTreeMap<Target, usize> {
         let blocked_targets = (self.legacy.blocks.list_entries())
             .map(|(target, _)| target)
             .filter(|target| match target {
@@ -126,13 +126,13 @@ impl RoleTable {
         let ended_appointments = (self.appointees.iter())
             .filter(|(id, key)| **id == (**key).into() && !self.is_in_roster(key))
             .map(|(id, _)| Target::Appointment(*id));
-        let has_kept_list = |target| {
-            (self.list_target_revocations(target, false))
-                .any(|status| status.revocation.until_ms == UNBOUNDED_MS)
+        let list_ends = |target| {
+            (self.list_target_revocations(target, false)).filter_map(|status| status.until_ms)
         };
         (blocked_targets.chain(withdrawn_grants))
             .chain(ended_appointments)
-            .filter(|target| !has_kept_list(*target))
+            .filter(|target| list_ends(*target).all(|until_ms| until_ms != UNBOUNDED_MS))
+            .map(|target| (target, list_ends(target).count()))
             .collect()
     }
 

@@ -23,7 +23,7 @@ pub enum Validity {
     /// It is a guest's edit, and no member has endorsed it.
     Pending,
     /// It is refused on arrival, but stays valid where it is stored. Its signer is the target of a
-    /// block or demotion of format 1 that has no kept list.
+    /// block or demotion of format 1, and no kept list has it.
     Withheld,
     Valid,
 }
@@ -82,7 +82,10 @@ impl RoleTable {
                 status.revocation.command,
                 crate::RevocationCommand::Rollback { .. }
             ),
-            None => matches!(evaluation.validity, Validity::Pending | Validity::Proposal),
+            None => matches!(
+                evaluation.validity,
+                Validity::Pending | Validity::Proposal | Validity::Withheld
+            ),
         }
     }
 

@@ -1,5 +1,7 @@
 //! Convergence after a block or a removal, with no peer going back.
 
+mod upgrade;
+
 use bifrost_record::{
     Authority, AuthorityRecord, Basis, EditKind, Grant, Policy, Rate, Revocation,
     RevocationCommand, Role, SigningContext, Target, UNBOUNDED_MS,
