@@ -23,6 +23,11 @@ export function hasStatus(error, status) {
   return error instanceof ApiError && error.status === status;
 }
 
+/** Returns whether the request that failed with `error` certainly had no effect. @param {unknown} error */
+export function isRefusal(error) {
+  return error instanceof ApiError && error.status >= 400 && error.status < 500;
+}
+
 /** State that all pages share. `status` is loaded before the first page is rendered. */
 export const session = {
   status: /** @type {Status} */ ({}),

@@ -5,7 +5,7 @@ import { suppressRepeatedActivation } from "./components/controls.js";
 import { renderEmptyState, renderError } from "./components/elements.js";
 import { readTorrentFile, renderTorrentPicker } from "./components/torrent-picker.js";
 import { getElement, h, setChildren } from "./dom.js";
-import { restartStream, sleep } from "./events.js";
+import { requestResync, restartStream, sleep } from "./events.js";
 import { resolveId } from "./ids.js";
 import { renderChangesPage } from "./pages/changes.js";
 import { renderEditFormPage } from "./pages/edit-form.js";
@@ -133,7 +133,10 @@ async function showPage() {
 getElement("skip").addEventListener("click", () => main.focus());
 getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  if (searchInput.value.trim()) location.hash = `#/search${formatQuery({ q: searchInput.value.trim() })}`;
+  if (!searchInput.value.trim()) return;
+  const hash = `#/search${formatQuery({ q: searchInput.value.trim() })}`;
+  if (hash === location.hash) requestResync();
+  else location.hash = hash;
 });
 getElement("search").append(...renderTorrentPicker("torrent", openVideo));
 addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());

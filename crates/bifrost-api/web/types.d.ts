@@ -46,6 +46,7 @@ interface Version extends Description {
   /** The edit that this one reapplies. */
   original: string | null;
   /** The edit that this version shows again, after a revocation. */
+  version: string;
   restored_edit_id: string | null;
   timestamp_ms: number;
   stored_at_ms?: number;

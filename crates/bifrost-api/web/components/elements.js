@@ -76,6 +76,9 @@ export function renderPeer(peerId) {
 /** @param {string} target A peer id, an invite id or "allowance". */
 export function renderTarget(target) {
   if (target === "allowance") return "the guest allowance";
+  // Such as `grant:ID`, which has no names.
+  const [kind, id] = target.split(":");
+  if (id) return [`${kind} `, h("code", { title: id }, id.slice(0, 12))];
   return target.length === 64 ? renderPeer(target) : ["invite ", renderName(target)];
 }
 

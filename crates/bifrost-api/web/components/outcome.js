@@ -1,15 +1,20 @@
 // What became of an own edit, and the controls for its conflict.
 
-import { sendJson, submitEdit } from "../api.js";
+import { fetchWinner, sendJson, submitEdit } from "../api.js";
 import { h } from "../dom.js";
 import { openDialog, renderButton } from "./controls.js";
+import { renderDiff } from "./description.js";
 import { renderLinkButton, renderPeer } from "./elements.js";
 
 /** The tone, the title and the explanation of each outcome. @type {Record<Outcome, [Tone, string, string]>} */
 export const OUTCOMES = {
   included: ["success", "Included", "Your change is in the current text."],
   reapplied: ["success", "Reapplied", "Your peer merged your change with an edit that was made at the same time."],
-  changed: ["neutral", "Changed since", "Someone who saw your change has replaced it, wholly or in part."],
+  changed: [
+    "neutral",
+    "Changed since",
+    "Someone who saw your change has replaced it, wholly or in part, or you dismissed its conflict.",
+  ],
   waiting: ["warning", "Waiting", "Another edit was made at the same time. Your peer merges the two by itself."],
   conflict: ["danger", "Conflict", "Your change is not in the current text"],
   rejected: ["danger", "Rejected", "A moderator refused the change."],
@@ -31,10 +36,13 @@ export function renderDecision({ decision, moderator, reason }) {
 export function renderConflictControls(edit, variant = "") {
   if (edit.outcome !== "conflict") return null;
   const editId = edit.original ?? edit.restored_edit_id ?? edit.edit_id;
-  const confirmDeletion = () =>
-    openDialog("Delete", h("p", {}, "The description changed after you deleted it. Delete it again?"), () =>
-      submitEdit("POST", `/v1/edits/${editId}/resolve`, {}),
+  const confirmDeletion = async () => {
+    const winner = await fetchWinner(edit.video_id);
+    const question = h("p", {}, "The description changed after you deleted it. Delete it again?");
+    openDialog("Delete", [question, renderDiff(winner, edit)], () =>
+      submitEdit("POST", `/v1/edits/${editId}/resolve`, { parent: winner?.edit_id, expect_absent: !winner }),
     );
+  };
   const confirmDismissal = () =>
     openDialog("Dismiss", h("p", {}, "The description stays as it is, and your edit stays in its history."), () =>
       sendJson("POST", `/v1/edits/${editId}/dismiss`),

@@ -1,13 +1,31 @@
 // The edit form, and the handling of conflicts.
 
-import { fetchDeletion, fetchEdit, fetchWinner, hasStatus, isModerator, sendJson, submitEdit } from "../api.js";
+import {
+  fetchDeletion,
+  fetchEdit,
+  fetchWinner,
+  hasStatus,
+  isModerator,
+  isRefusal,
+  sendJson,
+  submitEdit,
+} from "../api.js";
 import { renderCheckbox, renderField, renderForm, renderSubmitButton } from "../components/controls.js";
 import { EMPTY_DESCRIPTION, renderByline, renderDiff, renderTitleLink } from "../components/description.js";
-import { renderActions, renderCard, renderHeading, renderLinkButton, renderNotice } from "../components/elements.js";
+import {
+  renderActions,
+  renderCard,
+  renderError,
+  renderHeading,
+  renderLinkButton,
+  renderNotice,
+} from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
 import { h, setChildren } from "../dom.js";
+import { findSubmittedEdit, formatComparable } from "../submitted-edit.js";
+import { formatTags, parseTags } from "../tags.js";
 
-/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean}} Draft */
+/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean, sentTexts?: Description[]}} Draft */
 
 // Drafts survive a reload and a visit to another page, but not the tab.
 addEventListener("beforeunload", (event) => {
@@ -19,11 +37,9 @@ function selectText(version) {
   return version && !version.deleted ? { title: version.title, tags: version.tags, synopsis: version.synopsis } : null;
 }
 
-/** Splits at commas, except inside one of `knownTags`. @param {string} text @param {string[]} knownTags */
-function parseTags(text, knownTags) {
-  const intactTags = knownTags.filter((tag) => tag.includes(",") && text.includes(tag));
-  const otherTags = intactTags.reduce((remainder, tag) => remainder.replace(tag, ""), text).split(",");
-  return [...new Set([...intactTags, ...otherTags.map((tag) => tag.trim()).filter(Boolean)])];
+/** @param {Description | null} left @param {Description | null} right */
+function isSameText(left, right) {
+  return JSON.stringify(selectText(left)) === JSON.stringify(selectText(right));
 }
 
 /** Controls normalize line breaks, so an untouched field reads back as the value that was written. */
@@ -43,7 +59,7 @@ class DescriptionFields {
   /** @param {Description} description */
   setDescription(description) {
     this.title.value = description.title;
-    this.tags.value = description.tags.join(", ");
+    this.tags.value = formatTags(description.tags);
     this.synopsis.value = description.synopsis;
     this.#description = description;
     this.#writtenValues = [this.title.value, this.tags.value, this.synopsis.value];
@@ -54,7 +70,7 @@ class DescriptionFields {
     const [title, tags, synopsis] = this.#writtenValues;
     return {
       title: this.title.value === title ? this.#description.title : this.title.value,
-      tags: this.tags.value === tags ? this.#description.tags : parseTags(this.tags.value, this.#description.tags),
+      tags: this.tags.value === tags ? this.#description.tags : parseTags(this.tags.value),
       synopsis: this.synopsis.value === synopsis ? this.#description.synopsis : this.synopsis.value,
     };
   }
@@ -95,6 +111,8 @@ async function loadForm(page) {
   const winner = await fetchWinner(page.id);
   /** The version that the form's text builds on. */
   let base = winner;
+  /** The texts that this form has sent on `base`, and that the peer has not refused. @type {Description[]} */
+  let sentTexts = [];
   const fields = new DescriptionFields();
   const summary = h("input", {
     name: "summary",
@@ -113,10 +131,16 @@ async function loadForm(page) {
   const [conflict, preview] = [h("div", { tabindex: -1 }), h("div")];
 
   const updatePreview = () => setChildren(preview, renderDiff(base, fields.getDescription()));
-  const saveDraft = () => {
-    const draft = { base, description: fields.getDescription(), summary: summary.value, isProtected: protect.checked };
-    sessionStorage.setItem(draftKey, JSON.stringify(draft));
-  };
+  const formatDraft = () =>
+    JSON.stringify({
+      base,
+      description: fields.getDescription(),
+      summary: summary.value,
+      isProtected: protect.checked,
+      sentTexts,
+    });
+  /** Once the user has left the page, the draft may belong to a later form. */
+  const saveDraft = () => page.signal.aborted || sessionStorage.setItem(draftKey, formatDraft());
 
   /** Moves the form's change on top of `winner`. @param {Version | null} winner */
   async function rebaseForm(winner) {
@@ -126,44 +150,77 @@ async function loadForm(page) {
     // The reply must not replace what the user typed meanwhile.
     if (JSON.stringify(own) !== JSON.stringify(fields.getDescription())) return rebaseForm(winner);
     setChildren(conflict, renderConflict(base, winner, merged.conflicts));
-    base = winner;
+    if (winner?.protected && !base?.protected) protect.checked = true;
+    [base, sentTexts] = [winner, []];
     fields.setDescription(merged);
     submitButton.textContent = "Reapply";
     updatePreview();
     conflict.focus();
   }
 
-  /** Returns the id of the new edit. @param {Description & {summary: string, parent?: string}} body @returns {Promise<string>} */
+  /** Returns the id of the new edit. @param {Description & {summary: string, parent?: string, expect_absent: boolean}} body @returns {Promise<string>} */
   async function publish(body) {
     if (acceptedId) {
-      const decision = { reason: body.summary, parent: body.parent, resolution: selectText(body) };
+      const decision = {
+        reason: body.summary,
+        parent: body.parent,
+        expect_absent: body.expect_absent,
+        expect_queued: true,
+        resolution: selectText(body),
+      };
       return (await sendJson("POST", `/v1/review/${encodeURIComponent(acceptedId)}/accept`, decision)).accepted_as;
     }
     const path = resolvedId ? `/v1/edits/${encodeURIComponent(resolvedId)}/resolve` : `/v1/videos/${page.id}`;
     return (await submitEdit(resolvedId ? "POST" : "PUT", path, body)).edit_id;
   }
 
+  /** Leaves the form, whose text the edit `editId` has published. @param {string} editId */
+  function showPublishedEdit(editId) {
+    if (!page.signal.aborted) location.hash = `#/edits/${editId}`;
+    if (!page.signal.aborted || sessionStorage.getItem(draftKey) === formatDraft()) sessionStorage.removeItem(draftKey);
+  }
+
+  /** Continues from an edit that this form has published already. Returns whether that has all of the form's text. */
+  async function adoptSubmittedEdit() {
+    const submitted = await findSubmittedEdit(page.id, base, sentTexts);
+    if (!submitted) return false;
+    if (isSameText(submitted.text, fields.getDescription())) {
+      showPublishedEdit(submitted.edit.edit_id);
+      return true;
+    }
+    // Otherwise no winner has the change, so the next edit must include it.
+    if (["included", "reapplied", "changed"].includes(submitted.edit.outcome ?? ""))
+      [base, sentTexts] = [submitted.edit, []];
+    return false;
+  }
+
   async function submit() {
-    // A first version has no parent for the peer to check.
-    const firstVersion = base ? null : await fetchWinner(page.id);
-    if (firstVersion) return rebaseForm(firstVersion);
-    const { title, tags, synopsis } = fields.getDescription();
+    if (await adoptSubmittedEdit()) return;
+    const text = fields.getDescription();
     const isFix = isModerator() && (protect.checked || base !== null);
-    const isUnchanged = JSON.stringify(selectText(base)) === JSON.stringify(selectText({ title, tags, synopsis }));
+    const isUnchanged = base !== null && formatComparable(base) === formatComparable(text);
     // The default of the checkbox alone is no change.
-    if (base && isUnchanged && !isProtectChosen && !resolvedId) protect.checked &&= base.protected;
+    const isProtected = protect.checked && (!isUnchanged || isProtectChosen || !!resolvedId || base?.protected);
     const body = {
-      title,
-      tags,
-      synopsis,
+      ...text,
       summary: summary.value,
       parent: base?.edit_id,
-      protect: isFix ? protect.checked : undefined,
+      expect_absent: !base,
+      protect: isFix ? isProtected : undefined,
     };
+    sentTexts.push(text);
+    saveDraft();
     try {
-      location.hash = `#/edits/${await publish(body)}`;
-      sessionStorage.removeItem(draftKey);
+      const editId = await publish(body);
+      if (isSameText(text, fields.getDescription())) return showPublishedEdit(editId);
+      setChildren(
+        conflict,
+        renderNotice("accent", "Your edit is published, without what you have typed since. Publish again to add that."),
+      );
     } catch (error) {
+      if (isRefusal(error)) sentTexts.pop();
+      if (sentTexts.length || page.signal.aborted || !isSameText(base, fields.getDescription())) saveDraft();
+      else sessionStorage.removeItem(draftKey);
       if (!hasStatus(error, 409)) throw error;
       const newWinner = await fetchWinner(page.id);
       if (newWinner?.edit_id === base?.edit_id) throw error;
@@ -174,7 +231,13 @@ async function loadForm(page) {
   const draft = await loadDraft(draftKey, resolvedId ?? acceptedId, winner);
   if (draft) [base, summary.value, protect.checked] = [draft.base, draft.summary, draft.isProtected];
   fields.setDescription(draft?.description ?? winner ?? EMPTY_DESCRIPTION);
-  if (base?.edit_id !== winner?.edit_id) await rebaseForm(winner);
+  sentTexts = draft?.sentTexts ?? [];
+  try {
+    if (!(await adoptSubmittedEdit()) && base?.edit_id !== winner?.edit_id) await rebaseForm(winner);
+  } catch (error) {
+    // The draft stays on its old base, so publishing it merges again.
+    setChildren(conflict, renderError(error));
+  }
   updatePreview();
 
   const cancelLink = renderLinkButton("Cancel", `#/videos/${page.id}`);
@@ -182,7 +245,7 @@ async function loadForm(page) {
   const form = renderForm(
     submit,
     renderField("Title", fields.title),
-    renderField("Tags", fields.tags, "Separated by commas."),
+    renderField("Tags", fields.tags, 'Separated by commas. Put a tag that has a comma in "quotation marks".'),
     renderField("Synopsis", fields.synopsis),
     renderField("Reason for the edit", summary, "Optional. It appears in the history."),
     isModerator() && renderCheckbox(protect, "Protect: only moderators can change it afterwards"),

@@ -51,7 +51,10 @@ function renderOutcomeStep(edit) {
       "Not shown yet: pending",
       "A guest's edit appears once a member's peer endorses it, or a moderator accepts it. Uploading to members earns endorsements.",
     ],
-    proposal: ["Not shown yet: proposal", "The description is protected, so a moderator decides."],
+    proposal: [
+      "Not shown yet: proposal",
+      "It was written while the description was protected, so a moderator decides.",
+    ],
   }[visibility];
   return renderStep("warning", title, explanation);
 }

@@ -64,19 +64,20 @@ function openCloseDialog(inviteId) {
 }
 
 /** @param {Invite} invite */
-function openBlockDialog({ invite_id, use_count, closed }) {
+async function openBlockDialog({ invite_id, closed }) {
+  const { member_count } = await fetchJson(`/v1/blocks/${invite_id}/preview`);
   const warning = renderNotice(
     "danger",
     h(
       "p",
       {},
-      `This blocks the ${formatCount(use_count, "member")} who joined through `,
+      `This blocks the ${formatCount(member_count, "member")} who joined through `,
       renderTarget(invite_id),
-      ". Peers will refuse their new edits.",
+      " and have no other grant. Peers will refuse their new edits.",
     ),
     !closed && renderActions(renderButton("Only close the invite", () => openCloseDialog(invite_id), "small")),
   );
-  openReasonDialog(`Block ${formatCount(use_count, "member")}`, warning, (reason) =>
+  openReasonDialog(`Block ${formatCount(member_count, "member")}`, warning, (reason) =>
     sendJson("PUT", `/v1/blocks/${invite_id}`, { reason, confirm: true }),
   );
 }

@@ -113,11 +113,17 @@ function renderPartnerRow({ partner, uploaded_bytes, downloaded_bytes, ...judgem
 /** @param {Page} page */
 export async function renderUploadersPage(page) {
   const load = async () => {
-    const { totals, partner_count, partners, next_offset } = await fetchJson("/v1/transfers", {
+    const { totals, client_totals, partner_count, partners, next_offset } = await fetchJson("/v1/transfers", {
       limit: PARTNERS_PER_PAGE,
       offset: getOffset(page),
       ask_neighbors: "true",
     });
+    if (!partner_count && (client_totals.downloaded_bytes || client_totals.uploaded_bytes)) {
+      return renderEmptyState(
+        "No known partners yet",
+        `Your torrent client has downloaded ${formatBytes(client_totals.downloaded_bytes)} and uploaded ${formatBytes(client_totals.uploaded_bytes)}.`,
+      );
+    }
     if (!partner_count)
       return renderEmptyState("No transfers yet", "Connect a torrent client, and its transfers appear here.");
     return [

@@ -1,6 +1,6 @@
 // The community's policy, which is shown with the roles.
 
-import { fetchJson, sendJson, session } from "../api.js";
+import { fetchJson, hasStatus, sendJson, session } from "../api.js";
 import { openDialog, renderButton, renderField } from "../components/controls.js";
 import { renderActions, renderBadge, renderCard, renderProperties } from "../components/elements.js";
 import { h } from "../dom.js";
@@ -23,23 +23,48 @@ function createRateFields(name, label, rate, min) {
   };
 }
 
+/**
+ * Returns the numbers of `source` at the paths at which `entered` differs from `initial`.
+ * @param {any} source @param {any} entered @param {any} initial @returns {any}
+ */
+function selectChangedValues(source, entered, initial) {
+  if (typeof entered === "number") return entered === initial ? undefined : source;
+  return Object.fromEntries(
+    Object.keys(entered).map((name) => [name, selectChangedValues(source[name], entered[name], initial[name])]),
+  );
+}
+
 /** @param {Policy} policy */
 function openPolicyDialog(policy) {
   const allowance = createRateFields("allowance", "Free guest edits", policy.guest_allowance, 0);
-  const memberRate = createRateFields("member", "A member's edits", policy.member_rate, 1);
+  const memberRate = createRateFields("member", "A new member's edits", policy.member_rate, 1);
   const price = renderNumberInput("price", policy.endorsement_price_bytes / BYTES_PER_MEGABYTE, 1 / BYTES_PER_MEGABYTE);
   const priceField = renderField(
     "Price of an endorsement, in MB",
     price,
     "What a guest must upload for each further edit.",
   );
-  openDialog("Change policy", [allowance.element, priceField, memberRate.element], () =>
-    sendJson("PATCH", "/v1/policy", {
+  let seenPolicy = policy;
+  openDialog("Change policy", [allowance.element, priceField, memberRate.element], async () => {
+    const entered = {
       guest_allowance: allowance.getRate(),
       endorsement_price_bytes: Math.round(price.valueAsNumber * BYTES_PER_MEGABYTE),
       member_rate: memberRate.getRate(),
-    }),
-  );
+    };
+    const [changes, expected] = [entered, seenPolicy].map((source) => selectChangedValues(source, entered, policy));
+    try {
+      await sendJson("PATCH", "/v1/policy", { ...changes, expected });
+    } catch (error) {
+      if (!hasStatus(error, 409)) throw error;
+      seenPolicy = await fetchJson("/v1/policy");
+      throw new Error(
+        `The policy has changed meanwhile. Guests: ${formatRate(seenPolicy.guest_allowance)}. ` +
+          `Price: ${formatBytes(seenPolicy.endorsement_price_bytes)}. New members: ${formatRate(seenPolicy.member_rate)}. ` +
+          "Submit again to apply your changes to it.",
+        { cause: error },
+      );
+    }
+  });
 }
 
 /** @param {Rate} rate */
@@ -71,7 +96,7 @@ export async function loadPolicy(renderBlockButton) {
         renderActions(`${formatRate(policy.guest_allowance)}, for all guests`, state, renderBlockButton(closed)),
       ],
       ["Endorsement", `${formatBytes(policy.endorsement_price_bytes)} of uploads for each further guest edit`],
-      ["Member rate", formatRate(policy.member_rate)],
+      ["Member rate", `${formatRate(policy.member_rate)}, for new members; the others keep the rate of their grant`],
     ]),
   );
 }

@@ -1,6 +1,6 @@
 // The review queue. New items are appended and decided ones stay, so that no item moves under the pointer.
 
-import { fetchEdit, fetchJson, sendJson } from "../api.js";
+import { fetchEdit, fetchJson, hasStatus, sendJson } from "../api.js";
 import {
   openReasonDialog,
   renderButton,
@@ -45,8 +45,18 @@ const AUTHOR_CLASSES = {
 /** @param {ReviewRow} row */
 function renderRowActions(row) {
   const submitDecision = async (/** @type {"accept" | "reject"} */ action, reason = "") => {
-    row.decision = (await sendJson("POST", `/v1/review/${row.item.edit.edit_id}/${action}`, { reason })).decision;
-    requestResync();
+    const editId = row.item.edit.edit_id;
+    const body = { reason, expect_queued: action === "accept" || undefined };
+    try {
+      row.decision = (await sendJson("POST", `/v1/review/${editId}/${action}`, body)).decision;
+    } catch (error) {
+      // Another moderator may have decided since the row was loaded.
+      if (hasStatus(error, 404) || hasStatus(error, 409))
+        row.decision = (await fetchEdit(editId))?.review?.decision ?? null;
+      throw error;
+    } finally {
+      requestResync();
+    }
   };
   const openRejectDialog = () =>
     openReasonDialog("Reject", h("p", {}, "The author sees the decision and its reason."), (reason) =>

@@ -1,6 +1,6 @@
 // Roles and blocks.
 
-import { fetchJson, sendJson, session } from "../api.js";
+import { fetchJson, hasStatus, sendJson, session } from "../api.js";
 import {
   openReasonDialog,
   renderButton,
@@ -59,6 +59,25 @@ function openRoleDialog(peerId, currentRole) {
   const updatePreview = async () => setChildren(preview, await loadBlockPreview(input.value.trim()).catch(() => null));
   input.addEventListener("input", updatePreview);
   if (peerId) updatePreview();
+  /** The roles that the user has seen, by peer id. */
+  const seenRoles = new Map([[peerId, currentRole]]);
+  const submit = async (/** @type {string} */ reason) => {
+    const id = input.value.trim();
+    const path = `/v1/roles/${encodeURIComponent(id)}`;
+    const fetchRole = async () => (await fetchJson(path)).role;
+    const role = seenRoles.get(id) ?? (await fetchRole());
+    try {
+      // The dialog does not show the role of a typed id, so it lifts no block at the first attempt.
+      const isUnseenBlock = role === "blocked" && !seenRoles.has(id);
+      await sendJson("PUT", path, { role: select.value, expected_role: isUnseenBlock ? select.value : role, reason });
+    } catch (error) {
+      if (!hasStatus(error, 409)) throw error;
+      const currentRole = await fetchRole();
+      if (currentRole === seenRoles.get(id)) throw error;
+      seenRoles.set(id, currentRole);
+      throw new Error(`The role of this key is “${currentRole}” by now. Submit again to replace it.`, { cause: error });
+    }
+  };
   openReasonDialog(
     "Set role",
     [
@@ -66,11 +85,7 @@ function openRoleDialog(peerId, currentRole) {
       renderField("Role", select, "With a lower role, the key’s earlier edits stay."),
       preview,
     ],
-    (reason) =>
-      sendJson("PUT", `/v1/roles/${encodeURIComponent(input.value.trim())}`, {
-        role: select.value,
-        reason,
-      }),
+    submit,
   );
 }
 

@@ -47,6 +47,7 @@ function openRestoreDialog(version, winner) {
     const body = {
       edit_id: version.edit_id,
       parent: winner?.edit_id,
+      expect_absent: !winner,
       summary: reason || "Restore an earlier version",
     };
     location.hash = `#/edits/${(await submitEdit("POST", `/v1/videos/${version.video_id}/revert`, body)).edit_id}`;

@@ -12,22 +12,40 @@ import { createAuthorRegion } from "./watched-authors.js";
 /** Each diff takes a request, so only the newest changes have one. */
 const MAX_DIFF_COUNT = 30;
 const MAX_DIFF_COUNT_PER_VIDEO = 5;
+const MAX_REQUEST_COUNT_PER_VIDEO = 20;
 
-/** Shows each edit from `winner` back to the seen one under its own author. @param {Version} winner @param {string | null} seenEditId */
+/** @param {string | null} editId @returns {Promise<Version | null>} */
+async function fetchStoredEdit(editId) {
+  return editId ? fetchOptional(`/v1/edits/${editId}`, { local: "true" }) : null;
+}
+
+/** Shows each ancestor of `winner` that the seen version lacks under its own author. @param {Version} winner @param {string | null} seenEditId */
 async function loadDiffs(winner, seenEditId) {
   /** @type {Child[]} */
   const diffs = [];
-  /** @type {Version | null} */
-  let version = winner;
-  while (version && version.edit_id !== seenEditId) {
-    if (diffs.length === MAX_DIFF_COUNT_PER_VIDEO)
-      return [diffs, h("a", { href: `#/videos/${winner.video_id}` }, "Earlier edits")];
-    /** @type {Version | null} */
-    const parent = version.parent ? await fetchOptional(`/v1/edits/${version.parent}`, { local: "true" }) : null;
+  const seenVersion = await fetchStoredEdit(seenEditId);
+  // A parent is named by its signed id, and a restoration sorts above the edit that it shows.
+  const fetchSignedEdit = async (/** @type {Version | null} */ version) =>
+    (await fetchStoredEdit(version?.restored_edit_id ?? null)) ?? version;
+  let [version, seenAncestor] = await Promise.all([winner, seenVersion].map(fetchSignedEdit));
+  for (let stepCount = 0; version && ![seenEditId, seenAncestor?.edit_id].includes(version.edit_id); stepCount++) {
+    if (diffs.length === MAX_DIFF_COUNT_PER_VIDEO || stepCount === MAX_REQUEST_COUNT_PER_VIDEO) {
+      return [
+        diffs.length ? diffs : renderDiff(seenVersion, winner),
+        h("a", { href: `#/videos/${winner.video_id}` }, "Earlier edits"),
+      ];
+    }
+    if (seenAncestor && seenAncestor.version > version.version) {
+      const parent = await fetchStoredEdit(seenAncestor.parent);
+      if (seenAncestor.parent && !parent) break;
+      seenAncestor = parent;
+      continue;
+    }
+    const parent = await fetchStoredEdit(version.parent);
     diffs.push([renderByline(version), (parent !== null || !version.parent) && renderDiff(parent, version)]);
     version = parent;
   }
-  return diffs;
+  return diffs.length ? diffs : renderDiff(seenVersion, winner);
 }
 
 /** @param {WatchlistEntry} entry @param {number} index */

@@ -2,7 +2,9 @@
 //!
 //! With `BIFROST_SCREENSHOT_DIRECTORY` set, the tests write screenshots of every page there.
 
+mod drafts;
 mod editing;
+mod listings;
 mod names;
 mod peer_state;
 mod raw_input;
@@ -10,6 +12,7 @@ mod repeated_input;
 mod rollback;
 mod scenario;
 mod search;
+mod stale_dialogs;
 mod uploaders;
 mod walkthrough;
 mod webdriver;

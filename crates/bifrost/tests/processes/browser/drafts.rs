@@ -1,0 +1,203 @@
+//! The edit form loses no typed text, and publishes none twice.
+
+use anyhow::{Result, ensure};
+use bifrost_trace::Role;
+use serde_json::json;
+
+use super::scenario::{Scenario, run_scenario};
+use super::webdriver::retry_until_ok;
+
+const ROLES: &[(Role, usize)] = &[(Role::Moderator, 1), (Role::Member, 4)];
+const MODERATOR: usize = 0;
+const AUTHOR: usize = 1;
+const OTHER: usize = 2;
+
+fn open_form(scenario: &Scenario, peer: usize) -> Result<&super::webdriver::Browser> {
+    let browser = scenario.show_route(peer, &format!("{}/edit", scenario.get_video_route(0)))?;
+    browser.wait_for_text("Reason for the edit")?;
+    Ok(browser)
+}
+
+/// Makes the next `PUT` await the JavaScript `expression` once the peer has answered it.
+fn intercept_reply(scenario: &Scenario, expression: &str) -> Result<()> {
+    let script = format!(
+        "const originalFetch = fetch;
+        window.fetch = async (path, options) => {{
+            const response = await originalFetch(path, options);
+            if (options.method !== 'PUT' || !path.startsWith('/v1/videos')) return response;
+            window.fetch = originalFetch;
+            await {expression};
+            return response;
+        }};"
+    );
+    scenario.browser.run_script(&script).map(drop)
+}
+
+fn publish_without_reply(scenario: &Scenario, button_label: &str) -> Result<()> {
+    intercept_reply(scenario, "Promise.reject(new Error())")?;
+    scenario.browser.press_control(button_label)?;
+    scenario
+        .browser
+        .wait_for_text("The peer does not answer")
+        .map(drop)
+}
+
+fn wait_for_field(scenario: &Scenario, name: &str, expected_value: &str) -> Result<()> {
+    retry_until_ok(|| {
+        let value = scenario.browser.run_script(&format!(
+            "return document.querySelector('[name={name}]').value"
+        ))?;
+        ensure!(value == expected_value, "{name} is {value}");
+        Ok(())
+    })
+}
+
+#[test]
+fn text_that_is_typed_during_a_save_stays() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let browser = open_form(scenario, AUTHOR)?;
+            browser.replace_text("synopsis", "One.")?;
+            intercept_reply(
+                scenario,
+                "new Promise((resolve) => (window.deliverReply = resolve))",
+            )?;
+            browser.press_control("Publish")?;
+            scenario.wait_for_winner(OTHER, 0, |winner| winner["synopsis"] == "One.")?;
+            browser.type_text("synopsis", " Two.")?;
+            retry_until_ok(|| browser.run_script("deliverReply()"))?;
+            browser.wait_for_text("without what you have typed since")?;
+            browser.reload_page()?;
+            wait_for_field(scenario, "synopsis", "One. Two.")?;
+            browser.press_control("Publish")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| winner["synopsis"] == "One. Two.")
+                .map(drop)
+        }],
+    )
+}
+
+#[test]
+fn form_continues_from_its_edit_after_a_lost_reply() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let browser = open_form(scenario, AUTHOR)?;
+            let synopsis = &scenario.seeds[0].description.synopsis;
+            browser.type_text("synopsis", " It floods.")?;
+            publish_without_reply(scenario, "Publish")?;
+            let expected_synopsis = format!("It floods. {synopsis}");
+            browser.replace_text("synopsis", &expected_synopsis)?;
+            browser.press_control("Publish")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| winner["synopsis"] == expected_synopsis)
+                .map(drop)
+        }],
+    )
+}
+
+#[test]
+fn form_sends_no_second_proposal_after_a_lost_reply() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            open_form(scenario, AUTHOR)?.type_text("title", " again")?;
+            publish_without_reply(scenario, "Send proposal")?;
+            scenario.browser.press_control("Send proposal")?;
+            scenario.wait_for_heading("Your edit")?;
+            let page = scenario.call_api(AUTHOR, "GET", "/v1/edits", None)?;
+            assert_eq!(page["edits"].as_array().unwrap().len(), 1);
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn oversized_draft_stays_reachable() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let (browser, title) = (open_form(scenario, AUTHOR)?, "x".repeat(501));
+            browser.replace_text("title", &title)?;
+            scenario.patch_video(OTHER, 0, json!({ "tags": ["later"] }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["tags"][0] == "later")?;
+            browser.reload_page()?;
+            wait_for_field(scenario, "title", &title)?;
+            browser.replace_text("title", "Short")?;
+            browser.press_control("Publish")?;
+            browser.press_control("Reapply")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| {
+                    winner["title"] == "Short" && winner["tags"][0] == "later"
+                })
+                .map(drop)
+        }],
+    )
+}
+
+#[test]
+fn tag_with_a_comma_can_be_extended() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(AUTHOR, 0, json!({ "tags": ["rock, paper", "game"] }))?;
+            let browser = open_form(scenario, AUTHOR)?;
+            browser.run_script("const tags = document.querySelector('[name=tags]'); tags.value = tags.value.replace('paper', 'paper scissors')")?;
+            browser.press_control("Publish")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| {
+                    winner["tags"] == json!(["rock, paper scissors", "game"])
+                })
+                .map(drop)
+        }],
+    )
+}
+
+#[test]
+fn form_keeps_a_protection_that_appears_meanwhile() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let route = format!("/videos/{}", "7e".repeat(20));
+            let browser = scenario.show_route(MODERATOR, &format!("{route}/edit"))?;
+            browser.type_text("title", "Mine")?;
+            scenario.call_api(
+                MODERATOR,
+                "PUT",
+                &format!("/v1{route}"),
+                Some(json!({ "title": "Theirs", "protect": true })),
+            )?;
+            browser.press_control("Publish")?;
+            browser.press_control("Reapply")?;
+            scenario.wait_for_heading("Your edit")?;
+            assert_eq!(
+                scenario.call_api(MODERATOR, "GET", &format!("/v1{route}"), None)?["protected"],
+                true
+            );
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn moderators_form_without_a_real_change_publishes_no_fix() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(AUTHOR, 0, json!({ "tags": ["noir"] }))?;
+            scenario.wait_for_winner(MODERATOR, 0, |winner| winner["tags"][0] == "noir")?;
+            let browser = open_form(scenario, MODERATOR)?;
+            browser.type_text("tags", ", Noir")?;
+            browser.press_control("Publish")?;
+            browser.wait_for_text("the text equals the current version")?;
+            browser.type_text("title", " (fixed)")?;
+            browser.press_control("Publish")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| winner["protected"] == true)
+                .map(drop)
+        }],
+    )
+}

@@ -1,0 +1,101 @@
+//! Dialogs and rows that stay open while someone else changes what they show.
+
+use anyhow::Result;
+use bifrost_trace::Role;
+use serde_json::json;
+
+use super::scenario::run_scenario;
+use super::webdriver::retry_until_ok;
+
+const ROLES: &[(Role, usize)] = &[(Role::Moderator, 1), (Role::Member, 4)];
+const MODERATOR: usize = 0;
+const AUTHOR: usize = 1;
+const OTHER: usize = 2;
+/// Keeps the rows of the review page outdated, as a queue of several pages does.
+const STALL_QUEUE_SCRIPT: &str = "const originalFetch = fetch;
+    window.fetch = (path, options) => path.startsWith('/v1/review?') ? new Promise(() => {}) : originalFetch(path, options);";
+
+#[test]
+fn policy_dialog_keeps_newer_values() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let browser = scenario.show_route(MODERATOR, "/roles")?;
+            browser.press_control("Change policy")?;
+            browser.replace_text("member_burst", "77")?;
+            let change = json!({ "endorsement_price_bytes": 9_000_000, "member_rate": { "per_minute": 55, "burst": 66 } });
+            scenario.call_api(MODERATOR, "PATCH", "/v1/policy", Some(change))?;
+            browser.press_control("Change policy")?;
+            browser.wait_for_text("The policy has changed meanwhile")?;
+            browser.press_control("Change policy")?;
+            browser.wait_for_text("55 edits a minute, with a burst of 77")?;
+            assert_eq!(
+                scenario.call_api(MODERATOR, "GET", "/v1/policy", None)?["endorsement_price_bytes"],
+                9_000_000
+            );
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn role_dialog_lifts_no_unseen_block() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let peer_id = scenario.cluster.get_peer_id(OTHER);
+            let path = format!("/v1/roles/{peer_id}");
+            let browser = scenario.show_route(MODERATOR, &format!("/peers/{peer_id}"))?;
+            browser.press_control("Change role")?;
+            browser.type_text("role", "Guest")?;
+            scenario.call_api(MODERATOR, "PUT", &path, Some(json!({ "role": "blocked" })))?;
+            browser.press_control("Set role")?;
+            browser.wait_for_text("is “blocked” by now")?;
+            browser.press_control("Cancel")?;
+            scenario
+                .show_route(MODERATOR, "/roles")?
+                .press_control("Set a role")?;
+            browser.type_text("peer", &peer_id[..12])?;
+            browser.press_control("Set role")?;
+            browser.wait_for_text("is “blocked” by now")?;
+            assert_eq!(
+                scenario.call_api(MODERATOR, "GET", &path, None)?["role"],
+                "blocked"
+            );
+            browser.press_control("Set role")?;
+            browser.wait_for_page(|text| !text.contains("Set role"))?;
+            assert_eq!(
+                scenario.call_api(MODERATOR, "GET", &path, None)?["role"],
+                "member"
+            );
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn stale_review_row_publishes_no_rejected_edit() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            let proposal = scenario.patch_video(AUTHOR, 0, json!({ "title": "Spam" }))?;
+            let browser = scenario.show_route(MODERATOR, "/review")?;
+            browser.wait_for_text("Spam")?;
+            browser.run_script(STALL_QUEUE_SCRIPT)?;
+            let path = format!(
+                "/v1/review/{}/reject",
+                proposal["edit_id"].as_str().unwrap()
+            );
+            retry_until_ok(|| scenario.call_api(MODERATOR, "POST", &path, None))?;
+            browser.press_control("Accept")?;
+            browser.wait_for_text("has rejected edit")?;
+            assert_eq!(
+                scenario.wait_for_winner(MODERATOR, 0, |_| true)?["title"],
+                "Fixed"
+            );
+            Ok(())
+        }],
+    )
+}
