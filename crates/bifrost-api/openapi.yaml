@@ -174,7 +174,7 @@ paths:
   /v1/edits:
     get:
       summary: The edits of this peer's user, newest first; an imported edit is listed only once it has lost
-      parameters: [*local, *limit, *cursor, { name: outcome, in: query, schema: { enum: [all, waiting, conflict, rejected, revoked] } }]
+      parameters: [*local, *limit, *cursor, { name: outcome, in: query, schema: { enum: [all, waiting, conflict, rejected, revoked] } }, { name: video, in: query, description: Leave other videos out of the page, schema: *string }]
       responses:
         "200":
           description: One page
@@ -242,11 +242,11 @@ paths:
     post:
       summary: Publish a file of descriptions as ordinary edits
       parameters:
-        - &format { name: format, in: query, schema: { enum: [jsonl, csv], default: jsonl } }
+        - &format { name: format, in: query, schema: { enum: [jsonl, csv, tsv], default: jsonl } }
         - { name: overwrite, in: query, description: Also replace descriptions that someone has edited, schema: { type: boolean } }
         - { name: dry_run, in: query, description: Report the outcome and publish nothing, schema: { type: boolean } }
         - { name: literal_quotes, in: query, description: Quotation marks in CSV are text, schema: { type: boolean } }
-      requestBody: { required: true, content: &file { application/jsonl: {}, text/csv: {} } }
+      requestBody: { required: true, content: &file { application/jsonl: {}, text/csv: {}, text/tab-separated-values: {} } }
       responses:
         "200": { description: Every row was taken, content: { application/json: { schema: { $ref: "#/components/schemas/ImportReport" } } } }
         default: *problem

@@ -3,7 +3,7 @@
 use bifrost_record::{Body, EditId, VerifiedEdit, is_change_included};
 use serde::{Deserialize, Serialize};
 
-/// Limit on the reapplied edits that a cursor carries to the next page.
+/// Limit on the reapplied edits, and on the parents, that a cursor carries to the next page.
 const MAX_CARRIED_ID_COUNT: usize = 8;
 
 /// How a version relates to the winner.
@@ -27,6 +27,8 @@ pub(crate) struct Lineage {
     next_ancestor: Option<EditId>,
     /// Edits that an ancestor may reapply, each with that ancestor.
     reapplied_ids: Vec<(EditId, EditId)>,
+    /// The parents that are not listed yet, each with the generation on which its child builds.
+    missing_parents: Vec<(EditId, u64)>,
 }
 
 fn pair_with_original(edit: &VerifiedEdit) -> Option<(EditId, EditId)> {
@@ -38,7 +40,29 @@ impl Lineage {
         Self {
             next_ancestor: winner.and_then(VerifiedEdit::parent),
             reapplied_ids: Vec::from_iter(winner.and_then(pair_with_original)),
+            missing_parents: Vec::new(),
         }
+    }
+
+    /// Lists the versions that belong on the next pages even if they are revoked.
+    pub fn list_required_ids(&self) -> Vec<EditId> {
+        let parent_ids = self.missing_parents.iter().rev().map(|(id, _)| *id);
+        self.next_ancestor.into_iter().chain(parent_ids).collect()
+    }
+
+    /// Returns the parents of `versions` and those that the higher pages lacked, as in `missing_parents`.
+    pub fn collect_parents(&mut self, versions: &[VerifiedEdit]) -> Vec<(EditId, u64)> {
+        let mut parents = std::mem::take(&mut self.missing_parents);
+        parents.extend(
+            (versions.iter())
+                .filter_map(|version| Some((version.parent()?, version.signed_generation()))),
+        );
+        let is_missing =
+            |(id, _): &&(EditId, u64)| versions.iter().all(|version| version.id() != *id);
+        self.missing_parents
+            .extend((parents.iter().rev().filter(is_missing)).take(MAX_CARRIED_ID_COUNT));
+        self.missing_parents.reverse();
+        parents
     }
 
     /// Returns the first ancestor that `versions` lack, if any of them are below its child.

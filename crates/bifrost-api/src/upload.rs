@@ -1,6 +1,7 @@
 //! Parsing a request body of any length as a stream.
 
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Seek};
 
 use axum::body::Body;
 use axum::http::StatusCode;
@@ -32,6 +33,14 @@ pub(crate) fn spawn_parser<T: Send + 'static>(
         thread.map_err(Problem::internal)?;
         receiver.await.map_err(Problem::internal)
     }
+}
+
+/// Copies `input` to a temporary file, and returns that.
+pub(crate) fn spool_input(input: &mut dyn Read) -> io::Result<File> {
+    let mut file = tempfile::tempfile()?;
+    io::copy(input, &mut file)?;
+    file.rewind()?;
+    Ok(file)
 }
 
 pub(crate) fn create_file_problem(detail: impl ToString) -> Problem {

@@ -16,7 +16,11 @@ fn encode_key(video: VideoId) -> Vec<u8> {
     format!("alias/{video}").into_bytes()
 }
 
-fn list_aliases(reader: &CatalogReader, video: VideoId) -> Result<Vec<VideoId>, StoreError> {
+/// Lists all ids of the torrent, or none if only `video` is known.
+pub(crate) fn list_aliases(
+    reader: &CatalogReader,
+    video: VideoId,
+) -> Result<Vec<VideoId>, StoreError> {
     let value = reader.get_metadata(Table::Application, &encode_key(video))?;
     let text = String::from_utf8(value.unwrap_or_default()).unwrap_or_default();
     Ok(text.split_whitespace().flat_map(str::parse).collect())
@@ -42,18 +46,25 @@ pub(crate) async fn store_aliases(state: &ApiState, ids: Vec<VideoId>) -> ApiRes
     state.wait_until_durable().await
 }
 
-/// Returns `video` if it has a description or no alias, else the alias that has a description, else
-/// the id under which a new one is published.
+/// Applies [`select_alias`] to the stored aliases of `video`.
 pub(crate) fn resolve_alias(reader: &CatalogReader, video: VideoId) -> Result<VideoId, StoreError> {
-    let aliases = list_aliases(reader, video)?;
+    Ok(select_alias(reader, video, &list_aliases(reader, video)?))
+}
+
+/// Returns the first of `video` and `aliases` that has a description, else the first whose
+/// description is deleted, else the id under which a new one is published.
+pub(crate) fn select_alias(reader: &CatalogReader, video: VideoId, aliases: &[VideoId]) -> VideoId {
     let Some(&first_id) = aliases.first() else {
-        return Ok(video);
+        return video;
     };
-    for id in [video].into_iter().chain(aliases) {
-        // The caller reports or repairs a winner that cannot be read.
-        if !matches!(reader.try_get_winner(&id), Ok(None)) {
-            return Ok(id);
+    let mut deleted_id = None;
+    for &id in [video].iter().chain(aliases) {
+        match reader.try_get_winner(&id) {
+            Ok(None) => {}
+            Ok(Some(winner)) if winner.edit.body.deleted => deleted_id = deleted_id.or(Some(id)),
+            // The caller reports or repairs a winner that cannot be read.
+            _ => return id,
         }
     }
-    Ok(first_id)
+    deleted_id.unwrap_or(first_id)
 }

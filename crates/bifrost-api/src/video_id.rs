@@ -43,6 +43,10 @@ fn parse_magnet_query(query: &str) -> Option<VideoId> {
 pub(crate) fn select_video_id(mut videos: Vec<VideoId>) -> Option<VideoId> {
     videos.sort();
     videos.dedup();
+    // Clients write the infohash that a torrent lacks as zeros.
+    if videos.len() > 1 {
+        videos.retain(|video| video.as_bytes().iter().any(|byte| *byte != 0));
+    }
     match videos[..] {
         [video] | [video @ VideoId::V1(_), VideoId::V2(_)] => Some(video),
         _ => None,

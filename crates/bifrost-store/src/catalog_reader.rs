@@ -11,6 +11,9 @@ use crate::disk_limit::{DiskUsage, measure_disk_usage};
 use crate::search::{SearchError, SearchPage, prepare_search, search_winners};
 use crate::staging::Shared;
 
+/// How often a list is read while its winners are being replaced, as during a rollback.
+pub(crate) const MAX_READ_ATTEMPT_COUNT: usize = 16;
+
 /// Reads durable state. Calls may block on the disk. Cloning is cheap.
 ///
 /// Winners whose body is marked `deleted` are returned like any other.
@@ -143,20 +146,25 @@ impl CatalogReader {
     }
 
     /// Lists the newest `limit` current winners with a position below `before_position`, newest
-    /// first.
+    /// first. It can lack those that change meanwhile, but is empty only if there are none.
     pub fn list_recent_changes(
         &self,
         before_position: Option<u64>,
         limit: usize,
     ) -> Result<Vec<StoredEdit>, StoreError> {
         let last_position = before_position.map_or(u64::MAX, |position| position.saturating_sub(1));
-        let changes = (self.shared.database).list_changes_backward(last_position, limit)?;
-        let mut winners =
-            self.read_winners(changes.iter().map(|change| change.winner.key).collect())?;
-        // A video may have changed again since it was listed.
-        let last_position = changes.first().map_or(0, |change| change.position);
-        winners.retain(|winner| winner.position <= last_position);
-        Ok(winners)
+        for _ in 0..MAX_READ_ATTEMPT_COUNT {
+            let changes = (self.shared.database).list_changes_backward(last_position, limit)?;
+            let mut winners =
+                self.read_winners(changes.iter().map(|change| change.winner.key).collect())?;
+            // A video may have changed again since it was listed.
+            let last_position = changes.first().map_or(0, |change| change.position);
+            winners.retain(|winner| winner.position <= last_position);
+            if changes.is_empty() || !winners.is_empty() {
+                return Ok(winners);
+            }
+        }
+        Err(StoreError::Revoked)
     }
 
     /// Returns the winners that contain all words of `query`, best first, without deleted ones.

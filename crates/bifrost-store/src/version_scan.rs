@@ -53,9 +53,9 @@ struct Chunk {
     positions: RangeInclusive<u64>,
     stored_at_ms: RangeInclusive<u64>,
     date_ms: RangeInclusive<u64>,
-    /// The position and arrival time of the first version that the cleaner did not relocate.
+    /// The position of the first version that the cleaner did not relocate.
     /// Every version in an earlier chunk was stored before it.
-    first_original: Option<(u64, u64)>,
+    first_original: Option<u64>,
     author_prefixes: Box<[[u8; 2]]>,
     video_prefixes: Box<[[u8; 2]]>,
 }
@@ -142,7 +142,7 @@ impl Chunk {
             stored_at_ms: compute_range(|version| version.stored_at_ms)?,
             date_ms: compute_range(LoggedVersion::get_date_ms)?,
             first_original: (versions.iter().find(|version| !version.is_relocated))
-                .map(|version| (version.position, version.stored_at_ms)),
+                .map(|version| version.position),
             author_prefixes: list_prefixes(|header| &header.author.0),
             video_prefixes: list_prefixes(|header| header.video.as_bytes()),
         })
@@ -188,14 +188,9 @@ impl VersionFilter {
                 .is_none_or(|authors| authors.contains(&version.header.author))
     }
 
-    /// Assumes that this peer's clock never went back.
+    /// Arrival times exclude nothing, because this peer's clock may have gone back.
     fn excludes_earlier_chunks(&self, chunk: &Chunk) -> bool {
-        chunk
-            .first_original
-            .is_some_and(|(position, stored_at_ms)| {
-                position <= self.positions.start
-                    || stored_at_ms < self.stored_at_ms.start.max(self.date_ms.start)
-            })
+        (chunk.first_original).is_some_and(|position| position <= self.positions.start)
     }
 }
 

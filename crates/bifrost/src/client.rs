@@ -2,6 +2,8 @@
 
 use std::io::{BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
@@ -17,6 +19,13 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a command that directly follows `bifrost run &` waits for the API to listen.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The calls besides `GET` that change nothing when they are repeated.
+const REPEATABLE_PATHS: [&str; 4] = [
+    "/v1/import",
+    "/v1/infohash",
+    "/v1/login-codes",
+    "/v1/rollbacks/preview",
+];
 
 /// Waits up to `START_TIMEOUT` for the endpoint file, if `data_directory` is initialized.
 pub fn wait_for_endpoint(data_directory: &Path) {
@@ -47,6 +56,21 @@ pub struct Client {
     endpoint: Endpoint,
     data_directory: PathBuf,
     is_local: bool,
+    /// Shared by all clones.
+    has_sent_change: Arc<AtomicBool>,
+}
+
+impl ClientError {
+    /// Returns whether the call certainly had no effect.
+    fn is_refusal(&self) -> bool {
+        match self {
+            Self::NotRunning(_) => true,
+            Self::Transport(error) => matches!(error, ureq::Error::Timeout(ureq::Timeout::Connect)),
+            Self::Problem { status, document } => {
+                *status < 500 || document["code"] != "stopping" && document["edit_id"].is_null()
+            }
+        }
+    }
 }
 
 impl Client {
@@ -65,6 +89,7 @@ impl Client {
                 .with_context(|| format!("{} is damaged; restart the peer", path.display()))?,
             data_directory: data_directory.to_owned(),
             is_local: false,
+            has_sent_change: Arc::default(),
         })
     }
 
@@ -82,6 +107,11 @@ impl Client {
     /// Returns the base URL of the API.
     pub fn get_url(&self) -> &str {
         &self.endpoint.url
+    }
+
+    /// Returns whether a call has, or may have, changed the peer's state.
+    pub fn has_sent_change(&self) -> bool {
+        self.has_sent_change.load(Ordering::Relaxed)
     }
 
     /// Sends `GET path`, and returns the JSON reply.
@@ -110,6 +140,18 @@ impl Client {
             .header("Authorization", format!("Bearer {}", self.endpoint.token))
             .header("Content-Type", "application/json")
             .body(body)?;
+        let result = self.run_request(request);
+        let is_repeatable = method == "GET"
+            || REPEATABLE_PATHS
+                .iter()
+                .any(|prefix| path.starts_with(prefix));
+        if !is_repeatable && !result.as_ref().is_err_and(ClientError::is_refusal) {
+            self.has_sent_change.store(true, Ordering::Relaxed);
+        }
+        Ok(result?)
+    }
+
+    fn run_request(&self, request: Request<impl AsSendBody>) -> Result<Body, ClientError> {
         let response = self.agent.run(request).map_err(|error| match error {
             ureq::Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => {
                 ClientError::NotRunning(self.data_directory.clone())
@@ -123,7 +165,7 @@ impl Client {
         let document = read_json(response.into_body())
             .unwrap_or_else(|_| json!({ "detail": format!("the peer answered {status}") }));
         let status = status.as_u16();
-        Err(ClientError::Problem { status, document }.into())
+        Err(ClientError::Problem { status, document })
     }
 }
 

@@ -14,7 +14,7 @@ pub enum Failure {
     Other = 1,
     /// The same code that the argument parser uses.
     InvalidInput = 2,
-    /// The peer is not running, is syncing, or is over its rate. A later attempt may succeed.
+    /// The peer is not running, is syncing, or is over its rate. Repeating the command is safe.
     Unavailable = 3,
     NotFound = 4,
     Conflict = 5,
@@ -57,6 +57,18 @@ impl Failure {
             None => Self::Other,
         }
     }
+}
+
+/// Replaces [`Failure::Unavailable`] in the `error` of a command that has sent a change.
+pub fn discourage_retry(error: anyhow::Error) -> anyhow::Error {
+    if Failure::from_error(&error) != Failure::Unavailable {
+        return error;
+    }
+    error.context(CommandError {
+        failure: Failure::Other,
+        message: "the change may have been published, so check that before you repeat the command"
+            .to_owned(),
+    })
 }
 
 /// Prints `error` to standard error, and returns its exit code.

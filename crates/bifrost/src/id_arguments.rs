@@ -83,16 +83,29 @@ fn replace_parsers(command: Command, create_parser: &dyn Fn(IdType) -> ValuePars
         .mut_subcommands(|subcommand| replace_parsers(subcommand, create_parser))
 }
 
+/// Parses the process's arguments. A usage error is returned if they include `--json`, and otherwise
+/// ends the process.
+fn parse_arguments(command: Command) -> anyhow::Result<clap::ArgMatches> {
+    command.try_get_matches().map_err(|error| {
+        if !error.use_stderr() || !std::env::args_os().any(|argument| argument == "--json") {
+            error.exit();
+        }
+        let message = error.to_string();
+        Failure::InvalidInput.with_message(message.trim().trim_start_matches("error: "))
+    })
+}
+
 impl UnresolvedArguments {
-    /// Exits on a usage error.
-    pub fn parse() -> Self {
-        let matches =
-            replace_parsers(CommandLine::command(), &|_| ValueParser::string()).get_matches();
+    /// Fails as [`parse_arguments`] does.
+    pub fn parse() -> anyhow::Result<Self> {
+        let matches = parse_arguments(replace_parsers(CommandLine::command(), &|_| {
+            ValueParser::string()
+        }))?;
         let context = Context::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-        Self { context, matches }
+        Ok(Self { context, matches })
     }
 
-    /// Returns the command with full ids. Exits on a usage error.
+    /// Returns the command with full ids. Fails as [`parse_arguments`] does.
     pub fn resolve_command(&self) -> anyhow::Result<crate::commands::Command> {
         let root = CommandLine::command();
         let mut expansions = HashMap::<&str, Expansions>::new();
@@ -120,10 +133,8 @@ impl UnresolvedArguments {
         let create_parser = |id_type: IdType| {
             (id_type.create_parser)(expansions.get(id_type.kinds).cloned().unwrap_or_default())
         };
-        Ok(
-            CommandLine::from_arg_matches(&replace_parsers(root, &create_parser).get_matches())?
-                .command,
-        )
+        let matches = parse_arguments(replace_parsers(root, &create_parser))?;
+        Ok(CommandLine::from_arg_matches(&matches)?.command)
     }
 
     /// Returns `None` if `text` goes to the argument's parser unchanged.

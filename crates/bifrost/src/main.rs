@@ -64,6 +64,9 @@ impl Context {
 
     /// Returns a client of the peer that runs in the data directory, or is starting there.
     fn connect(&self) -> anyhow::Result<Client> {
+        if let Some(client) = self.client.get() {
+            return Ok(client.clone());
+        }
         let directory = self.get_data_directory()?;
         client::wait_for_endpoint(&directory);
         let client = Client::from_data_directory(&directory)?.with_local_copy(self.is_local);
@@ -73,13 +76,17 @@ impl Context {
 }
 
 fn main() -> ExitCode {
-    let arguments = UnresolvedArguments::parse();
+    let arguments = match UnresolvedArguments::parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return exit_code::report_error(&error, true),
+    };
     let context = &arguments.context;
-    match arguments
-        .resolve_command()
-        .and_then(|command| command.run(context))
-    {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => exit_code::report_error(&error, context.is_json),
+    let Err(mut error) = (arguments.resolve_command()).and_then(|command| command.run(context))
+    else {
+        return ExitCode::SUCCESS;
+    };
+    if context.client.get().is_some_and(Client::has_sent_change) {
+        error = exit_code::discourage_retry(error);
     }
+    exit_code::report_error(&error, context.is_json)
 }

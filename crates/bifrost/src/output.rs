@@ -23,7 +23,11 @@ impl Context {
             true => escape_json(document),
             false => escape_text(format_text(document).trim_end()),
         };
-        Ok(writeln!(io::stdout(), "{text}")?)
+        match writeln!(io::stdout(), "{text}") {
+            // The reader, such as `head`, needs no more, but the command still has to finish.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            result => Ok(result?),
+        }
     }
 }
 
@@ -51,13 +55,13 @@ pub fn escape_json(document: &Value) -> String {
     escape_text(&document.to_string())
 }
 
-/// Returns a JSON value as one line of text, so that it cannot imitate other lines of a report.
+/// Returns a JSON value as one escaped line, so that it cannot imitate other lines of a report.
 /// Inside [`Context::print`], a key or an invite id is followed by its names.
 pub fn format_value(value: &Value) -> String {
     match value {
         Value::Null => "-".to_owned(),
         Value::Bool(flag) => (if *flag { "yes" } else { "no" }).to_owned(),
-        Value::String(text) => text.replace('\n', "\\n") + &get_name_suffix(text),
+        Value::String(text) => escape_text(&(text.replace('\n', "\\n") + &get_name_suffix(text))),
         Value::Array(items) => items
             .iter()
             .map(format_value)

@@ -81,6 +81,23 @@ fn choose_default_listen_address() -> SocketAddr {
     }
 }
 
+/// The parser's own text quotes the line, and its message can quote the value, which may be a secret.
+fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_index = (text.bytes().take(offset))
+        .filter(|byte| *byte == b'\n')
+        .count();
+    let line = text.lines().nth(line_index).unwrap_or_default();
+    let has_secret = ["password", "api_key", "qbittorrent"]
+        .iter()
+        .any(|name| line.contains(name));
+    let message = match error.message().rsplit_once(", expected ") {
+        Some((_, expected)) if has_secret => format!("expected {expected}"),
+        _ => error.message().to_owned(),
+    };
+    format!("line {}: {message}", line_index + 1)
+}
+
 impl Settings {
     /// Fills the settings that were not given as options from the data directory's file.
     pub fn merge_config_file(self, data_directory: &Path) -> anyhow::Result<Self> {
@@ -90,7 +107,11 @@ impl Settings {
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let file: Self = toml::from_str(&text).map_err(|error| {
-            Failure::InvalidInput.with_message(format!("{}: {error}", path.display()))
+            Failure::InvalidInput.with_message(format!(
+                "{}: {}",
+                path.display(),
+                describe_toml_error(&text, &error)
+            ))
         })?;
         Ok(Self {
             listen: self.listen.or(file.listen),

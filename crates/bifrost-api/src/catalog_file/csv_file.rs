@@ -11,7 +11,9 @@ use super::csv_cell::{decode_text, encode_text};
 use super::csv_quoting::{ADVICE, check_quoting};
 use super::fields::{Field, FieldIndexes, parse_video_ids};
 use super::tag_list::{format_tags, parse_tags};
-use super::{FileError, FileReader, MAX_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow};
+use super::{
+    FileError, FileReader, MAX_ROW_BYTES, MAX_SKIPPED_ROW_BYTES, NOT_UTF8_MESSAGE, ParsedRow,
+};
 use crate::parse_video_id;
 
 /// Without the byte order mark, Excel reads the file in a legacy encoding.
@@ -42,9 +44,9 @@ struct RowLimiter<'a, R> {
 
 impl<R: Read> Read for RowLimiter<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.raw_bytes.borrow().len() > MAX_ROW_BYTES {
+        if self.raw_bytes.borrow().len() > MAX_SKIPPED_ROW_BYTES {
             return Err(io::Error::other(format!(
-                "the row exceeds {MAX_ROW_BYTES} bytes; is a quotation mark not closed?"
+                "the row exceeds {MAX_ROW_BYTES} bytes, and the rest of the file was not read; is a quotation mark not closed?"
             )));
         }
         let byte_count = self.input.read(buffer)?;
@@ -55,10 +57,12 @@ impl<R: Read> Read for RowLimiter<'_, R> {
 
 pub(super) fn write_rows<'a>(
     edits: impl Iterator<Item = &'a VerifiedEdit>,
+    delimiter: u8,
     output: &mut Vec<u8>,
 ) -> io::Result<()> {
     // Quoting every cell keeps a spreadsheet that also splits at `;` from finding a formula.
     let mut writer = WriterBuilder::new()
+        .delimiter(delimiter)
         .quote_style(QuoteStyle::Always)
         .terminator(Terminator::CRLF)
         .from_writer(output);
@@ -121,6 +125,12 @@ pub(super) fn read_rows(
             &record,
             has_quoting.then_some(&raw_bytes.borrow()[..raw_length]),
         );
+        let row = row.map(|row| match row {
+            Ok(_) if raw_length > MAX_ROW_BYTES => {
+                Err(format!("the row exceeds {MAX_ROW_BYTES} bytes"))
+            }
+            row => row,
+        });
         raw_bytes.borrow_mut().drain(..raw_length);
         if let Some(row) = row
             && !visit(header.next_line + reader_line - 1, row)

@@ -9,7 +9,7 @@ use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
-use super::{FileError, MAX_ROW_BYTES};
+use super::{FileError, MAX_ROW_BYTES, MAX_SKIPPED_ROW_BYTES};
 
 /// How far the parser has read.
 #[derive(Default)]
@@ -32,7 +32,7 @@ struct RowVisitor<'a, F> {
 pub(super) fn read_values(
     input: impl Read,
     first_line: u64,
-    visit: impl FnMut(u64, Value) -> bool,
+    visit: impl FnMut(u64, Result<Value, String>) -> bool,
 ) -> Result<(), FileError> {
     let progress = &Progress::default();
     progress.line_feed_count.set(first_line - 1);
@@ -64,6 +64,12 @@ pub(super) fn describe_syntax_error(error: &serde_json::Error) -> String {
     format!("invalid JSON at column {}: {reason}", error.column())
 }
 
+fn describe_oversized_row() -> String {
+    format!(
+        "the row exceeds {MAX_ROW_BYTES} bytes; rows must be at the top level, or in an array there"
+    )
+}
+
 impl Progress {
     fn get_line(&self) -> u64 {
         self.line_feed_count.get() + 1
@@ -73,10 +79,9 @@ impl Progress {
 impl<R: Read> Read for ProgressReader<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Self(input, progress) = self;
-        if progress.row_bytes.get() > MAX_ROW_BYTES {
-            return Err(io::Error::other(format!(
-                "the row exceeds {MAX_ROW_BYTES} bytes; rows must be at the top level, or in an array there"
-            )));
+        if progress.row_bytes.get() > MAX_SKIPPED_ROW_BYTES {
+            let message = describe_oversized_row() + "; the rest of the file was not read";
+            return Err(io::Error::other(message));
         }
         let byte_count = input.read(buffer)?;
         progress.row_bytes.update(|count| count + byte_count);
@@ -93,9 +98,12 @@ impl<R: Read> Read for ProgressReader<'_, R> {
     }
 }
 
-impl<F: FnMut(u64, Value) -> bool> RowVisitor<'_, F> {
+impl<F: FnMut(u64, Result<Value, String>) -> bool> RowVisitor<'_, F> {
     fn finish_row<E: Error>(&mut self, value: Value) -> Result<(), E> {
-        self.progress.row_bytes.set(0);
+        let value = match self.progress.row_bytes.take() {
+            ..=MAX_ROW_BYTES => Ok(value),
+            _ => Err(describe_oversized_row()),
+        };
         let line = self
             .progress
             .row_line
@@ -110,7 +118,7 @@ impl<F: FnMut(u64, Value) -> bool> RowVisitor<'_, F> {
     }
 }
 
-impl<'de, F: FnMut(u64, Value) -> bool> Visitor<'de> for &mut RowVisitor<'_, F> {
+impl<'de, F: FnMut(u64, Result<Value, String>) -> bool> Visitor<'de> for &mut RowVisitor<'_, F> {
     type Value = ();
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {

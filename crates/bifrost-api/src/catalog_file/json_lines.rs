@@ -48,7 +48,9 @@ pub(super) fn read_rows(
         }
         let text = bytes.trim_ascii();
         if is_first_value && (text.starts_with(b"[") || matches!(text, [b'{'] | [b'{', .., b'['])) {
-            let visit_value = |line, value| visit(line, parser.parse_row(value));
+            let visit_value = |line, value: Result<Value, String>| {
+                visit(line, value.and_then(|value| parser.parse_row(value)))
+            };
             return read_values(bytes.as_slice().chain(input), line, visit_value);
         }
         is_first_value &= !text.starts_with(b"{");

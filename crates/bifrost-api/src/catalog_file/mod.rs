@@ -18,6 +18,8 @@ use serde::Deserialize;
 
 /// Limit on one row. The largest description, fully escaped, takes 140 KB.
 const MAX_ROW_BYTES: usize = 1 << 20;
+/// Limit on the bytes that are parsed in order to find the end of an oversized row.
+const MAX_SKIPPED_ROW_BYTES: usize = 16 << 20;
 const READ_BUFFER_BYTES: usize = 64 * 1024;
 const MAX_IGNORED_NAME_COUNT: usize = 100;
 const NOT_UTF8_MESSAGE: &str = "the text is not UTF-8; save the file with the UTF-8 encoding";
@@ -30,6 +32,8 @@ pub(crate) enum Format {
     #[serde(alias = "json")]
     Jsonl,
     Csv,
+    /// CSV with tabs between the cells.
+    Tsv,
 }
 
 /// A row, or the reason why it is unusable.
@@ -59,14 +63,16 @@ impl Format {
         match self {
             Self::Jsonl => "application/jsonl",
             Self::Csv => "text/csv; charset=utf-8",
+            Self::Tsv => "text/tab-separated-values; charset=utf-8",
         }
     }
 
     /// Returns what an export starts with.
-    pub fn get_preamble(self) -> &'static str {
+    pub fn get_preamble(self) -> String {
         match self {
-            Self::Jsonl => "",
-            Self::Csv => csv_file::PREAMBLE,
+            Self::Jsonl => String::new(),
+            Self::Csv => csv_file::PREAMBLE.to_owned(),
+            Self::Tsv => csv_file::PREAMBLE.replace(',', "\t"),
         }
     }
 
@@ -78,7 +84,8 @@ impl Format {
     ) -> io::Result<()> {
         match self {
             Self::Jsonl => json_lines::write_rows(edits, output),
-            Self::Csv => csv_file::write_rows(edits, output),
+            Self::Csv => csv_file::write_rows(edits, b',', output),
+            Self::Tsv => csv_file::write_rows(edits, b'\t', output),
         }
     }
 }
@@ -98,7 +105,7 @@ impl FileReader {
         let input = BufReader::with_capacity(READ_BUFFER_BYTES, decoder);
         match self.format {
             Format::Jsonl => json_lines::read_rows(self, input, visit),
-            Format::Csv => csv_file::read_rows(self, input, visit),
+            Format::Csv | Format::Tsv => csv_file::read_rows(self, input, visit),
         }
     }
 

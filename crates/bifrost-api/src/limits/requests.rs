@@ -67,15 +67,22 @@ impl RequestLimiter {
             true => request,
             false => request.map(|body| Body::new(Limited::new(body, SMALL_BODY_BYTES))),
         };
-        Ok(self.call_router(request, guard).await.into_response())
+        Ok(self
+            .call_router(request, has_token, guard)
+            .await
+            .into_response())
     }
 
     async fn call_router(
         &self,
         request: Request,
+        has_token: bool,
         guard: impl Send + 'static,
     ) -> ApiResult<Response> {
-        let request_permit = self.admit_request(&request)?;
+        // Without the token, a request has a small body and starts no long work.
+        let request_permit = has_token
+            .then(|| self.admit_request(&request))
+            .transpose()?;
         let is_read_only = request.method().is_safe();
         let request = request.map(|body| TimeoutBody::new(self.limits.stall_timeout, body));
         let Ok(response) = self.router.call(request).await;

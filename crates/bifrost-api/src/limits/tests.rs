@@ -29,6 +29,7 @@ impl TestServer {
         };
         let router = Router::new()
             .route("/small", get(|_: Bytes| async {}))
+            .route("/v1/export", get(|_: Bytes| async {}))
             .route("/large", get(|| async { vec![0u8; LARGE_REPLY_BYTES] }));
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -109,4 +110,21 @@ fn stalled_clients_release_their_reservations() {
             std::thread::sleep(Duration::from_millis(20));
         }
     }
+}
+
+#[test]
+fn requests_without_the_token_take_no_slot() {
+    let server = TestServer::start(16, TIMEOUT);
+    let open_stalled_request = |_| {
+        let mut stream = TcpStream::connect(server.address).unwrap();
+        write!(
+            stream,
+            "GET /v1/export HTTP/1.1\r\n{STALLED_BODY_HEADERS}\r\n"
+        )
+        .unwrap();
+        stream.read_exact(&mut [0; 12]).unwrap();
+        stream
+    };
+    let _streams = Vec::from_iter((0..4).map(open_stalled_request));
+    server.assert_status("/v1/export", "", 200);
 }

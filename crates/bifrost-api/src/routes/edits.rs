@@ -14,8 +14,10 @@ use serde_json::{Value, json};
 use super::videos::PageQuery;
 use crate::documents::EditStatusDocument;
 use crate::extract::{CursorQuery, Readable, format_cursor};
+use crate::parse_video_id;
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
+use crate::video_aliases::resolve_alias;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -29,6 +31,8 @@ pub(super) fn create_router() -> Router<ApiState> {
 struct OutcomeQuery {
     #[serde(default)]
     outcome: EditFilter,
+    /// Leaves the edits of other videos out of the page.
+    video: Option<String>,
 }
 
 async fn list_own_edits(
@@ -39,12 +43,14 @@ async fn list_own_edits(
     _: Readable,
 ) -> ApiResult<Json<Value>> {
     let cursor: Vec<u8> = cursor.parse()?.unwrap_or_default();
+    let video = query.video.as_deref().map(parse_video_id).transpose()?;
+    let video = (video.map(|video| resolve_alias(state.get_reader(), video))).transpose()?;
     let outcomes = state.call(|peer| peer.get_outcome_reader()).await?;
     let page = (state
         .read_blocking(move |_| outcomes.list_edits(query.outcome, &cursor, page.get_limit())))
     .await?;
     let mut documents = Vec::new();
-    for edit in &page.edits {
+    for edit in (page.edits.iter()).filter(|edit| video.is_none_or(|video| video == edit.video())) {
         // The list includes staged edits, which a crash can still lose.
         if state.get_reader().get_edit(&edit.id())?.is_some() {
             documents.push(EditStatusDocument::load(&state, edit).await?);

@@ -2,13 +2,18 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use axum::extract::{Query, State};
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bifrost_protocol::authoring::Outcome;
+use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::SubmitError;
-use bifrost_protocol::sync::{HistoryPage, HistoryQuery, HistoryScope, format_revert_summary};
+use bifrost_protocol::sync::{
+    HistoryPage, HistoryQuery, HistoryScope, format_revert_summary, is_revert_summary,
+};
 use bifrost_record::{EditId, Rank, RecordId, RoleTable, VerifiedEdit};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -16,7 +21,7 @@ use serde_json::{Value, json};
 use super::edits::{fetch_edit, find_edit};
 use super::merge::{EditOptions, publish_body};
 use super::moderation_log::describe_cause;
-use super::videos::{EditReply, PageQuery, SaveQuery};
+use super::videos::{EditReply, MAX_PAGE_LENGTH, PageQuery, SaveQuery};
 use crate::documents::VersionDocument;
 use crate::extract::{CursorQuery, JsonBody, LocalQuery, Readable, VideoPath, format_cursor};
 use crate::lineage::{Lineage, Relation};
@@ -26,6 +31,9 @@ use crate::state::ApiState;
 /// The page length and the page count with which a revert searches for another author's version.
 const REVERT_PAGE_LENGTH: usize = 256;
 const MAX_REVERT_PAGE_COUNT: usize = 64;
+/// How long a call waits for one of the peer's lookup slots, and how often it tries.
+const LOOKUP_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -61,10 +69,23 @@ async fn fetch_page(
     query: HistoryQuery,
     scope: HistoryScope,
 ) -> ApiResult<HistoryPage> {
-    let fetch = state.call_deferred(move |peer, reply| {
-        peer.fetch_history(query, scope, |_, page| reply.send(page))
-    });
-    Ok(fetch.await??)
+    let deadline = Instant::now() + LOOKUP_SLOT_TIMEOUT;
+    while Instant::now() < deadline {
+        let scope = scope.clone();
+        let fetch = state.call_deferred(move |peer, reply| {
+            peer.fetch_history(query, scope, |_, page| reply.send(page))
+        });
+        let page = fetch.await??;
+        if !page.is_throttled {
+            return Ok(page);
+        }
+        tokio::time::sleep(LOOKUP_RETRY_DELAY).await;
+    }
+    let detail = "the peer is at its limit of concurrent history lookups; retry later";
+    Err(
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
+            .with_retry_after(Duration::from_secs(1)),
+    )
 }
 
 async fn list_history(
@@ -79,17 +100,18 @@ async fn list_history(
         state.wait_until_current(video).await?;
     }
     let (key, limit) = (video.compute_key(), page_query.get_limit());
+    // The winner is read first, so that the page has every stored version below it.
+    let winner = state.get_winner(video).await?;
+    let mut lineage = lineage.unwrap_or_else(|| Lineage::new(winner.as_ref()));
     let scope = if local {
         HistoryScope::Local
     } else {
-        HistoryScope::All
+        HistoryScope::All(lineage.list_required_ids())
     };
     let page = fetch_page(&state, HistoryQuery { key, before, limit }, scope).await?;
-    let winner = state.get_winner(video).await?;
     if winner.is_none() && page.versions.is_empty() && before.is_none() {
         return Err(SubmitError::NotFound(video).into());
     }
-    let mut lineage = lineage.unwrap_or_else(|| Lineage::new(winner.as_ref()));
     let next_ancestor = match lineage.find_missing_ancestor(&page.versions) {
         Some(id) if page.has_more => fetch_edit(&state, id, local).await?,
         _ => None,
@@ -97,9 +119,17 @@ async fn list_history(
     let (roles, outcomes) =
         (state.call(|peer| (peer.get_roles().clone(), peer.get_outcome_reader()))).await?;
     let create_reply = move |reader: &bifrost_store::CatalogReader| {
-        let stored_versions: BTreeMap<_, _> = (reader.list_versions(&video, limit)?.into_iter())
-            .map(|stored| (stored.edit.version_id(), stored))
-            .collect();
+        // A restoration can be stored long after the edit beside which it is listed.
+        let is_restored = winner.as_ref().is_none_or(|winner| winner.generation() > 0);
+        let stored_count = if is_restored { MAX_PAGE_LENGTH } else { limit };
+        let parents = lineage.collect_parents(&page.versions);
+        let stored_versions: BTreeMap<_, _> =
+            (reader.list_versions(&video, stored_count)?.into_iter())
+                .map(|stored| (stored.edit.version_id(), stored))
+                .collect();
+        let known_versions = Vec::from_iter(
+            (stored_versions.values().map(|stored| &stored.edit)).chain(&page.versions),
+        );
         let read_edit = |id| reader.get_edit(&id).ok()?;
         let relations = lineage.classify_versions(
             &page.versions,
@@ -121,15 +151,16 @@ async fn list_history(
             } else if matches!(relation, Relation::Concurrent | Relation::Conflict)
                 && let Some(report) = outcomes.get_outcome(edit, winner.as_ref())?
             {
-                let is_conflict = report.outcome == Outcome::Conflict && edit.original().is_none();
-                relation = if is_conflict {
-                    Relation::Conflict
-                } else {
-                    Relation::Concurrent
+                relation = match report.outcome {
+                    Outcome::Included | Outcome::Reapplied => Relation::Concurrent,
+                    _ if edit.original().is_some() => Relation::Concurrent,
+                    // That is also the outcome of a dismissed conflict.
+                    Outcome::Changed if report.reapplied_as.is_none() => relation,
+                    Outcome::Changed => Relation::Concurrent,
+                    _ => Relation::Conflict,
                 };
             }
-            let known_versions = stored_versions.values().map(|stored| &stored.edit);
-            let versions = list_restorations(edit, known_versions.chain(&page.versions), &roles);
+            let versions = list_restorations(edit, &known_versions, &parents, &roles);
             let is_listed = |version: &VerifiedEdit| {
                 winner
                     .as_ref()
@@ -145,7 +176,7 @@ async fn list_history(
         });
         let documents = entries.iter().map(|(version, relation)| {
             let stored = stored_versions.get(&version.version_id());
-            let revocation_id = find_revocation(version, &page.versions, &roles);
+            let revocation_id = find_revocation(version, &known_versions, &roles);
             HistoryDocument {
                 version: version.into(),
                 relation: *relation,
@@ -164,18 +195,24 @@ async fn list_history(
     state.read_blocking(create_reply).await
 }
 
-/// Lists the restorations of `edit` that are among `versions`, or that one of them builds on, the
-/// latest first.
-fn list_restorations<'a>(
-    edit: &'a VerifiedEdit,
-    versions: impl Iterator<Item = &'a VerifiedEdit>,
+/// Lists the restorations of `edit` that are among `versions`, or that one of them or of the
+/// children of `parents` builds on, the latest first.
+fn list_restorations(
+    edit: &VerifiedEdit,
+    versions: &[&VerifiedEdit],
+    parents: &[(EditId, u64)],
     roles: &RoleTable,
 ) -> impl Iterator<Item = VerifiedEdit> {
-    let generations = versions.filter_map(|version| match version.id() == edit.id() {
-        true => Some(version.generation()),
-        false => (version.parent() == Some(edit.id())).then(|| version.signed_generation()),
-    });
+    let generations = versions
+        .iter()
+        .filter_map(|version| match version.id() == edit.id() {
+            true => Some(version.generation()),
+            false => (version.parent() == Some(edit.id())).then(|| version.signed_generation()),
+        });
+    let parent_generations =
+        (parents.iter()).filter_map(|(id, generation)| (*id == edit.id()).then_some(*generation));
     let generations: BTreeSet<_> = generations
+        .chain(parent_generations)
         .filter(|generation| {
             edit.signed_generation() < *generation && *generation <= roles.get_epoch()
         })
@@ -186,12 +223,15 @@ fn list_restorations<'a>(
 /// The cause of a restoration is the revocation of the next higher edit.
 fn find_revocation(
     version: &VerifiedEdit,
-    page: &[VerifiedEdit],
+    known_versions: &[&VerifiedEdit],
     roles: &RoleTable,
 ) -> Option<RecordId> {
-    let causes =
-        (page.iter().rev()).filter(|edit| version.is_restoration() && edit.rank() > version.rank());
-    (causes.chain([version])).find_map(|edit| roles.find_revocation(edit.get_headers()))
+    let mut causes = Vec::from_iter(
+        (known_versions.iter().copied())
+            .filter(|edit| version.is_restoration() && edit.rank() > version.rank()),
+    );
+    causes.sort_by_key(|edit| edit.rank());
+    (causes.into_iter().chain([version])).find_map(|edit| roles.find_revocation(edit.get_headers()))
 }
 
 async fn revert_video(
@@ -209,6 +249,14 @@ async fn revert_video(
         Some(id) => find_edit(&state, id, readable).await?,
         None => {
             let winner = winner.as_ref().ok_or(SubmitError::NotFound(video))?;
+            if winner.author() == state.get_node().peer_id()
+                && is_revert_summary(&winner.body.summary)
+            {
+                return Err(CommandError::Conflict(format!(
+                    "the current version {} is this peer's own revert, which another one would undo; name the edit_id to restore",
+                    winner.version_id()
+                )).into());
+            }
             // Undoing the last author's edits must not undo one that arrives meanwhile.
             options.parent.get_or_insert(winner.version_id());
             find_other_authors_version(&state, winner, readable.is_local).await?
@@ -232,22 +280,22 @@ async fn revert_video(
     .await
 }
 
-/// Returns the latest valid ancestor of `winner` that has another author. If this peer's user
-/// wrote all versions, returns the parent.
+/// Returns the latest valid ancestor of `winner` that has another author. If one author
+/// wrote all versions, returns the latest valid one.
 async fn find_other_authors_version(
     state: &ApiState,
     winner: &VerifiedEdit,
     is_local: bool,
 ) -> ApiResult<VerifiedEdit> {
-    let (roles, peer_id) = (state.call(|peer| (peer.get_roles().clone(), peer.peer_id()))).await?;
-    let mut child = winner.clone();
+    let roles = state.call(|peer| peer.get_roles().clone()).await?;
+    let (mut child, mut previous_version) = (winner.clone(), None);
     for _ in 0..MAX_REVERT_PAGE_COUNT {
         let Some(id) = child.parent() else {
-            if let Some(id) = winner.parent().filter(|_| winner.author() == peer_id) {
-                return find_edit(state, id, Readable { is_local }).await;
+            if let Some(version) = previous_version {
+                return Ok(version);
             }
             return Err(Problem::not_found(format!(
-                "video {} has no earlier version by another author; name the edit_id to restore, or delete the description",
+                "video {} has no earlier version; name the edit_id to restore, or delete the description",
                 winner.video()
             )));
         };
@@ -265,10 +313,11 @@ async fn find_other_authors_version(
             if child.parent() != Some(version.id()) {
                 continue;
             }
-            if version.author() != winner.author()
-                && roles.check_edit(&version).is_valid_if_stored()
-            {
-                return Ok(version);
+            if roles.check_edit(&version).is_valid_if_stored() {
+                if version.author() != winner.author() {
+                    return Ok(version);
+                }
+                previous_version.get_or_insert_with(|| version.clone());
             }
             child = version;
         }

@@ -1,7 +1,7 @@
 //! Publishing a file of descriptions.
 //!
 //! A thread parses the request body into chunks, and the peer signs several chunks at once. The
-//! channel between them is short, so the upload advances at the speed of the import.
+//! channel between them is short, so the parser advances at the speed of the import.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep};
 use crate::catalog_file::{FileError, FileReader, Format};
 use crate::problem::ApiResult;
 use crate::state::ApiState;
-use crate::upload::{create_file_problem, spawn_parser};
+use crate::upload::{create_file_problem, spawn_parser, spool_input};
 use crate::video_aliases::resolve_alias;
 
 /// Chunks that are signed at once; one per worker thread of the peer.
@@ -114,8 +114,18 @@ async fn import_catalog(
         ..FileReader::default()
     };
     let catalog = state.get_reader().clone();
+    let is_moderator = (state.call(|peer| peer.get_roles().is_moderator(&peer.peer_id()))).await?;
     let parser = spawn_parser(body, move |input| {
-        let result = parse_file(&mut file_reader, input, &catalog, &sender);
+        let mut parse =
+            |input: &mut dyn Read| parse_file(&mut file_reader, input, &catalog, &sender);
+        // A closed connection shows only after the body. At a member's rate, the rows in the socket
+        // buffers would be published for hours after the client has ended.
+        let result = match is_moderator || query.dry_run {
+            true => parse(input),
+            false => {
+                (spool_input(input).map_err(FileError::from)).and_then(|mut file| parse(&mut file))
+            }
+        };
         (result, file_reader.ignored_names)
     });
     let mut results = stream::poll_fn(move |context| receiver.poll_recv(context))

@@ -1,5 +1,7 @@
 //! Turns a `.torrent` file into the video id that all other calls take. The file is not kept.
 
+use std::time::Duration;
+
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -11,8 +13,10 @@ use serde_json::{Value, json};
 use crate::problem::{ApiResult, Problem};
 use crate::state::ApiState;
 use crate::upload::{create_file_problem, spawn_parser};
-use crate::video_aliases::{resolve_alias, store_aliases};
+use crate::video_aliases::{select_alias, store_aliases};
 use crate::{InvalidTorrent, MAX_TORRENT_BYTES, compute_infohashes};
+
+const WRITE_ERROR_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new().route("/v1/infohash", post(identify_torrent))
@@ -25,9 +29,18 @@ async fn identify_torrent(State(state): State<ApiState>, body: Body) -> ApiResul
     // The scanner has the exact limit. This one ends the discarding of what follows.
     let body = Body::new(Limited::new(body, 2 * MAX_TORRENT_BYTES));
     let ids = spawn_parser(body, |input| compute_infohashes(input)).await??;
-    let first_id = ids[0];
-    store_aliases(&state, ids).await?;
-    let video = resolve_alias(state.get_reader(), first_id)?;
+    let wait_for_write_error = async {
+        while state.get_reader().get_metrics().write_error.is_none() {
+            tokio::time::sleep(WRITE_ERROR_POLL_INTERVAL).await;
+        }
+    };
+    // This call is a read, so it also answers on a full disk.
+    tokio::select! {
+        biased;
+        () = wait_for_write_error => {}
+        result = store_aliases(&state, ids.clone()) => result?,
+    }
+    let video = select_alias(state.get_reader(), ids[0], &ids);
     Ok(Json(json!({ "video_id": video.to_string() })))
 }
 

@@ -136,7 +136,8 @@ impl<'a> NameReader<'a> {
         if let KeyOrInvite::Key(key) = id
             && self.roles.is_member(&key)
         {
-            is_moderator = self.roles.is_moderator(&key);
+            is_moderator =
+                (self.current_roles.as_ref()).is_some_and(|roles| roles.is_moderator(&key));
             nickname = read_nickname(self.reader, &key);
             is_withheld = nickname
                 .take_if(|text| self.check_nickname(&key, text).is_err())

@@ -6,7 +6,8 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, put};
 use axum::{Json, Router};
-use bifrost_store::{SearchError, SearchPage, StoredEdit};
+use bifrost_record::VideoId;
+use bifrost_store::{CatalogReader, SearchError, SearchPage, StoredEdit, matches_query};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -51,7 +52,6 @@ struct SearchDocument {
     approximate: bool,
 }
 
-/// A query that is an infohash or a magnet link finds that video, if it has a description.
 async fn search_videos(
     State(state): State<ApiState>,
     Query(query): Query<SearchQuery>,
@@ -62,27 +62,12 @@ async fn search_videos(
     let permit = SEARCH_THREADS.acquire().await.map_err(Problem::internal)?;
     let page = state.read_blocking(move |reader| {
         let _permit = permit;
-        if let Ok(video) = parse_video_id(&query.q) {
-            let video = resolve_alias(reader, video)?;
-            let winner = (reader.get_winner(&video)?).filter(|winner| !winner.edit.body.deleted);
-            // A word of 32 letters is also valid base32.
-            let is_word = query
-                .q
-                .trim()
-                .chars()
-                .all(|letter| letter.is_ascii_alphabetic());
-            if winner.is_some() || !is_word {
-                return Ok(SearchPage {
-                    winners: winner.into_iter().skip(query.offset).collect(),
-                    ..SearchPage::default()
-                });
-            }
-        }
         let timeout = match reader.get_summary().winner_count {
             ..=MAX_AWAITED_VIDEO_COUNT => INDEXING_TIMEOUT,
             _ => PARTIAL_RESULT_TIMEOUT,
         };
-        reader.search(
+        search_catalog(
+            reader,
             &query.q,
             query.offset,
             limit,
@@ -99,6 +84,65 @@ async fn search_videos(
         next_offset,
         approximate: is_approximate,
     }))
+}
+
+/// Returns the first part of `query` that is a video id and is outside of quotation marks.
+fn find_id_part(query: &str) -> Option<(&str, VideoId)> {
+    let words = query.split('"').step_by(2).flat_map(str::split_whitespace);
+    // An infohash in groups, and a link with a name, have spaces.
+    let is_link_with_words = query.contains('?') && !query.contains("dn=");
+    let whole_query = (!is_link_with_words).then_some(query.trim());
+    (whole_query.into_iter().chain(words)).find_map(|part| Some((part, parse_video_id(part).ok()?)))
+}
+
+/// An id in `query` matches its video, which comes first, and the texts that mention it.
+fn search_catalog(
+    reader: &CatalogReader,
+    query: &str,
+    offset: usize,
+    limit: usize,
+    timeout: Duration,
+) -> Result<SearchPage, SearchError> {
+    let Some((id_part, video)) = find_id_part(query) else {
+        return reader.search(query, offset, limit, timeout);
+    };
+    let named_winner = match reader.get_winner(&resolve_alias(reader, video)?)? {
+        Some(winner) if !winner.edit.body.deleted => {
+            matches_query(&winner, &query.replace(id_part, " "))?.then_some(winner)
+        }
+        _ => None,
+    };
+    let result_count = offset.saturating_add(limit);
+    // Returns whether more results follow.
+    let cut_page = |winners: &mut Vec<StoredEdit>| {
+        if let Some(named) = &named_winner {
+            winners.retain(|winner| winner.edit.key() != named.edit.key());
+            winners.insert(0, named.clone());
+        }
+        let has_more = winners.len() > result_count;
+        *winners = winners.drain(..).skip(offset).take(limit).collect();
+        has_more
+    };
+    let mut result = match id_part.chars().all(char::is_alphanumeric) {
+        true => reader.search(query, 0, result_count, timeout),
+        false => Ok(SearchPage::default()),
+    };
+    match &mut result {
+        Ok(page) => {
+            // A word of 32 letters is also valid base32. An id has no similar words.
+            let is_word = named_winner.is_none() && id_part.chars().all(char::is_alphabetic);
+            if page.is_approximate && !is_word {
+                *page = SearchPage::default();
+            }
+            let has_more = cut_page(&mut page.winners);
+            page.next_offset = page.next_offset.or(has_more.then_some(result_count));
+        }
+        Err(SearchError::Indexing {
+            partial_winners, ..
+        }) => drop(cut_page(partial_winners)),
+        Err(_) => {}
+    }
+    result
 }
 
 /// It is refused while the peer is `syncing`, so that the build never competes with a catch-up.

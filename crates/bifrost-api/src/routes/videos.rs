@@ -24,7 +24,7 @@ use crate::state::{ApiState, wait_for_event};
 const DEFAULT_SAVE_TIMEOUT_MS: u64 = 10_000;
 const MAX_SAVE_TIMEOUT_MS: u64 = 3_600_000;
 const DEFAULT_PAGE_LENGTH: usize = 50;
-const MAX_PAGE_LENGTH: usize = 1000;
+pub(super) const MAX_PAGE_LENGTH: usize = 1000;
 /// The pause before an edit is submitted again to a store that is catching up.
 const STORE_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Members of a `GET` reply that a client may send back unchanged. They have no effect.

@@ -1,5 +1,7 @@
 //! The videos that this peer's user watches. The list never leaves the peer.
 
+use std::collections::BTreeSet;
+
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
@@ -12,6 +14,7 @@ use crate::extract::{JsonBody, Readable, VideoPath};
 use crate::local_list::LocalList;
 use crate::problem::ApiResult;
 use crate::state::ApiState;
+use crate::video_aliases::{list_aliases, resolve_alias};
 
 /// A value is the id of the last seen edit, or empty if the video had no description.
 const VIDEOS: LocalList = LocalList {
@@ -44,9 +47,12 @@ fn decode_value(value: &[u8]) -> Option<EditId> {
 async fn list_entries(State(state): State<ApiState>, _: Readable) -> ApiResult<Json<Value>> {
     state
         .read_blocking(|reader| {
-            let mut documents = Vec::new();
+            let (mut documents, mut videos) = (Vec::new(), BTreeSet::new());
             for (id, value) in VIDEOS.list_entries(reader)? {
-                let video: VideoId = id.parse()?;
+                let video = resolve_alias(reader, id.parse()?)?;
+                if !videos.insert(video) {
+                    continue;
+                }
                 let winner = reader.get_winner(&video)?.map(|stored| stored.edit);
                 let seen_edit_id = decode_value(&value);
                 documents.push(json!({
@@ -65,7 +71,10 @@ async fn get_entry(
     State(state): State<ApiState>,
     VideoPath(video): VideoPath,
 ) -> ApiResult<Json<Value>> {
-    let value = VIDEOS.read_value(state.get_reader(), video)?;
+    let mut value = VIDEOS.read_value(state.get_reader(), video)?;
+    for alias in list_aliases(state.get_reader(), video)? {
+        value = value.or(VIDEOS.read_value(state.get_reader(), alias)?);
+    }
     let seen_edit_id = value.as_deref().and_then(decode_value);
     Ok(Json(
         json!({ "watched": value.is_some(), "seen_edit_id": seen_edit_id }),
@@ -98,5 +107,11 @@ async fn write_entry(
     value: Option<Vec<u8>>,
 ) -> ApiResult<Json<Value>> {
     VIDEOS.write_value(&state, video, value).await?;
+    // The entry may be from a time when another id of the torrent had the description, or none.
+    for alias in list_aliases(state.get_reader(), video)? {
+        if alias != video {
+            VIDEOS.write_value(&state, alias, None).await?;
+        }
+    }
     get_entry(State(state), VideoPath(video)).await
 }

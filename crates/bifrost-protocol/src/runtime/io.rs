@@ -102,9 +102,11 @@ pub enum Output {
 pub enum Event {
     /// The peer left the `syncing` state. Everything that it fetched is on disk.
     Ready,
-    /// A new winner is on disk. Not emitted while the peer is `syncing`.
+    /// The peer is `syncing` again.
+    Syncing,
+    /// A new winner is on disk. Not emitted before the first [`Self::Ready`].
     Shown(VerifiedEdit),
-    /// Every edit of `video` is revoked, and that is on disk. Not emitted while the peer is `syncing`.
+    /// Every edit of `video` is revoked, and that is on disk. Not emitted before the first [`Self::Ready`].
     Removed { video: VideoId, generation: u64 },
     /// The state, acknowledgements or visibility of one of this peer's own edits changed.
     EditStatusChanged(EditId),

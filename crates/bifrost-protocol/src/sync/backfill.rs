@@ -1,11 +1,13 @@
-//! An archive peer's download of the versions that anti-entropy skipped.
+//! The download of the versions that anti-entropy skipped.
 //!
 //! A pull transfers only winners. So an archive follows its own list of changes, and asks its
-//! neighbors for each missing ancestor of a new winner.
+//! neighbors for each missing ancestor of a new winner. So does a peer whose user watches anything.
+//! It asks for all videos, so its requests do not reveal what is watched.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::EditId;
+use bifrost_record::{EditId, VerifiedEdit};
 
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::runtime::MetadataTable;
@@ -15,6 +17,10 @@ use crate::{Acceptance, Context, LinkId};
 const CURSORS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
 
 const CURSOR_KEY: &[u8] = b"backfill_cursor";
+/// The Unix milliseconds since which the user has watched a video or an author.
+const WATCH_START_KEY: &[u8] = b"backfill_watch_start";
+/// How the keys of the watch lists in [`Table::Application`] begin.
+const WATCH_KEY_PREFIX: &[u8] = b"watch";
 /// The winners that one job examines, and so the limit on requests in progress.
 const PAGE_LENGTH: usize = 16;
 /// The pause after a full page, which bounds the rate, and after the last one.
@@ -33,18 +39,21 @@ pub(super) struct Backfill {
     page: Option<(u64, usize)>,
 }
 
-/// Returns the position of the last change of the next page, and its missing versions.
+/// Returns the position of the last change of the next page, and the missing parents of its
+/// versions that were stored since `since_ms`.
 fn find_gaps(
     reader: &dyn StoreReader,
     cursor: u64,
+    since_ms: u64,
 ) -> Result<Option<(u64, Vec<EditId>)>, StoreError> {
     let changes = reader.list_changes(cursor, PAGE_LENGTH)?;
     let find_gap = |key| {
-        let mut id = reader.get_winner(key).ok()??.parent()?;
+        let mut child = reader.get_winner(key).ok()??;
         for _ in 0..MAX_STORED_DEPTH {
+            let id = child.parent()?;
             match reader.get_edit(&id).ok()? {
-                Some(edit) => id = edit.parent()?,
-                None => return Some(id),
+                Some(edit) => child = edit,
+                None => return is_stored_since(reader, &child, since_ms).then_some(id),
             }
         }
         None
@@ -55,11 +64,56 @@ fn find_gaps(
     Ok(changes.last().map(|last| (last.position, ids.collect())))
 }
 
+fn is_stored_since(reader: &dyn StoreReader, edit: &VerifiedEdit, since_ms: u64) -> bool {
+    let mut stored_at_ms = u64::MAX;
+    // After a read error the version counts as recent.
+    let _ = reader.visit_versions(edit.key(), &mut |summary| {
+        if summary.rank.id != edit.id() {
+            return ControlFlow::Continue(());
+        }
+        stored_at_ms = summary.stored_at_ms;
+        ControlFlow::Break(())
+    });
+    stored_at_ms >= since_ms
+}
+
+/// Returns the `since_ms` of [`find_gaps`], or `None` if this peer fetches no ancestors.
+fn read_backfill_start(context: &Context) -> Option<u64> {
+    match context.is_archive() {
+        true => Some(0),
+        false => CURSORS.read_value(&*context.reader, WATCH_START_KEY).ok()?,
+    }
+}
+
 impl Synchronizer {
+    /// Starts the download with the user's first watch, and ends it with the last.
+    pub(crate) fn update_watch_backfill(&mut self, context: &mut Context) {
+        let Ok(entries) = context
+            .reader
+            .list_metadata(Table::Application, WATCH_KEY_PREFIX, 1)
+        else {
+            return;
+        };
+        let is_watching = entries
+            .iter()
+            .any(|(key, _)| key.starts_with(WATCH_KEY_PREFIX));
+        match (is_watching, read_backfill_start(context)) {
+            (true, None) => {
+                let unix_ms = context.unix_ms;
+                CURSORS.write_value(context, WATCH_START_KEY, &unix_ms);
+                self.write_backfill_cursor(context, context.reader.get_last_position());
+                context.advance_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
+            }
+            (false, Some(1..)) => CURSORS.remove_value(context, WATCH_START_KEY),
+            _ => {}
+        }
+    }
+
     /// Skips the winners that the peer had when it became an archive, such as a first download,
     /// because few neighbors have their ancestors.
     pub(super) fn start_backfill(&mut self, context: &mut Context) {
-        if !context.is_archive() || !context.is_ready() {
+        self.update_watch_backfill(context);
+        if read_backfill_start(context).is_none() || !context.is_ready() {
             return;
         }
         if self.read_backfill_cursor(context).is_none() {
@@ -69,9 +123,9 @@ impl Synchronizer {
     }
 
     pub(super) fn backfill_next_page(&mut self, context: &mut Context) {
-        if !context.is_archive() {
+        let Some(since_ms) = read_backfill_start(context) else {
             return;
-        }
+        };
         context.set_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
         let cursor = self.read_backfill_cursor(context).unwrap_or(0);
         if cursor >= context.reader.get_last_position()
@@ -87,7 +141,7 @@ impl Synchronizer {
         self.backfill.page = Some((cursor, 1));
         let reader = context.reader.clone();
         context.spawn_job(
-            move || find_gaps(&*reader, cursor),
+            move || find_gaps(&*reader, cursor, since_ms),
             |this: &mut Self, context, page| {
                 this.backfill.page = None;
                 let Ok(Some((position, ids))) = page else {

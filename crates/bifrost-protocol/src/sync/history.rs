@@ -21,7 +21,7 @@ use crate::routes::PeerRoute;
 use crate::store::StoreError;
 use crate::{Context, LinkId};
 
-/// Limit on the lookups that ask other peers at once. Further ones read only the store.
+/// Limit on the lookups that ask other peers at once. Further ones read only the store, and say so.
 const MAX_LOOKUP_COUNT: usize = 16;
 /// Limit on the neighbors that one lookup asks.
 const MAX_SOURCE_COUNT: usize = 12;
@@ -29,12 +29,13 @@ const MAX_SOURCE_COUNT: usize = 12;
 const STAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The peers that a lookup asks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HistoryScope {
     Local,
     /// As few as are needed in order to get this version.
     UntilFound(EditId),
-    All,
+    /// All sources. The ids are the parents that higher pages named and lacked.
+    All(Vec<EditId>),
 }
 
 /// The lookups in progress, by a random number that authenticates routed responses.
@@ -64,13 +65,24 @@ impl Synchronizer {
         finish: impl FnOnce(&mut Self, &mut Context, Result<HistoryPage, StoreError>) + Send + 'static,
     ) {
         let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let required_ids = match &scope {
+            HistoryScope::Local => Vec::new(),
+            HistoryScope::UntilFound(id) => vec![*id],
+            HistoryScope::All(ids) => ids.clone(),
+        };
         let start_lookup =
             move |this: &mut Self, context: &mut Context, page: Result<PageBuilder, StoreError>| {
                 let is_local =
                     scope == HistoryScope::Local || this.histories.0.len() >= MAX_LOOKUP_COUNT;
                 let page = match page {
                     Ok(page) if !is_local => page,
-                    result => return finish(this, context, result.map(PageBuilder::into_page)),
+                    result => {
+                        let page = result.map(|page| HistoryPage {
+                            is_throttled: scope != HistoryScope::Local,
+                            ..page.into_page()
+                        });
+                        return finish(this, context, page);
+                    }
                 };
                 let mut sources = this.list_version_sources(context);
                 sources.truncate(MAX_SOURCE_COUNT);
@@ -92,7 +104,7 @@ impl Synchronizer {
                 this.start_history_stage(context, number, lookup);
             };
         context.spawn_job(
-            move || read_history_page(&query, &*reader, &roles),
+            move || read_history_page(&query, required_ids, &*reader, &roles),
             start_lookup,
         );
     }
@@ -199,7 +211,7 @@ impl Synchronizer {
             move |this: &mut Self, context, response| {
                 match (response, this.histories.0.get_mut(number), link) {
                     (Ok(response), Some(lookup), _) => {
-                        (lookup.page).add_response(response, &context.roles, lookup.required_id);
+                        lookup.page.add_response(response, &context.roles);
                     }
                     (Err(violation), _, Some(link)) => {
                         context.push_event(PeerEvent::ViolationDetected(link, violation))

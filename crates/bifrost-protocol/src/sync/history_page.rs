@@ -13,7 +13,7 @@ use crate::message::sync::{
     HistoryQuery, MAX_REQUESTED_COUNT, VersionsRequest, compress_page, decompress_page,
 };
 use crate::message::{Violation, shorten_id};
-use crate::store::{StoreError, StoreReader, VersionKind};
+use crate::store::{StoreError, StoreReader, VersionKind, VersionSummary};
 
 /// Limit on the headers that a peer reads for another, the most recently stored first.
 const MAX_SERVED_DEPTH: usize = 16_384;
@@ -25,6 +25,8 @@ pub struct HistoryPage {
     pub versions: Vec<VerifiedEdit>,
     /// Whether lower versions may exist. The page can then be shorter than the limit.
     pub has_more: bool,
+    /// Whether no other peer was asked, because too many lookups are in progress.
+    pub is_throttled: bool,
 }
 
 /// The answer to a [`VersionsRequest`]. It is sent as one zstd frame.
@@ -39,6 +41,8 @@ pub(super) struct VersionsResponse<T> {
 pub(super) struct PageBuilder {
     query: HistoryQuery,
     versions: BTreeMap<Rank, VerifiedEdit>,
+    /// The versions that the caller knows as parents.
+    required_ids: Vec<EditId>,
     /// The highest rank below which a source has versions that it did not send.
     min_covered_rank: Option<Rank>,
 }
@@ -46,13 +50,15 @@ pub(super) struct PageBuilder {
 /// Returns the stored versions that match. Corrupt ones are left out.
 pub(super) fn read_history_page(
     query: &HistoryQuery,
+    required_ids: Vec<EditId>,
     reader: &dyn StoreReader,
     roles: &RoleTable,
 ) -> Result<PageBuilder, StoreError> {
-    let (ranks, has_more) = list_ranks(query, reader, roles, usize::MAX)?;
+    let (ranks, has_more) = list_ranks(query, reader, roles)?;
     let versions = (ranks.iter()).filter_map(|rank| reader.get_edit(&rank.id).ok()?);
     Ok(PageBuilder {
         query: *query,
+        required_ids,
         versions: versions.map(|edit| (*edit.rank(), edit)).collect(),
         min_covered_rank: ranks.last().copied().filter(|_| has_more),
     })
@@ -63,27 +69,60 @@ fn list_ranks(
     query: &HistoryQuery,
     reader: &dyn StoreReader,
     roles: &RoleTable,
-    max_depth: usize,
 ) -> Result<(Vec<Rank>, bool), StoreError> {
-    let (mut ranks, mut depth, mut has_more) = (BTreeSet::new(), 0, false);
+    let (mut ranks, mut has_more) = (BTreeSet::new(), false);
     reader.visit_versions(query.key, &mut |summary| {
-        depth += 1;
-        // A retained edit can be pending or a proposal, and is then no version.
-        let is_version = summary.kind != VersionKind::Retained
-            || roles.check_headers(summary.get_headers()) == Validity::Valid;
-        if is_version && query.before.is_none_or(|before| summary.rank < before) {
+        if is_match(query, &summary, roles) {
             ranks.insert(summary.rank);
         }
         if ranks.len() > query.limit {
             ranks.pop_first();
             has_more = true;
         }
-        match depth >= max_depth {
+        ControlFlow::Continue(())
+    })?;
+    Ok((ranks.into_iter().rev().collect(), has_more))
+}
+
+fn is_match(query: &HistoryQuery, summary: &VersionSummary, roles: &RoleTable) -> bool {
+    // A retained edit can be pending or a proposal, and is then no version.
+    let is_version = summary.kind != VersionKind::Retained
+        || roles.check_headers(summary.get_headers()) == Validity::Valid;
+    is_version && query.before.is_none_or(|before| summary.rank < before)
+}
+
+/// Like [`list_ranks`], without the versions that [`PageBuilder::add_response`] would drop. Those
+/// could fill the page, and hide the lower ones.
+fn list_served_ranks(
+    request: &VersionsRequest,
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+) -> Result<(Vec<Rank>, bool), StoreError> {
+    let (query, mut summaries, mut depth) = (&request.query, BTreeMap::new(), 0);
+    reader.visit_versions(query.key, &mut |summary| {
+        depth += 1;
+        if is_match(query, &summary, roles) {
+            let parent = summary.header.payload.parent;
+            let (_, is_valid) = summaries.entry(summary.rank).or_insert((parent, false));
+            *is_valid |= roles.check_headers(summary.get_headers()) == Validity::Valid;
+        }
+        match depth >= MAX_SERVED_DEPTH {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         }
     })?;
-    Ok((ranks.into_iter().rev().collect(), has_more))
+    let mut named_ids = BTreeSet::from_iter(request.known_ids.iter().copied());
+    let mut ranks = Vec::new();
+    for (rank, (parent, is_valid)) in summaries.into_iter().rev() {
+        if is_valid || named_ids.contains(&shorten_id(&rank.id)) {
+            if ranks.len() == query.limit {
+                return Ok((ranks, true));
+            }
+            named_ids.extend(parent.as_ref().map(shorten_id));
+            ranks.push(rank);
+        }
+    }
+    Ok((ranks, false))
 }
 
 /// Returns the payload of the response, which takes no further edit once it has `target_bytes`.
@@ -93,7 +132,7 @@ pub(super) fn compute_versions_response(
     roles: &RoleTable,
     target_bytes: usize,
 ) -> Result<Vec<u8>, StoreError> {
-    let (mut ranks, mut has_more) = list_ranks(&request.query, reader, roles, MAX_SERVED_DEPTH)?;
+    let (mut ranks, mut has_more) = list_served_ranks(request, reader, roles)?;
     let (mut versions, mut byte_count) = (Vec::new(), 0);
     for (index, rank) in ranks.iter().enumerate() {
         if byte_count >= target_bytes {
@@ -156,16 +195,15 @@ impl PageBuilder {
         }
     }
 
-    /// Anyone can sign an invalid edit, so one counts only as `required_id` or as the parent of
+    /// Anyone can sign an invalid edit, so one counts only as a required one or as the parent of
     /// another version.
     pub fn add_response(
         &mut self,
         mut response: VersionsResponse<VerifiedEdit>,
         roles: &RoleTable,
-        required_id: Option<EditId>,
     ) {
         let parents = self.versions.values().filter_map(VerifiedEdit::parent);
-        let mut named_ids: BTreeSet<_> = parents.chain(required_id).collect();
+        let mut named_ids: BTreeSet<_> = parents.chain(self.required_ids.clone()).collect();
         response.versions.sort_by_key(|edit| *edit.rank());
         for edit in response.versions.into_iter().rev() {
             if named_ids.contains(&edit.id()) || roles.check_edit(&edit) == Validity::Valid {
@@ -188,6 +226,7 @@ impl PageBuilder {
         HistoryPage {
             versions: versions.collect(),
             has_more,
+            is_throttled: false,
         }
     }
 }

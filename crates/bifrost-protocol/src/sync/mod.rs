@@ -62,7 +62,7 @@ pub use history::HistoryScope;
 pub use history_page::HistoryPage;
 pub use quorum::SyncingCause;
 pub use readiness::SyncProgress;
-pub use revert_text::format_revert_summary;
+pub use revert_text::{format_revert_summary, is_revert_summary};
 
 #[derive(Default)]
 pub(crate) struct Synchronizer {

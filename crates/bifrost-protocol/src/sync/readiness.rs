@@ -129,6 +129,7 @@ impl Synchronizer {
             return;
         }
         context.status.is_ready = false;
+        context.emit(crate::Event::Syncing);
         self.readiness = Readiness {
             woken_at: context.now,
             searching_since: context.now,

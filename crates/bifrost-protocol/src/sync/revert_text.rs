@@ -15,6 +15,11 @@ pub fn format_revert_summary(id: EditId) -> String {
     format!("{SUMMARY_PREFIX}{id}")
 }
 
+/// Returns whether `summary` is that of a revert.
+pub fn is_revert_summary(summary: &str) -> bool {
+    summary.starts_with(SUMMARY_PREFIX)
+}
+
 /// Returns `edit` without its text, if [`restore_text`] can rebuild it from this peer's history.
 pub(super) fn remove_text(reader: &dyn StoreReader, edit: &VerifiedEdit) -> Option<Edit> {
     (rebuild_body(reader, edit)? == edit.body).then(|| Edit {

@@ -26,6 +26,7 @@ use bifrost_record::VideoKey;
 use parking_lot::{Condvar, Mutex};
 
 use crate::StoredEdit;
+use crate::catalog_reader::MAX_READ_ATTEMPT_COUNT;
 use crate::database::Database;
 use crate::staging::Shared;
 use analyzer::{Analysis, TAG_TIER, TIER_COUNT};
@@ -162,46 +163,80 @@ pub(crate) fn search_winners(
     timeout: Duration,
 ) -> Result<SearchPage, SearchError> {
     let result_count = offset.saturating_add(limit);
-    if query.len() > MAX_QUERY_BYTES {
-        return Err(SearchError::QueryTooLong {
-            query_bytes: query.len(),
-        });
-    } else if result_count > MAX_SEARCH_RESULT_COUNT {
+    let query = parse_query(query)?;
+    if result_count > MAX_SEARCH_RESULT_COUNT {
         return Err(SearchError::TooManyResults { result_count });
     }
-    let query = Query::parse(query);
     if query.is_empty() {
         return Ok(SearchPage::default());
     }
+    let deadline = Instant::now() + timeout;
+    for _ in 0..MAX_READ_ATTEMPT_COUNT {
+        if let Some(page) = read_page(shared, &query, offset, result_count, deadline)? {
+            return Ok(page);
+        }
+    }
+    Err(StoreError::Revoked.into())
+}
+
+/// Returns whether `winner` has every part of `query`.
+pub fn matches_query(winner: &StoredEdit, query: &str) -> Result<bool, SearchError> {
+    let query = parse_query(query)?;
+    Ok(query.is_empty() || is_match(winner, &query.build_exact_condition(), TIER_COUNT - 1))
+}
+
+fn parse_query(text: &str) -> Result<Query, SearchError> {
+    match text.len() {
+        ..=MAX_QUERY_BYTES => Ok(Query::parse(text)),
+        query_bytes => Err(SearchError::QueryTooLong { query_bytes }),
+    }
+}
+
+/// Returns `None` if a match of a complete index ended while it was read, so that later matches move up.
+fn read_page(
+    shared: &Arc<Shared>,
+    query: &Query,
+    offset: usize,
+    result_count: usize,
+    deadline: Instant,
+) -> Result<Option<SearchPage>, SearchError> {
     let Matches {
         keys,
         condition,
         is_approximate,
         indexed_position,
         progress,
-    } = find_matches(shared, &query, result_count + 1, Instant::now() + timeout)?;
+    } = find_matches(shared, query, result_count + 1, deadline)?;
     let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
     let keys = &keys[offset.min(keys.len())..result_count.min(keys.len())];
     shared.database.prefetch_winners(keys);
     let mut winners = Vec::new();
     for key in keys {
         // The winner may have changed since the lookup.
-        winners.extend(
-            read_visible_winner(&shared.database, *key)?.filter(|winner| {
-                winner.position <= indexed_position || is_match(winner, &condition, TIER_COUNT - 1)
-            }),
-        );
+        match shared.database.wait_for_visible_winner(*key) {
+            Ok(Some(winner))
+                if winner.position <= indexed_position
+                    || is_match(&winner, &condition, TIER_COUNT - 1) =>
+            {
+                winners.push(winner)
+            }
+            Ok(_) if progress.is_none() => return Ok(None),
+            Ok(_) => {}
+            // A corrupt record is left out. A corrupt index of the log is an error.
+            Err(StoreError::Corrupt(_)) => drop(shared.database.get_winner_entry(*key)?),
+            Err(error) => return Err(error.into()),
+        }
     }
     match progress {
         Some(progress) => Err(SearchError::Indexing {
             progress,
             partial_winners: winners,
         }),
-        None => Ok(SearchPage {
+        None => Ok(Some(SearchPage {
             winners,
             next_offset: has_next_page.then_some(result_count),
             is_approximate,
-        }),
+        })),
     }
 }
 
@@ -348,17 +383,6 @@ fn analyze_changes<'a>(
             Analysis::from_body(body.unwrap_or(&Default::default())),
         ))
     })
-}
-
-/// Like [`read_intact_winner`], for a result: waits until a revoked winner is replaced.
-fn read_visible_winner(
-    database: &Database,
-    key: VideoKey,
-) -> Result<Option<StoredEdit>, StoreError> {
-    match database.wait_for_visible_winner(key) {
-        Err(StoreError::Corrupt(_)) => database.get_winner_entry(key).map(|_| None),
-        result => result,
-    }
 }
 
 /// Leaves out a winner whose record is corrupt. A corrupt index of the log is an error.

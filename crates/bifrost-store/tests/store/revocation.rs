@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bifrost_catalog::remaining::search_versions;
 use bifrost_catalog::store::{Store, StoreError, Write};
 use bifrost_record::{Body, EditKind, Identity, RoleTable, VerifiedEdit, VideoId};
+use bifrost_store::{CatalogReader, StoredEdit, VersionFilter};
 
 use crate::{COMMUNITY, TIMEOUT, make_context, open_store, wait_until};
 
@@ -125,4 +126,86 @@ fn search_for_a_remaining_edit_skips_only_lower_history() {
         assert_eq!(remaining.best.unwrap().rank, *expected.rank(), "{number}");
         assert!(remaining.is_certain && !remaining.is_truncated, "{number}");
     }
+}
+
+/// Returns the titles that `read` lists while 30 newer, better matching descriptions are removed.
+fn read_during_rollback(read: fn(&CatalogReader) -> Vec<StoredEdit>) -> Vec<String> {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let [owner, vandal] = [1, 2].map(|byte| Identity::from_seed([byte; 32]));
+    let spam = Vec::from_iter((1..=30).map(|number| sign_edit(&vandal, number, None, "Harbor")));
+    for edit in [sign_edit(&owner, 0, None, "The old harbor at night")]
+        .into_iter()
+        .chain(spam.clone())
+    {
+        opened.store.write(Write::Winner { edit, unix_ms: 0 });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    let (reader, staged_reader) = (opened.reader.clone(), opened.store.get_reader());
+    assert_eq!(read(&reader).len(), 5);
+    (opened.store).set_read_filter(Some(Arc::new(RoleTable::new(owner.peer_id()))));
+    let listing = std::thread::spawn(move || read(&reader));
+    wait_until("the read waits", || {
+        !staged_reader.take_awaited_winners().is_empty()
+    });
+    for edit in spam {
+        opened.store.write(Write::Absence {
+            key: edit.key(),
+            generation: 1,
+            unix_ms: 0,
+        });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    Vec::from_iter(
+        listing
+            .join()
+            .unwrap()
+            .iter()
+            .map(|stored| stored.edit.body.title.clone()),
+    )
+}
+
+#[test]
+fn recent_changes_continue_below_a_page_that_is_rolled_back() {
+    let titles = read_during_rollback(|reader| reader.list_recent_changes(None, 5).unwrap());
+    assert_eq!(titles, ["The old harbor at night"]);
+}
+
+#[test]
+fn search_refills_a_page_that_is_rolled_back() {
+    let titles =
+        read_during_rollback(|reader| reader.search("harbor", 0, 5, TIMEOUT).unwrap().winners);
+    assert_eq!(titles, ["The old harbor at night"]);
+}
+
+#[test]
+fn scan_of_a_period_continues_below_versions_that_a_slow_clock_dated() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut opened, author) = (
+        open_store(directory.path(), u64::MAX),
+        Identity::from_seed([1; 32]),
+    );
+    let mut parent = None;
+    for index in 0..600 {
+        let edit = sign_edit(&author, 0, parent.as_ref(), "Harbor");
+        parent = Some(edit.clone());
+        opened.store.write(Write::Winner {
+            edit,
+            unix_ms: if index == 0 { 9000 } else { 1000 },
+        });
+    }
+    opened.handle.flush(TIMEOUT).unwrap();
+    let filter = VersionFilter {
+        stored_at_ms: 5000..u64::MAX,
+        ..VersionFilter::default()
+    };
+    assert_eq!(
+        opened
+            .reader
+            .create_scanner()
+            .list_versions(filter, 10)
+            .unwrap()
+            .len(),
+        1
+    );
 }

@@ -26,7 +26,7 @@ pub struct Import {
     /// The file, or `-` for standard input
     file: PathBuf,
     /// The format [default: csv for *.csv, *.tsv and *.txt, otherwise jsonl]
-    #[arg(long, value_parser = ["jsonl", "json", "csv"])]
+    #[arg(long, value_parser = ["jsonl", "json", "csv", "tsv"])]
     format: Option<String>,
     /// Also replace descriptions that someone has written, edited or deleted
     #[arg(long = "overwrite")]
@@ -45,8 +45,8 @@ pub struct Export {
     /// The file to create, or `-` for standard output
     #[arg(default_value = "-")]
     file: PathBuf,
-    /// The format [default: csv for *.csv, otherwise jsonl]
-    #[arg(long, value_parser = ["jsonl", "csv"])]
+    /// The format [default: csv for *.csv and *.txt, tsv for *.tsv, otherwise jsonl]
+    #[arg(long, value_parser = ["jsonl", "csv", "tsv"])]
     format: Option<String>,
     /// Replace the file if it exists
     #[arg(long = "force")]
@@ -65,7 +65,7 @@ impl Import {
             Failure::InvalidInput
                 .with_message(format!("cannot read {}: {error}", self.file.display()))
         })?;
-        let format = select_format(self.format, &self.file, &["csv", "tsv", "txt"]);
+        let format = select_format(self.format, &self.file);
         let progress_bar = create_progress_bar(length)?;
         let mut input = progress_bar.wrap_read(input);
         let path = format!(
@@ -95,7 +95,7 @@ impl Export {
             let message = format!("{} exists; pass --force to replace it", self.file.display());
             return Err(Failure::Conflict.with_message(message));
         }
-        let format = select_format(self.format, &self.file, &["csv"]);
+        let format = select_format(self.format, &self.file);
         let path = format!("/v1/export?format={format}&local={}", self.is_local);
         let mut rows = BufReader::new(context.connect()?.send("GET", &path, ())?.into_reader());
         if self.file != Path::new("-") {
@@ -134,7 +134,8 @@ fn write_file(path: &Path, rows: impl Read) -> anyhow::Result<()> {
         io::copy(&mut rows, &mut File::create(path)?)?;
         return Ok(());
     }
-    let path = std::path::absolute(path)?;
+    // Replacing a symbolic link would leave its target outdated.
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
     io::copy(&mut rows, &mut file)?;
     file.as_file().sync_all()?;
@@ -142,12 +143,14 @@ fn write_file(path: &Path, rows: impl Read) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn select_format(format: Option<String>, path: &Path, csv_extensions: &[&str]) -> String {
-    let extension = path.extension().unwrap_or_default();
-    let is_csv = csv_extensions
-        .iter()
-        .any(|name| extension.eq_ignore_ascii_case(name));
-    format.unwrap_or_else(|| (if is_csv { "csv" } else { "jsonl" }).to_owned())
+fn select_format(format: Option<String>, path: &Path) -> String {
+    let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+    let default_format = match extension.to_str() {
+        Some("csv" | "txt") => "csv",
+        Some("tsv") => "tsv",
+        _ => "jsonl",
+    };
+    format.unwrap_or_else(|| default_format.to_owned())
 }
 
 /// The bar is drawn only if standard error is a terminal.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use bifrost_record::{EditId, VideoId};
+use bifrost_record::{EditId, VideoId, fold_tag};
 use serde_json::{Value, json};
 
 use crate::Context;
@@ -18,6 +18,8 @@ const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 const ENDORSEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The time that the peer gets for its reply, beyond `--timeout`.
 const REPLY_MARGIN: Duration = Duration::from_secs(30);
+/// How often a command reads the description again because another edit arrived before its own.
+const MAX_RETRY_COUNT: usize = 8;
 
 /// Create a description, or change the given fields of one
 #[derive(clap::Args)]
@@ -47,7 +49,7 @@ pub struct Delete {
     target: EditTarget,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct EditTarget {
     /// An infohash, a magnet link or a .torrent file
     #[arg(value_parser = parse_video_argument)]
@@ -56,7 +58,7 @@ pub struct EditTarget {
     options: SaveOptions,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SaveOptions {
     /// The reason for the change
     #[arg(long, short = 'm', allow_hyphen_values = true)]
@@ -124,10 +126,30 @@ impl Delete {
 
 impl EditTarget {
     fn change_fields(
-        mut self,
+        self,
         context: &Context,
         fields: Fields,
         protect: Option<bool>,
+    ) -> anyhow::Result<()> {
+        let mut body = fields.text.to_json()?;
+        body["protect"] = json!(protect);
+        let submit = || (self.clone()).change_current_version(context, &fields, body.clone());
+        for _ in 0..MAX_RETRY_COUNT {
+            match submit() {
+                Err(error)
+                    if get_problem_status(&error) == Some(409) && self.options.parent.is_none() => {
+                }
+                result => return result,
+            }
+        }
+        submit()
+    }
+
+    fn change_current_version(
+        mut self,
+        context: &Context,
+        fields: &Fields,
+        mut body: Value,
     ) -> anyhow::Result<()> {
         let path = format!("/v1/videos/{}?local={}", self.video, self.options.is_local);
         let current = match context.connect()?.get(&path) {
@@ -147,8 +169,9 @@ impl EditTarget {
             let parent = &mut self.options.parent;
             *parent = parent.or(format_value(&current["edit_id"]).parse().ok());
         }
-        let mut body = fields.text.to_json()?;
-        (body["tags"], body["protect"]) = (json!(tags), json!(protect));
+        body["tags"] = json!(tags);
+        // A `PUT` would erase the other fields of a description that was created meanwhile.
+        body["expect_absent"] = json!(current.is_none());
         self.submit(
             context,
             if current.is_some() { "PATCH" } else { "PUT" },
@@ -228,7 +251,12 @@ impl Fields {
                 .filter_map(Value::as_str)
                 .collect(),
         };
-        tags.retain(|tag| !self.removed_tags.iter().any(|removed| removed == tag));
+        tags.retain(|tag| {
+            !self
+                .removed_tags
+                .iter()
+                .any(|removed| fold_tag(removed) == fold_tag(tag))
+        });
         for tag in &self.added_tags {
             if !tags.contains(&tag.as_str()) {
                 tags.push(tag);

@@ -1,7 +1,7 @@
 //! Backing up and restoring the secret key.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, DirBuilder, Permissions};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
@@ -45,7 +45,10 @@ impl Key {
             .with_context(|| format!("cannot create {}", data_directory.display()))?;
         }
         match read_identity(destination) {
-            Ok(existing) if existing.peer_id() == identity.peer_id() => {}
+            Ok(existing) if existing.peer_id() == identity.peer_id() => {
+                fs::set_permissions(destination, Permissions::from_mode(0o600))
+                    .with_context(|| format!("cannot make {} private", destination.display()))?
+            }
             Err(NodeError::MissingIdentity(_)) => {
                 write_private_file(destination, &fs::read(source)?)?
             }

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::Context as _;
-use bifrost_api::{ApiListener, ENDPOINT_FILE_NAME, withdraw_endpoint_file};
+use bifrost_api::{ApiError, ApiListener, ENDPOINT_FILE_NAME, withdraw_endpoint_file};
 use bifrost_node::Node;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
@@ -61,7 +61,11 @@ async fn run_peer(
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     let config = settings.create_node_config(data_directory)?;
-    let mut listener = ApiListener::bind(settings.api, data_directory)?;
+    let mut listener =
+        ApiListener::bind(settings.api, data_directory).map_err(|error| match error {
+            ApiError::NotLoopback(_) => Failure::InvalidInput.with_message(error),
+            error => error.into(),
+        })?;
     let node = Node::start(config)?;
     let handle = node.get_handle();
     if let Some(settings) = settings.qbittorrent.clone() {
@@ -105,6 +109,15 @@ fn install_logger(settings: &Settings, is_json: bool) -> anyhow::Result<()> {
     let filter: Targets = filter_text.parse().map_err(|error| {
         Failure::InvalidInput.with_message(format!("invalid log_filter {filter_text:?}: {error}"))
     })?;
+    // The parser takes any other single word for a module's name, which turns the log off.
+    if filter.default_level().is_none()
+        && !filter_text.contains('=')
+        && !filter_text.contains("bifrost")
+    {
+        return Err(Failure::InvalidInput.with_message(format!(
+            "invalid log_filter {filter_text:?}: expected off, error, warn, info, debug, trace or MODULE=LEVEL"
+        )));
+    }
     // Reporting a failed write to standard error would panic, for example on a full disk.
     let layer = tracing_subscriber::fmt::layer()
         .with_writer(io::stderr)

@@ -130,3 +130,16 @@ fn format_results(page: &Value) -> String {
         None => lines,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    /// The progress bar prints these lines itself.
+    #[test]
+    fn partial_result_has_no_control_characters() {
+        let result = json!({ "video_id": "ab", "title": "\u{1b}]52;c;eA==\u{7}Tide\u{9b}2J" });
+        let expected_line = "ab  \\u001b]52;c;eA==\\u0007Tide\\u009b2J\n";
+        assert_eq!(super::format_result(&result), expected_line);
+    }
+}

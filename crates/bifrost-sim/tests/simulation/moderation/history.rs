@@ -20,7 +20,7 @@ fn fetch_all_pages(
         simulation.call(index, |peer| {
             peer.fetch_history(
                 HistoryQuery { key, before, limit },
-                scope,
+                scope.clone(),
                 move |_, page| sender.send(page).unwrap(),
             )
         });
@@ -58,7 +58,7 @@ fn returning_peer_pages_through_the_versions_that_it_skipped() {
     simulation.pause(1);
     for limit in [43, 1000] {
         assert_eq!(
-            fetch_all_pages(&mut simulation, 5, HistoryScope::All, limit),
+            fetch_all_pages(&mut simulation, 5, HistoryScope::All(Vec::new()), limit),
             expected_ids
         );
     }
@@ -83,7 +83,7 @@ fn distant_archive_supplies_what_no_neighbor_has() {
     simulation.run_for(seconds(120));
     assert!(!simulation.list_neighbors(11).contains(&0));
     assert_eq!(
-        fetch_all_pages(&mut simulation, 11, HistoryScope::All, 200),
+        fetch_all_pages(&mut simulation, 11, HistoryScope::All(Vec::new()), 200),
         expected_ids
     );
 }

@@ -1,7 +1,9 @@
 //! Communities of real processes, driven through the testbed.
 
+mod client_calls;
 mod deltas;
 mod durability;
+mod listings;
 mod merging;
 mod moderation;
 mod read_paths;

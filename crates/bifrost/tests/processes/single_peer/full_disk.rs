@@ -54,3 +54,29 @@ fn peer_restarts_and_serves_reads_on_a_full_disk() {
     let log = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{}: {log}", output.status);
 }
+
+#[test]
+fn hybrid_torrent_file_is_looked_up_on_a_full_disk() {
+    const SCRIPT: &str = r#"
+trap 'kill -KILL $(jobs -p) 2>/dev/null || true' EXIT
+info='d9:file treed1:xd0:d6:lengthi0eeee6:lengthi0e12:meta versioni2e4:name1:x12:piece lengthi16384e6:pieces0:e'
+printf %s "d4:info${info}e" >film.torrent
+"$BIFROST" init --name Test
+"$BIFROST" run --listen 127.0.0.1:0 &
+until "$BIFROST" status >/dev/null 2>&1; do sleep 0.1; done
+import_row() { echo "{\"video_id\": \"$1\", \"title\": \"Tide\", \"synopsis\": \"$(head -c 9000 /dev/urandom | base64 -w0)\"}" | "$BIFROST" import -; }
+import_row "$(printf %s "$info" | sha1sum | cut -c -40)"
+cat /dev/zero >>disk/padding || true
+for number in $(seq 1000); do import_row "$(printf %040d "$number")" || break; done
+"$BIFROST" show film.torrent | grep Tide
+"#;
+    if !run_in_namespace(MOUNT_SCRIPT).status.success() {
+        return eprintln!("skipped: cannot mount a tmpfs in a user namespace");
+    }
+    let output = run_in_namespace(&format!("{MOUNT_SCRIPT}{SCRIPT}"));
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}

@@ -5,6 +5,7 @@ mod bad_input;
 mod cluster;
 mod commands;
 mod duplicate_identity;
+mod exit_codes;
 mod formats;
 #[cfg(target_os = "linux")]
 mod full_disk;
@@ -17,6 +18,8 @@ mod openapi;
 mod qbittorrent;
 mod reputation;
 mod search;
+mod spellings;
+mod stale_writes;
 mod upgrade;
 mod web;
 

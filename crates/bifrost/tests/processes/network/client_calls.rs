@@ -1,0 +1,200 @@
+//! Calls whose answers depend on the peer's state, or on what other peers wrote.
+
+use std::process::Command;
+
+use bifrost_testbed::client::Method;
+use bifrost_trace::StopMode;
+use serde_json::Value;
+
+use super::moderation::{read_json, read_text};
+use super::*;
+
+const HYBRID_TORRENT: &[u8] = b"d4:infod9:file treed1:xd0:d6:lengthi0eeee6:lengthi0e12:meta versioni2e4:name1:x12:piece lengthi16384e6:pieces0:ee";
+const READER: usize = 1;
+const AUTHOR: usize = 2;
+
+pub(super) async fn launch_members() -> Result<Cluster> {
+    launch_cluster(&[(Role::Moderator, 1), (Role::Member, 5)]).await
+}
+
+pub(super) async fn get_json(cluster: &Cluster, peer: usize, path: &str) -> Result<Value> {
+    cluster
+        .get_client(peer)?
+        .call_json(Method::GET, path, None)
+        .await
+}
+
+/// Returns the ids of version 1 and 2 of a torrent whose file only [`READER`] has read.
+async fn identify_hybrid_torrent(cluster: &Cluster) -> Result<[String; 2]> {
+    let request = cluster
+        .get_client(READER)?
+        .build_request(Method::POST, "/v1/infohash");
+    request
+        .body(HYBRID_TORRENT)
+        .send()
+        .await?
+        .error_for_status()?;
+    let ids = bifrost_api::compute_infohashes(HYBRID_TORRENT)?;
+    Ok([0, 1].map(|index| ids[index].to_string()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watchlist_follows_every_id_of_a_hybrid_torrent() -> Result<()> {
+    let cluster = launch_members().await?;
+    let [first_id, second_id] = identify_hybrid_torrent(&cluster).await?;
+    let (client, path) = (
+        cluster.get_client(READER)?,
+        format!("/v1/watchlist/{first_id}"),
+    );
+    client.call_json(Method::PUT, &path, None).await?;
+    read_text(&cluster, AUTHOR, &format!("edit {second_id} --title Tide"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let entry = &get_json(&cluster, READER, "/v1/watchlist").await?["entries"][0];
+    assert!(
+        entry["changed"] == true && entry["winner"]["title"] == "Tide",
+        "{entry}"
+    );
+    assert_eq!(get_json(&cluster, READER, &path).await?["watched"], true);
+    client.call_json(Method::DELETE, &path, None).await?;
+    assert_eq!(
+        get_json(&cluster, READER, "/v1/watchlist").await?["entries"][0],
+        Value::Null
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_duplicate_hides_no_description_of_a_hybrid_torrent() -> Result<()> {
+    let cluster = launch_members().await?;
+    let [first_id, second_id] = identify_hybrid_torrent(&cluster).await?;
+    read_text(&cluster, AUTHOR, &format!("edit {second_id} --title Tide"))?;
+    read_text(
+        &cluster,
+        AUTHOR,
+        &format!("edit {first_id} --title Duplicate"),
+    )?;
+    read_text(&cluster, AUTHOR, &format!("delete {first_id}"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(
+        read_json(&cluster, READER, &format!("show {first_id}"))?["title"],
+        "Tide"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revert_restores_the_previous_version_of_a_single_other_author() -> Result<()> {
+    let cluster = launch_members().await?;
+    for title in ["Tide", "Mistake"] {
+        wait_until_shown(
+            &cluster,
+            1,
+            &put_title(&cluster, AUTHOR, 1, title, TIMEOUT).await?,
+        )
+        .await?;
+    }
+    assert_eq!(
+        read_json(&cluster, READER, &format!("revert {}", make_video_id(1)))?["title"],
+        "Tide"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn syncing_peer_marks_nobody_as_a_moderator() -> Result<()> {
+    let cluster = launch_members().await?;
+    cluster
+        .stop_peers(&cluster.list_managed_peers(), StopMode::Term)
+        .await?;
+    cluster.start_peer(READER).await?;
+    let names = get_json(
+        &cluster,
+        READER,
+        &format!("/v1/names?ids={}", cluster.get_peer_id(0)),
+    )
+    .await?;
+    assert_eq!(names["names"][0]["is_moderator"], false);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resumed_peer_sends_the_missed_winner_after_its_ready_event() -> Result<()> {
+    let cluster = launch_members().await?;
+    let request = cluster
+        .get_client(READER)?
+        .build_request(Method::GET, "/v1/events");
+    let mut response = request.timeout(TIMEOUT).send().await?;
+    cluster.pause_peer(READER)?;
+    cluster
+        .get_emulator()
+        .set_partition(&[vec![READER], vec![0, 2, 3, 4, 5]], false);
+    let status = put_title(&cluster, AUTHOR, 1, "Tide", TIMEOUT).await?;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    cluster.resume_peer(READER)?;
+    cluster
+        .wait_for_status(READER, |status| !status.is_ready())
+        .await?;
+    cluster.get_emulator().heal_partition();
+    let mut text = String::new();
+    while !text.contains(&status.edit_id) {
+        text += &String::from_utf8_lossy(&response.chunk().await?.expect("the stream is endless"));
+    }
+    assert!(
+        text.split(&status.edit_id)
+            .next()
+            .unwrap()
+            .contains("event: ready"),
+        "{text}"
+    );
+    Ok(())
+}
+
+/// Each import would keep one of the 4 slots for half an hour.
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_import_of_a_member_stops() -> Result<()> {
+    let cluster = launch_members().await?;
+    let path = cluster.get_work_directory().join("rows.csv");
+    let rows =
+        String::from_iter((1..=12_000).map(|number| format!("{},Tide\n", make_video_id(number))));
+    std::fs::write(&path, format!("video_id,title\n{rows}"))?;
+    let rate = serde_json::json!({ "role": "member", "rate": { "per_minute": 300, "burst": 5 } });
+    let role_path = format!("/v1/roles/{}", cluster.get_peer_id(AUTHOR));
+    cluster
+        .get_client(0)?
+        .call_json(Method::PUT, &role_path, Some(&rate))
+        .await?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        ensure!(get_json(&cluster, AUTHOR, &role_path).await?["rate"] == rate["rate"]);
+        Ok(())
+    })
+    .await?;
+    for _ in 0..4 {
+        let video_count = cluster.get_client(AUTHOR)?.get_status().await?.video_count;
+        let mut command = Command::new(env!("CARGO_BIN_EXE_bifrost"));
+        command
+            .arg("import")
+            .arg(&path)
+            .arg("--data-dir")
+            .arg(cluster.get_data_directory(AUTHOR));
+        let mut process = command.spawn()?;
+        let result = cluster
+            .wait_for_status(AUTHOR, |status| status.video_count > video_count + 15)
+            .await;
+        process.kill()?;
+        process.wait()?;
+        result?;
+    }
+    let dry_run = format!("import {} --dry-run", path.display());
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        read_text(&cluster, AUTHOR, &dry_run)
+    })
+    .await?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        let client = cluster.get_client(AUTHOR)?;
+        let video_count = client.get_status().await?.video_count;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        ensure!(client.get_status().await?.video_count == video_count);
+        Ok(())
+    })
+    .await
+}

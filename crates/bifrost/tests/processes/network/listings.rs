@@ -1,0 +1,278 @@
+//! Pages of any length add up to the whole list.
+
+use bifrost_trace::StopMode;
+use futures_util::future::try_join_all;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+
+use super::client_calls::{get_json, launch_members};
+use super::moderation::{read_json, read_text, wait_until_value};
+use super::*;
+
+const OWNER: usize = 0;
+const AUTHOR: usize = 1;
+const VANDAL: usize = 2;
+const READER: usize = 3;
+
+/// A paged call: its path up to `limit`, the member with the items, and the name of its cursor.
+type Listing<'a> = (&'a str, &'a str, &'a str);
+
+fn format_history_path(video_number: usize) -> String {
+    format!("/v1/videos/{}/history?", make_video_id(video_number))
+}
+
+fn summarize_items(items: &Value) -> Vec<Value> {
+    let summarize = |item: &Value| json!([item["title"], item["relation"], item["edit_id"]]);
+    items.as_array().unwrap().iter().map(summarize).collect()
+}
+
+async fn list_all_pages(
+    cluster: &Cluster,
+    peer: usize,
+    (path, member_name, cursor_name): Listing<'_>,
+    mut choose_limit: impl FnMut() -> usize,
+) -> Result<Vec<Value>> {
+    let (mut items, mut cursor) = (Vec::new(), String::new());
+    loop {
+        let page = get_json(
+            cluster,
+            peer,
+            &format!("{path}limit={}{cursor}", choose_limit()),
+        )
+        .await?;
+        items.extend(summarize_items(&page[member_name]));
+        cursor = match &page[format!("next_{cursor_name}")] {
+            Value::Null => return Ok(items),
+            value => format!("&{cursor_name}={}", value.to_string().trim_matches('"')),
+        };
+    }
+}
+
+async fn publish_title(
+    cluster: &Cluster,
+    author: usize,
+    video_number: usize,
+    title: &str,
+) -> Result<()> {
+    let status = put_title(cluster, author, video_number, title, TIMEOUT).await?;
+    wait_until_shown(cluster, video_number, &status).await
+}
+
+async fn roll_back_vandal(cluster: &Cluster) -> Result<Value> {
+    let rollback = read_json(
+        cluster,
+        OWNER,
+        &format!("rollback {} --since all", cluster.get_peer_id(VANDAL)),
+    )?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    Ok(rollback["rollback_id"].clone())
+}
+
+/// Returns the titles and relations that a peer lists, in short pages, after it has missed the edits
+/// of `authors` and a rollback of [`VANDAL`].
+async fn list_missed_history(authors: &[usize]) -> Result<Vec<String>> {
+    let cluster = launch_members().await?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    for (index, author) in authors.iter().enumerate() {
+        publish_title(&cluster, *author, 1, &index.to_string()).await?;
+    }
+    roll_back_vandal(&cluster).await?;
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let items = list_all_pages(
+        &cluster,
+        READER,
+        (&format_history_path(1), "versions", "cursor"),
+        || 2,
+    )
+    .await?;
+    Ok(Vec::from_iter(items.iter().map(|item| {
+        format!("{} {}", item[0], item[1]).replace('"', "")
+    })))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_continues_below_a_page_of_revoked_versions() -> Result<()> {
+    let items = list_missed_history(&[AUTHOR, AUTHOR, VANDAL, VANDAL, VANDAL]).await?;
+    assert_eq!(items, ["1 current", "1 ancestor", "0 ancestor"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_follows_revoked_ancestors_across_pages() -> Result<()> {
+    let items = list_missed_history(&[AUTHOR, VANDAL, VANDAL, VANDAL, AUTHOR]).await?;
+    assert_eq!(
+        items,
+        [
+            "4 current",
+            "3 revoked",
+            "2 revoked",
+            "1 revoked",
+            "0 ancestor"
+        ]
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_pages_have_every_item_once_after_rollbacks_and_undos() -> Result<()> {
+    let (cluster, mut rng) = (launch_members().await?, ChaCha8Rng::seed_from_u64(1));
+    for round in 0..4 {
+        for index in 0..16 {
+            let author = if index >= 12 || rng.random_bool(0.2) {
+                VANDAL
+            } else {
+                AUTHOR
+            };
+            publish_title(
+                &cluster,
+                author,
+                rng.random_range(1..=5),
+                &format!("Tide {round} {index}"),
+            )
+            .await?;
+        }
+        let rollback_id = roll_back_vandal(&cluster).await?;
+        if round % 2 == 0 {
+            read_text(
+                &cluster,
+                OWNER,
+                &format!("rollback --undo {}", rollback_id.as_str().unwrap()),
+            )?;
+            cluster.wait_for_convergence(TIMEOUT).await?;
+        } else if round == 1 {
+            cluster.stop_peer(READER, StopMode::Term).await?;
+        }
+    }
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let history_paths = Vec::from_iter((1..=5).map(format_history_path));
+    let mut listings = vec![
+        ("/v1/changes?", "changes", "before"),
+        ("/v1/changes?include_superseded=true&", "changes", "before"),
+        ("/v1/search?q=tide&", "results", "offset"),
+        ("/v1/edits?", "edits", "cursor"),
+    ];
+    listings.extend(
+        history_paths
+            .iter()
+            .map(|path| (path.as_str(), "versions", "cursor")),
+    );
+    for peer in [OWNER, AUTHOR, VANDAL, READER] {
+        read_text(&cluster, peer, "search tide")?;
+        for listing in &listings {
+            let expected_items = list_all_pages(&cluster, peer, *listing, || 1000).await?;
+            assert!(
+                !expected_items.is_empty()
+                    || listing.1 == "edits" && [OWNER, READER].contains(&peer)
+            );
+            for max_limit in [1, 3, 7] {
+                let items =
+                    list_all_pages(&cluster, peer, *listing, || rng.random_range(1..=max_limit))
+                        .await?;
+                assert_eq!(
+                    items, expected_items,
+                    "{listing:?} at peer {peer}, limit {max_limit}"
+                );
+            }
+            let is_unique = |(index, item)| !expected_items[..index].contains(item);
+            assert!(
+                expected_items.iter().enumerate().all(is_unique),
+                "{listing:?}: {expected_items:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns a community with three versions that [`READER`] has missed. Its lookups wait for the
+/// archive, which is offline.
+async fn launch_with_slow_lookups() -> Result<Cluster> {
+    let cluster = launch_members().await?;
+    cluster.stop_peers(&[OWNER, READER], StopMode::Term).await?;
+    for title in ["1", "2", "3"] {
+        publish_title(&cluster, AUTHOR, 1, title).await?;
+    }
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_history_calls_are_all_complete() -> Result<()> {
+    let (cluster, path) = (launch_with_slow_lookups().await?, format_history_path(1));
+    let read_page = |_| poll_until(TIMEOUT, POLL_INTERVAL, || get_json(&cluster, READER, &path));
+    for page in try_join_all((0..40).map(read_page)).await? {
+        assert_eq!(summarize_items(&page["versions"]).len(), 3);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_has_no_gap_if_versions_arrive_during_the_call() -> Result<()> {
+    let (cluster, path) = (launch_with_slow_lookups().await?, format_history_path(1));
+    let publish_versions = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        publish_title(&cluster, AUTHOR, 1, "4").await?;
+        publish_title(&cluster, AUTHOR, 1, "5").await
+    };
+    let (page, ()) = tokio::try_join!(get_json(&cluster, READER, &path), publish_versions)?;
+    let versions = page["versions"].as_array().unwrap();
+    assert!(versions.len() >= 3);
+    for pair in versions.windows(2) {
+        assert!(
+            pair[0]["parent"] == pair[1]["edit_id"] && pair[1]["relation"] == "ancestor",
+            "{page}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_does_not_call_a_waiting_edit_merged() -> Result<()> {
+    let cluster = launch_members().await?;
+    publish_title(&cluster, AUTHOR, 1, "Tide").await?;
+    let (video, emulator) = (make_video_id(1), cluster.get_emulator());
+    emulator.set_partition(&[vec![AUTHOR], vec![0, 2, 3, 4, 5]], false);
+    super::moderation::run_command(
+        &cluster,
+        AUTHOR,
+        &format!("edit {video} --add-tag sea --timeout 0"),
+    )?;
+    read_text(&cluster, OWNER, &format!("fix {video} --title Fixed"))?;
+    emulator.heal_partition();
+    wait_until_value(&cluster, [OWNER], "review", "/total_count", json!(1)).await?;
+    let page = get_json(&cluster, AUTHOR, &format_history_path(1)).await?;
+    let version = &page["versions"][1];
+    assert!(
+        version["tags"][1] == "sea" && version["relation"] == "conflict",
+        "{page}"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_lists_an_edit_that_was_superseded_during_its_absence() -> Result<()> {
+    let cluster = launch_members().await?;
+    publish_title(&cluster, AUTHOR, 1, "Tide").await?;
+    let vandal_id = cluster.get_peer_id(VANDAL);
+    let path = format!("/v1/watched-authors/{vandal_id}");
+    cluster
+        .get_client(READER)?
+        .call_json("PUT".parse()?, &path, None)
+        .await?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    publish_title(&cluster, VANDAL, 1, "Spam").await?;
+    publish_title(&cluster, AUTHOR, 1, "Spam again").await?;
+    cluster.start_peer(READER).await?;
+    let command_line = format!("changes --author {vandal_id}");
+    wait_until_value(
+        &cluster,
+        [READER],
+        &command_line,
+        "/changes/0/title",
+        json!("Spam"),
+    )
+    .await
+}

@@ -1,0 +1,106 @@
+//! Exit codes and error messages say what happened, and reveal no secret.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+#[test]
+fn command_whose_peer_stops_after_publishing_does_not_advise_a_retry() {
+    let mut peer = TestPeer::start_founder();
+    let arguments = ["edit", VIDEO_ID, "--title", "Tide", "--timeout", "600"];
+    let command = peer
+        .build_command(&arguments)
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    wait_until("the edit", || peer.get_json(VIDEO_PATH)["title"] == "Tide");
+    peer.stop();
+    let output = command.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may have been published"));
+    peer.assert_command_fails(&arguments, 3, "no peer is running");
+}
+
+#[test]
+fn closed_output_pipe_keeps_the_exit_code() {
+    let peer = TestPeer::start_founder();
+    std::fs::write(peer.get_path("bad.csv"), "video_id,title\nbad,Tide\n").unwrap();
+    for (arguments, expected_code) in [
+        (&["import", "bad.csv"][..], 2),
+        (&["edit", VIDEO_ID, "--title", "Tide", "--timeout", "0"], 7),
+        (&["status"], 0),
+    ] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output = peer
+            .build_command(arguments)
+            .stdout(writer)
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+    }
+}
+
+#[test]
+fn invalid_arguments_give_a_json_error() {
+    let peer = TestPeer::start_founder();
+    for argument in ["magnet:?xt=urn:btih:01", "absent.torrent", "--unknown"] {
+        let output = peer.run_command(&["--json", "show", argument]);
+        assert_eq!(output.status.code(), Some(2));
+        let document: Value = serde_json::from_slice(&output.stderr).unwrap();
+        assert!(get_text(&document["detail"]).contains(argument));
+    }
+}
+
+#[test]
+fn error_in_the_configuration_prints_no_secret() {
+    let peer = TestPeer::create();
+    peer.run_json(&["init", "--name", "Test"]);
+    for line in ["password = \"73914", "password = 73914", "api_key = x73914"] {
+        std::fs::write(
+            peer.get_path("data/config.toml"),
+            format!("[qbittorrent]\n{line}\n"),
+        )
+        .unwrap();
+        let output = peer.run_command(&RUN_ARGUMENTS);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            message.contains("line 2") && !message.contains("73914"),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn invalid_api_address_and_log_level_are_invalid_input() {
+    let peer = TestPeer::create();
+    peer.run_json(&["init", "--name", "Test"]);
+    for (option, value) in [("--api", "0.0.0.0:1"), ("--log-filter", "verbose")] {
+        let arguments = [
+            "run",
+            "--stop-on-stdin-close",
+            "--listen",
+            "127.0.0.1:0",
+            option,
+            value,
+        ];
+        peer.assert_command_fails(&arguments, 2, value);
+    }
+}
+
+#[test]
+fn key_backup_makes_an_existing_copy_private() {
+    let peer = TestPeer::create();
+    peer.run_json(&["init", "--name", "Test"]);
+    peer.run_json(&["key", "backup", "copy"]);
+    std::fs::set_permissions(peer.get_path("copy"), PermissionsExt::from_mode(0o644)).unwrap();
+    peer.run_json(&["key", "backup", "copy"]);
+    assert_eq!(
+        peer.get_path("copy")
+            .metadata()
+            .unwrap()
+            .permissions()
+            .mode()
+            & 0o777,
+        0o600
+    );
+}

@@ -1,0 +1,133 @@
+//! Text, video ids and file formats that have more than one spelling.
+
+use super::*;
+
+#[test]
+fn decomposed_text_equals_its_composed_form() {
+    let peer = TestPeer::start_founder();
+    peer.run_edit(&[
+        "edit",
+        VIDEO_ID,
+        "--title",
+        "Caf\u{e9}",
+        "--tags",
+        "caf\u{e9},Noir",
+    ]);
+    let status = peer.run_edit(&["edit", VIDEO_ID, "--add-tag", "cafe\u{301}"]);
+    assert_eq!(status["tags"], json!(["caf\u{e9}", "Noir"]));
+    let body =
+        json!({ "title": "Cafe\u{301}", "tags": status["tags"], "parent": status["edit_id"] });
+    peer.send_json("PUT", VIDEO_PATH, body)
+        .assert_problem(400, "nothing to change");
+}
+
+#[test]
+fn removing_a_tag_ignores_its_spelling() {
+    let peer = TestPeer::start_founder();
+    peer.run_edit(&[
+        "edit",
+        VIDEO_ID,
+        "--title",
+        "Tide",
+        "--tags",
+        "caf\u{e9},Noir,sea",
+    ]);
+    let status = peer.run_edit(&[
+        "edit",
+        VIDEO_ID,
+        "--remove-tag",
+        "cafe\u{301}",
+        "--remove-tag",
+        "noir",
+    ]);
+    assert_eq!(status["tags"], json!(["sea"]));
+}
+
+#[test]
+fn zero_infohash_in_a_magnet_link_is_absent() {
+    let (peer, video_id) = (TestPeer::start_founder(), "ab".repeat(32));
+    let link = format!("magnet:?xt=urn:btih:{:040}&xt=urn:btmh:1220{video_id}", 0);
+    assert_eq!(
+        peer.run_edit(&["edit", &link, "--title", "Tide"])["video_id"],
+        video_id
+    );
+}
+
+#[test]
+fn video_id_is_one_part_of_a_query() {
+    let peer = TestPeer::start_founder();
+    let (other_id, absent_id) = ("1a".repeat(20), "2b".repeat(20));
+    peer.run_edit(&["edit", VIDEO_ID, "--title", "Tide Pools"]);
+    let synopsis = format!("It replaces {VIDEO_ID} and {absent_id}.");
+    peer.run_edit(&[
+        "edit",
+        &other_id,
+        "--title",
+        "Harbor",
+        "--synopsis",
+        &synopsis,
+    ]);
+    for (query, expected_titles) in [
+        (format!("{VIDEO_ID} tide"), &["Tide Pools"][..]),
+        (format!("harbor {VIDEO_ID}"), &["Harbor"]),
+        (
+            format!("pools magnet:?xt=urn:btih:{VIDEO_ID}"),
+            &["Tide Pools"],
+        ),
+        (format!("{VIDEO_ID} desert"), &[]),
+        (VIDEO_ID.to_owned(), &["Tide Pools", "Harbor"]),
+        (absent_id, &["Harbor"]),
+    ] {
+        let page = peer.run_json(&["search", &query]);
+        let titles = page["results"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|result| get_text(&result["title"]));
+        assert_eq!(Vec::from_iter(titles), expected_titles, "{query}");
+    }
+}
+
+#[test]
+fn import_reads_every_export_unchanged() {
+    let peer = TestPeer::start_founder();
+    let body =
+        json!({ "title": "=Tide\t\"Pools\"", "tags": ["a, b", "c"], "synopsis": " One;\r\ntwo|" });
+    peer.send_json("PUT", VIDEO_PATH, body);
+    for name in [
+        "all.tsv",
+        "all.TXT",
+        "all.csv",
+        "all.json",
+        "all.jsonl",
+        "all",
+    ] {
+        assert!(peer.run_command(&["export", name]).status.success());
+        assert_eq!(
+            peer.run_json(&["import", name])["unchanged_count"],
+            1,
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn import_continues_after_an_oversized_row() {
+    let peer = TestPeer::start_founder();
+    let rows = [(1, 1), (2, 2 << 20), (3, 1)]
+        .map(|(number, length)| (format!("{number:040}"), "x".repeat(length)));
+    let csv_rows = String::from_iter(rows.iter().map(|(id, note)| format!("{id},Tide,{note}\n")));
+    let json_rows = rows.map(|(id, note)| json!({ "video_id": id, "title": "Tide", "note": note }));
+    for (format, file) in [
+        ("csv", format!("video_id,title,note\n{csv_rows}")),
+        ("json", json!(json_rows).to_string()),
+    ] {
+        let path = format!("/v1/import?dry_run=true&format={format}");
+        let report = peer.send("POST", &path, file.as_bytes()).parse_json();
+        assert_eq!(
+            [&report["created_count"], &report["failed_count"]],
+            [2, 1],
+            "{report}"
+        );
+    }
+}

@@ -1,0 +1,83 @@
+//! Writes that are based on an outdated state replace nothing.
+
+use std::io::Write;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use super::*;
+
+#[test]
+fn edit_command_keeps_the_fields_of_a_concurrent_creation() {
+    let peer = TestPeer::start_founder();
+    mkfifoat(CWD, peer.get_path("synopsis"), Mode::RWXU).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            peer.run_edit(&[
+                "edit",
+                VIDEO_ID,
+                "--title",
+                "Tide",
+                "--synopsis-file",
+                "synopsis",
+            ])
+        });
+        // Opening blocks until the command reads the file.
+        let mut pipe = std::fs::File::create(peer.get_path("synopsis")).unwrap();
+        peer.send_json(
+            "PUT",
+            VIDEO_PATH,
+            json!({ "title": "Tide", "tags": ["ocean"] }),
+        );
+        pipe.write_all(b"At night.").unwrap();
+    });
+    let winner = peer.get_json(VIDEO_PATH);
+    assert_eq!(winner["tags"], json!(["ocean"]));
+    assert_eq!(winner["synopsis"], "At night.");
+}
+
+#[test]
+fn creation_fails_only_while_a_description_exists() {
+    let peer = TestPeer::start_founder();
+    let create = || {
+        peer.send_json(
+            "PUT",
+            VIDEO_PATH,
+            json!({ "title": "Tide", "expect_absent": true }),
+        )
+    };
+    let edit_id = create().parse_json()["edit_id"].clone();
+    let reply = create();
+    reply.assert_problem(409, "has a description by now");
+    assert_eq!(reply.parse_json()["winner"], edit_id);
+    peer.run_edit(&["delete", VIDEO_ID]);
+    assert_eq!(create().status, 202);
+}
+
+#[test]
+fn import_skips_an_edit_that_copied_the_summary_of_an_import() {
+    let peer = TestPeer::start_founder();
+    let import = || {
+        peer.send_json(
+            "POST",
+            "/v1/import",
+            json!({ "video_id": VIDEO_ID, "title": "tide.1080p" }),
+        )
+    };
+    import();
+    let mut document = peer.get_json(VIDEO_PATH);
+    (document["title"], document["protect"]) = (json!("Tide"), json!(false));
+    assert_eq!(peer.send_json("PUT", VIDEO_PATH, document).status, 202);
+    assert_eq!(import().parse_json()["skipped_count"], 1);
+    assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
+}
+
+#[test]
+fn repeated_revert_does_not_undo_the_first() {
+    let peer = TestPeer::start_founder();
+    for title in ["Tide", "Mistake"] {
+        peer.run_edit(&["edit", VIDEO_ID, "--title", title]);
+    }
+    peer.run_edit(&["revert", VIDEO_ID]);
+    peer.assert_command_fails(&["revert", VIDEO_ID, "--timeout", "0"], 5, "own revert");
+    assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
+}

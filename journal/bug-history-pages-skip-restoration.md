@@ -1,0 +1,12 @@
+# Short history pages skipped a restoration
+
+**Found by.** A model that tested the command line and the API.
+
+**Symptom.** With a small limit, a restoration was on no page.
+
+**Cause.** Restorations were derived from the page and from only `limit` stored versions.
+
+**Fix.** For a video that was ever restored the route reads up to 1,000 stored versions, whatever the limit, and the cursor carries the
+generation on which a child builds.
+
+**Test.** `random_pages_have_every_item_once_after_rollbacks_and_undos`.
