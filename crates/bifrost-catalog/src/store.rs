@@ -2,7 +2,8 @@
 //!
 //! A write is *staged* when [`Store::write`] returns: [`Store::get_reader`] sees it from then on.
 //! It is *durable* once the driver reports its [`WriteSequence`]. Writes become durable in
-//! order, so a crash loses a suffix of them. A write never fails: on a full disk it stays staged
+//! order, so a crash loses a suffix of them, which never starts inside one call of the peer or the
+//! events that it causes. A write never fails: on a full disk it stays staged
 //! until there is space, and [`Store::is_accepting_writes`] bounds the backlog.
 //! Users read durable state only, through an interface that the protocol does not use.
 
@@ -195,6 +196,11 @@ pub trait StoreReader: Send + Sync {
     /// Lists a bounded number of the winners that a read found corrupt, and that have not been
     /// written again since.
     fn list_corrupt_winners(&self) -> Vec<VideoKey> {
+        Vec::new()
+    }
+
+    /// Returns the tables in which reads have found a further corrupt value since the last call.
+    fn take_corrupt_tables(&self) -> Vec<Table> {
         Vec::new()
     }
 

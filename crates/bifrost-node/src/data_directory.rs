@@ -2,10 +2,10 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::Path;
 
-use bifrost_record::{Identity, Ticket};
+use bifrost_record::{Identity, PeerId, Ticket};
 use data_encoding::HEXLOWER_PERMISSIVE;
 use tempfile::NamedTempFile;
 
@@ -18,7 +18,7 @@ pub const IDENTITY_FILE_NAME: &str = "identity.key";
 /// One line: the ticket that the peer joined with, or a founder's with its first neighbor's address.
 pub const TICKET_FILE_NAME: &str = "community.ticket";
 
-/// Empty. It exists from the creation of a key or a community until the first start.
+/// A public key in hex. It exists from the creation of that key or a community until the first start.
 pub const NEW_IDENTITY_FILE_NAME: &str = "identity.new";
 
 /// A peer's key and its community.
@@ -46,7 +46,7 @@ pub fn init(directory: &Path, name: &str) -> Result<Membership, NodeError> {
         invite: None,
     };
     // An older key has shown nothing of this community either.
-    write_private_file(&directory.join(NEW_IDENTITY_FILE_NAME), &[])?;
+    mark_identity_new(directory, identity.peer_id())?;
     save_membership(
         directory,
         Membership { identity, ticket },
@@ -151,11 +151,32 @@ fn save_membership(
             membership.identity.peer_id().0,
         ];
         let line = HEXLOWER_PERMISSIVE.encode(key_pair.as_flattened()) + "\n";
+        mark_identity_new(directory, membership.identity.peer_id())?;
         write_private_file(&directory.join(IDENTITY_FILE_NAME), line.as_bytes())?;
-        write_private_file(&directory.join(NEW_IDENTITY_FILE_NAME), &[])?;
     }
     save_ticket(directory, &membership.ticket)?;
     Ok(membership)
+}
+
+fn mark_identity_new(directory: &Path, peer_id: PeerId) -> Result<(), NodeError> {
+    write_private_file(
+        &directory.join(NEW_IDENTITY_FILE_NAME),
+        peer_id.to_string().as_bytes(),
+    )
+}
+
+/// Returns whether the key `peer_id` of `directory` has never run.
+pub(crate) fn is_identity_new(directory: &Path, peer_id: PeerId) -> bool {
+    let read_change_time = |name| {
+        let metadata = fs::metadata(directory.join(name)).ok()?;
+        Some((metadata.ctime(), metadata.ctime_nsec()))
+    };
+    match fs::read(directory.join(NEW_IDENTITY_FILE_NAME)).as_deref() {
+        // Release 0.4.0 wrote an empty file, after the key to which it applies.
+        Ok([]) => read_change_time(NEW_IDENTITY_FILE_NAME) >= read_change_time(IDENTITY_FILE_NAME),
+        Ok(text) => text == peer_id.to_string().as_bytes(),
+        Err(_) => false,
+    }
 }
 
 pub(crate) fn save_ticket(directory: &Path, ticket: &Ticket) -> Result<(), NodeError> {

@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, broadcast};
 
 use crate::allocator::configure_allocator;
 use crate::clock::SystemClock;
-use crate::data_directory::generate_seed;
+use crate::data_directory::{generate_seed, is_identity_new};
 use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
 use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
 use crate::local_address::resolve_wildcard;
@@ -136,7 +136,7 @@ impl Node {
             && port_mapping::is_applicable(local_address, interface_address);
 
         let new_identity_path = config.data_directory.join(crate::NEW_IDENTITY_FILE_NAME);
-        config.protocol.sync.is_new_identity = new_identity_path.exists();
+        config.protocol.sync.is_new_identity = is_identity_new(&config.data_directory, peer_id);
         let peer = Peer::new(PeerSetup {
             config: config.protocol,
             identity,

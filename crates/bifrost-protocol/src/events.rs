@@ -81,6 +81,10 @@ pub(crate) enum PeerEvent {
     // For `custody`.
     /// This peer has signed the edit, which is yet to be published and saved.
     OwnEditSigned(VerifiedEdit),
+    /// This own edit is staged as history, or as retained.
+    OwnEditStored(VerifiedEdit),
+    /// The store may have lost a part of the outbox or of the acknowledgements.
+    OutboxDamaged,
     /// A periodic check of the neighbors has run.
     NeighborsChecked,
     /// The own edit has been pushed, if it is valid.

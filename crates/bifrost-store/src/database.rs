@@ -1,6 +1,6 @@
 //! Reads of durable state: a lookup in the index, then a checksummed read from the log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -17,6 +17,7 @@ use crate::index::{ChangeEntry, Index, Key, get_key_suffix};
 use crate::log::{Location, Log};
 use crate::pack_cache::PackCache;
 use crate::read_filter::ReadFilter;
+use crate::staging::MetadataKey;
 
 /// Limit on the corrupt winners that await repair. Later reads find the others again.
 const MAX_CORRUPT_WINNER_COUNT: usize = 1024;
@@ -35,6 +36,8 @@ pub(crate) struct Database {
     pub codec: BodyCodec,
     index: RwLock<Arc<Index>>,
     pub corrupt_winners: Mutex<BTreeSet<VideoKey>>,
+    /// The metadata keys whose values were found corrupt, each with whether that has been reported.
+    pub corrupt_metadata: Mutex<BTreeMap<MetadataKey, bool>>,
     pub read_filter: ReadFilter,
     pub pack_cache: PackCache,
     /// Counts the starts and the ends of the commits of packs, so it is odd during one.
@@ -49,6 +52,7 @@ impl Database {
             codec: BodyCodec::default(),
             index: RwLock::new(Arc::new(index)),
             corrupt_winners: Mutex::default(),
+            corrupt_metadata: Mutex::default(),
             read_filter: ReadFilter::default(),
             pack_cache: PackCache::default(),
             packing_sequence: AtomicU64::new(0),
@@ -191,7 +195,14 @@ impl Database {
     }
 
     pub fn get_metadata(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        match self.read_frame(Key::Metadata(table as u8, key))? {
+        let frame = self.read_frame(Key::Metadata(table as u8, key));
+        if matches!(frame, Err(StoreError::Corrupt(_))) && !self.get_index().is_corrupt() {
+            self.corrupt_metadata
+                .lock()
+                .entry((table, key.to_vec()))
+                .or_default();
+        }
+        match frame? {
             None => Ok(None),
             Some(Frame::Metadata { value, .. }) => Ok(Some(value.into())),
             Some(_) => Err(report_wrong_frame()),

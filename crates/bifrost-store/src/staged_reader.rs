@@ -113,6 +113,14 @@ impl StoreReader for Shared {
         keys
     }
 
+    fn take_corrupt_tables(&self) -> Vec<Table> {
+        (self.database.corrupt_metadata.lock().iter_mut())
+            .filter_map(|((table, _), is_reported)| {
+                (!std::mem::replace(is_reported, true)).then_some(*table)
+            })
+            .collect()
+    }
+
     fn get_version(&self, id: &EditId) -> Result<Option<VerifiedEdit>, StoreError> {
         if let Some((_, edit)) = self.state.lock().edits.get(id) {
             return Ok(edit.select_version(id));

@@ -17,7 +17,7 @@ const RESTART_POSITION_GAP: u64 = 1 << 16;
 /// The memory that a staged write takes beside its text: the header and the index entries.
 const STAGED_OVERHEAD_BYTES: usize = 800;
 
-type MetadataKey = (Table, Vec<u8>);
+pub(crate) type MetadataKey = (Table, Vec<u8>);
 
 /// What the threads share. `engine` is locked before `state`, which is never held during I/O.
 pub(crate) struct Shared {

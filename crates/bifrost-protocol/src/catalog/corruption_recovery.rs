@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use crate::catalog::Replacement;
 use crate::events::PeerEvent;
 use crate::runtime::Timer;
-use crate::store::StoreError;
+use crate::store::{StoreError, Table};
 use crate::{Acceptance, Context};
 
 /// How often the store is asked for corruption that any reader found, a user's included.
@@ -29,6 +29,10 @@ impl Context {
         keys.shuffle(&mut self.rng);
         for key in keys {
             self.push_event(PeerEvent::CorruptWinnerFound(key));
+        }
+        let tables = self.reader.take_corrupt_tables();
+        if tables.contains(&Table::OwnEdits) || tables.contains(&Table::Outbox) {
+            self.push_event(PeerEvent::OutboxDamaged);
         }
         self.set_timer(Timer::CorruptionRecovery, RECOVERY_INTERVAL);
     }

@@ -4,12 +4,14 @@
 //! peers, its *custodians*, have each signed that it is on theirs. The unit of this exchange is a
 //! *batch*: one interactive edit, or many imported ones that share a signature per custodian.
 
+mod acknowledgements;
 mod archive;
 mod custodian;
 mod guest_limit;
 mod import;
 mod import_plan;
 mod outbox;
+mod outbox_recovery;
 mod quota;
 mod retained;
 mod selection;
@@ -50,6 +52,7 @@ const MAX_BATCH_BYTES: usize = 512 * 1024;
 #[derive(Default)]
 pub(crate) struct Custody {
     outbox: outbox::Outbox,
+    recovery: outbox_recovery::OutboxRecovery,
     member_absence: selection::MemberAbsence,
     custodian: custodian::CustodianState,
     review: retained::ReviewState,
@@ -129,7 +132,10 @@ impl Component for Custody {
 
     fn handle_timer(&mut self, context: &mut Context, timer: CustodyTimer) {
         match timer {
-            CustodyTimer::Dispatch => self.dispatch_outbox(context),
+            CustodyTimer::Dispatch => {
+                self.recover_outbox_page(context);
+                self.dispatch_outbox(context);
+            }
             CustodyTimer::Review => self.review_retained_page(context),
             CustodyTimer::ArchiveOffer => self.repeat_archive_offers(context),
             CustodyTimer::Waiting => self.run_waiting_round(context),
@@ -168,6 +174,7 @@ impl Component for Custody {
             }
             PeerEvent::WinnerStaged(ref edit, _) => {
                 self.refund_custody_rate(context, edit);
+                self.check_stored_edit(context, edit);
                 if edit.endorsement.is_some() && edit.author() == context.peer_id() {
                     self.record_own_endorsement(context, &edit.id());
                 }

@@ -1,21 +1,11 @@
 //! The author's side of custody: batches that lack acknowledgements.
-//!
-//! | Table | Key | Value |
-//! |---|---|---|
-//! | `Outbox` | batch number | the edit ids, until the batch is saved |
-//! | `OwnEdits` | edit id | the batch number |
-//! | `OwnEdits` | batch number | the custodians that have acknowledged |
-//! | `OwnEdits` | `next` | the next batch number |
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bifrost_record::{
-    Edit, EditId, PeerId, Signature, Signed, Validity, VerifiedEdit, decode, encode,
-};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use bifrost_record::{Edit, EditId, PeerId, Signature, Signed, Validity, VerifiedEdit, decode};
 
+use super::acknowledgements::{read_custodians, read_next_number, write_batch, write_custodians};
 use super::custodian::FULL_PAUSE;
 use super::selection::Candidate;
 use super::throttle::{ATTACK_PAUSE, Throttle};
@@ -32,7 +22,6 @@ use crate::runtime::Timer;
 use crate::store::{StoreError, Table};
 use crate::{Channel, Context, Event, Instant, LinkId};
 
-const NEXT_NUMBER_KEY: &[u8] = b"next";
 /// Limit on the batches in memory. Others wait on disk.
 const MAX_ACTIVE_BATCHES: usize = 2048;
 /// Imports and batches from disk are loaded only below this count, which leaves room for new edits.
@@ -139,11 +128,9 @@ impl Custody {
         context: &Context,
         id: &EditId,
     ) -> Result<CustodyStatus, StoreError> {
-        let Some(number) = self.read_own_value::<BatchNumber>(context, &id.0)? else {
+        let Some((number, acknowledged_by)) = read_custodians(&*context.reader, id)? else {
             return Ok(CustodyStatus::default());
         };
-        let acknowledged_by: Vec<PeerId> =
-            (self.read_own_value(context, &number.to_be_bytes())?).unwrap_or_default();
         let is_saved = acknowledged_by.len() >= REQUIRED_ACKNOWLEDGEMENTS
             && !self.outbox.batches.contains_key(&number);
         Ok(CustodyStatus {
@@ -158,11 +145,13 @@ impl Custody {
 
     pub(crate) fn has_queued_edits(&self) -> bool {
         let outbox = &self.outbox;
-        !outbox.batches.is_empty() || outbox.backlog_start.is_some()
+        !outbox.batches.is_empty() || outbox.backlog_start.is_some() || self.recovery.is_running()
     }
 
     pub(super) fn start_outbox(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        self.outbox.next_number = self.read_own_value(context, NEXT_NUMBER_KEY)?.unwrap_or(0);
+        let next_number = read_next_number(&*context.reader)?;
+        self.outbox.next_number = next_number.unwrap_or(0);
+        self.start_outbox_recovery(context, next_number.is_some());
         self.outbox.backlog_start = Some(0);
         self.load_backlog(context);
         Ok(())
@@ -172,17 +161,9 @@ impl Custody {
     pub(super) fn enqueue_batch(&mut self, context: &mut Context, edits: &[VerifiedEdit]) {
         self.save_signing_debt(context);
         let ids = list_ids(edits);
-        let number = self.outbox.next_number;
-        self.outbox.next_number += 1;
-        context.write_metadata(
-            Table::OwnEdits,
-            NEXT_NUMBER_KEY,
-            Some(encode(&(number + 1))),
-        );
-        context.write_metadata(Table::Outbox, &number.to_be_bytes(), Some(encode(&ids)));
-        for id in &ids {
-            context.write_metadata(Table::OwnEdits, &id.0, Some(encode(&number)));
-        }
+        let number = write_batch(context, self.outbox.next_number, &ids);
+        self.outbox.next_number = number + 1;
+        self.update_scan_flag(context);
         let outbox = &mut self.outbox;
         let batch = Batch::new(ids);
         let max_batch_count = match batch.priority {
@@ -203,7 +184,7 @@ impl Custody {
 
     /// Exempts the own edit `id` from the throttle: custodians take an endorsed edit in an attack too.
     pub(super) fn record_own_endorsement(&mut self, context: &mut Context, id: &EditId) {
-        if let Ok(Some(number)) = self.read_own_value(context, &id.0)
+        if let Ok(Some((number, _))) = read_custodians(&*context.reader, id)
             && let Some(batch) = self.outbox.batches.get_mut(&number)
         {
             batch.is_endorsed = true;
@@ -302,8 +283,7 @@ impl Custody {
         }
         if is_needed && let Some(batch) = self.outbox.batches.get_mut(&number) {
             batch.custodians.push(request.peer);
-            let custodians = encode(&batch.custodians);
-            context.write_metadata(Table::OwnEdits, &number.to_be_bytes(), Some(custodians));
+            write_custodians(context, number, &batch.ids, &batch.custodians);
             self.report_batch_progress(context, number);
         }
         self.schedule_dispatch(context);
@@ -407,16 +387,6 @@ impl Custody {
         }
     }
 
-    fn read_own_value<T: Serialize + DeserializeOwned>(
-        &self,
-        context: &Context,
-        key: &[u8],
-    ) -> Result<Option<T>, StoreError> {
-        let bytes = context.reader.get_metadata(Table::OwnEdits, key)?;
-        let value = bytes.map(|bytes| decode(&bytes)).transpose();
-        value.map_err(|error| StoreError::Corrupt(format!("own edit status: {error}")))
-    }
-
     fn activate_batch(&mut self, context: &mut Context, number: BatchNumber, batch: Batch) {
         self.outbox.batches.insert(number, batch);
         context.defer_until_durable(move |this: &mut Self, context| {
@@ -445,8 +415,10 @@ impl Custody {
                 && let Ok(ids) = decode::<Vec<EditId>>(value)
             {
                 let mut batch = Batch::new(ids);
-                let custodians = self.read_own_value(context, &number.to_be_bytes());
-                batch.custodians = custodians.ok().flatten().unwrap_or_default();
+                (_, batch.custodians) = (batch.ids.iter())
+                    .filter_map(|id| read_custodians(&*context.reader, id).ok()?)
+                    .find(|(stored_number, _)| *stored_number == number)
+                    .unwrap_or_default();
                 let first_edit = batch
                     .ids
                     .first()
@@ -646,6 +618,7 @@ impl Custody {
     /// Publishes and saves `edit`, which this peer has just signed.
     /// It takes no signing token.
     pub(crate) fn submit_signed_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        self.recovery.submitted_id = Some(edit.id());
         let is_valid = context.roles.check_edit(edit) == Validity::Valid;
         let is_in_catalog = is_valid && super::retained::is_in_catalog(&context.publish_edit(edit));
         // The push must precede the custody requests on the uplink.

@@ -120,6 +120,9 @@ impl Custody {
         for (edit, is_in_catalog) in edits.iter().zip(are_in_catalog) {
             if written_ids.insert(edit.id()) {
                 context.write(Write::Retain { edit: edit.clone() });
+                if edit.author() == context.peer_id() {
+                    context.push_event(PeerEvent::OwnEditStored(edit.clone()));
+                }
             }
             if *is_in_catalog {
                 accepted_ids.push(edit.id());

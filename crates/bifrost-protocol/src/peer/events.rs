@@ -101,6 +101,8 @@ impl Peer {
             PeerEvent::RelayCheckNeeded => self.broadcast.check_relay_links(context),
 
             PeerEvent::OwnEditSigned(edit) => self.custody.submit_signed_edit(context, &edit),
+            PeerEvent::OwnEditStored(edit) => self.custody.check_stored_edit(context, &edit),
+            PeerEvent::OutboxDamaged => self.custody.scan_own_edits(context),
             PeerEvent::NeighborsChecked => self.custody.check_member_absence(context),
             PeerEvent::CustodyNeeded {
                 edit,

@@ -65,6 +65,7 @@ impl Peer {
     fn start_components(&mut self) -> Result<(), StoreError> {
         let context = &mut self.context;
         context.update_store_archive();
+        self.sync.check_store_identity(context)?;
         self.authoring.start(context)?;
         context.schedule_corruption_recovery();
         self.restoration.start(context)?;

@@ -8,12 +8,22 @@ use std::time::Duration;
 use bifrost_record::{decode, encode};
 
 use super::Synchronizer;
+use crate::events::PeerEvent;
 use crate::message::prefix::Prefix;
 use crate::message::sync::DiskState;
-use crate::store::Table;
+use crate::store::{StoreError, Table};
 use crate::{Context, Instant};
 
 const MARKER_KEY: &[u8] = b"disk_marker";
+/// Its value is the key of the peer that last ran on this store.
+const PEER_ID_KEY: &[u8] = b"peer_id";
+/// The tables that would make a peer sign or request something in the name of the wrong key.
+const IDENTITY_TABLES: [Table; 4] = [
+    Table::Outbox,
+    Table::Authoring,
+    Table::Invites,
+    Table::Transfers,
+];
 /// Limit on the time that pulls from further neighbors add to `syncing`.
 const EXTENDED_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a peer that lost its disk follows ready neighbors before it shows anything. Just after
@@ -21,6 +31,33 @@ const EXTENDED_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
 
 impl Synchronizer {
+    /// Takes over a store on which another key has run: it keeps the catalog and all edits, but
+    /// counts as a replaced disk. This precedes the start of all components.
+    pub(crate) fn check_store_identity(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        let Some(marker) = context.config.sync.disk_marker else {
+            return Ok(());
+        };
+        let peer_id = context.peer_id().0;
+        match context.reader.get_metadata(Table::Sync, PEER_ID_KEY) {
+            Ok(Some(stored_id)) if stored_id == peer_id => return Ok(()),
+            Ok(Some(_)) => {
+                tracing::warn!(
+                    "another key has used this store; its outbox, edit list, invites and transfer log are dropped"
+                );
+                for table in IDENTITY_TABLES {
+                    for (key, _) in context.reader.list_metadata(table, &[], usize::MAX)? {
+                        context.write_metadata(table, &key, None);
+                    }
+                }
+                let is_new = context.config.sync.is_new_identity;
+                self.write_disk_marker(context, if is_new { !marker } else { marker ^ 1 });
+            }
+            Ok(None) | Err(_) => {}
+        }
+        context.write_metadata(Table::Sync, PEER_ID_KEY, Some(peer_id.to_vec()));
+        Ok(())
+    }
+
     pub(super) fn check_disk_marker(&mut self, context: &mut Context) {
         let Some(marker) = context.config.sync.disk_marker else {
             return;
@@ -35,10 +72,12 @@ impl Synchronizer {
             Some(stored_marker) if marker == stored_marker => DiskState::Intact,
             Some(stored_marker) if !marker == stored_marker => DiskState::New,
             None if Prefix::ROOT.get_fingerprint(&*context.reader).count > 0 => DiskState::Intact,
-            _ if context.config.sync.is_new_identity => DiskState::New,
+            None if context.config.sync.is_new_identity => DiskState::New,
             _ => DiskState::Replaced,
         };
-        if stored_marker.is_none() {
+        if stored_marker.is_some() && context.status.disk == DiskState::Replaced {
+            context.push_event(PeerEvent::OutboxDamaged);
+        } else if stored_marker.is_none() {
             // A start after an interrupted download must find the same state.
             self.write_disk_marker(
                 context,

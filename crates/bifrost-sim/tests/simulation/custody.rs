@@ -1,6 +1,7 @@
 //! Saving edits: acknowledgements, the choice of custodians, and what holders do on return.
 
 mod archive;
+mod outbox_recovery;
 mod totals;
 mod waiting;
 

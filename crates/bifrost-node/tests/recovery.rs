@@ -1,0 +1,87 @@
+//! Starts on a data directory that was damaged, restored, or given another key.
+
+#[expect(dead_code, reason = "these tests need only a part of the helpers")]
+mod common;
+
+use std::fs;
+
+use bifrost_node::{IDENTITY_FILE_NAME, NEW_IDENTITY_FILE_NAME};
+use bifrost_protocol::message::sync::DiskState;
+use common::{TestNode, wait_until};
+use tempfile::TempDir;
+
+const LOOPBACK: &str = "127.0.0.1:0";
+
+fn start_node(directory: TempDir) -> TestNode {
+    TestNode::start(directory, LOOPBACK.parse().unwrap(), |_| {})
+}
+
+fn stop_node(node: TestNode) -> TempDir {
+    node.node.shut_down().unwrap();
+    node.directory
+}
+
+fn get_disk_state(node: &TestNode) -> DiskState {
+    node.call(|peer| peer.get_sync_progress().disk)
+}
+
+#[test]
+fn key_that_replaces_another_one_counts_as_a_disk_loss() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let mut ticket = owner.create_ticket();
+    let owner_directory = stop_node(owner);
+    let silent_socket = std::net::UdpSocket::bind(LOOPBACK).unwrap();
+    ticket.addresses = vec![silent_socket.local_addr().unwrap()];
+    for has_other_key_run in [false, true] {
+        let mut directory = tempfile::tempdir().unwrap();
+        bifrost_node::join(directory.path(), &ticket).unwrap();
+        if has_other_key_run {
+            let node = start_node(directory);
+            assert_eq!(get_disk_state(&node), DiskState::New);
+            directory = stop_node(node);
+        }
+        let [source, destination] = [&owner_directory, &directory]
+            .map(|directory| directory.path().join(IDENTITY_FILE_NAME));
+        fs::copy(source, destination).unwrap();
+        for _ in 0..2 {
+            let node = start_node(directory);
+            assert_eq!(get_disk_state(&node), DiskState::Replaced);
+            directory = stop_node(node);
+        }
+    }
+}
+
+#[test]
+fn restored_store_beside_the_marker_of_a_new_key_counts_as_a_disk_loss() {
+    let directory = stop_node(TestNode::create(None, LOOPBACK, |_| {}));
+    let format_path = directory.path().join("store/format");
+    // Change times have the resolution of a kernel tick.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    fs::write(&format_path, fs::read(&format_path).unwrap()).unwrap();
+    fs::write(directory.path().join(NEW_IDENTITY_FILE_NAME), []).unwrap();
+    assert_eq!(get_disk_state(&start_node(directory)), DiskState::Replaced);
+}
+
+#[test]
+fn corrupt_index_block_that_the_start_reads_is_rebuilt() {
+    for eighth in 0..8 {
+        let node = TestNode::create(None, LOOPBACK, |_| {});
+        let edits = Vec::from_iter((0..100).map(|number| node.submit_edit(number)));
+        let directory = stop_node(node);
+        for entry in fs::read_dir(directory.path().join("store/index-0/tables")).unwrap() {
+            let path = entry.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            // The small table is that of the empty store.
+            if bytes.len() > 10_000 {
+                let offset = bytes.len() * eighth / 8 + 100;
+                bytes[offset] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        let node = start_node(directory);
+        wait_until("all edits are readable", || {
+            (edits.iter())
+                .all(|edit| matches!(node.handle.get_reader().get_edit(&edit.id()), Ok(Some(_))))
+        });
+    }
+}

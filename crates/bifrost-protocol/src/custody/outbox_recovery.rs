@@ -1,0 +1,200 @@
+//! Gives a batch to each own edit that is neither saved nor in the outbox.
+//!
+//! An edit is sent before it is durable, so after a crash or a disk loss neighbors can return one
+//! of which this peer has no record. Corruption, or a crash of an earlier release, has the same result.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use bifrost_record::{EditId, PeerId, VerifiedEdit, VideoKey, encode};
+
+use super::acknowledgements::{needs_batch, read_custodians};
+use super::{Custody, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS};
+use crate::Context;
+use crate::runtime::{MetadataTable, Timer};
+use crate::store::{Principal, StoreError, StoreReader, Table};
+
+/// Whether the next start must scan all videos with own edits.
+const SCAN_FLAG: MetadataTable<bool> = MetadataTable::new(Table::OwnEdits);
+const SCAN_FLAG_KEY: &[u8] = b"scan";
+/// The videos that one job reads.
+const PAGE_VIDEO_COUNT: usize = 256;
+/// With more videos to check than this, all videos with own edits are scanned.
+const MAX_PENDING_VIDEO_COUNT: usize = 4096;
+/// Up to this many edits of a page get a batch each. More are from an import or a lost disk.
+const MAX_SINGLE_BATCH_COUNT: usize = 64;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct OutboxRecovery {
+    /// The last edit that this peer signed. It is staged as a winner before it gets its batch.
+    pub submitted_id: Option<EditId>,
+    pending_keys: BTreeSet<VideoKey>,
+    /// The next key of a scan of all videos with own edits.
+    scan_key: Option<VideoKey>,
+    /// The value of [`SCAN_FLAG`], if it is stored.
+    stored_flag: Option<bool>,
+    is_job_running: bool,
+}
+
+impl OutboxRecovery {
+    pub fn is_running(&self) -> bool {
+        self.is_job_running || self.scan_key.is_some() || !self.pending_keys.is_empty()
+    }
+}
+
+/// Returns the edits of `author` that need a batch, among the videos `keys` and a page of videos
+/// from `scan_key`, and the key of the next page.
+fn read_page(
+    reader: &dyn StoreReader,
+    author: PeerId,
+    mut keys: Vec<VideoKey>,
+    scan_key: Option<VideoKey>,
+) -> Result<(Vec<VerifiedEdit>, Option<VideoKey>), StoreError> {
+    let mut next_key = None;
+    if let Some(first_key) = scan_key {
+        let page =
+            reader.list_principal_videos(Principal::Key(author), first_key, PAGE_VIDEO_COUNT)?;
+        next_key = (page.get(PAGE_VIDEO_COUNT - 1)).and_then(|key| key.0.checked_add(1));
+        keys.extend(page);
+    }
+    let mut ids = BTreeSet::new();
+    for key in keys {
+        let result = reader.visit_versions(key, &mut |version| {
+            ids.extend((version.header.payload.author == author).then_some(version.rank.id));
+            ControlFlow::Continue(())
+        });
+        // The repair of a corrupt winner stages it again.
+        if !matches!(result, Err(StoreError::Corrupt(_))) {
+            result?;
+        }
+    }
+    let mut edits = Vec::new();
+    for id in ids {
+        if needs_batch(reader, &id)? {
+            edits.extend(reader.get_edit(&id).ok().flatten());
+        }
+    }
+    Ok((edits, next_key.map(VideoKey)))
+}
+
+impl Custody {
+    /// A store that `has_batches` but no flag is from an earlier release.
+    pub(super) fn start_outbox_recovery(&mut self, context: &mut Context, has_batches: bool) {
+        let flag = (SCAN_FLAG.read_value(&*context.reader, SCAN_FLAG_KEY)).unwrap_or(Some(true));
+        self.recovery.stored_flag = flag;
+        if flag.unwrap_or(has_batches) {
+            self.scan_own_edits(context);
+        }
+    }
+
+    /// Checks all own edits.
+    pub(crate) fn scan_own_edits(&mut self, context: &mut Context) {
+        let keys = (context.reader).list_principal_videos(
+            Principal::Key(context.peer_id()),
+            VideoKey(0),
+            1,
+        );
+        self.recovery.scan_key = keys.map_or(Some(VideoKey(0)), |keys| keys.first().copied());
+        self.recovery.pending_keys.clear();
+        self.schedule_outbox_recovery(context);
+    }
+
+    /// Checks `edit`, which has just been stored, if it is an own one.
+    pub(crate) fn check_stored_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        if edit.author() != context.peer_id()
+            || self.recovery.submitted_id == Some(edit.id())
+            || matches!(read_custodians(&*context.reader, &edit.id()), Ok(Some(_)))
+        {
+            return;
+        }
+        if self.recovery.pending_keys.len() >= MAX_PENDING_VIDEO_COUNT {
+            return self.scan_own_edits(context);
+        }
+        self.recovery.pending_keys.insert(edit.key());
+        self.schedule_outbox_recovery(context);
+    }
+
+    pub(super) fn update_scan_flag(&mut self, context: &mut Context) {
+        let is_running = self.recovery.is_running();
+        if self.recovery.stored_flag.replace(is_running) != Some(is_running) {
+            SCAN_FLAG.write_value(context, SCAN_FLAG_KEY, &is_running);
+        }
+    }
+
+    fn schedule_outbox_recovery(&mut self, context: &mut Context) {
+        if self.recovery.is_running() {
+            self.update_scan_flag(context);
+            self.schedule_dispatch(context);
+        }
+    }
+
+    pub(super) fn recover_outbox_page(&mut self, context: &mut Context) {
+        let state = &mut self.recovery;
+        if !context.is_ready() || state.is_job_running || !state.is_running() {
+            return;
+        }
+        if !context.catalog.is_accepting_writes() {
+            return context.advance_timer(Timer::Custody(CustodyTimer::Dispatch), RETRY_INTERVAL);
+        }
+        state.is_job_running = true;
+        let keys = std::iter::from_fn(|| state.pending_keys.pop_first())
+            .take(PAGE_VIDEO_COUNT)
+            .collect();
+        let (reader, author, scan_key) = (
+            context.reader.clone(),
+            context.peer_id(),
+            state.scan_key.take(),
+        );
+        context.spawn_job(
+            move || read_page(&*reader, author, keys, scan_key),
+            |this: &mut Self, context, page| {
+                this.recovery.is_job_running = false;
+                let Ok((edits, next_key)) = page else {
+                    this.recovery.scan_key = Some(VideoKey(0));
+                    return context
+                        .advance_timer(Timer::Custody(CustodyTimer::Dispatch), RETRY_INTERVAL);
+                };
+                this.recovery.scan_key = this.recovery.scan_key.or(next_key);
+                this.enqueue_recovered_edits(context, edits);
+                this.update_scan_flag(context);
+                this.schedule_outbox_recovery(context);
+            },
+        );
+    }
+
+    fn enqueue_recovered_edits(&mut self, context: &mut Context, mut edits: Vec<VerifiedEdit>) {
+        // An acknowledgement can arrive between the job's reads.
+        edits.retain(|edit| needs_batch(&*context.reader, &edit.id()) != Ok(false));
+        let is_bulk =
+            edits.len() > MAX_SINGLE_BATCH_COUNT && context.roles.is_member(&context.peer_id());
+        // Custodians take no batch that is much larger than its author's burst.
+        let max_edit_count = (context.roles.get_grant(&context.peer_id()))
+            .map_or(MAX_BATCH_EDITS, |grant| {
+                MAX_BATCH_EDITS.min(grant.rate.burst as usize)
+            });
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while let Some(edit) = edits.pop() {
+            byte_count += encode(&*edit).len();
+            batch.push(edit);
+            if !is_bulk
+                || edits.is_empty()
+                || batch.len() >= max_edit_count
+                || byte_count >= MAX_BATCH_BYTES
+            {
+                self.enqueue_recovered_batch(context, &std::mem::take(&mut batch));
+                byte_count = 0;
+            }
+        }
+    }
+
+    fn enqueue_recovered_batch(&mut self, context: &mut Context, edits: &[VerifiedEdit]) {
+        let are_in_catalog = Vec::from_iter(
+            (edits.iter()).map(|edit| super::retained::is_in_catalog(&context.accept_edit(edit))),
+        );
+        context.metrics.add("own_edits", "recovered", edits.len());
+        self.retain_edits(context, edits, &are_in_catalog);
+        self.enqueue_batch(context, edits);
+    }
+}

@@ -1,0 +1,90 @@
+//! Own edits whose batch or acknowledgements a crash or corruption has lost.
+
+use bifrost_protocol::store::{Store, Table, Write};
+use bifrost_record::encode;
+
+use super::*;
+
+const AUTHOR: usize = 1;
+const OTHER_PEERS: [usize; 4] = [0, 2, 3, 4];
+
+#[test]
+fn edits_that_only_neighbors_had_at_a_crash_become_saved() {
+    for (author, edit_count) in [(AUTHOR, 1), (0, 300)] {
+        let mut simulation = start_simulation(SimulationConfig::with_members(1, 5));
+        simulation.set_disk_full(author, true);
+        let edits = Vec::from_iter(
+            (0..edit_count).map(|number| submit_edit(&mut simulation, author, number)),
+        );
+        simulation.run_for(Duration::from_secs(60));
+        simulation.kill(author);
+        simulation.set_disk_full(author, false);
+        simulation.start(author);
+        // The second crash comes before the edits have a batch.
+        simulation.wait_until(LONG_TIMEOUT, "the download", |simulation| {
+            simulation.get_store(author).has_durable_edit(&edits[0])
+        });
+        simulation.kill_keeping_writes(author, 0);
+        simulation.start(author);
+        simulation.wait_until_ready();
+        simulation.wait_until(LONG_TIMEOUT, "an empty outbox", |simulation| {
+            !simulation.get_peer(author).has_queued_edits()
+        });
+        assert!(edits.iter().all(|edit| is_saved(&simulation, author, edit)));
+    }
+}
+
+#[test]
+fn outdated_batch_counter_reports_no_edit_as_saved() {
+    let mut simulation = start_simulation(SimulationConfig::with_members(2, 5));
+    let saved_edit = submit_edit(&mut simulation, AUTHOR, 0);
+    wait_until_saved(&mut simulation, SHORT_TIMEOUT, AUTHOR, &saved_edit);
+    (0..5).for_each(|index| simulation.stop(index));
+    let mut store = simulation.get_store(AUTHOR).clone();
+    store.write(Write::Metadata {
+        table: Table::OwnEdits,
+        key: b"next".to_vec(),
+        value: Some(encode(&0u64)),
+    });
+    store.close(1);
+    simulation.start(AUTHOR);
+    let request = EditRequest {
+        allow_while_syncing: true,
+        ..create_request(1, "Offline")
+    };
+    let edit = simulation
+        .call(AUTHOR, |peer| peer.submit_edit(request))
+        .unwrap();
+    simulation.stop(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.run_for(SHORT_TIMEOUT);
+    assert!(list_custodians(&simulation, AUTHOR, &edit).is_empty());
+    assert!(is_saved(&simulation, AUTHOR, &saved_edit));
+}
+
+#[test]
+fn peer_starts_and_saves_its_edits_whichever_metadata_value_is_corrupt() {
+    for key_index in 0.. {
+        let mut simulation = start_simulation(SimulationConfig::with_members(3, 5));
+        let saved_edit = submit_edit(&mut simulation, AUTHOR, 0);
+        wait_until_saved(&mut simulation, SHORT_TIMEOUT, AUTHOR, &saved_edit);
+        simulation.partition(&[vec![AUTHOR], OTHER_PEERS.to_vec()]);
+        let queued_edit = submit_edit(&mut simulation, AUTHOR, 1);
+        simulation.stop(AUTHOR);
+        simulation.heal();
+        let store = simulation.get_store(AUTHOR);
+        let Some((table, key)) = store.list_metadata_keys().into_iter().nth(key_index) else {
+            return assert!(key_index > 10);
+        };
+        println!("the corrupt value is {key:?} in {table:?}");
+        store.corrupt_metadata(table, &key);
+        simulation.start(AUTHOR);
+        simulation.wait_until_ready();
+        let new_edit = submit_edit(&mut simulation, AUTHOR, 2);
+        for edit in [saved_edit, queued_edit, new_edit] {
+            for index in wait_until_saved(&mut simulation, LONG_TIMEOUT, AUTHOR, &edit) {
+                assert!(simulation.get_store(index).has_durable_edit(&edit));
+            }
+        }
+    }
+}
