@@ -5,7 +5,7 @@ mod receive;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quinn_proto::{Connection, ConnectionHandle};
 
@@ -25,6 +25,10 @@ use crate::{
 /// Limit on the links that are up with one remote address, which bounds the keys that a datagram is
 /// tried with. Simultaneous dials make two, and a restart two more. Past it, the oldest closes.
 const MAX_LINKS_PER_ADDRESS: usize = 4;
+
+/// A probe within this time after one from its destination is a reply. Later probes leave the source
+/// address to the kernel, because the host's addresses and routes can change.
+const PROBE_REPLY_WINDOW: Duration = Duration::from_secs(1);
 
 /// All links of one identity on one UDP socket. The crate's documentation has the call order.
 pub struct Transport {
@@ -47,8 +51,8 @@ pub struct Transport {
     capped_queues: [VecDeque<LinkId>; 2],
     events: VecDeque<Event>,
     buffered_bytes: ByteCounter,
-    /// The paths of the latest probes on a wildcard socket, for the source address of replies.
-    probe_paths: VecDeque<Path>,
+    /// The paths and times of the latest probes on a wildcard socket, for the source address of replies.
+    probe_paths: VecDeque<(Path, Instant)>,
     send_buffer: Vec<u8>,
     receive_buffer: Vec<u8>,
 }
@@ -209,8 +213,10 @@ impl Transport {
         let known_path = self
             .probe_paths
             .iter()
+            .filter(|(_, received_at)| now < *received_at + PROBE_REPLY_WINDOW)
+            .map(|(path, _)| *path)
             .find(|path| path.remote_address == remote_address);
-        let path = known_path.copied().unwrap_or(Path {
+        let path = known_path.unwrap_or(Path {
             remote_address,
             local_ip: None,
         });

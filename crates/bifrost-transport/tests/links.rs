@@ -562,6 +562,50 @@ fn probes_need_no_link_and_work_over_ipv6() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn only_a_reply_takes_its_source_address_from_a_received_probe() {
+    let mut host = Host::start_with(1, |config| config.listen_address = ([0; 4], 0).into());
+    let mut other = Host::start(2);
+    let [default_address, probed_address] =
+        [1, 2].map(|octet| SocketAddr::from(([127, 0, 0, octet], host.get_address().port())));
+    let probed_at = Instant::now();
+    (other
+        .transport
+        .send_probe(probed_at, probed_address, b"ping"))
+    .unwrap();
+    wait_until(&mut host, &mut other, |host, _| !host.events.is_empty());
+    let later = Instant::now() + Duration::from_secs(2);
+    for (now, remote_address) in [(probed_at, probed_address), (later, default_address)] {
+        (host.transport.send_probe(now, other.get_address(), b"pong")).unwrap();
+        wait_until(&mut host, &mut other, |_, other| !other.events.is_empty());
+        let payload = "pong".into();
+        assert_eq!(
+            other.events.pop(),
+            Some(Event::Probe {
+                remote_address,
+                payload
+            })
+        );
+    }
+}
+
+#[test]
+fn largest_datagram_fits_every_path_that_carries_a_handshake() {
+    const QUIC_MIN_PACKET_BYTES: usize = 1200;
+    let (mut sender, mut receiver) = (Host::start(1), Host::start(2));
+    let (relay, link) = Relay::connect_hosts(&mut sender, &mut receiver);
+    sender.send(link, Channel::Datagram, &[7; MAX_DATAGRAM_BYTES]);
+    relay.socket.set_nonblocking(false).unwrap();
+    relay.socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    let packet_bytes = std::iter::repeat_with(|| relay.socket.recv(&mut [0; 1500]).unwrap())
+        .find(|packet_bytes| *packet_bytes > MAX_DATAGRAM_BYTES);
+    assert!(
+        packet_bytes <= Some(QUIC_MIN_PACKET_BYTES),
+        "{packet_bytes:?}"
+    );
+}
+
+#[test]
 fn malformed_packets_change_nothing_and_are_not_amplified() {
     let (mut host, mut other) = (Host::start(1), Host::start(2));
     let (link, _) = connect_hosts(&mut other, &mut host);

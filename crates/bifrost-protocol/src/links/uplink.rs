@@ -9,7 +9,7 @@ use std::time::Duration;
 use crate::{Instant, LinkId};
 
 /// The padding of each full packet.
-pub(crate) const TRAIN_PADDING_BYTES: usize = 1300;
+pub(crate) const TRAIN_PADDING_BYTES: usize = 1160;
 /// The same with the headers of the message, the transport, UDP and IP.
 const TRAIN_PACKET_BITS: u64 = (TRAIN_PADDING_BYTES as u64 + 43) * 8;
 /// The full packets of the longest train.

@@ -8,7 +8,7 @@ use bifrost_protocol::Instant;
 use bytes::Bytes;
 
 /// Stream bytes in one packet.
-const MAX_SEGMENT_BYTES: usize = 1330;
+const MAX_SEGMENT_BYTES: usize = 1170;
 /// The length prefix of a frame.
 const FRAME_PREFIX_BYTES: usize = 4;
 /// The congestion window at the start and its lower limit, in packets.

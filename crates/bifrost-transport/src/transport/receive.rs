@@ -68,7 +68,7 @@ impl Transport {
             PacketClass::Probe if packet.len() <= 1 + MAX_PROBE_BYTES => {
                 if path.local_ip.is_some() {
                     self.probe_paths.truncate(RECEIVE_BATCH_SIZE - 1);
-                    self.probe_paths.push_front(path);
+                    self.probe_paths.push_front((path, now));
                 }
                 let payload = Bytes::copy_from_slice(&packet[1..]);
                 self.events.push_back(Event::Probe {
