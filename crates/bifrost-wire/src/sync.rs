@@ -80,6 +80,8 @@ pub enum Request {
         has_backlog: bool,
         /// Whether the requester has time to decode the text model, which saves a sixth of the bytes.
         accepts_model: bool,
+        /// The own edits of these invites are answered with [`Served::NotNewer`].
+        deferred_invites: Vec<InviteId>,
     },
     /// Answered by [`RangePage`].
     Range(RangeInclusive<VideoKey>),
@@ -118,10 +120,11 @@ pub enum ChangeStart {
 /// The next winners in the server's change order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ChangePage {
-    /// Fewer than `MAX_CHANGES_PER_PAGE` on the last page.
     pub references: Vec<Reference>,
     /// The position up to which this page covers the changes.
     pub position: u64,
+    /// Whether further changes may follow `position`. A filtered page can be short without being the last.
+    pub has_more: bool,
 }
 
 /// The fingerprints of the children of each requested prefix.
@@ -223,9 +226,14 @@ impl Request {
                     && parents.iter().all(|parent| parent.has_child_fingerprints())
             }
             Self::References { prefixes, .. } => are_well_formed(prefixes),
-            Self::Edits { items, .. } => {
+            Self::Edits {
+                items,
+                deferred_invites,
+                ..
+            } => {
                 let mut descriptions = items.iter().flat_map(|item| &item.blocks);
                 items.len() <= MAX_EDITS_PER_REQUEST
+                    && deferred_invites.len() <= MAX_DEFERRED_INVITE_COUNT
                     && descriptions.all(BlockHashes::is_well_formed)
             }
             Self::Remaining(request) => request.is_well_formed(),

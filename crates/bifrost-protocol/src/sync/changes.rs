@@ -125,7 +125,6 @@ impl Synchronizer {
 
     /// Requests the stream's next page, and returns whether the pull has a stream.
     pub(super) fn request_changes(&mut self, context: &mut Context, id: PullId) -> bool {
-        let deferred_invites = self.list_omitted_invites(context);
         let Some(pull) = self.pulls.get_mut(&id) else {
             return false;
         };
@@ -143,7 +142,7 @@ impl Synchronizer {
         let request = Request::Changes {
             salt: pull.salt,
             start: stream.next,
-            deferred_invites,
+            deferred_invites: pull.omitted_invites.clone(),
             catalog: (pull.salt).hash_fingerprint(Prefix::ROOT.get_fingerprint(&*context.reader)),
         };
         self.send_pull_request(
@@ -164,9 +163,8 @@ impl Synchronizer {
                     stream.is_requested = false;
                     stream.next = ChangeStart::AfterPosition(page.position);
                     stream.listed_count += page.references.len();
-                    let min_continued_count = if is_early { 1 } else { MAX_CHANGES_PER_PAGE };
-                    stream.ended_at =
-                        (page.references.len() < min_continued_count).then_some(context.now);
+                    let is_continued = page.has_more || is_early && !page.references.is_empty();
+                    stream.ended_at = (!is_continued).then_some(context.now);
                     download.add_references(page.references);
                     if matches!(pull.scope, Scope::SinceCursor(_)) {
                         pull.cursor = Some(page.position);

@@ -101,6 +101,7 @@ impl Synchronizer {
             items,
             has_backlog: queued_count >= MIN_BACKLOG_COUNT,
             accepts_model: !pull.verification.is_saturated() && !context.is_processor_saturated(),
+            deferred_invites: pull.omitted_invites.clone(),
         };
         let (community, reader) = (context.community, context.reader.clone());
         self.send_transfer_request(

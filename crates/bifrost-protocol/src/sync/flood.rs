@@ -5,7 +5,8 @@ use std::time::Duration;
 use bifrost_record::InviteId;
 
 use super::Synchronizer;
-use super::pull::Scope;
+use super::pull::{Pull, Scope};
+use super::schedule::MAX_BACKOFF;
 use crate::message::sync::MAX_DEFERRED_INVITE_COUNT;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Context, Instant, LinkId};
@@ -21,12 +22,17 @@ const RECENT_SECONDS: u64 = 40;
 const FIRST_RECENT_SECONDS: u64 = 300;
 /// A pull from an untrusted neighbor counts as due this much later.
 const UNTRUSTED_PULL_DELAY: Duration = Duration::from_secs(20);
+/// The mean rate of the comparisons of catalogs during a deferral, for each level of trust. They
+/// are at most [`MAX_BACKOFF`] apart, whatever they cost.
+const COMPARISON_BYTES_PER_SECOND: u64 = 2000;
 
 #[derive(Default)]
 pub(super) struct FloodState {
     next_pull_at: Instant,
     /// The start of the last pull from an untrusted neighbor.
     untrusted_pull_at: Instant,
+    /// The earliest time for a comparison during a deferral, indexed by whether the partner is trusted.
+    next_comparison_at: [Instant; 2],
 }
 
 impl Synchronizer {
@@ -70,16 +76,68 @@ impl Synchronizer {
     }
 
     /// Returns what a pull on `link` covers instead of `scope`. While a flood is deferred, all
-    /// catalogs differ by it, so they are not compared.
+    /// catalogs differ by it, so they are compared only when [`Self::request_flood_comparisons`] asks.
     pub(super) fn limit_flood_scope(&self, context: &Context, link: LinkId, scope: Scope) -> Scope {
         let (_, is_trusted) = self.rank_partner(context, link);
-        let is_first =
-            (self.links.get(&link)).is_some_and(|state| state.schedule.last_pull_at == Instant(0));
+        let schedule = self.links.get(&link).map(|state| &state.schedule);
+        let is_first = schedule.is_some_and(|schedule| schedule.last_pull_at == Instant(0));
+        let is_comparison_due = schedule.is_some_and(|schedule| schedule.is_comparison_due);
         match scope {
             _ if !self.is_deferring_flood(context) => scope,
+            Scope::Catalog if is_comparison_due => scope,
             Scope::Advertised(_) if is_trusted => scope,
             _ if is_first && is_trusted => Scope::Recent(FIRST_RECENT_SECONDS),
             _ => Scope::Recent(RECENT_SECONDS),
+        }
+    }
+
+    /// Finds the winners that are too old for a pull of recent changes, as after a long partition.
+    /// During a deferral, neighbors take turns, new ones first. After it, all trusted ones are due.
+    pub(super) fn request_flood_comparisons(&mut self, context: &Context) {
+        let is_link_trusted =
+            |link: &LinkId| (context.links.get(link)).is_some_and(|state| state.is_trusted);
+        if !self.is_deferring_flood(context) {
+            for (link, state) in &mut self.links {
+                let schedule = &mut state.schedule;
+                schedule.is_comparison_due = false;
+                schedule.is_pull_due |=
+                    std::mem::take(&mut schedule.has_omitted_edits) && is_link_trusted(link);
+            }
+            return;
+        }
+        for is_trusted in [false, true] {
+            let is_comparing = (self.pulls.iter()).any(|(id, pull)| {
+                pull.scope == Scope::Catalog
+                    && is_link_trusted(&id.link) == is_trusted
+                    && context.now - pull.started_at < MAX_BACKOFF
+            });
+            if is_comparing || context.now < self.flood.next_comparison_at[usize::from(is_trusted)]
+            {
+                continue;
+            }
+            let candidates = self.links.iter_mut().filter(|(link, state)| {
+                is_link_trusted(link) == is_trusted
+                    && state.was_ready
+                    && state.schedule.can_compare(context.now)
+                    && context.is_usable_partner(**link)
+            });
+            if let Some((_, state)) = candidates.min_by_key(|(_, state)| state.schedule.compared_at)
+            {
+                state.schedule.is_pull_due = true;
+                state.schedule.is_comparison_due = true;
+            }
+        }
+    }
+
+    /// Delays the next comparison by the cost of `pull` on `link`, if that was one during a deferral.
+    pub(super) fn charge_flood_comparison(&mut self, context: &Context, link: LinkId, pull: &Pull) {
+        if pull.scope == Scope::Catalog && !pull.omitted_invites.is_empty() {
+            let (_, is_trusted) = self.rank_partner(context, link);
+            let delay = Duration::from_secs(
+                pull.get_unproductive_bytes() as u64 / COMPARISON_BYTES_PER_SECOND,
+            );
+            self.flood.next_comparison_at[usize::from(is_trusted)] =
+                context.now + delay.min(MAX_BACKOFF);
         }
     }
 

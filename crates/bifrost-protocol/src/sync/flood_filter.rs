@@ -1,8 +1,7 @@
-//! Lists changes for a neighbor that defers the edits of flooding invites.
+//! Filters responses for a neighbor that defers the edits of flooding invites.
 
-use bifrost_record::{InviteId, RoleTable};
+use bifrost_record::{InviteId, RoleTable, VerifiedEdit};
 
-use crate::message::sync::MAX_CHANGES_PER_PAGE;
 use crate::store::{Change, StoreReader};
 use crate::trust::deferral::is_in_flood_sample;
 
@@ -11,9 +10,6 @@ const MAX_SAMPLED_COUNT: usize = 4;
 
 /// Removes the own edits of `deferred_invites` from one page of `changes`, except the latest
 /// sampled ones.
-///
-/// A short page ends the stream. So a full page stays whole, as during an import, unless most of it
-/// is the flood: the neighbor then gets the other changes from peers that defer the flood too.
 pub(super) fn remove_deferred_changes(
     reader: &dyn StoreReader,
     roles: &RoleTable,
@@ -24,10 +20,8 @@ pub(super) fn remove_deferred_changes(
         return;
     }
     let read_deferred_edit = |change: &Change| {
-        let edit = reader.get_winner(change.winner.key).ok()??;
-        let provenance = roles.get_provenance(&edit);
-        (provenance.endorsement.is_none() && deferred_invites.contains(&provenance.invite?))
-            .then_some(edit)
+        let edit = reader.get_winner(change.winner.key).ok()?;
+        edit.filter(|edit| is_deferred_edit(roles, edit, deferred_invites))
     };
     let (mut listed, mut sampled) = (Vec::new(), Vec::new());
     for change in changes.iter() {
@@ -36,8 +30,20 @@ pub(super) fn remove_deferred_changes(
             None => listed.push(*change),
         }
     }
-    if changes.len() < MAX_CHANGES_PER_PAGE || listed.len() < MAX_CHANGES_PER_PAGE / 2 {
-        listed.extend(sampled.into_iter().rev().take(MAX_SAMPLED_COUNT));
-        *changes = listed;
+    listed.extend(sampled.into_iter().rev().take(MAX_SAMPLED_COUNT));
+    *changes = listed;
+}
+
+/// Returns whether `edit` is an own edit of one of `deferred_invites`.
+pub(super) fn is_deferred_edit(
+    roles: &RoleTable,
+    edit: &VerifiedEdit,
+    deferred_invites: &[InviteId],
+) -> bool {
+    if deferred_invites.is_empty() {
+        return false;
     }
+    let provenance = roles.get_provenance(edit);
+    provenance.endorsement.is_none()
+        && (provenance.invite).is_some_and(|invite| deferred_invites.contains(&invite))
 }

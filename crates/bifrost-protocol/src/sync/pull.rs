@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bifrost_record::{RecordError, VerifiedEdit};
+use bifrost_record::{InviteId, RecordError, VerifiedEdit};
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
 use rand::RngExt;
@@ -70,6 +70,8 @@ pub(super) enum PullError {
 /// The remaining work and the results of a pull.
 pub(super) struct Pull {
     pub scope: Scope,
+    /// The deferred invites, whose edits the partner leaves out of `scope`.
+    pub omitted_invites: Vec<InviteId>,
     pub salt: Salt,
     pub started_at: Instant,
     /// Whether the partner was ready when the pull started.
@@ -159,6 +161,7 @@ impl Synchronizer {
         };
         let pull = Pull {
             scope,
+            omitted_invites: self.list_omitted_invites(context),
             salt: Salt(context.rng.random()),
             started_at: context.now,
             was_partner_ready: context.links.get(&link).is_some_and(|link| link.is_ready()),

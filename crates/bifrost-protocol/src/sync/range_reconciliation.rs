@@ -151,7 +151,10 @@ impl Synchronizer {
                 }
                 for (child, local_count) in differing {
                     let expected_count = child.estimate_count(page.video_count);
-                    if local_count <= expected_count / DOWNLOAD_RATIO {
+                    // A range would include the deferred edits.
+                    if local_count <= expected_count / DOWNLOAD_RATIO
+                        && pull.omitted_invites.is_empty()
+                    {
                         download.add_range(child.get_keys());
                     } else if expected_count > MAX_LISTED_COUNT && child.has_child_fingerprints() {
                         pull.reconciliation.parents.push(child);

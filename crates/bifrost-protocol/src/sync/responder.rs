@@ -8,7 +8,7 @@ use bifrost_record::{Edit, InviteId, RoleTable, VerifiedEdit, VideoKey, encode};
 use postcard::experimental::serialized_size;
 
 use super::edit_page::EditPageWriter;
-use super::flood_filter::remove_deferred_changes;
+use super::flood_filter::{is_deferred_edit, remove_deferred_changes};
 use super::history_page::compute_versions_response;
 use super::remaining::compute_remaining_response;
 use crate::message::prefix::{CatalogHashes, Prefix, Salt, ShortHash};
@@ -47,7 +47,8 @@ impl Responder {
                 items,
                 has_backlog,
                 accepts_model,
-            } => self.pack_edits(*salt, items, *has_backlog, *accepts_model)?,
+                deferred_invites,
+            } => self.pack_edits(*salt, items, *has_backlog, *accepts_model, deferred_invites)?,
             Request::Range(keys) => self.list_range(keys.clone())?.to_bytes(),
             Request::Versions(request) => compute_versions_response(
                 request,
@@ -120,11 +121,13 @@ impl Responder {
         };
         let mut changes = (self.reader).list_changes(after_position, MAX_CHANGES_PER_PAGE)?;
         let position = changes.last().map_or(last_position, |last| last.position);
+        let has_more = changes.len() == MAX_CHANGES_PER_PAGE;
         remove_deferred_changes(&*self.reader, &self.roles, &mut changes, deferred_invites);
         let winners = changes.iter().map(|change| &change.winner);
         Ok(ChangePage {
             references: winners.map(|winner| salt.make_reference(winner)).collect(),
             position,
+            has_more,
         })
     }
 
@@ -134,6 +137,7 @@ impl Responder {
         items: &[FetchItem],
         has_backlog: bool,
         accepts_model: bool,
+        deferred_invites: &[InviteId],
     ) -> Result<Vec<u8>, StoreError> {
         if has_backlog {
             self.reader.prefetch_winner_index();
@@ -150,8 +154,10 @@ impl Responder {
             match winners[..] {
                 [] => writer.add_answer(Served::NotNewer),
                 [winner] => match self.read_served_winner(winner.key)? {
-                    Some(winner) => writer.add_winner(item, &winner),
-                    None => writer.add_answer(Served::NotNewer),
+                    Some(winner) if !is_deferred_edit(&roles, &winner, deferred_invites) => {
+                        writer.add_winner(item, &winner)
+                    }
+                    _ => writer.add_answer(Served::NotNewer),
                 },
                 _ => writer.add_answer(Served::Ambiguous),
             }

@@ -18,9 +18,12 @@ use crate::{Context, Instant, LinkId};
 
 /// Mean time between the pulls that repair what the push missed. Neighbors are used round robin.
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
+/// After this time a pull from a neighbor is due out of turn, so that many neighbors do not delay it.
+const MAX_PULL_INTERVAL: Duration = Duration::from_secs(240);
 /// Limit on the pulls that run without a stall: one more than readiness needs.
 const MAX_ACTIVE_PULLS: usize = REQUIRED_PARTNER_COUNT + 1;
-/// Limit on the confirmed pulls, and on the provisional ones.
+/// Limit on the confirmed pulls, and on the provisional ones. Pulls from untrusted neighbors do not
+/// count against those from trusted ones.
 pub(super) const MAX_PULLS: usize = 12;
 /// A pull that has waited this long for a response makes room for another.
 const STALL_DURATION: Duration = Duration::from_secs(1);
@@ -33,10 +36,8 @@ const TOLERATED_RECONCILIATION_BYTES: usize = 32 * 1024;
 /// The same for a pull of changes. Several neighbors list the same ones after a partition.
 const TOLERATED_STREAM_BYTES: usize = 256 * 1024;
 /// Limit on the backoff. It leaves time for a pull within the 10 minutes promised for convergence.
-const MAX_BACKOFF: Duration = Duration::from_secs(256);
-/// The backoff after a pull that was ended for its waste, which no honest neighbor causes.
-const UNPRODUCTIVE_BACKOFF: Duration = Duration::from_secs(86_400);
-/// The long-term rate at which one neighbor may supply edits that this peer refuses.
+pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(256);
+/// The long-term rate at which comparisons with one neighbor fetch the same refused edits.
 const REFUSED_BYTES_PER_SECOND: u64 = 100;
 /// The burst and the long-term rate of one link's pulls that yield no winner.
 const EMPTY_PULL_BURST: f64 = 30.0;
@@ -59,8 +60,16 @@ pub(super) struct LinkSchedule {
     /// The earliest time for the next range reconciliation. The catalogs are known to differ in edits that this
     /// peer does not take, so pulls follow `cursor` until then.
     reconciliation_not_before: Instant,
+    /// The digest of the roles when the last comparison started.
+    compared_roles_digest: Option<u128>,
     /// The end of the last pull that was to cover the neighbor's catalog.
     pub last_pull_at: Instant,
+    /// The end of the last comparison of the catalogs, complete or failed.
+    pub compared_at: Instant,
+    /// Whether the next pull compares the catalogs although a flood is deferred.
+    pub is_comparison_due: bool,
+    /// Whether a pull has left out the edits of a deferred invite.
+    pub has_omitted_edits: bool,
     /// Consecutive pulls that failed or were wasteful.
     pub failure_count: u32,
     pub deferral_count: u32,
@@ -77,12 +86,26 @@ impl LinkSchedule {
             cursor: None,
             not_before: Instant::default(),
             reconciliation_not_before,
+            compared_roles_digest: None,
             last_pull_at: Instant::default(),
+            compared_at: Instant::default(),
+            is_comparison_due: false,
+            has_omitted_edits: false,
             failure_count: 0,
             deferral_count: 0,
             empty_pulls: TokenBucket::new(EMPTY_PULLS_PER_SECOND, EMPTY_PULL_BURST),
             refused_samples: VecDeque::new(),
         }
+    }
+
+    pub fn can_compare(&self, now: Instant) -> bool {
+        self.not_before.max(self.reconciliation_not_before) <= now
+    }
+
+    /// Ends the backoff of comparisons within [`MAX_BACKOFF`]. A longer one is safe only while pulls by
+    /// `cursor` find every winner.
+    fn limit_backoff(&mut self, now: Instant) {
+        self.reconciliation_not_before = self.reconciliation_not_before.min(now + MAX_BACKOFF);
     }
 
     /// Returns the scope of the next pull and its earliest time, if one is due.
@@ -115,7 +138,15 @@ impl LinkSchedule {
             Scope::Catalog => TOLERATED_RECONCILIATION_BYTES,
             _ => TOLERATED_STREAM_BYTES,
         };
-        let is_unproductive = pull.get_unproductive_bytes() > tolerated_bytes;
+        let is_filtered = !pull.omitted_invites.is_empty();
+        self.has_omitted_edits |= is_filtered;
+        if pull.scope == Scope::Catalog && !matches!(result, Err(PullError::Deferred)) {
+            self.compared_at = now;
+            self.is_comparison_due = false;
+        }
+        // A comparison during a deferral lists the flood, and has a rate limit of its own.
+        let is_unproductive = pull.get_unproductive_bytes() > tolerated_bytes
+            && !(is_filtered && pull.scope == Scope::Catalog);
         let mut delay = MIN_PULL_INTERVAL;
         match result {
             Ok(()) if !is_unproductive => {
@@ -139,7 +170,7 @@ impl LinkSchedule {
             delay = delay.max(self.empty_pulls.get_wait(now, 1.0));
         }
         self.not_before = match result {
-            Err(PullError::Unproductive) => now + UNPRODUCTIVE_BACKOFF,
+            Err(PullError::Unproductive) => now + MAX_BACKOFF,
             _ => now + delay.min(MAX_BACKOFF),
         };
 
@@ -154,9 +185,10 @@ impl LinkSchedule {
             };
             self.reconciliation_not_before = now + refusal_delay.max(unproductive_delay);
         } else {
-            self.not_before = self.not_before.max(now + refusal_delay);
+            self.not_before = self.not_before.max(now + refusal_delay.min(MAX_BACKOFF));
         }
         match result {
+            Ok(()) if is_filtered => self.limit_backoff(now),
             Ok(()) => self.cursor = pull.cursor.or(self.cursor),
             Err(_) => self.is_pull_due = true,
         }
@@ -182,15 +214,20 @@ impl Synchronizer {
             let is_active = |pull: &&Pull| {
                 pull.step_count == 0 || context.now - pull.progress_at < stall_duration
             };
-            let pulls = (self.pulls.values()).filter(|pull| pull.provisional.is_none());
-            let active_count = pulls.clone().filter(is_active).count();
+            let is_trusted = |link| self.rank_partner(context, link).1;
+            let has_slot = [false, true].map(|is_for_trusted| {
+                let pulls = (self.pulls.iter())
+                    .filter(|(id, pull)| {
+                        pull.provisional.is_none() && (!is_for_trusted || is_trusted(id.link))
+                    })
+                    .map(|(_, pull)| pull);
+                pulls.clone().filter(is_active).count() < MAX_ACTIVE_PULLS
+                    && pulls.count() < MAX_PULLS
+            });
             let timer = Timer::Sync(SyncTimer::Schedule);
-            if active_count >= MAX_ACTIVE_PULLS || pulls.count() >= MAX_PULLS {
-                return context.advance_timer(timer, STALL_DURATION / 2);
-            }
-            let due = candidates
-                .into_iter()
-                .filter(|(.., time)| *time <= context.now);
+            let due = (candidates.into_iter()).filter(|(link, _, time)| {
+                *time <= context.now && has_slot[usize::from(is_trusted(*link))]
+            });
             let best = due.max_by_key(|(link, _, time)| {
                 (
                     Reverse(
@@ -201,11 +238,18 @@ impl Synchronizer {
                 )
             });
             let Some((link, scope, _)) = best else {
-                return context.advance_timer(timer, earliest - context.now);
+                let delay = match has_slot {
+                    [true, true] => earliest - context.now,
+                    _ => STALL_DURATION / 2,
+                };
+                return context.advance_timer(timer, delay);
             };
             if let Some(state) = self.links.get_mut(&link) {
                 state.schedule.is_pull_due &= matches!(scope, Scope::Advertised(_));
                 state.schedule.advertised_position = None;
+                if scope == Scope::Catalog {
+                    state.schedule.compared_roles_digest = Some(context.roles.get_digest());
+                }
             }
             self.record_pull_start(context, link);
             let scope = self.limit_flood_scope(context, link, scope);
@@ -274,6 +318,7 @@ impl Synchronizer {
         if let Some(state) = self.links.get_mut(&id.link) {
             (state.schedule).record_result(context.now, &pull, &result, is_ready);
         }
+        self.charge_flood_comparison(context, id.link, &pull);
         if pull.is_catch_up && pull.won_count > 0 {
             self.schedule_advertisement(context, None);
         }
@@ -324,6 +369,10 @@ impl Synchronizer {
             return;
         };
         let schedule = &mut state.schedule;
+        // The cursor may be past edits that have become valid, or are no longer outranked.
+        if schedule.compared_roles_digest != Some(context.roles.get_digest()) {
+            schedule.limit_backoff(context.now);
+        }
         let sample_count = schedule.refused_samples.len();
         (schedule.refused_samples).retain(|edit| context.roles.check_edit(edit) != Validity::Valid);
         if schedule.refused_samples.len() < sample_count {
@@ -334,13 +383,14 @@ impl Synchronizer {
         }
     }
 
-    /// Keeps a long backoff of a closed link, so that reconnecting does not reset it.
+    /// Keeps a long backoff of a closed link, so that reconnecting does not reset it. The next link
+    /// has no cursor and pulls nothing meanwhile, so at most [`MAX_BACKOFF`] is kept.
     pub(super) fn save_backoff(&mut self, context: &Context, state: &SyncLink) {
         let backoffs = &mut self.backoffs;
         backoffs.retain(|_, not_before| *not_before > context.now);
         let not_before = (state.schedule.reconciliation_not_before).max(state.schedule.not_before);
         if not_before > context.now + MAX_BACKOFF && backoffs.len() < MAX_SAVED_BACKOFF_COUNT {
-            backoffs.insert(state.peer, not_before);
+            backoffs.insert(state.peer, context.now + MAX_BACKOFF);
         }
     }
 
@@ -360,6 +410,13 @@ impl Synchronizer {
         if let Some((&link, _)) = candidates.min_by_key(|(_, state)| state.schedule.last_pull_at) {
             self.request_pull(context, link);
         }
+        for (link, state) in &mut self.links {
+            state.schedule.is_pull_due |= context.now - state.schedule.last_pull_at
+                >= MAX_PULL_INTERVAL
+                && self.pulls.keys().all(|id| id.link != *link);
+        }
+        self.request_flood_comparisons(context);
+        context.advance_timer(Timer::Sync(SyncTimer::Schedule), Duration::ZERO);
     }
 
     /// The neighbor on `link` has winners that this peer could not take by push.

@@ -1,5 +1,7 @@
 //! Members that edit faster than the stripes can carry.
 
+mod partitions;
+
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -16,6 +18,9 @@ use bifrost_trace::Role;
 const HONEST_COUNT: usize = 16;
 /// The members that came by one invite.
 const INVITED: Range<usize> = HONEST_COUNT..HONEST_COUNT + 48;
+/// The online peers of [`describe_small_ring`].
+const ONLINE_HONEST_COUNT: usize = 8;
+const SMALL_RING: Range<usize> = INVITED.start..INVITED.start + 24;
 /// 3,000 edits a minute.
 const EDIT_INTERVAL: Duration = Duration::from_millis(20);
 /// Three times the longest one-way delay, and less than an announcement takes.
@@ -91,6 +96,26 @@ fn run_edits(
         let video_number = number % 2 * (1 + number / 2 % 49);
         submit_text(simulation, author, video_number as u64, hash_count);
         simulation.run_for(EDIT_INTERVAL);
+    }
+}
+
+/// Leaves online only the peers that a flood needs, so that a test can simulate minutes of it.
+fn describe_small_ring() -> SimulationConfig {
+    let mut config = describe_community(Role::Member);
+    for index in (ONLINE_HONEST_COUNT..HONEST_COUNT).chain(SMALL_RING.end..INVITED.end) {
+        config.peers[index].online = false;
+    }
+    config
+}
+
+/// Has [`SMALL_RING`] make 30 edits a second, of 500 videos in turn.
+fn run_flood(simulation: &mut Simulation, duration_seconds: usize) {
+    let interval = Duration::from_secs(1) / 30;
+    for _ in 0..30 * duration_seconds {
+        let number = simulation.get_time().div_duration_f64(interval) as usize;
+        let author = SMALL_RING.start + number % SMALL_RING.len();
+        submit_text(simulation, author, number as u64 % 500, 1);
+        simulation.run_for(interval);
     }
 }
 

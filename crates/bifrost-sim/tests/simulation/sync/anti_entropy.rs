@@ -195,3 +195,44 @@ fn ready_peer_pulls_from_each_neighbor_in_turn() {
         assert_eq!(BTreeSet::from_iter(window).len(), 6, "{partners:?}");
     }
 }
+
+#[test]
+fn refused_edits_do_not_stop_the_pulls_on_a_later_link() {
+    const GUEST: usize = 2;
+    for (holder, offline_peer) in [(1, GUEST), (GUEST, 1)] {
+        let mut config = SimulationConfig::with_roles(11, 1, 1, 1);
+        config.peers[offline_peer].online = false;
+        let mut simulation = start_community(config);
+        let unendorsed_edits = sign_successors(&simulation, GUEST, holder, 0..2000);
+        write_winners(&simulation, holder, &unendorsed_edits);
+        simulation.run_for(seconds(60));
+        assert!(simulation.get_counter(0, "pulled_edits", "refused") >= 2000);
+
+        simulation.partition(&[vec![0], vec![holder]]);
+        simulation.run_for(seconds(60));
+        let edits = sign_successors(&simulation, 1, holder, 2000..2001);
+        write_winners(&simulation, holder, &edits);
+        simulation.heal();
+        simulation.wait_until_shown(seconds(300), &edits[0]);
+    }
+}
+
+#[test]
+fn time_between_pulls_from_one_neighbor_does_not_grow_with_the_neighbor_count() {
+    let mut simulation = start_community(SimulationConfig::with_roles(12, 1, 1, 40));
+    simulation.run_for(seconds(60));
+    assert!(simulation.list_neighbors(0).len() > 35);
+    // The guests relay nothing.
+    simulation.set_filter(|envelope, message| {
+        envelope.source < 2 || !matches!(message, Message::Sync(SyncMessage::Request { .. }))
+    });
+    // The second edit is written just after a pull.
+    for number in 0..2 {
+        let edits = sign_successors(&simulation, 1, 1, number..number + 1);
+        write_winners(&simulation, 1, &edits);
+        simulation.wait_until(seconds(300), "the pull", |simulation| {
+            simulation.is_showing(0, &edits[0])
+        });
+        simulation.run_for(seconds(5));
+    }
+}
