@@ -69,6 +69,8 @@ pub enum Answer {
     Declined,
     /// The member lacks the version that the edit was packed against.
     Unresolved,
+    /// Like `Published`, but the author's uploads paid, so it says nothing about the allowance.
+    Paid,
 }
 
 /// The time before which the guest should not ask for the allowance again.

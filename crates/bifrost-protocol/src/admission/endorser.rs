@@ -1,11 +1,11 @@
 //! A member's decision on a guest's edit. It needs no timer and no human.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::{EndorsementKind, PeerId, Role, Target, Validity, VerifiedEdit};
+use bifrost_record::{EditId, EndorsementKind, PeerId, Role, Target, Validity, VerifiedEdit};
 use rand::RngExt;
 
 use super::delegation::MAX_HOP_COUNT;
@@ -21,10 +21,15 @@ use crate::message::membership::RequestKind;
 use crate::message::{IdPrefix64, Violation, shorten_id};
 use crate::packing::{AddressedEdit, UnpackError};
 use crate::routes::PeerRoute;
+use crate::runtime::MetadataTable;
 use crate::scheduler::quotas::{Account, Resource};
+use crate::store::Table;
 use crate::trust::allowance_meter::Applicant;
 use crate::trust::flows::DEFERRAL_COUNTER_STEP;
 use crate::{Acceptance, Channel, Context, Instant, LinkId};
+
+/// The price of each edit that was paid at this member, under [`make_payment_key`].
+const PAYMENTS: MetadataTable<u64> = MetadataTable::new(Table::Admission);
 
 /// What an endorsement adds to a packed edit: a signature, a key prefix and tags.
 const ENDORSEMENT_BYTES: usize = 70;
@@ -57,6 +62,29 @@ pub(super) struct EndorserState {
     recent_authors: VecDeque<PeerId>,
     /// The source addresses of the latest unpaid endorsements by this member.
     recent_addresses: VecDeque<IpAddr>,
+    /// The paid edits whose publication waits for the disk.
+    unpublished_ids: BTreeSet<EditId>,
+}
+
+fn make_payment_key(id: &EditId) -> Vec<u8> {
+    [&b"payment:"[..], &id.0].concat()
+}
+
+/// Takes the price of `edit` from its author's uploads, unless an earlier request has paid it.
+fn try_collect_payment(context: &mut Context, edit: &VerifiedEdit) -> bool {
+    let key = make_payment_key(&edit.id());
+    let Ok(earlier_payment) = PAYMENTS.read_value(&*context.reader, &key) else {
+        return false;
+    };
+    if earlier_payment.is_some() {
+        return true;
+    }
+    let price_bytes = context.roles.get_policy().endorsement_price_bytes;
+    let is_paid = context.try_spend_received_bytes(&edit.author(), price_bytes);
+    if is_paid {
+        PAYMENTS.write_value(context, &key, &price_bytes);
+    }
+    is_paid
 }
 
 impl Admission {
@@ -308,11 +336,11 @@ impl Admission {
         {
             return Answer::Declined;
         }
-        let price_bytes = context.roles.get_policy().endorsement_price_bytes;
+        if self.endorser.unpublished_ids.contains(&edit.id()) {
+            return Answer::Paid;
+        }
         let (kind, label) = match refusal {
-            _ if context.try_spend_received_bytes(&edit.author(), price_bytes) => {
-                (EndorsementKind::Paid, "paid")
-            }
+            _ if try_collect_payment(context, edit) => (EndorsementKind::Paid, "paid"),
             Some(answer) => return answer,
             None => (EndorsementKind::Allowance, "allowance"),
         };
@@ -332,13 +360,15 @@ impl Admission {
             return Answer::Declined;
         };
         if kind == EndorsementKind::Paid {
+            self.endorser.unpublished_ids.insert(edit.id());
             // A crash must not forget the payment for an endorsement that has left this peer.
             context.defer_until_durable(move |this: &mut Self, context| {
+                this.endorser.unpublished_ids.remove(&edit.id());
                 if !this.has_revoked_copy(context, &edit) {
                     context.publish_edit(&edit);
                 }
             });
-            return Answer::Published;
+            return Answer::Paid;
         }
         self.record_allowance_use(context, &edit);
         match context.publish_edit(&edit) {

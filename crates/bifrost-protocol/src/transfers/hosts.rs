@@ -44,7 +44,7 @@ pub enum HostIdentity {
 }
 
 /// The two peers that most recently proved one address, the latest first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Binding([Option<(PeerId, Instant)>; 2]);
 
 impl Binding {
@@ -74,6 +74,9 @@ struct Host {
     /// The last linked peer that was asked whether it watches a client, and the last that denied it.
     asked_peer: Option<PeerId>,
     clientless_peer: Option<PeerId>,
+    /// When bytes last waited while the address was shared. They wait for [`BINDING_LIFETIME`], and
+    /// must not go to the peer that remains.
+    shared_at: Option<Instant>,
     probed_at: Option<Instant>,
     is_pong_expected: bool,
     requested_at: Instant,
@@ -174,7 +177,14 @@ impl Transfers {
         hosts.retain(|_, host| now - host.requested_at < BINDING_LIFETIME);
         for connection in connections {
             if hosts.len() < MAX_HOST_COUNT || hosts.contains_key(&connection.remote_ip) {
-                hosts.entry(connection.remote_ip).or_default().requested_at = now;
+                let host = hosts.entry(connection.remote_ip).or_default();
+                host.requested_at = now;
+                if self
+                    .link_history
+                    .is_address_shared(context, connection.remote_ip)
+                {
+                    host.shared_at = Some(now);
+                }
             }
         }
         for link in context.list_link_ids() {
@@ -184,10 +194,18 @@ impl Transfers {
 
     /// Several peers at `ip` give `Unknown`, since one of them may still prove the connection.
     fn identify_host(&self, context: &Context, ip: IpAddr) -> HostIdentity {
-        let identity = self.hosts.hosts.get(&ip).and_then(|host| {
-            let identity = host.binding.get_identity(context.now, HostIdentity::Host);
-            (identity == HostIdentity::Host(host.clientless_peer?)).then_some(identity)
-        });
+        let is_unshared = |host: &&Host| {
+            (host.shared_at).is_none_or(|time| context.now - time >= BINDING_LIFETIME)
+        };
+        let identity = self
+            .hosts
+            .hosts
+            .get(&ip)
+            .filter(is_unshared)
+            .and_then(|host| {
+                let identity = host.binding.get_identity(context.now, HostIdentity::Host);
+                (identity == HostIdentity::Host(host.clientless_peer?)).then_some(identity)
+            });
         identity.unwrap_or(HostIdentity::Unknown)
     }
 

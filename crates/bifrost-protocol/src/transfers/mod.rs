@@ -20,12 +20,14 @@
 //! | `displaced` | returning the reports that their reporter has missed |
 //! | `storage` | the stored reports, within their size limits |
 //! | `hosts` | which peer runs at the IP address of a torrent client |
+//! | `link_history` | which IP addresses several peers share |
 //! | `connections`, `rendezvous` | finding and verifying the other end of a torrent connection |
 
 mod connections;
 mod displaced;
 mod fetch;
 mod hosts;
+mod link_history;
 mod log;
 mod lookup;
 mod poll;
@@ -67,6 +69,7 @@ pub(crate) struct Transfers {
     recovery: recovery::RecoveryState,
     displaced: displaced::DisplacedReports,
     hosts: hosts::HostTable,
+    link_history: link_history::LinkHistory,
     connections: connections::ConnectionTable,
     rendezvous: rendezvous::RendezvousTable,
     storage: storage::StorageState,
@@ -102,6 +105,7 @@ impl Component for Transfers {
 
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.load_transfer_log(context)?;
+        self.link_history.load_addresses(context);
         self.load_stored_reports(context);
         Ok(())
     }
@@ -139,6 +143,7 @@ impl Component for Transfers {
             TransfersTimer::Fetch(key) => self.handle_fetch_timeout(context, key),
             TransfersTimer::Refresh => {
                 self.remove_dead_subscriptions(context);
+                self.link_history.remove_expired_links(context);
                 self.refresh_reports(context);
                 self.schedule_relay_announcement(context);
                 context.set_timer(Timer::Transfers(timer), lookup::REFRESH_INTERVAL);
@@ -156,6 +161,7 @@ impl Component for Transfers {
             }
             PeerEvent::LinkClosed(link) => {
                 self.reroute_walks(context, link);
+                self.link_history.remove_link(link, context.now);
                 self.remove_relay_link(context, link);
                 self.connections.observed_addresses.remove(&link);
             }
@@ -168,6 +174,7 @@ impl Component for Transfers {
 
 impl Transfers {
     fn add_transfers_link(&mut self, context: &mut Context, link: LinkId) {
+        self.link_history.add_link(context, link);
         self.add_host_link(context, link);
         self.schedule_relay_announcement(context);
         self.resume_redirected_fetches(context, link);

@@ -1,8 +1,12 @@
-use bifrost_reputation::Transfer;
+use std::time::Duration;
+
+use bifrost_record::encode;
+use bifrost_reputation::{Counters, Pair, Transfer, TransferReport};
 
 use super::*;
 use crate::events::PeerEvent;
 use crate::fixture::{Fixture, GUEST, MEMBER, create_identity};
+use crate::store::Table;
 
 fn start_with_download(downloaded_bytes: u64) -> (Fixture<Transfers>, PeerId) {
     let mut fixture = Fixture::new(MEMBER, Transfers::default());
@@ -47,4 +51,114 @@ fn spent_bytes_stay_spent_after_a_restart() {
     Transfers::default().start(&mut context).unwrap();
     assert!(!context.try_spend_received_bytes(&partner, 600));
     assert!(context.try_spend_received_bytes(&partner, 400));
+}
+
+/// Returns a report in the form of release 0.4.0, which lists `log_id` with zero counters.
+fn make_old_report(partner: PeerId, counters: Counters, log_id: Option<PeerId>) -> TransferReport {
+    let mut pairs = vec![Pair { partner, counters }];
+    pairs.extend(log_id.map(|partner| Pair {
+        partner,
+        counters: Counters::default(),
+    }));
+    pairs.sort_by_key(|pair| pair.partner);
+    TransferReport {
+        reporter: create_identity(MEMBER).peer_id(),
+        run_id: 7,
+        totals: counters,
+        pairs,
+    }
+}
+
+#[test]
+fn unpublished_log_of_an_earlier_release_is_added_only_to_a_report_that_lacks_it() {
+    let log_id = PeerId(*b"bifrost transfer log id:\0\0\0\0\0\0\0\x07");
+    let partner = create_identity(GUEST).peer_id();
+    let [stored, reported] = [30, 1000].map(|downloaded_bytes| Counters {
+        downloaded_bytes,
+        ..Counters::default()
+    });
+    for (is_unpublished, listed_id, expected_bytes) in [
+        (true, None, 1030),
+        (true, Some(log_id), 1000),
+        (false, None, 1000),
+    ] {
+        let Fixture { mut context, .. } = Fixture::new(MEMBER, Transfers::default());
+        context.write_metadata(Table::Transfers, &partner.0, Some(encode(&stored)));
+        context.write_metadata(Table::Transfers, b"totals", Some(encode(&stored)));
+        context.write_metadata(
+            Table::Transfers,
+            b"unpublished",
+            is_unpublished.then(|| log_id.0.to_vec()),
+        );
+        Transfers::default().start(&mut context).unwrap();
+        assert_eq!(context.reputation.get_log().get_totals(), stored);
+        for _ in 0..2 {
+            let mut component = Transfers::default();
+            component.start(&mut context).unwrap();
+            component
+                .recover_transfer_log(&mut context, &make_old_report(partner, reported, listed_id));
+            let log = context.reputation.get_log();
+            assert_eq!(log.get_totals().downloaded_bytes, expected_bytes);
+            assert_eq!(log.get_counters(&partner), log.get_totals());
+        }
+    }
+}
+
+/// Returns who gets the credit for the address of all links, after their peers denied a client.
+fn identify_loopback_host(fixture: &mut Fixture<Transfers>) -> HostIdentity {
+    let Fixture { component, context } = fixture;
+    let connections = [TorrentConnection {
+        infohash: "ab".repeat(20),
+        remote_ip: [127, 0, 0, 1].into(),
+        local_ip: [127, 0, 0, 2].into(),
+        pending_bytes: 1,
+    }];
+    component.identify_partners(context, &connections, &[]);
+    for link in context.list_link_ids() {
+        component.handle_client_absence(context, link);
+    }
+    component.identify_partners(context, &connections, &[])[0]
+}
+
+fn open_link(fixture: &mut Fixture<Transfers>, key_seed: u8) -> LinkId {
+    let link = fixture.add_link(key_seed);
+    (fixture.component).handle_peer_event(&mut fixture.context, &PeerEvent::LinkOpened(link));
+    link
+}
+
+/// Two peers were linked from one address for an hour, and one of them has just left.
+fn start_with_shared_address() -> Fixture<Transfers> {
+    let (mut fixture, _) = start_with_download(1);
+    let [_, link] = [GUEST, GUEST + 1].map(|key_seed| open_link(&mut fixture, key_seed));
+    fixture.context.now = fixture.context.now + Duration::from_secs(3600);
+    fixture.context.links.remove(&link);
+    (fixture.component).handle_peer_event(&mut fixture.context, &PeerEvent::LinkClosed(link));
+    fixture
+}
+
+#[test]
+fn link_that_closed_before_the_first_torrent_bytes_keeps_its_address_shared() {
+    let remaining_host = HostIdentity::Host(create_identity(GUEST).peer_id());
+    for (delay_seconds, expected) in [(20, HostIdentity::Unknown), (601, remaining_host)] {
+        for is_restarted in [false, true] {
+            let mut fixture = start_with_shared_address();
+            if is_restarted {
+                fixture.context.started_at = fixture.context.now;
+                fixture.component = Transfers::default();
+                fixture.component.start(&mut fixture.context).unwrap();
+            }
+            fixture.context.now = fixture.context.now + Duration::from_secs(delay_seconds);
+            assert_eq!(identify_loopback_host(&mut fixture), expected);
+        }
+    }
+}
+
+#[test]
+fn bytes_from_a_shared_address_expire_before_the_remaining_peer_gets_credit() {
+    let mut fixture = start_with_shared_address();
+    let remaining_host = HostIdentity::Host(create_identity(GUEST).peer_id());
+    for expected in [HostIdentity::Unknown, HostIdentity::Unknown, remaining_host] {
+        fixture.context.now = fixture.context.now + Duration::from_secs(400);
+        assert_eq!(identify_loopback_host(&mut fixture), expected);
+    }
 }

@@ -1,5 +1,8 @@
 //! Endorsement of guests' edits, in quiet times and under attack.
 
+mod payment_faults;
+mod payments;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
