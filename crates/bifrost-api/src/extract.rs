@@ -6,13 +6,14 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bifrost_record::VideoId;
 use data_encoding::HEXLOWER_PERMISSIVE;
+use futures_util::future::try_join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::parse_video_id;
 use crate::problem::Problem;
 use crate::state::ApiState;
-use crate::video_aliases::resolve_alias;
+use crate::video_aliases::{list_aliases, select_alias};
 
 /// A JSON body, whatever the `Content-Type`. An empty body counts as `{}`.
 pub(crate) struct JsonBody<T>(pub T);
@@ -53,7 +54,12 @@ impl FromRequestParts<ApiState> for VideoPath {
     async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, Problem> {
         let path = Path::<String>::from_request_parts(parts, state).await;
         let video = parse_video_id(&path.map_err(Problem::bad_request)?)?;
-        Ok(Self(resolve_alias(state.get_reader(), video)?))
+        let aliases = list_aliases(state.get_reader(), video)?;
+        if !Query::<LocalQuery>::try_from_uri(&parts.uri).is_ok_and(|query| query.local) {
+            // An outdated store cannot tell which of them has the description.
+            try_join_all(aliases.iter().map(|alias| state.wait_until_current(*alias))).await?;
+        }
+        Ok(Self(select_alias(state.get_reader(), video, &aliases)))
     }
 }
 

@@ -14,6 +14,7 @@ mod lineage;
 mod local_list;
 mod nickname;
 mod problem;
+mod query_parameters;
 mod routes;
 mod server;
 mod session_key;

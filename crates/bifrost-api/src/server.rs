@@ -158,6 +158,9 @@ impl ApiListener {
                 state.clone(),
                 crate::gate::check_readiness,
             ))
+            .layer(middleware::map_request(
+                crate::query_parameters::check_query_parameters,
+            ))
             .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .layer(axum::Extension(self.qbittorrent_adapter))
             .layer(axum::Extension(self.session_key))

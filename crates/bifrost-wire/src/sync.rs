@@ -369,11 +369,18 @@ impl RemainingRequest {
 pub struct VersionsRequest {
     pub query: HistoryQuery,
     pub known_ids: Vec<IdPrefix64>,
+    /// Versions to send although they are revoked, as are the parents of known and of sent ones.
+    pub required_ids: Vec<IdPrefix64>,
+    /// Whether to send the other revoked versions too.
+    pub includes_revoked: bool,
 }
 
 impl VersionsRequest {
+    pub const MAX_REQUIRED_COUNT: usize = 8;
+
     pub fn is_well_formed(&self) -> bool {
         self.query.limit.max(self.known_ids.len()) <= MAX_REQUESTED_COUNT
+            && self.required_ids.len() <= Self::MAX_REQUIRED_COUNT
     }
 }
 

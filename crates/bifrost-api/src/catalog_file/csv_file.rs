@@ -83,7 +83,7 @@ pub(super) fn read_rows(
     mut input: impl BufRead,
     mut visit: impl FnMut(u64, ParsedRow) -> bool,
 ) -> Result<(), FileError> {
-    let (header, remainder) = find_header(&mut input)?;
+    let (mut header, remainder) = find_header(&mut input)?;
     file_reader.add_ignored_names(header.indexes.list_ignored_names(&header.names));
     let (raw_bytes, has_quoting) = (RefCell::default(), !file_reader.has_literal_quotes);
     let mut reader = create_parser(header.delimiter)
@@ -121,6 +121,15 @@ pub(super) fn read_rows(
             ));
         }
         let raw_length = (reader.position().byte() - first_byte) as usize;
+        if let Some(names) = header.parse_repeated_header(&record) {
+            // Files that were joined can order their columns differently.
+            header.indexes = FieldIndexes::from_names(&names)
+                .map_err(|message| create_error(reader_line, message))?;
+            file_reader.add_ignored_names(header.indexes.list_ignored_names(&names));
+            header.names = names;
+            raw_bytes.borrow_mut().drain(..raw_length);
+            continue;
+        }
         let row = header.parse_record(
             &record,
             has_quoting.then_some(&raw_bytes.borrow()[..raw_length]),
@@ -222,7 +231,22 @@ fn split_header(line: &[u8], delimiter: u8) -> Vec<String> {
 }
 
 impl Header {
-    /// Returns `None` for an empty row or a repeated header. `raw_row` is given if cells can be quoted.
+    /// Returns the cells of `record` if they name a column of video ids, and none is a video id.
+    fn parse_repeated_header(&self, record: &ByteRecord) -> Option<Vec<String>> {
+        let iter_cells = || record.iter().map(String::from_utf8_lossy);
+        let id_cell = iter_cells()
+            .nth(self.indexes.video_ids[0])
+            .unwrap_or_default();
+        // The first condition is the cheap one, and excludes nearly every row.
+        let is_header = id_cell.len() < 32
+            && iter_cells().all(|cell| parse_video_id(&cell).is_err())
+            && iter_cells().any(|cell| Field::parse_name(&cell) == Some(Field::VideoId))
+            && (Field::parse_name(&id_cell).is_some()
+                || iter_cells().any(|cell| Field::parse_name(&cell) == Some(Field::Title)));
+        is_header.then(|| iter_cells().map(String::from).collect())
+    }
+
+    /// Returns `None` for an empty row. `raw_row` is given if cells can be quoted.
     fn parse_record(&self, record: &ByteRecord, raw_row: Option<&[u8]>) -> Option<ParsedRow> {
         let Ok(cells) = record
             .iter()
@@ -231,14 +255,8 @@ impl Header {
         else {
             return Some(Err(NOT_UTF8_MESSAGE.to_owned()));
         };
-        let video_cell = cells
-            .get(self.indexes.video_ids[0])
-            .copied()
-            .unwrap_or_default();
-        let is_header =
-            video_cell.len() < 32 && Field::parse_name(video_cell) == Some(Field::VideoId);
         let is_empty = cells.iter().all(|cell| cell.trim().is_empty());
-        (!is_header && !is_empty).then(|| {
+        (!is_empty).then(|| {
             raw_row.map_or(Ok(()), |raw_row| {
                 check_quoting(raw_row, &cells, self.delimiter)
             })?;

@@ -7,7 +7,9 @@ use axum::http::StatusCode;
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use bifrost_record::VideoId;
-use bifrost_store::{CatalogReader, SearchError, SearchPage, StoredEdit, matches_query};
+use bifrost_store::{
+    CatalogReader, MAX_SEARCH_RESULT_COUNT, SearchError, SearchPage, StoredEdit, matches_query,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -58,6 +60,11 @@ async fn search_videos(
     _: Readable,
 ) -> ApiResult<Json<SearchDocument>> {
     let limit = (query.limit.unwrap_or(DEFAULT_PAGE_LENGTH)).clamp(1, MAX_PAGE_LENGTH);
+    // The last page can be shorter, so that every `next_offset` is valid.
+    let limit = match MAX_SEARCH_RESULT_COUNT.saturating_sub(query.offset) {
+        0 => limit,
+        remaining_count => limit.min(remaining_count),
+    };
     let received_at = Instant::now();
     let permit = SEARCH_THREADS.acquire().await.map_err(Problem::internal)?;
     let page = state.read_blocking(move |reader| {

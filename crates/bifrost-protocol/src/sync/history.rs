@@ -56,6 +56,19 @@ struct HistoryLookup {
     finish: Callback<Result<HistoryPage, StoreError>>,
 }
 
+impl HistoryLookup {
+    /// Returns whether the source behind `link`, or else an archive peer, may add revoked versions.
+    fn includes_revoked(&self, context: &Context, link: Option<LinkId>) -> bool {
+        self.required_id.is_none()
+            && link.is_none_or(|link| {
+                context
+                    .links
+                    .get(&link)
+                    .is_some_and(|state| state.is_trusted)
+            })
+    }
+}
+
 impl Synchronizer {
     pub(crate) fn fetch_history(
         &mut self,
@@ -137,7 +150,12 @@ impl Synchronizer {
             }
             return (lookup.finish)(self, context, Ok(lookup.page.into_page()));
         }
-        let request = Box::new(lookup.page.make_request());
+        let make_request = |link: &LinkId| {
+            lookup
+                .page
+                .make_request(lookup.includes_revoked(context, Some(*link)))
+        };
+        let requests = Vec::from_iter(links.iter().map(make_request));
         lookup.asked_archives = links.is_empty().then(Vec::new);
         lookup.awaited_links.clone_from(&links);
         self.histories
@@ -147,11 +165,11 @@ impl Synchronizer {
         if links.is_empty() {
             self.contact_archives(context, &moderators);
         }
-        for link in links {
+        for (link, request) in links.into_iter().zip(requests) {
             self.send_sync_request(
                 context,
                 link,
-                Request::Versions(request.clone()),
+                Request::Versions(Box::new(request)),
                 move |this: &mut Self, context, response| match response {
                     Ok(payload) => {
                         this.handle_versions_response(context, number, Some(link), payload)
@@ -176,7 +194,11 @@ impl Synchronizer {
                 && !asked.contains(peer)
             {
                 asked.push(*peer);
-                let request = Box::new(lookup.page.make_request());
+                let request = Box::new(
+                    lookup
+                        .page
+                        .make_request(lookup.includes_revoked(context, None)),
+                );
                 messages.push(ArchiveMessage::VersionsRequest(*number, request));
             }
         }
@@ -211,7 +233,10 @@ impl Synchronizer {
             move |this: &mut Self, context, response| {
                 match (response, this.histories.0.get_mut(number), link) {
                     (Ok(response), Some(lookup), _) => {
-                        lookup.page.add_response(response, &context.roles);
+                        let includes_revoked = lookup.includes_revoked(context, link);
+                        lookup
+                            .page
+                            .add_response(response, &context.roles, includes_revoked);
                     }
                     (Err(violation), _, Some(link)) => {
                         context.push_event(PeerEvent::ViolationDetected(link, violation))

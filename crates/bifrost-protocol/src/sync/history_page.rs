@@ -91,6 +91,10 @@ fn is_match(query: &HistoryQuery, summary: &VersionSummary, roles: &RoleTable) -
     is_version && query.before.is_none_or(|before| summary.rank < before)
 }
 
+fn is_listed(validity: Validity, includes_revoked: bool) -> bool {
+    validity == Validity::Valid || includes_revoked && validity == Validity::Revoked
+}
+
 /// Like [`list_ranks`], without the versions that [`PageBuilder::add_response`] would drop. Those
 /// could fill the page, and hide the lower ones.
 fn list_served_ranks(
@@ -104,14 +108,18 @@ fn list_served_ranks(
         if is_match(query, &summary, roles) {
             let parent = summary.header.payload.parent;
             let (_, is_valid) = summaries.entry(summary.rank).or_insert((parent, false));
-            *is_valid |= roles.check_headers(summary.get_headers()) == Validity::Valid;
+            *is_valid |= is_listed(
+                roles.check_headers(summary.get_headers()),
+                request.includes_revoked,
+            );
         }
         match depth >= MAX_SERVED_DEPTH {
             true => ControlFlow::Break(()),
             false => ControlFlow::Continue(()),
         }
     })?;
-    let mut named_ids = BTreeSet::from_iter(request.known_ids.iter().copied());
+    let mut named_ids =
+        BTreeSet::from_iter((request.known_ids.iter().chain(&request.required_ids)).copied());
     let mut ranks = Vec::new();
     for (rank, (parent, is_valid)) in summaries.into_iter().rev() {
         if is_valid || named_ids.contains(&shorten_id(&rank.id)) {
@@ -183,7 +191,7 @@ impl PageBuilder {
         self.query
     }
 
-    pub fn make_request(&self) -> VersionsRequest {
+    pub fn make_request(&self, includes_revoked: bool) -> VersionsRequest {
         let limit = self.query.limit.min(MAX_REQUESTED_COUNT);
         let ranks = self.versions.keys().rev().take(limit);
         VersionsRequest {
@@ -191,22 +199,29 @@ impl PageBuilder {
                 limit,
                 ..self.query
             },
+            includes_revoked,
             known_ids: ranks.map(|rank| shorten_id(&rank.id)).collect(),
+            required_ids: (self.required_ids.iter().map(shorten_id))
+                .take(VersionsRequest::MAX_REQUIRED_COUNT)
+                .collect(),
         }
     }
 
     /// Anyone can sign an invalid edit, so one counts only as a required one or as the parent of
-    /// another version.
+    /// another version. A trusted source may also add revoked ones.
     pub fn add_response(
         &mut self,
         mut response: VersionsResponse<VerifiedEdit>,
         roles: &RoleTable,
+        includes_revoked: bool,
     ) {
         let parents = self.versions.values().filter_map(VerifiedEdit::parent);
         let mut named_ids: BTreeSet<_> = parents.chain(self.required_ids.clone()).collect();
         response.versions.sort_by_key(|edit| *edit.rank());
         for edit in response.versions.into_iter().rev() {
-            if named_ids.contains(&edit.id()) || roles.check_edit(&edit) == Validity::Valid {
+            if named_ids.contains(&edit.id())
+                || is_listed(roles.check_edit(&edit), includes_revoked)
+            {
                 named_ids.extend(edit.parent());
                 self.versions.entry(*edit.rank()).or_insert(edit);
             }

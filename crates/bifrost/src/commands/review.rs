@@ -9,7 +9,7 @@ use crate::output::{format_short_id, format_time, format_value, list_items};
 use crate::video_argument::parse_video_argument;
 
 /// The characters of a changed field that the list shows, and those of them before the change.
-const EXCERPT_LENGTH: usize = 160;
+const MIN_EXCERPT_LENGTH: usize = 160;
 const EXCERPT_CONTEXT_LENGTH: usize = 30;
 
 /// As a moderator, list the pending edits and proposals
@@ -59,7 +59,8 @@ struct Decision {
     reason: String,
 }
 
-/// Returns the fields that differ between two versions, each from just before its first change.
+/// Returns the fields that differ between two versions, each from just before its first change to
+/// just after its last.
 pub fn format_changes(old: &Value, new: &Value) -> String {
     let mut text = String::new();
     for name in ["title", "tags", "synopsis"]
@@ -73,11 +74,17 @@ pub fn format_changes(old: &Value, new: &Value) -> String {
             .take_while(|(left, right)| left == right)
             .count();
         let start = common_length.saturating_sub(EXCERPT_CONTEXT_LENGTH);
+        let common_suffix_length = (old_text.chars().rev().zip(new_text.chars().rev()))
+            .take_while(|(left, right)| left == right)
+            .count()
+            .min(old_text.chars().count().min(new_text.chars().count()) - common_length);
         for (sign, version, value) in [('-', old, old_text), ('+', new, new_text)] {
             if !version.is_null() && !value.is_empty() {
-                let excerpt: String = value.chars().skip(start).take(EXCERPT_LENGTH).collect();
+                let end = value.chars().count() - common_suffix_length + EXCERPT_CONTEXT_LENGTH;
+                let length = (end - start).max(MIN_EXCERPT_LENGTH);
+                let excerpt: String = value.chars().skip(start).take(length).collect();
                 let prefix = if start > 0 { "…" } else { "" };
-                let suffix = if value.chars().count() > start + EXCERPT_LENGTH {
+                let suffix = if value.chars().count() > start + length {
                     "…"
                 } else {
                     ""
@@ -160,4 +167,23 @@ pub fn format_decision(decision: &Value) -> String {
         format_value(&decision["decision"]),
         format_short_id(&decision["moderator"])
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    #[test]
+    fn excerpt_has_every_change() {
+        let middle = "The tide comes in. ".repeat(40);
+        let old = json!({ "synopsis": format!("Teh sea. {middle}The end.") });
+        let new = json!({ "synopsis": format!("The sea. {middle}Buy pills.") });
+        let text = super::format_changes(&old, &new);
+        assert!(
+            ["Teh sea", "The sea", "The end", "Buy pills"]
+                .iter()
+                .all(|part| text.contains(part)),
+            "{text}"
+        );
+    }
 }

@@ -201,3 +201,48 @@ fn moderators_form_without_a_real_change_publishes_no_fix() -> Result<()> {
         }],
     )
 }
+
+#[test]
+fn form_of_a_deleted_description_protects_only_if_that_is_checked() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.call_api(
+                MODERATOR,
+                "DELETE",
+                &format!("/v1{}", scenario.get_video_route(0)),
+                Some(json!({ "protect": false })),
+            )?;
+            open_form(scenario, MODERATOR)?.type_text("title", "Again")?;
+            scenario.browser.press_control("Publish")?;
+            assert_eq!(
+                scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Again")?["protected"],
+                false
+            );
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn form_of_an_accepted_edit_applies_the_protection() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            scenario.patch_video(AUTHOR, 0, json!({ "title": "Proposed" }))?;
+            let browser = scenario.show_route(MODERATOR, "/review")?;
+            browser.wait_for_text("Proposed")?;
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Open", "protect": false }))?;
+            browser.press_control("Resolve")?;
+            browser.type_text("protect", " ")?;
+            browser.press_control("Reapply")?;
+            assert_eq!(
+                scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Proposed")?["protected"],
+                true
+            );
+            Ok(())
+        }],
+    )
+}

@@ -99,3 +99,30 @@ fn stale_review_row_publishes_no_rejected_edit() -> Result<()> {
         }],
     )
 }
+
+#[test]
+fn rollback_preview_of_an_outdated_form_is_dropped() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let browser = scenario.show_route(MODERATOR, "/rollback?targets=allowance")?;
+            browser.run_script(
+    "const originalFetch = fetch;
+    window.fetch = async (path, options) => {
+        if (path.includes('/preview')) await new Promise((resolve) => (window.sendRequest = resolve));
+        return originalFetch(path, options);
+    };",
+)?;
+            browser.press_control("Preview")?;
+            browser.wait_for_text("Reading the targets")?;
+            browser.type_text("trust_timestamps", " ")?;
+            browser.run_script("sendRequest()")?;
+            retry_until_ok(|| {
+                browser
+                    .run_script("if (document.querySelector('form[aria-busy]')) throw new Error()")
+            })?;
+            assert!(!browser.wait_for_text("Preview")?.contains("would change"));
+            Ok(())
+        }],
+    )
+}

@@ -6,7 +6,7 @@ use bifrost_testbed::client::Method;
 use bifrost_trace::StopMode;
 use serde_json::Value;
 
-use super::moderation::{read_json, read_text};
+use super::moderation::{read_json, read_text, wait_until_value};
 use super::*;
 
 const HYBRID_TORRENT: &[u8] = b"d4:infod9:file treed1:xd0:d6:lengthi0eeee6:lengthi0e12:meta versioni2e4:name1:x12:piece lengthi16384e6:pieces0:ee";
@@ -131,9 +131,11 @@ async fn resumed_peer_sends_the_missed_winner_after_its_ready_event() -> Result<
     let status = put_title(&cluster, AUTHOR, 1, "Tide", TIMEOUT).await?;
     tokio::time::sleep(Duration::from_secs(8)).await;
     cluster.resume_peer(READER)?;
-    cluster
-        .wait_for_status(READER, |status| !status.is_ready())
-        .await?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        ensure!(!cluster.get_client(READER)?.get_status().await?.is_ready());
+        Ok(())
+    })
+    .await?;
     cluster.get_emulator().heal_partition();
     let mut text = String::new();
     while !text.contains(&status.edit_id) {
@@ -197,4 +199,62 @@ async fn interrupted_import_of_a_member_stops() -> Result<()> {
         Ok(())
     })
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn syncing_peer_finds_the_description_of_a_hybrid_torrent() -> Result<()> {
+    let cluster = launch_members().await?;
+    let [_, second_id] = identify_hybrid_torrent(&cluster).await?;
+    cluster.stop_peer(READER, StopMode::Term).await?;
+    read_text(&cluster, AUTHOR, &format!("edit {second_id} --title Tide"))?;
+    cluster
+        .get_emulator()
+        .set_partition(&[vec![READER], vec![0, 2, 3, 4, 5]], false);
+    let client = cluster.start_peer(READER).await?;
+    let read_video = poll_until(TIMEOUT, Duration::ZERO, || async {
+        let request = client.build_request(Method::GET, &format!("/v1/videos/{second_id}"));
+        let status = request.send().await?.status();
+        ensure!(status != 503);
+        Ok(status)
+    });
+    let heal_partition = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.get_emulator().heal_partition();
+    };
+    assert_eq!(tokio::join!(read_video, heal_partition).0?, 200);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_import_keeps_a_merged_correction() -> Result<()> {
+    let (cluster, video) = (launch_members().await?, make_video_id(1));
+    let import_row = |peer: usize, cells: &str| {
+        let path = cluster.get_work_directory().join("row.csv");
+        std::fs::write(&path, format!("video_id,title,synopsis\n{video},{cells}\n"))?;
+        read_json(&cluster, peer, &format!("import {}", path.display()))
+    };
+    import_row(0, "Tdie,Nihgt")?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    cluster
+        .get_emulator()
+        .set_partition(&[vec![READER], vec![0, 2, 3, 4, 5]], false);
+    let corrections = [(READER, "Tide,Nihgt"), (AUTHOR, "Tdie,Night")];
+    for (peer, cells) in corrections {
+        import_row(peer, cells)?;
+    }
+    cluster.get_emulator().heal_partition();
+    for (pointer, text) in [("/title", "Tide"), ("/synopsis", "Night")] {
+        wait_until_value(
+            &cluster,
+            [READER, AUTHOR],
+            &format!("show {video}"),
+            pointer,
+            text.into(),
+        )
+        .await?;
+    }
+    for (peer, cells) in corrections {
+        assert_eq!(import_row(peer, cells)?["skipped_count"], 1);
+    }
+    Ok(())
 }

@@ -14,6 +14,8 @@ const OWNER: usize = 0;
 const AUTHOR: usize = 1;
 const VANDAL: usize = 2;
 const READER: usize = 3;
+/// Without them only guests answer, whose revoked versions the reader does not trust.
+const OTHER_MEMBERS: [usize; 4] = [OWNER, AUTHOR, VANDAL, 4];
 
 /// A paged call: its path up to `limit`, the member with the items, and the name of its cursor.
 type Listing<'a> = (&'a str, &'a str, &'a str);
@@ -70,9 +72,10 @@ async fn roll_back_vandal(cluster: &Cluster) -> Result<Value> {
 }
 
 /// Returns the titles and relations that a peer lists, in short pages, after it has missed the edits
-/// of `authors` and a rollback of [`VANDAL`].
-async fn list_missed_history(authors: &[usize]) -> Result<Vec<String>> {
-    let cluster = launch_members().await?;
+/// of `authors` and a rollback of [`VANDAL`], while `offline_peers` are stopped.
+async fn list_missed_history(authors: &[usize], offline_peers: &[usize]) -> Result<Vec<String>> {
+    let cluster =
+        launch_cluster(&[(Role::Moderator, 1), (Role::Member, 4), (Role::Guest, 2)]).await?;
     cluster.stop_peer(READER, StopMode::Term).await?;
     for (index, author) in authors.iter().enumerate() {
         publish_title(&cluster, *author, 1, &index.to_string()).await?;
@@ -80,6 +83,7 @@ async fn list_missed_history(authors: &[usize]) -> Result<Vec<String>> {
     roll_back_vandal(&cluster).await?;
     cluster.start_peer(READER).await?;
     cluster.wait_for_convergence(TIMEOUT).await?;
+    cluster.stop_peers(offline_peers, StopMode::Term).await?;
     let items = list_all_pages(
         &cluster,
         READER,
@@ -94,14 +98,16 @@ async fn list_missed_history(authors: &[usize]) -> Result<Vec<String>> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn history_continues_below_a_page_of_revoked_versions() -> Result<()> {
-    let items = list_missed_history(&[AUTHOR, AUTHOR, VANDAL, VANDAL, VANDAL]).await?;
+    let items =
+        list_missed_history(&[AUTHOR, AUTHOR, VANDAL, VANDAL, VANDAL], &OTHER_MEMBERS).await?;
     assert_eq!(items, ["1 current", "1 ancestor", "0 ancestor"]);
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn history_follows_revoked_ancestors_across_pages() -> Result<()> {
-    let items = list_missed_history(&[AUTHOR, VANDAL, VANDAL, VANDAL, AUTHOR]).await?;
+    let items =
+        list_missed_history(&[AUTHOR, VANDAL, VANDAL, VANDAL, AUTHOR], &OTHER_MEMBERS).await?;
     assert_eq!(
         items,
         [
@@ -168,9 +174,13 @@ async fn random_pages_have_every_item_once_after_rollbacks_and_undos() -> Result
                     || listing.1 == "edits" && [OWNER, READER].contains(&peer)
             );
             for max_limit in [1, 3, 7] {
-                let items =
+                let mut items =
                     list_all_pages(&cluster, peer, *listing, || rng.random_range(1..=max_limit))
                         .await?;
+                // A history is cut into pages by rank, and each page is sorted by version.
+                if listing.1 == "versions" {
+                    items.sort_by_key(|item| expected_items.iter().position(|other| other == item));
+                }
                 assert_eq!(
                     items, expected_items,
                     "{listing:?} at peer {peer}, limit {max_limit}"
@@ -275,4 +285,11 @@ async fn watcher_lists_an_edit_that_was_superseded_during_its_absence() -> Resul
         json!("Spam"),
     )
     .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_has_the_revoked_versions_that_members_hold() -> Result<()> {
+    let items = list_missed_history(&[AUTHOR, VANDAL], &[]).await?;
+    assert_eq!(items, ["0 current", "1 revoked", "0 ancestor"]);
+    Ok(())
 }

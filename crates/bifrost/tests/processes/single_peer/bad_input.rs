@@ -136,7 +136,7 @@ fn busy_port_or_directory_is_named_and_loses_nothing() {
     peer.assert_command_fails(&["run", "--listen", &udp_address], 1, &udp_address);
     let run_with_api = |address| ["run", "--listen", "127.0.0.1:0", "--api", address];
     peer.assert_command_fails(&run_with_api(&tcp_address), 1, &tcp_address);
-    peer.assert_command_fails(&run_with_api("0.0.0.0:0"), 1, "not a loopback address");
+    peer.assert_command_fails(&run_with_api("0.0.0.0:0"), 2, "not a loopback address");
     peer.assert_command_fails(&["status"], 3, "no peer is running");
     peer.start();
     assert_eq!(peer.get_digest(), digest);

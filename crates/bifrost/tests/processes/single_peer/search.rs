@@ -178,3 +178,31 @@ fn invalid_search_is_refused() {
             .assert_problem(400, expected_text);
     }
 }
+
+#[test]
+fn pages_list_each_match_once_although_the_ranking_changes() {
+    let peer = TestPeer::start_founder();
+    let rows = String::from_iter((1..=999).map(|number| format!("{number:040},Tide pools\n")));
+    peer.send(
+        "POST",
+        "/v1/import?format=csv",
+        format!("video_id,title\n{rows}").as_bytes(),
+    );
+    let (mut video_ids, mut offset) = (std::collections::BTreeSet::new(), json!(0));
+    while !offset.is_null() {
+        let page = peer.run_json(&[
+            "search",
+            "tide",
+            "--limit",
+            "90",
+            "--offset",
+            &offset.to_string(),
+        ]);
+        for result in page["results"].as_array().unwrap() {
+            assert!(video_ids.insert(result["video_id"].to_string()), "{result}");
+        }
+        peer.send_json("PUT", VIDEO_PATH, json!({ "title": "Tide" }));
+        offset = page["next_offset"].clone();
+    }
+    assert_eq!(video_ids.len(), 1000);
+}

@@ -131,3 +131,37 @@ fn import_continues_after_an_oversized_row() {
         );
     }
 }
+
+#[test]
+fn second_csv_header_applies_to_the_rows_below_it() {
+    let peer = TestPeer::start_founder();
+    let file = format!(
+        "video_id,title,synopsis\n{:040},Harbor,By day\nvideo_id,synopsis,title\n{VIDEO_ID},At night,Tide\n",
+        1
+    );
+    assert_eq!(
+        peer.send("POST", "/v1/import?format=csv", file.as_bytes())
+            .status,
+        200
+    );
+    assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
+}
+
+#[test]
+fn export_replaces_the_target_of_a_symbolic_link() {
+    let peer = TestPeer::start_founder();
+    std::fs::write(peer.get_path("target"), "old").unwrap();
+    std::os::unix::fs::symlink("target", peer.get_path("link")).unwrap();
+    assert!(
+        peer.run_command(&["export", "link", "--force"])
+            .status
+            .success()
+    );
+    assert_eq!(std::fs::read(peer.get_path("target")).unwrap(), b"");
+}
+
+#[test]
+fn time_of_day_is_no_duration() {
+    let arguments = ["rollback", "allowance", "--since", "08:30:00"];
+    TestPeer::start_founder().assert_command_fails(&arguments, 2, "expected a duration");
+}

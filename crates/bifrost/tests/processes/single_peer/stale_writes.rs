@@ -81,3 +81,12 @@ fn repeated_revert_does_not_undo_the_first() {
     peer.assert_command_fails(&["revert", VIDEO_ID, "--timeout", "0"], 5, "own revert");
     assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
 }
+
+#[test]
+fn write_with_an_unknown_query_parameter_is_refused() {
+    let peer = TestPeer::start_founder();
+    peer.run_edit(&["edit", VIDEO_ID, "--title", "Tide"]);
+    let reply = peer.send("DELETE", &format!("{VIDEO_PATH}&parent={:064}", 1), b"");
+    reply.assert_problem(400, "unknown query parameter \"parent\"");
+    assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
+}

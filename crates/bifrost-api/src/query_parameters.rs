@@ -1,0 +1,30 @@
+//! Refuses a write with an unknown query parameter, which may be meant as a precondition or a dry run.
+
+use axum::extract::Request;
+
+use crate::problem::{ApiResult, Problem};
+
+/// The parameters that any call besides `GET` takes.
+const KNOWN_NAMES: [&str; 10] = [
+    "dry-run",
+    "dry_run",
+    "dryRun",
+    "dryrun",
+    "format",
+    "limit",
+    "literal_quotes",
+    "local",
+    "overwrite",
+    "timeout_ms",
+];
+
+pub(crate) async fn check_query_parameters(request: Request) -> ApiResult<Request> {
+    let query = (request.uri().query()).filter(|_| !request.method().is_safe());
+    let mut parameters = form_urlencoded::parse(query.unwrap_or_default().as_bytes());
+    match parameters.find(|(name, _)| !KNOWN_NAMES.contains(&&**name)) {
+        Some((name, _)) => Err(Problem::bad_request(format!(
+            "unknown query parameter {name:?}"
+        ))),
+        None => Ok(request),
+    }
+}
