@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bifrost_record::{
     AuthorityRecord, CarriedHeader, Charter, CommunityId, EditHeader, EditHeaders, EditId,
-    Endorsement, EndorsementKind, PartKind, PeerId, Rank, RoleTable, Signed, Verified,
+    Endorsement, EndorsementKind, IdPrefix128, PartKind, PeerId, Rank, RoleTable, Signed, Verified,
     VerifiedEdit, VideoKey, decode,
 };
 use serde::{Deserialize, Serialize};
@@ -194,9 +194,24 @@ pub trait StoreReader: Send + Sync {
     }
 
     /// Lists a bounded number of the winners that a read found corrupt, and that have not been
-    /// written again since.
+    /// written again since. Some may be readable by now.
     fn list_corrupt_winners(&self) -> Vec<VideoKey> {
         Vec::new()
+    }
+
+    /// Returns whether the video with this key is known to have no staged winner or absence.
+    fn is_winner_durable(&self, _key: VideoKey) -> bool {
+        false
+    }
+
+    /// Lists up to `limit` of the retained edits that are known to be corrupt, in cyclic order from `first_id`.
+    fn list_corrupt_edits(&self, _first_id: IdPrefix128, _limit: usize) -> Vec<IdPrefix128> {
+        Vec::new()
+    }
+
+    /// Returns a durable, readable edit whose id starts with `prefix`.
+    fn find_edit(&self, _prefix: IdPrefix128) -> Option<VerifiedEdit> {
+        None
     }
 
     /// Returns the tables in which reads have found a further corrupt value since the last call.

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use bifrost_protocol::store::StoreError;
+use bifrost_protocol::store::{Store, StoreError, Write};
 use bifrost_protocol::{Input, Peer, PeerSetup, WIRE_FORMAT_VERSION};
 use bifrost_store::{StoreHandle, StoreOptions};
 use bifrost_transport::Transport;
@@ -108,6 +108,8 @@ impl Node {
             .map_err(NodeError::OpenStore)?;
 
         let commit_trigger = store.store.defer_commits();
+        // The history budget applies from the start. An archive overrides this within the same group.
+        store.store.write(Write::SetArchive(false));
         config.protocol.sync.disk_marker = bifrost_store::read_disk_marker(&store_directory);
 
         let address = config.listen_address;

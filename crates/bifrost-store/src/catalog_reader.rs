@@ -230,7 +230,7 @@ impl CatalogReader {
     /// Returns the counters and gauges.
     pub fn get_metrics(&self) -> StoreMetrics {
         let index_bytes = self.shared.database.get_index().get_disk_bytes();
-        let corrupt_winner_count = self.shared.database.corrupt_winners.lock().len() as u64;
+        let corrupt_winner_count = self.shared.database.corrupt_winners.keys.lock().len() as u64;
         let state = self.shared.state.lock();
         StoreMetrics {
             staged_bytes: state.staged_bytes as u64,

@@ -7,14 +7,16 @@ use bifrost_record::{CommunityId, VideoKey};
 
 use crate::codec::Effort;
 use crate::database::Database;
+use crate::disk_marker::record_discarded_frames;
 use crate::engine::{Batch, Engine};
+use crate::error::convert_io_error;
 use crate::frame::{CompressedEdit, Frame, IdPrefix128, WinnerEntry, shorten_id};
 use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
 use crate::pack::{PACKS_PER_COMMIT, Pack, pack_history};
 use crate::principals::{list_copy_keys, list_pack_keys};
 use crate::staging::{Shared, list_ids};
-use crate::totals::SegmentUsage;
+use crate::totals::{RETAINED_EPOCH, SegmentUsage};
 use crate::transaction::Transaction;
 use crate::{StoreOptions, StoredEdit};
 
@@ -64,12 +66,9 @@ pub(crate) fn select_victim(engine: &Engine, options: &StoreOptions) -> Option<V
         };
         free_bytes as f64 / usage.total_bytes.max(1) as f64
     };
-    let (segment, free_ratio) = (engine
-        .totals
-        .segments
-        .range(..engine.totals.log_end.segment))
-    .map(|(segment, usage)| (*segment, compute_free_ratio(usage)))
-    .max_by(|left, right| left.1.total_cmp(&right.1))?;
+    let (segment, free_ratio) = (engine.totals.segments.range(..engine.appender.end.segment))
+        .map(|(segment, usage)| (*segment, compute_free_ratio(usage)))
+        .max_by(|left, right| left.1.total_cmp(&right.1))?;
     let min_free_ratio = match (evicts_history, is_archive) {
         (true, _) => 0.0,
         (false, true) => ARCHIVE_MIN_FREE_RATIO,
@@ -104,7 +103,10 @@ impl Cleaner {
                     frames.push((location, *frame));
                 }
                 // Index entries that refer to these bytes keep reporting corruption.
-                Some(Scanned::Invalid(_)) => {}
+                Some(Scanned::Invalid(_)) => {
+                    record_discarded_frames(&shared.database.log.directory)
+                        .map_err(convert_io_error)?
+                }
                 None => is_finished = true,
             }
         }
@@ -269,6 +271,23 @@ fn apply_decision(
             for key in list_pack_keys(&pack, &versions) {
                 batch.transaction.delete_entry(key);
             }
+            // As frames of their own, the retained versions could be many times as large as the pack.
+            let mut retained = Vec::new();
+            for stored in &versions {
+                let id = shorten_id(&stored.edit.id());
+                if batch.transaction.get_entry(Key::Edit(id))? == Some(location)
+                    && is_pinned(batch, id)?
+                {
+                    retained.push(stored.clone());
+                }
+            }
+            if retained.len() > 1 {
+                batch.append_frame(&mut Frame::Pack {
+                    pack: Pack::new(pack.key, &retained),
+                    epoch: Some(RETAINED_EPOCH),
+                    previous: Vec::new(),
+                })?;
+            }
             for StoredEdit { edit, .. } in &versions {
                 let ids = list_ids(edit).map(|id| shorten_id(&id));
                 release_ids(batch, pack.key, ids, location, || {
@@ -279,6 +298,10 @@ fn apply_decision(
         Decision::Discard => {}
     }
     Ok(())
+}
+
+fn is_pinned(batch: &Batch, id: IdPrefix128) -> Result<bool, StoreError> {
+    Ok((batch.transaction.get_entry::<Location>(Key::Retained(id))?).is_some())
 }
 
 /// Removes the references from `ids`, an edit's id and then its restoration's, to the evicted copy at
@@ -298,8 +321,9 @@ fn release_ids(
         if batch.transaction.get_entry(Key::Edit(id))? != Some(location) {
             continue;
         }
-        let is_pinned = (batch.transaction.get_entry::<Location>(Key::Retained(id))?).is_some();
-        if is_pinned && let Some(pack_edit) = pack_edit.take() {
+        if is_pinned(batch, id)?
+            && let Some(pack_edit) = pack_edit.take()
+        {
             batch.append_frame(&mut Frame::Retained {
                 edit: pack_edit(),
                 previous: None,

@@ -12,15 +12,14 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::StoredEdit;
 use crate::codec::BodyCodec;
-use crate::frame::{Frame, WinnerEntry, shorten_id};
+use crate::corrupt_winners::CorruptWinners;
+use crate::frame::{Frame, IdPrefix128, WinnerEntry, shorten_id};
 use crate::index::{ChangeEntry, Index, Key, get_key_suffix};
 use crate::log::{Location, Log};
 use crate::pack_cache::PackCache;
 use crate::read_filter::ReadFilter;
 use crate::staging::MetadataKey;
 
-/// Limit on the corrupt winners that await repair. Later reads find the others again.
-const MAX_CORRUPT_WINNER_COUNT: usize = 1024;
 /// Limit on the concurrent index reads of a prefetch. An SSD needs about this many for its rate.
 const PREFETCH_THREAD_COUNT: usize = 16;
 /// A prefetch that has waited this long for the disk repays the cost of starting threads.
@@ -35,7 +34,9 @@ pub(crate) struct Database {
     pub log: Log,
     pub codec: BodyCodec,
     index: RwLock<Arc<Index>>,
-    pub corrupt_winners: Mutex<BTreeSet<VideoKey>>,
+    pub corrupt_winners: CorruptWinners,
+    /// The retained edits that were found corrupt.
+    pub corrupt_edits: Mutex<BTreeSet<IdPrefix128>>,
     /// The metadata keys whose values were found corrupt, each with whether that has been reported.
     pub corrupt_metadata: Mutex<BTreeMap<MetadataKey, bool>>,
     pub read_filter: ReadFilter,
@@ -48,10 +49,11 @@ impl Database {
     pub fn new(community: CommunityId, log: Log, index: Index) -> Self {
         Self {
             community,
+            corrupt_winners: CorruptWinners::load(&log.directory),
             log,
             codec: BodyCodec::default(),
             index: RwLock::new(Arc::new(index)),
-            corrupt_winners: Mutex::default(),
+            corrupt_edits: Mutex::default(),
             corrupt_metadata: Mutex::default(),
             read_filter: ReadFilter::default(),
             pack_cache: PackCache::default(),
@@ -77,11 +79,10 @@ impl Database {
             Some(winner) if winner.edit.key() != key => Err(report_wrong_frame()),
             winner => Ok(winner),
         });
-        if let Err(error @ StoreError::Corrupt(_)) = &winner {
-            let mut corrupt_winners = self.corrupt_winners.lock();
-            if corrupt_winners.len() < MAX_CORRUPT_WINNER_COUNT && corrupt_winners.insert(key) {
-                tracing::warn!(%error, "a stored description is corrupt; fetching it again");
-            }
+        if let Err(error @ StoreError::Corrupt(_)) = &winner
+            && self.corrupt_winners.keys.lock().insert(key)
+        {
+            tracing::warn!(%error, "a stored description is corrupt; fetching it again");
         }
         winner
     }
@@ -118,10 +119,40 @@ impl Database {
                 .rev()
                 .find_map(|stored| stored.edit.select_version(id)))
         };
-        match read_copy(Key::Edit(shorten_id(id))) {
+        let version = match read_copy(Key::Edit(shorten_id(id))) {
             Ok(Some(edit)) => Ok(Some(edit)),
-            other => read_copy(Key::Retained(shorten_id(id)))?.map_or(other, |edit| Ok(Some(edit))),
+            other => read_copy(Key::Retained(shorten_id(id)))
+                .and_then(|edit| edit.map_or(other, |edit| Ok(Some(edit)))),
+        };
+        if version.is_err() {
+            self.check_retained_edit(shorten_id(id));
         }
+        version
+    }
+
+    /// Returns the edit whose id starts with `prefix`.
+    pub fn find_edit(&self, prefix: IdPrefix128) -> Option<VerifiedEdit> {
+        let keys = [Key::Edit(prefix), Key::Retained(prefix)].into_iter();
+        let mut copies = keys.flat_map(|key| self.read_edits(key).unwrap_or_default());
+        let edit = copies
+            .find(|stored| shorten_id(&stored.edit.id()) == prefix)?
+            .edit;
+        edit.select_version(&edit.id())
+    }
+
+    /// Returns when the winner `edit` first arrived, if writing it is the repair of a corrupt one.
+    pub fn find_repaired_arrival(&self, edit: &VerifiedEdit) -> Option<u64> {
+        self.corrupt_winners.keys.lock().get(&edit.key())?;
+        let entry = (self.get_winner_entry(edit.key()).ok()?).filter(|entry| {
+            entry.get_short_id() == Some(WinnerSummary::from_edit(edit).short_id)
+        })?;
+        if let Ok(Frame::Winner { stored_at_ms, .. }) = self.log.read_frame(entry.location) {
+            return Some(stored_at_ms);
+        }
+        let change = self
+            .get_index()
+            .get_entry::<ChangeEntry>(Key::Change(entry.position));
+        Some(change.ok()??.stored_at_seconds * 1000)
     }
 
     pub fn list_winners(
@@ -271,13 +302,21 @@ impl Database {
                 return Ok(None);
             };
             match failure {
-                Some((failed_location, error)) if failed_location == location => return Err(error),
+                Some((failed_location, error)) if failed_location == location => {
+                    return self.is_absence_key(key).then_some(None).ok_or(error);
+                }
                 _ => match self.log.read_frame(location) {
                     Ok(frame) => return Ok(Some(frame)),
                     Err(error) => failure = Some((location, error)),
                 },
             }
         }
+    }
+
+    /// The index has all that readers need of an absence, so its frame may be corrupt.
+    fn is_absence_key(&self, key: Key) -> bool {
+        let Key::Winner(key) = key else { return false };
+        matches!(self.get_winner_entry(key), Ok(Some(entry)) if entry.get_short_id().is_none())
     }
 }
 

@@ -21,6 +21,8 @@ use crate::directory::{
 const UPGRADE_FILE_NAME: &str = "upgrade";
 /// Holds a random number that is replaced whenever a rebuild of the index finds frames missing.
 const LOSS_FILE_NAME: &str = "loss";
+/// Exists once the cleaner has discarded corrupt frames, of which only the index then knows.
+const DISCARD_FILE_NAME: &str = "discarded";
 const MARKER_FILE_NAME: &str = "marker";
 const SENTINEL_PREFIX: &str = "sentinel-";
 
@@ -44,6 +46,17 @@ pub fn read_disk_marker(directory: &Path) -> Option<u64> {
 /// Changes the disk marker, because the store may no longer know a version that it has shown.
 pub(crate) fn record_data_loss(directory: &Path) -> io::Result<()> {
     write_copies(directory, LOSS_FILE_NAME, &rand::random::<u64>())
+}
+
+/// Records that the log is about to lose corrupt frames without a trace.
+pub(crate) fn record_discarded_frames(directory: &Path) -> io::Result<()> {
+    File::create(directory.join(DISCARD_FILE_NAME))?;
+    sync_directory(directory)
+}
+
+/// Returns whether [`record_discarded_frames`] was ever called.
+pub(crate) fn has_discarded_frames(directory: &Path) -> bool {
+    directory.join(DISCARD_FILE_NAME).exists()
 }
 
 /// Makes every existing backup of `directory` detectable. The disk marker stays the same, also after

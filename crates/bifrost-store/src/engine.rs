@@ -91,6 +91,15 @@ impl Engine {
         options.history_budget_bytes.min(self.max_history_bytes)
     }
 
+    /// Lets the cleaner evict recent history if that alone exceeds the budget, which was then lowered.
+    pub fn expire_excess_history(&mut self, options: &StoreOptions) {
+        while self.is_history_limited == Some(true)
+            && self.totals.sum_recent_bytes() > self.get_history_budget(options)
+        {
+            self.totals.start_epoch();
+        }
+    }
+
     /// Makes the frames that `fill_batch` adds durable, and only then visible in the index. After
     /// an error, readers see no change.
     pub fn commit_batch(
@@ -108,6 +117,8 @@ impl Engine {
             address: self.appender.prepare_append().map_err(convert_io_error)?,
             bytes: Vec::new(),
         };
+        // Even without a frame, a new segment lets the checkpoint delete the previous one.
+        batch.transaction.totals.log_end = batch.address;
         fill_batch(&mut batch)?;
         if !batch.bytes.is_empty() {
             std::thread::scope(|scope| {

@@ -13,6 +13,7 @@ use crate::engine::Checkpoint;
 use crate::error::convert_io_error;
 use crate::index::Index;
 use crate::recovery::Recovery;
+use crate::scrub::Scrub;
 use crate::staging::Shared;
 
 /// The delay after a failure, and the interval of the check for corruption that a reader found.
@@ -50,8 +51,12 @@ pub(crate) fn run_maintenance(shared: &Shared) {
         };
         let mut has_failed = false;
         let mut disk_limit = DiskLimit::default();
+        let mut scrub = Scrub::new();
         while !shared.state.lock().is_closing {
             disk_limit.update_history_budget(shared);
+            scrub.run_step(&shared.database);
+            // After a failure, the next iteration tries again.
+            let _ = shared.database.corrupt_winners.save_keys();
             let result = maintenance.run_step();
             if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "store maintenance failed; retrying");
@@ -70,6 +75,7 @@ pub(crate) fn run_maintenance(shared: &Shared) {
             }
             state.needs_maintenance = false;
         }
+        let _ = shared.database.corrupt_winners.save_keys();
         if maintenance.needs_checkpoint || shared.engine.lock().replay_bytes > 0 {
             // After a failure, the next start replays the log instead.
             let _ = maintenance.write_checkpoint();
@@ -87,7 +93,8 @@ impl Maintenance<'_, '_> {
             return Ok(true);
         }
         self.start_compaction();
-        let engine = shared.engine.lock();
+        let mut engine = shared.engine.lock();
+        engine.expire_excess_history(&shared.options);
         self.needs_checkpoint |= engine.count_checkpoint_intervals(&shared.database) > 0;
         let victim = select_victim(&engine, &shared.options);
         let video_count = engine.totals.video_count;

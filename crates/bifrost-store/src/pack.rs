@@ -58,7 +58,7 @@ struct PackedHeaders {
 
 impl Pack {
     /// Packs `versions`, which belong to `key` and are in the order of their positions.
-    fn new(key: VideoKey, versions: &[StoredEdit]) -> Self {
+    pub fn new(key: VideoKey, versions: &[StoredEdit]) -> Self {
         let (mut previous_id, mut position) = (None, 0);
         let pack_headers = |stored: &StoredEdit| {
             let edit = &stored.edit;

@@ -11,7 +11,7 @@ use crate::StoreOptions;
 use crate::appender::Appender;
 use crate::database::Database;
 use crate::directory::Format;
-use crate::disk_marker::record_data_loss;
+use crate::disk_marker::{has_discarded_frames, record_data_loss};
 use crate::engine::{Checkpoint, Engine};
 use crate::error::convert_io_error;
 use crate::frame::{Frame, WinnerEntry};
@@ -149,7 +149,7 @@ impl Recovery<'_> {
         if let Some(previous) = previous {
             self.keep_lost_winners(previous, &index, &mut checkpoint)?;
         }
-        if self.has_lost_frames.get() {
+        if self.has_lost_frames.get() || has_discarded_frames(&self.log.directory) {
             record_data_loss(&self.log.directory).map_err(convert_io_error)?;
         }
         index.seal_checkpoint(checkpoint.totals.log_end);

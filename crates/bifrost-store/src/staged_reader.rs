@@ -11,7 +11,7 @@ use bifrost_catalog::store::{
     CatalogChecksum, Change, Fingerprint, MetadataEntry, Principal, StoreError, StoreReader, Table,
     VersionKind, VersionSummary, WinnerSummary, WinnerVersion, Write, list_dated_principals,
 };
-use bifrost_record::{EditId, VerifiedEdit, VideoKey};
+use bifrost_record::{EditId, IdPrefix128, VerifiedEdit, VideoKey};
 
 use crate::database::is_absence;
 use crate::principals;
@@ -102,15 +102,36 @@ impl StoreReader for Shared {
     }
 
     fn list_corrupt_winners(&self) -> Vec<VideoKey> {
-        let mut keys = Vec::from_iter(self.database.corrupt_winners.lock().iter().copied());
+        let mut keys = self.database.corrupt_winners.list_keys();
         keys.retain(|key| {
-            let is_corrupt = matches!(self.get_winner(*key), Err(StoreError::Corrupt(_)));
-            if !is_corrupt {
-                self.database.corrupt_winners.lock().remove(key);
+            // A corrupt index also fails the reads of videos without a winner.
+            let is_absent = self.get_winner_short_id(*key) == Ok(None);
+            if is_absent {
+                self.database.corrupt_winners.keys.lock().remove(key);
             }
-            is_corrupt
+            !is_absent && self.is_winner_durable(*key)
         });
         keys
+    }
+
+    fn is_winner_durable(&self, key: VideoKey) -> bool {
+        !self.state.lock().winners.contains_key(&key)
+    }
+
+    fn list_corrupt_edits(&self, first_id: IdPrefix128, limit: usize) -> Vec<IdPrefix128> {
+        let ids = {
+            let ids = self.database.corrupt_edits.lock();
+            let rotated_ids = ids.range(first_id.0..).chain(ids.range(..first_id.0));
+            Vec::from_iter(rotated_ids.take(limit).copied())
+        };
+        (ids.into_iter()
+            .filter(|id| self.database.check_retained_edit(*id)))
+        .map(IdPrefix128)
+        .collect()
+    }
+
+    fn find_edit(&self, prefix: IdPrefix128) -> Option<VerifiedEdit> {
+        self.database.find_edit(prefix.0)
     }
 
     fn take_corrupt_tables(&self) -> Vec<Table> {

@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub write_finished: Condvar,
     pub maintenance_requested: Condvar,
     pub search: Search,
+    /// The disk marker when the store was opened.
+    pub disk_marker: u64,
 }
 
 #[derive(Clone)]
@@ -124,6 +126,7 @@ impl Shared {
         };
         state.update_totals(&engine, &options);
         Self {
+            disk_marker: crate::read_disk_marker(&database.log.directory).unwrap_or(0),
             database,
             options,
             engine: Mutex::new(engine),

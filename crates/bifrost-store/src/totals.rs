@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::{Address, Location};
 
+/// The epoch of a pack whose versions are all retained. It does not count as history, and never expires.
+pub(crate) const RETAINED_EPOCH: u64 = u64::MAX;
+
 /// Everything that each commit updates, except the fingerprints.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -102,7 +105,8 @@ impl Totals {
 
     fn get_history_bytes(&mut self, location: Location, epoch: u64) -> Option<&mut u64> {
         let is_recent = self.is_recent(epoch);
-        let usage = self.segments.get_mut(&location.address.segment)?;
+        let usage = (self.segments.get_mut(&location.address.segment))
+            .filter(|_| epoch != RETAINED_EPOCH)?;
         Some(match is_recent {
             true => &mut usage.recent_history_bytes[epoch as usize % 2],
             false => &mut usage.old_history_bytes,
@@ -112,19 +116,29 @@ impl Totals {
     /// Returns the epoch of a version of `length` bytes that is superseded now.
     pub fn assign_epoch(&mut self, length: u64, max_epoch_bytes: u64) -> u64 {
         if self.epoch_bytes >= max_epoch_bytes {
-            self.epoch += 1;
-            self.epoch_bytes = 0;
-            for usage in self.segments.values_mut() {
-                let expired_bytes = &mut usage.recent_history_bytes[self.epoch as usize % 2];
-                usage.old_history_bytes += std::mem::take(expired_bytes);
-            }
+            self.start_epoch();
         }
         self.epoch_bytes += length;
         self.epoch
     }
 
+    pub fn start_epoch(&mut self) {
+        self.epoch += 1;
+        self.epoch_bytes = 0;
+        for usage in self.segments.values_mut() {
+            let expired_bytes = &mut usage.recent_history_bytes[self.epoch as usize % 2];
+            usage.old_history_bytes += std::mem::take(expired_bytes);
+        }
+    }
+
     pub fn is_recent(&self, epoch: u64) -> bool {
-        epoch + 1 >= self.epoch
+        epoch.saturating_add(1) >= self.epoch
+    }
+
+    pub fn sum_recent_bytes(&self) -> u64 {
+        (self.segments.values())
+            .flat_map(|usage| usage.recent_history_bytes)
+            .sum()
     }
 
     /// Returns the bytes that count against the history budget.

@@ -255,7 +255,16 @@ impl<'a> Transaction<'a> {
         self.put_entry(Key::Winner(key), &entry);
         // A relocation keeps the position.
         if previous.is_none_or(|previous| previous.position != entry.position) {
-            let stored_at_seconds = stored_at_ms / 1000;
+            let mut stored_at_seconds = stored_at_ms / 1000;
+            // A repaired winner keeps its time of arrival, but the times of the changes must ascend.
+            if previous.is_some()
+                && previous_short_id == short_id
+                && entry.position > self.totals.last_winner_position
+                && let Ok(Some(last_change)) =
+                    self.get_entry::<ChangeEntry>(Key::Change(self.totals.last_winner_position))
+            {
+                stored_at_seconds = stored_at_seconds.max(last_change.stored_at_seconds);
+            }
             let change = ChangeEntry {
                 key,
                 id: entry.version.get_version_id().unwrap_or_default(),

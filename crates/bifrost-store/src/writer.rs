@@ -336,7 +336,8 @@ fn commit_frames(
 ) -> Result<(), StoreError> {
     let mut engine = lock_engine(shared)?;
     let replacements = engine.commit_batch(&shared.database, &shared.options, |batch| {
-        let needs_group_frames = writes.iter().any(|staged| !staged.is_group_end);
+        let needs_group_frames = writes.iter().any(|staged| !staged.is_group_end)
+            && (writes.iter()).any(|staged| !matches!(staged.write, Write::SetArchive(_)));
         if needs_group_frames {
             batch.append_frame(&mut Frame::GroupStart)?;
         }
@@ -348,6 +349,9 @@ fn commit_frames(
         }
         Ok(())
     })?;
+    for replacement in &replacements {
+        (shared.database.corrupt_winners.keys.lock()).remove(&replacement.key);
+    }
     for staged in writes {
         match staged.write {
             Write::SetArchive(is_archive) => engine.is_history_limited = Some(!is_archive),
@@ -426,6 +430,13 @@ fn append_write(
         write => {
             if frame.is_none() {
                 *frame = Frame::from_write(write, staged.position, &database.codec, Effort::Normal);
+            }
+            if let (Write::Winner { edit, .. }, Some(Frame::Winner { stored_at_ms, .. })) =
+                (write, frame.as_mut())
+            {
+                *stored_at_ms = database
+                    .find_repaired_arrival(edit)
+                    .unwrap_or(*stored_at_ms);
             }
             (frame.as_mut()).map_or(Ok(()), |frame| batch.append_frame(frame))
         }

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use bifrost_record::VerifiedEdit;
+use bifrost_catalog::remaining::is_revoked;
+use bifrost_record::{RoleChange, VerifiedEdit};
 use rand::seq::SliceRandom;
 
 use crate::catalog::Replacement;
@@ -27,8 +28,25 @@ impl Context {
         let mut keys = self.reader.list_corrupt_winners();
         // Only the first keys get a lookup, and some may never be repaired.
         keys.shuffle(&mut self.rng);
+        let mut change = RoleChange {
+            may_invalidate: true,
+            ..RoleChange::default()
+        };
         for key in keys {
-            self.push_event(PeerEvent::CorruptWinnerFound(key));
+            match self.reader.get_winner(key) {
+                // The error was temporary. Whatever skipped this winner has to see it again.
+                Ok(Some(winner)) if is_revoked(&self.roles, winner.get_headers()) => {
+                    change.keys.insert(winner.author());
+                }
+                Ok(Some(winner)) if self.catalog.is_accepting_writes() => {
+                    self.stage_version(&winner, winner.generation());
+                }
+                Ok(_) => {}
+                Err(_) => self.push_event(PeerEvent::CorruptWinnerFound(key)),
+            }
+        }
+        if !change.keys.is_empty() && !self.is_revalidating() {
+            self.revalidate_catalog(&change);
         }
         let tables = self.reader.take_corrupt_tables();
         if tables.contains(&Table::OwnEdits) || tables.contains(&Table::Outbox) {

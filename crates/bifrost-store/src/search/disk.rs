@@ -16,6 +16,7 @@ use tantivy::{Index, IndexWriter, ReloadPolicy, Searcher, TantivyError, Term};
 
 use super::SearchError;
 use super::analyzer::{TIER_COUNT, select_tier};
+use super::checked_directory::CheckedDirectory;
 use super::document::{DocumentSource, TermTokenizer, WinnerDocument};
 use crate::staging::Shared;
 
@@ -56,9 +57,15 @@ pub(super) struct DiskWriter {
 impl DiskIndex {
     /// Opens or creates an index of the first `tier_count` tiers, and checks its checksums, which
     /// searches do not.
-    pub fn open(path: &Path, tier_count: usize, last_position: u64) -> tantivy::Result<Self> {
+    pub fn open(
+        path: &Path,
+        tier_count: usize,
+        last_position: u64,
+        disk_marker: u64,
+    ) -> tantivy::Result<Self> {
         std::fs::create_dir_all(path)?;
-        let index = Index::open_or_create(MmapDirectory::open(path)?, build_schema())?;
+        let inner = MmapDirectory::open(path)?;
+        let index = Index::open_or_create(CheckedDirectory { inner, disk_marker }, build_schema())?;
         (index.tokenizers()).register(TOKENIZER_NAME, TermTokenizer::default());
         let progress = match index.load_metas()?.payload {
             Some(payload) => serde_json::from_str(&payload)?,
@@ -147,6 +154,8 @@ impl DiskWriter {
         if let Some(error) = self.source.error.get() {
             return Err(error.clone().into());
         }
+        // The documents of corrupt winners lack text until their repair.
+        (self.source.shared.database.corrupt_winners.save_keys()).map_err(TantivyError::from)?;
         self.progress.position = position;
         commit.set_payload(&serde_json::to_string(&self.progress).map_err(TantivyError::from)?);
         commit.commit()?;

@@ -5,6 +5,7 @@
 //! memory and no file.
 
 mod analyzer;
+mod checked_directory;
 mod correction;
 mod disk;
 mod disk_query;

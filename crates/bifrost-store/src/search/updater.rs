@@ -118,7 +118,8 @@ impl Updater<'_> {
 
     fn update_disk_index(&mut self) -> Result<(), SearchError> {
         let (shared, title_path) = (self.shared, self.path.join(TITLE_INDEX_DIRECTORY_NAME));
-        if !self.path.exists() {
+        // An outdated or corrupt index has been replaced with an empty one.
+        if (self.disk.as_ref()).is_none_or(|disk| disk.progress.position == 0) {
             check_search_space(shared)?;
         }
         let disk = self.open_disk_index()?;
@@ -152,7 +153,14 @@ fn get_last_position(shared: &Shared) -> u64 {
 }
 
 fn open_or_replace(shared: &Shared, path: &Path, tier_count: usize) -> tantivy::Result<DiskIndex> {
-    let open = || DiskIndex::open(path, tier_count, get_last_position(shared));
+    let open = || {
+        DiskIndex::open(
+            path,
+            tier_count,
+            get_last_position(shared),
+            shared.disk_marker,
+        )
+    };
     open().or_else(|error| {
         tracing::warn!(%error, "building the search index again");
         fs::remove_dir_all(path)?;

@@ -28,9 +28,14 @@ fn create_store(
 
 /// Flips a bit in the signature of every copy of `edit`, where only the checksum can detect it.
 fn corrupt_edit(directory: &Path, edit: &VerifiedEdit) {
+    flip_matches(directory, &edit.header.signature.0[0]);
+}
+
+/// Flips the first bit of each occurrence of `pattern` in the log.
+fn flip_matches(directory: &Path, pattern: &[u8]) {
     for path in list_segments(directory) {
-        for (offset, window) in fs::read(&path).unwrap().windows(32).enumerate() {
-            if window == edit.header.signature.0[0] {
+        for (offset, window) in fs::read(&path).unwrap().windows(pattern.len()).enumerate() {
+            if window == pattern {
                 flip_bit(&path, offset, 0);
             }
         }
@@ -224,4 +229,73 @@ fn rebuild_does_not_replace_a_corrupt_winner_with_its_predecessor() {
         reader.list_winners(ALL_KEYS, usize::MAX).unwrap(),
         model.list_summaries()
     );
+}
+
+#[test]
+fn winner_that_becomes_readable_stays_listed_and_its_repair_keeps_its_arrival_time() {
+    let mut model = Model::new(1, 100);
+    let directory = create_store(&mut model, u64::MAX, 1000);
+    let edit = select_old_winner(&model);
+    let mut opened = open_store(directory.path(), u64::MAX);
+    opened.store.write(Write::SetArchive(false));
+    opened.handle.flush(TIMEOUT).unwrap();
+    let stored = opened.reader.get_winner(&edit.video()).unwrap().unwrap();
+    corrupt_edit(directory.path(), &edit);
+    assert!(opened.reader.get_winner(&edit.video()).is_err());
+    drop(opened);
+    let mut flipped_signature = edit.header.signature.0[0];
+    flipped_signature[0] ^= 1;
+    flip_matches(directory.path(), &flipped_signature);
+
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let reader = opened.store.get_reader();
+    assert_eq!(reader.get_winner(edit.key()), Ok(Some(edit.clone())));
+    assert_eq!(reader.list_corrupt_winners(), [edit.key()]);
+    opened.store.write(Write::Winner {
+        edit: edit.clone(),
+        unix_ms: 1 << 40,
+    });
+    opened.handle.flush(TIMEOUT).unwrap();
+    assert_eq!(reader.list_corrupt_winners(), []);
+    let repaired = opened.reader.get_winner(&edit.video()).unwrap().unwrap();
+    assert_eq!(repaired.stored_at_ms, stored.stored_at_ms);
+}
+
+#[test]
+fn corrupt_absence_is_read_from_the_index() {
+    let mut model = Model::new(6, 20);
+    let directory = create_store(&mut model, u64::MAX, 200);
+    let edit = select_old_winner(&model);
+    let (key, unix_ms) = (edit.key(), 0x1234_5678_9abc_u64);
+    let mut opened = open_store(directory.path(), u64::MAX);
+    opened.store.write(Write::Absence {
+        key,
+        generation: 1000,
+        unix_ms,
+    });
+    opened.handle.close(TIMEOUT).unwrap();
+    fs::remove_file(directory.path().join("wal")).unwrap();
+    flip_matches(directory.path(), &bifrost_record::encode(&unix_ms));
+    let opened = open_store(directory.path(), u64::MAX);
+    assert_eq!(opened.reader.get_winner(&edit.video()), Ok(None));
+    assert_eq!(opened.store.get_reader().get_winner(key), Ok(None));
+}
+
+#[test]
+fn corrupt_retained_edit_is_found_without_a_read_and_can_be_written_again() {
+    let mut model = Model::new(7, 20);
+    let directory = create_store(&mut model, u64::MAX, 500);
+    let edit = model.retained[0].clone();
+    fs::remove_file(directory.path().join("wal")).unwrap();
+    corrupt_edit(directory.path(), &edit);
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let (reader, prefix) = (opened.store.get_reader(), edit.id().into());
+    wait_until("the scrub has found the edit", || {
+        reader.list_corrupt_edits(prefix, 1) == [prefix]
+    });
+    assert_eq!(reader.find_edit(prefix), None);
+    opened.store.write(Write::Retain { edit: edit.clone() });
+    opened.handle.flush(TIMEOUT).unwrap();
+    assert_ne!(reader.list_corrupt_edits(prefix, 1), [prefix]);
+    assert_eq!(reader.find_edit(prefix).unwrap().id(), edit.id());
 }

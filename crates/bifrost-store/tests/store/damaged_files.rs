@@ -19,7 +19,7 @@ fn extend_store(directory: &Path, model: &mut Model, write_count: usize) {
 }
 
 /// Copies the files of `backup` whose relative path starts with one of `prefixes`, and deletes none.
-fn restore_files(backup: &Path, directory: &Path, prefixes: &[&str]) {
+pub fn restore_files(backup: &Path, directory: &Path, prefixes: &[&str]) {
     for path in list_files(backup) {
         let name = path.strip_prefix(backup).unwrap().to_str().unwrap();
         if prefixes.iter().any(|prefix| name.starts_with(prefix)) {

@@ -225,3 +225,78 @@ fn retaining_a_winner_stores_no_second_copy() {
     opened.handle.flush(TIMEOUT).unwrap();
     assert!(measure_log_bytes(directory.path()) - log_bytes < 50 * model.winners.len() as u64);
 }
+
+/// Writes 1,000 versions of one video that share an incompressible synopsis of 4 KB.
+fn write_similar_versions(store: &mut impl Store, is_retained: bool) -> Vec<VerifiedEdit> {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let synopsis: String = (0..4000).map(|_| rng.random_range('!'..='~')).collect();
+    let mut edits = Vec::new();
+    for number in 0..1000 {
+        let body = Body {
+            title: format!("Version {number}"),
+            synopsis: synopsis.clone(),
+            ..Body::default()
+        };
+        let (video, context) = (VideoId::V1([1; 20]), crate::make_context(1));
+        let edit = Identity::from_seed([1; 32])
+            .sign_edit(
+                &COMMUNITY,
+                video,
+                edits.last(),
+                EditKind::Ordinary,
+                body,
+                context,
+            )
+            .unwrap();
+        store.write(Write::Winner {
+            edit: edit.clone(),
+            unix_ms: 1,
+        });
+        if is_retained {
+            store.write(Write::Retain { edit: edit.clone() });
+        }
+        edits.push(edit);
+    }
+    edits
+}
+
+#[test]
+fn lowered_budget_shrinks_the_history_without_a_further_edit() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    let winner = write_similar_versions(&mut opened.store, false)
+        .pop()
+        .unwrap();
+    opened.handle.close(TIMEOUT).unwrap();
+    for _ in 0..2 {
+        let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES);
+        opened.store.write(Write::SetArchive(false));
+        wait_until("the log is within the budget", || {
+            measure_log_bytes(directory.path()) <= SMALL_BUDGET_BYTES
+        });
+        assert_eq!(
+            opened.reader.get_edit(&winner.id()),
+            Ok(Some(winner.clone()))
+        );
+    }
+}
+
+#[test]
+fn former_archive_keeps_its_retained_versions_packed() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), SMALL_BUDGET_BYTES / 8);
+    opened.store.write(Write::SetArchive(true));
+    let edits = write_similar_versions(&mut opened.store, true);
+    opened.handle.flush(TIMEOUT).unwrap();
+    wait_until("the history is packed", || {
+        measure_log_bytes(directory.path()) < 500_000
+    });
+    opened.store.write(Write::SetArchive(false));
+    wait_until("history is within the budget", || {
+        opened.reader.get_metrics().history_bytes <= SMALL_BUDGET_BYTES / 4
+    });
+    assert!(measure_log_bytes(directory.path()) < 700_000);
+    for edit in edits {
+        assert_eq!(opened.reader.get_edit(&edit.id()), Ok(Some(edit)));
+    }
+}

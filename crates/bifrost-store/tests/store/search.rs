@@ -373,3 +373,65 @@ fn video_is_found_while_it_is_being_edited() {
         });
     }
 }
+
+/// Returns a closed store with a search index on disk, and its copy from before the first write.
+fn create_indexed_store() -> (tempfile::TempDir, tempfile::TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    drop(open_store(directory.path(), u64::MAX));
+    let backup = copy_store(directory.path());
+    assert_eq!(
+        search_titles(&create_large_store(directory.path()), "shelf7").len(),
+        90
+    );
+    let lock_file = std::fs::File::open(directory.path().join("search/.tantivy-writer.lock"));
+    // The indexing thread outlives the store.
+    lock_file.unwrap().lock().unwrap();
+    wait_until("the index of titles is deleted", || {
+        !directory.path().join("search/titles").exists()
+    });
+    (directory, backup)
+}
+
+fn assert_new_titles_replace_old_ones(directory: &Path) {
+    let mut opened = open_store(directory, u64::MAX);
+    let make_video = |number| {
+        (
+            number,
+            make_body("Penguin", &format!("rack{}", number % 100), ""),
+        )
+    };
+    write_bodies(&mut opened, (0..LARGE_VIDEO_COUNT).map(make_video));
+    assert_eq!(search_titles(&opened, "shelf7"), [""; 0]);
+    assert_eq!(search_titles(&opened, "rack7").len(), 90);
+}
+
+#[test]
+fn index_with_corrupt_metadata_is_rebuilt() {
+    let (directory, _) = create_indexed_store();
+    let path = directory.path().join("search/meta.json");
+    let offset = std::fs::read_to_string(&path).unwrap().find("payload");
+    flip_bit(&path, offset.unwrap(), 0);
+    assert_new_titles_replace_old_ones(directory.path());
+}
+
+#[test]
+fn index_that_a_restore_in_place_leaves_behind_is_rebuilt() {
+    let (directory, backup) = create_indexed_store();
+    crate::damaged_files::restore_files(backup.path(), directory.path(), &[""]);
+    assert_new_titles_replace_old_ones(directory.path());
+}
+
+#[test]
+fn invalid_index_is_not_rebuilt_beyond_the_disk_limit() {
+    let (directory, _) = create_indexed_store();
+    std::fs::write(directory.path().join("search/meta.json"), "{}").unwrap();
+    let options = StoreOptions {
+        disk_limit_bytes: Some(1 << 20),
+        ..StoreOptions::default()
+    };
+    let opened = bifrost_store::open(directory.path(), COMMUNITY, options, |_| {}).unwrap();
+    wait_until("the search is refused", || {
+        let error = (opened.reader.search("film", 0, 1, Duration::ZERO)).unwrap_err();
+        matches!(error, SearchError::DiskLimit { .. })
+    });
+}

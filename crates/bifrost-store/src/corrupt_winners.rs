@@ -1,0 +1,54 @@
+//! The winners that a read has failed on, and that have not been written again since.
+//!
+//! The search index and the revalidation skip such a winner, and rely on its being written again.
+//! So it stays listed even if it becomes readable, and across restarts.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bifrost_record::VideoKey;
+use parking_lot::Mutex;
+
+use crate::directory::{decode_checksummed, encode_checksummed, replace_file};
+
+const FILE_NAME: &str = "corrupt-winners";
+/// Limit on the keys of one listing.
+const MAX_LISTED_COUNT: usize = 1024;
+
+pub(crate) struct CorruptWinners {
+    directory: PathBuf,
+    pub keys: Mutex<BTreeSet<VideoKey>>,
+    /// The content of the file.
+    saved_keys: Mutex<BTreeSet<VideoKey>>,
+}
+
+impl CorruptWinners {
+    pub fn load(directory: &Path) -> Self {
+        let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
+        let keys: BTreeSet<_> = decode_checksummed(&bytes).unwrap_or_default();
+        Self {
+            directory: directory.to_owned(),
+            saved_keys: keys.clone().into(),
+            keys: keys.into(),
+        }
+    }
+
+    /// Lists a bounded number of keys from a random one on, since some may never be repaired.
+    pub fn list_keys(&self) -> Vec<VideoKey> {
+        let (keys, first_key) = (self.keys.lock(), VideoKey(rand::random()));
+        let rotated_keys = keys.range(first_key..).chain(keys.range(..first_key));
+        rotated_keys.take(MAX_LISTED_COUNT).copied().collect()
+    }
+
+    /// Makes the keys durable if they have changed.
+    pub fn save_keys(&self) -> io::Result<()> {
+        let mut saved_keys = self.saved_keys.lock();
+        let keys = self.keys.lock().clone();
+        if keys != *saved_keys {
+            replace_file(&self.directory, FILE_NAME, &encode_checksummed(&keys))?;
+            *saved_keys = keys;
+        }
+        Ok(())
+    }
+}

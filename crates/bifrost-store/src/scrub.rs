@@ -1,0 +1,77 @@
+//! Finds corrupt retained edits, which no user may ever read, so that the protocol replaces them.
+
+use std::time::{Duration, Instant};
+
+use bifrost_catalog::store::StoreError;
+
+use crate::database::Database;
+use crate::frame::{Frame, IdPrefix128};
+use crate::index::{Key, get_key_suffix};
+
+/// The edits that one step checks, and the least time between two steps.
+const STEP_EDIT_COUNT: usize = 256;
+const STEP_INTERVAL: Duration = Duration::from_secs(1);
+const PASS_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The maintenance thread's progress. Each start begins a pass.
+pub(crate) struct Scrub {
+    /// The ranges of ids that the pass has yet to check, the next one last.
+    ranges: Vec<(u128, u128)>,
+    next_step_at: Instant,
+}
+
+impl Scrub {
+    pub fn new() -> Self {
+        // A random first id covers all edits even if the peer never runs for a whole pass.
+        let first_id = rand::random();
+        Self {
+            ranges: vec![(0, first_id), (first_id, u128::MAX)],
+            next_step_at: Instant::now() + STEP_INTERVAL,
+        }
+    }
+
+    /// Checks the next edits, if a step is due.
+    pub fn run_step(&mut self, database: &Database) {
+        let now = Instant::now();
+        if now < self.next_step_at {
+            return;
+        }
+        let Some((first_id, last_id)) = self.ranges.pop() else {
+            *self = Self {
+                next_step_at: now + PASS_INTERVAL,
+                ..Self::new()
+            };
+            return;
+        };
+        self.next_step_at = now + STEP_INTERVAL;
+        let index = database.get_index();
+        let keys = Key::Retained(first_id.to_be_bytes())..=Key::Retained(last_id.to_be_bytes());
+        let entries = index.scan_entries::<()>(keys).map_while(Result::ok);
+        let mut ids = entries.map(|(key, ())| get_key_suffix(&key));
+        for id in ids.by_ref().take(STEP_EDIT_COUNT) {
+            database.check_retained_edit(id);
+        }
+        (self.ranges).extend(ids.next().map(|id| (u128::from_be_bytes(id), last_id)));
+    }
+}
+
+impl Database {
+    /// Returns whether `id` is a retained edit that is corrupt, and updates `corrupt_edits`.
+    pub fn check_retained_edit(&self, id: IdPrefix128) -> bool {
+        let is_corrupt = match self.read_frame(Key::Retained(id)) {
+            Ok(Some(Frame::Pin { .. })) => {
+                matches!(
+                    self.read_frame(Key::Edit(id)),
+                    Ok(None) | Err(StoreError::Corrupt(_))
+                )
+            }
+            result => matches!(result, Err(StoreError::Corrupt(_))),
+        };
+        if !is_corrupt {
+            self.corrupt_edits.lock().remove(&id);
+        } else if self.corrupt_edits.lock().insert(id) {
+            tracing::warn!("an own edit or an edit in custody is corrupt; fetching it again");
+        }
+        is_corrupt
+    }
+}
