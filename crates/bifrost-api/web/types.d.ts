@@ -223,7 +223,7 @@ interface RollbackPreview {
   inherited_count: number;
   inherited: { remaining: Version; revoked: Version }[];
   reverts: {
-    winner: Version;
+    winner: Version | null;
     restored: Version | null;
     history_incomplete: boolean;
   }[];

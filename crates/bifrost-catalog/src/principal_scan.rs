@@ -1,6 +1,7 @@
 //! Reads all that a set of principals has signed, for the lists and the preview of a revocation.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,6 +13,8 @@ use crate::store::{Principal, StoreError, StoreReader, VersionKind, VersionSumma
 
 /// The videos that are listed, or read, at a time.
 const PAGE_LENGTH: usize = 4096;
+/// The time after a revocation within which a peer has fetched the versions that it restores.
+const MAX_RESTORATION_DELAY_MS: u64 = 600_000;
 
 /// Lists, in order, the videos of which one of `principals` signed a part of a stored edit.
 pub fn list_affected_videos(
@@ -76,6 +79,8 @@ pub fn list_changed_videos(
 
 /// Lists the earliest stored copy of each edit of `key`.
 /// Old versions can be stored late, so an edit counts as arrived once a higher valid one has.
+/// A revoked one counts for its ancestors, and for the edits of no later generation that were stored
+/// in its place: a lower edit can also have been signed after the revocation.
 pub fn list_first_copies(
     reader: &dyn StoreReader,
     key: VideoKey,
@@ -94,13 +99,35 @@ pub fn list_first_copies(
         later.rank == first.rank && later.endorsement == first.endorsement
     });
     let mut superseded_at_ms = u64::MAX;
+    let (mut child_arrivals, mut revoked_arrivals) = (BTreeMap::new(), BTreeMap::new());
     for version in versions
         .iter_mut()
         .filter(|version| version.kind != VersionKind::Retained)
     {
-        version.stored_at_ms = version.stored_at_ms.min(superseded_at_ms);
-        if version.stored_at_ms < superseded_at_ms && !is_revoked(roles, version.get_headers()) {
-            superseded_at_ms = version.stored_at_ms;
+        let header = &version.header.payload;
+        let replaced_arrivals = revoked_arrivals.iter().filter(|((generation, end_ms), _)| {
+            header.generation <= *generation && version.stored_at_ms <= *end_ms
+        });
+        let arrived_at_ms = (replaced_arrivals.map(|(_, arrived_at_ms)| *arrived_at_ms))
+            .chain(child_arrivals.get(&version.rank.id).copied())
+            .fold(version.stored_at_ms.min(superseded_at_ms), u64::min);
+        version.stored_at_ms = arrived_at_ms;
+        if arrived_at_ms == superseded_at_ms || !is_revoked(roles, version.get_headers()) {
+            superseded_at_ms = arrived_at_ms;
+            continue;
+        }
+        let lower_time = |time_ms: &mut u64| *time_ms = arrived_at_ms.min(*time_ms);
+        if let Some(parent) = header.parent {
+            lower_time(child_arrivals.entry(parent).or_insert(u64::MAX));
+        }
+        let revocation = roles.find_revocation(version.get_headers());
+        if let Some(status) = revocation.and_then(|id| roles.get_revocation(&id)) {
+            let end_ms = (status.revocation.timestamp_ms).saturating_add(MAX_RESTORATION_DELAY_MS);
+            lower_time(
+                revoked_arrivals
+                    .entry((header.generation, end_ms))
+                    .or_insert(u64::MAX),
+            );
         }
     }
     Ok(versions)

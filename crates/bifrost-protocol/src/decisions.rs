@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use bifrost_record::{
-    EditId, PeerId, Rank, RevocationCommand, RoleTable, Signed, Target, VerifiedEdit, decode,
+    Edit, EditId, PeerId, Rank, RecordId, RevocationCommand, RevocationStatus, RoleTable, Signed,
+    Target, VerifiedEdit, decode, encode,
 };
 
 use crate::Context;
@@ -11,8 +12,9 @@ use crate::message::IdPrefix64;
 use crate::message::moderation::{ModerationMessage, ReviewDecision};
 use crate::message::routing::RoutedContent;
 use crate::routes::PeerRoute;
-use crate::store::{StoreError, StoreReader, Table};
+use crate::store::{StoreError, StoreReader, Table, visit_metadata};
 
+pub(crate) const QUEUE_PREFIX: u8 = 0;
 pub(crate) const DECISION_PREFIX: u8 = 1;
 
 pub(crate) fn make_review_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
@@ -23,29 +25,97 @@ pub(crate) fn make_review_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
 pub(crate) fn list_rolled_back_periods(
     roles: &RoleTable,
 ) -> impl Iterator<Item = (PeerId, Range<u64>)> {
-    roles.list_revocations().filter_map(|status| {
-        let revocation = status.revocation;
-        let RevocationCommand::Rollback { since_ms, .. } = revocation.command else {
-            return None;
-        };
-        let until_ms = status.until_ms.filter(|_| {
-            status.is_complete
-                && revocation.issuer == roles.get_owner()
-                && matches!(revocation.target, Target::Key(_) | Target::Appointment(_))
-        })?;
+    list_owner_revocations(roles).filter_map(|(key, status)| Some((key, get_period(&status)?)))
+}
+
+/// Lists the owner's complete revocations of keys and appointments, each with its key.
+fn list_owner_revocations(
+    roles: &RoleTable,
+) -> impl Iterator<Item = (PeerId, RevocationStatus<'_>)> {
+    let statuses = roles.list_revocations().filter(|status| {
+        status.is_complete
+            && status.revocation.issuer == roles.get_owner()
+            && matches!(
+                status.revocation.target,
+                Target::Key(_) | Target::Appointment(_)
+            )
+    });
+    statuses.filter_map(|status| {
         Some((
-            roles.list_target_keys(revocation.target).pop_first()?,
-            since_ms..until_ms,
+            roles
+                .list_target_keys(status.revocation.target)
+                .pop_first()?,
+            status,
         ))
     })
+}
+
+/// Returns `None` unless `status` is a rollback in force.
+fn get_period(status: &RevocationStatus<'_>) -> Option<Range<u64>> {
+    match status.revocation.command {
+        RevocationCommand::Rollback { since_ms, .. } => Some(since_ms..status.until_ms?),
+        _ => None,
+    }
+}
+
+/// Returns the id under which the lists of a revocation name `decision`.
+pub(crate) fn compute_listed_id(decision: &ReviewDecision) -> RecordId {
+    RecordId(blake3::derive_key(
+        "bifrost listed decision",
+        &encode(decision),
+    ))
+}
+
+/// Returns whether the signer of `decision` is a moderator, or the owner kept it at the removal.
+pub(crate) fn is_decision_authorized(roles: &RoleTable, decision: &ReviewDecision) -> bool {
+    roles.is_moderator(&decision.moderator)
+        || roles.was_ever_moderator(&decision.moderator)
+            && list_owner_revocations(roles).any(|(key, status)| {
+                key == decision.moderator
+                    && roles.is_listed(
+                        &status.revocation.kept_pages,
+                        compute_listed_id(decision).into(),
+                    )
+            })
 }
 
 /// An acceptance is never revoked itself: a rollback covers the fix or endorsement that it published.
 pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) -> bool {
     decision.accepted_as.is_none()
-        && list_rolled_back_periods(roles).any(|(key, period_ms)| {
-            key == decision.moderator && period_ms.contains(&decision.timestamp_ms)
+        && list_owner_revocations(roles).any(|(key, status)| {
+            key == decision.moderator
+                && get_period(&status).is_some_and(|period_ms| {
+                    period_ms.contains(&decision.timestamp_ms)
+                        || roles.is_listed(
+                            &status.revocation.revoked_pages,
+                            compute_listed_id(decision).into(),
+                        )
+                })
         })
+}
+
+/// Calls `visit` with each stored decision, revoked ones included.
+pub(crate) fn visit_decisions(
+    reader: &dyn StoreReader,
+    mut visit: impl FnMut(ReviewDecision),
+) -> Result<(), StoreError> {
+    visit_metadata(reader, Table::Review, &[DECISION_PREFIX], |(_, value)| {
+        if let Ok(signed) = decode::<Signed<ReviewDecision>>(&value) {
+            visit(signed.payload);
+        }
+    })
+}
+
+/// Calls `visit` with each edit in the review queue.
+pub(crate) fn visit_queued_edits(
+    reader: &dyn StoreReader,
+    mut visit: impl FnMut(Edit),
+) -> Result<(), StoreError> {
+    visit_metadata(reader, Table::Review, &[QUEUE_PREFIX], |(_, value)| {
+        if let Ok((edit, _)) = postcard::take_from_bytes(&value) {
+            visit(edit);
+        }
+    })
 }
 
 /// Returns the decision on the edit `change_id` and its reapplications, unless it is revoked.

@@ -61,6 +61,8 @@ pub(crate) enum PeerEvent {
     WinnerRemoved(VideoId),
 
     // For `authority`.
+    /// This moderator's peer must revoke the endorsement of the winner.
+    RejectedEditShown(VerifiedEdit),
     /// This moderator's peer must block the member, for the given reason.
     GrantRateExceeded(PeerId, String),
     /// The neighbor seems to have authority records that this peer lacks.
@@ -113,6 +115,11 @@ pub(crate) enum PeerEvent {
     // For `moderation`.
     /// Asks to offer the retained edit to the moderators.
     ReviewNeeded(VerifiedEdit),
+    /// A role change has revoked the stored edit, which belongs in review.
+    UnjudgedEditFound {
+        edit: VerifiedEdit,
+        is_retained: bool,
+    },
 
     // For `routing`.
     /// Asks for routes to the target, after the given number of failed searches.

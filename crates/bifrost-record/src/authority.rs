@@ -6,7 +6,7 @@ use crate::error::check_size;
 use crate::legacy::{MAX_MODERATOR_COUNT, MAX_SURVIVORS_PER_LIST};
 use crate::{
     CommunityId, IdPrefix128, Identity, InviteId, LegacyBlock, Payload, PeerId, RecordError,
-    RecordKind, Reinstatement, Roster, Signed, SurvivorList, Verified, Withdrawal,
+    RecordKind, Roster, Signed, SurvivorList, Verified, Withdrawal,
 };
 
 /// Limit on the UTF-8 length of a community's name.
@@ -25,6 +25,11 @@ pub enum Authority {
     Grant(IdPrefix128),
     /// A record of format 1, which may use any authority of that format that its signer has.
     Unnamed,
+    /// The three authorities of a key that was blocked, each with the highest
+    /// [`crate::Reinstatement::unblock_number`] that the signer knew for itself.
+    UnblockedGuest(u32),
+    UnblockedAppointment(IdPrefix128, u32),
+    UnblockedGrant(IdPrefix128, u32),
 }
 
 /// The founding record. Its id is the community id.
@@ -164,7 +169,34 @@ impl Authority {
     pub(crate) fn get_format(self) -> u8 {
         match self {
             Self::Unnamed => 1,
-            _ => 2,
+            _ if self == self.get_base() => 2,
+            _ => 3,
+        }
+    }
+
+    /// Returns this authority without an unblock number.
+    pub fn get_base(self) -> Self {
+        self.split_unblock_number().0
+    }
+
+    /// Returns [`Self::get_base`] and the unblock number, which is 0 if there is none.
+    pub(crate) fn split_unblock_number(self) -> (Self, u32) {
+        match self {
+            Self::UnblockedGuest(number) => (Self::Guest, number),
+            Self::UnblockedAppointment(id, number) => (Self::Appointment(id), number),
+            Self::UnblockedGrant(id, number) => (Self::Grant(id), number),
+            _ => (self, 0),
+        }
+    }
+
+    /// The inverse of [`Self::split_unblock_number`].
+    pub(crate) fn with_unblock_number(self, number: u32) -> Self {
+        match self {
+            _ if number == 0 => self,
+            Self::Guest => Self::UnblockedGuest(number),
+            Self::Appointment(id) => Self::UnblockedAppointment(id, number),
+            Self::Grant(id) => Self::UnblockedGrant(id, number),
+            _ => self,
         }
     }
 }
@@ -279,11 +311,5 @@ implement_payload!(
     PolicyChange,
     "policy change",
     owner,
-    reason <= MAX_REASON_BYTES
-);
-implement_payload!(
-    Reinstatement,
-    "reinstatement",
-    issuer,
     reason <= MAX_REASON_BYTES
 );

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{KeyCache, are_all_valid};
-use crate::carried::IdSource;
 use crate::{
     Appointment, Authority, CommunityId, Grant, IdPage, LegacyBlock, PartKind, Payload, PeerId,
     PolicyChange, RecordError, RecordId, Reinstatement, Revocation, Roster, Signed, SignedPart,
-    SurvivorList, Verified, Withdrawal,
+    SigningContext, SurvivorList, Verified, Withdrawal,
 };
 
 /// Any record that affects roles. Its signature has not been checked.
@@ -132,13 +131,13 @@ impl AuthorityRecord {
             Self::LegacyBlock(_) | Self::Withdrawal(_) => Authority::Unnamed,
             _ => return None,
         };
-        Some(SignedPart {
-            signer: self.get_signer()?,
-            authority,
-            timestamp_ms: self.get_timestamp_ms()?,
-            kind: PartKind::RoleRecord,
-            source: IdSource::Known(id),
-        })
+        let context = SigningContext::new(authority, self.get_timestamp_ms()?);
+        Some(SignedPart::from_id(
+            id,
+            self.get_signer()?,
+            context,
+            PartKind::RoleRecord,
+        ))
     }
 
     /// Returns the payload if this is a grant.

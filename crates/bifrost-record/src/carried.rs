@@ -12,7 +12,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::error::check_size;
 use crate::{
     AnchorRank, Authority, Basis, CommunityId, EditHeader, EditId, Endorsement, EndorsementKind,
-    FixRank, IdPrefix128, Payload, PeerId, Rank, RecordError, RecordId, Signed, encode,
+    FixRank, IdPrefix128, Payload, PeerId, Rank, RecordError, RecordId, Signed, SigningContext,
+    encode,
 };
 
 /// Limit on the headers that one edit carries; keeps the record within `MAX_RECORD_BYTES`.
@@ -39,10 +40,14 @@ pub struct EditHeaders<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct SignedPart<'a> {
     pub signer: PeerId,
+    /// See [`Authority::get_base`].
     pub authority: Authority,
     pub timestamp_ms: u64,
     pub kind: PartKind,
-    pub(crate) source: IdSource<'a>,
+    pub(crate) unblock_number: u32,
+    /// Whether it is one of the [`EditHeaders::list_cited_fixes`] of the edit that is checked.
+    pub(crate) is_cited: bool,
+    source: IdSource<'a>,
 }
 
 /// The type of a [`SignedPart`].
@@ -57,10 +62,10 @@ pub enum PartKind {
 
 /// Ids are hashed on demand, because only records of a revocation's target need one.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum IdSource<'a> {
+enum IdSource<'a> {
     Known(RecordId),
     Header(&'a CommunityId, &'a EditHeader),
-    Endorsement(&'a CommunityId, &'a Endorsement),
+    Endorsement(&'a CommunityId, &'a Endorsement, &'a EditHeader),
 }
 
 impl PartKind {
@@ -71,14 +76,57 @@ impl PartKind {
 }
 
 impl SignedPart<'_> {
+    /// Returns the part for the record `id`.
+    pub fn from_id(id: RecordId, signer: PeerId, context: SigningContext, kind: PartKind) -> Self {
+        let (authority, unblock_number) = context.authority.split_unblock_number();
+        Self {
+            signer,
+            authority,
+            timestamp_ms: context.timestamp_ms,
+            kind,
+            unblock_number,
+            is_cited: false,
+            source: IdSource::Known(id),
+        }
+    }
+
     /// Returns the id of the record.
     pub fn compute_id(&self) -> RecordId {
         match self.source {
             IdSource::Known(id) => id,
             IdSource::Header(community, header) => header.compute_id(community),
-            IdSource::Endorsement(community, endorsement) => endorsement.compute_id(community),
+            IdSource::Endorsement(community, endorsement, _) => endorsement.compute_id(community),
         }
     }
+
+    /// Returns the entry of a kept list that lets edits cite this fix, although it is revoked.
+    pub fn compute_citation_entry(&self) -> IdPrefix128 {
+        RecordId(blake3::derive_key(
+            "bifrost cited fix",
+            &self.compute_id().0,
+        ))
+        .into()
+    }
+
+    /// Returns the entry of a revoked list that covers the further endorsements of the same change.
+    /// `None` unless this is an endorsement.
+    pub fn compute_change_entry(&self) -> Option<IdPrefix128> {
+        match self.source {
+            IdSource::Endorsement(community, _, header) => {
+                Some(compute_change_entry(community, header))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// An edit and its reapplications have the same entry.
+pub(crate) fn compute_change_entry(community: &CommunityId, header: &EditHeader) -> IdPrefix128 {
+    let original = header
+        .reapplication
+        .map(|reapplication| reapplication.original);
+    let change_id = original.unwrap_or_else(|| header.compute_id(community));
+    RecordId(blake3::derive_key("bifrost endorsed change", &change_id.0)).into()
 }
 
 /// Returns the value of [`crate::Reapplication::carried_hash`].
@@ -89,15 +137,14 @@ pub fn hash_carried_headers(carried: &[CarriedHeader]) -> IdPrefix128 {
 impl<'a> EditHeaders<'a> {
     /// Returns the edit's own header as a part.
     pub fn get_header_part(self) -> SignedPart<'a> {
+        let context = SigningContext::new(self.header.authority, self.header.timestamp_ms);
+        let kind = match self.header.is_fix() {
+            true => PartKind::Fix,
+            false => PartKind::Edit,
+        };
         SignedPart {
-            signer: self.header.author,
-            authority: self.header.authority,
-            timestamp_ms: self.header.timestamp_ms,
-            kind: match self.header.is_fix() {
-                true => PartKind::Fix,
-                false => PartKind::Edit,
-            },
             source: IdSource::Header(self.community, self.header),
+            ..SignedPart::from_id(RecordId::default(), self.header.author, context, kind)
         }
     }
 
@@ -105,17 +152,19 @@ impl<'a> EditHeaders<'a> {
     /// Anyone can attach an endorsement to such a header, so it has no effect.
     pub fn get_endorsement_part(self) -> Option<SignedPart<'a>> {
         let endorsement = self.endorsement?;
-        let can_be_endorsed =
-            matches!(self.header.authority, Authority::Guest | Authority::Unnamed);
+        let can_be_endorsed = matches!(
+            self.header.authority.get_base(),
+            Authority::Guest | Authority::Unnamed
+        );
+        let timestamp_ms = match endorsement.authority {
+            Authority::Unnamed => self.header.timestamp_ms,
+            _ => endorsement.timestamp_ms,
+        };
+        let context = SigningContext::new(endorsement.authority, timestamp_ms);
+        let kind = PartKind::Endorsement(endorsement.kind);
         (can_be_endorsed && !self.header.is_fix()).then_some(SignedPart {
-            signer: endorsement.endorser,
-            authority: endorsement.authority,
-            timestamp_ms: match endorsement.authority {
-                Authority::Unnamed => self.header.timestamp_ms,
-                _ => endorsement.timestamp_ms,
-            },
-            kind: PartKind::Endorsement(endorsement.kind),
-            source: IdSource::Endorsement(self.community, endorsement),
+            source: IdSource::Endorsement(self.community, endorsement, self.header),
+            ..SignedPart::from_id(RecordId::default(), endorsement.endorser, context, kind)
         })
     }
 
@@ -127,6 +176,23 @@ impl<'a> EditHeaders<'a> {
             carried: &[],
             endorsement: carried.endorsement.as_ref().map(|signed| &signed.payload),
         })
+    }
+
+    /// Lists the carried fixes that are neither the parent nor the original of a reapplication, so
+    /// that a person has read their text before building on it.
+    pub fn list_cited_fixes(self) -> impl Iterator<Item = Self> {
+        self.list_carried()
+            .filter(move |carried| self.is_cited_fix(*carried))
+    }
+
+    pub(crate) fn is_cited_fix(self, carried: Self) -> bool {
+        let is_base_of = |edit: Self| {
+            edit.header.reapplication.is_some_and(|reapplication| {
+                let id = carried.header.compute_id(self.community);
+                reapplication.original == id || edit.header.parent == Some(id)
+            })
+        };
+        carried.header.is_fix() && !self.list_carried().chain([self]).any(is_base_of)
     }
 
     /// Lists every header and endorsement whose revocation can invalidate the edit, its own first.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::check_size;
 use crate::{AuthorityRecord, Edit, Payload, RecordError, decode, encode};
 
-/// The latest record format. Its encoding is a superset of that of format 1.
-pub const RECORD_FORMAT_VERSION: u8 = 2;
+/// The latest record format. Its encoding is a superset of those of the earlier ones.
+pub const RECORD_FORMAT_VERSION: u8 = 3;
 /// Limit on an encoded record of any kind.
 pub const MAX_RECORD_BYTES: usize = 32 * 1024;
 

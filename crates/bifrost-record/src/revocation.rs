@@ -1,6 +1,7 @@
 //! The records that invalidate other records, and those that undo them.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -66,18 +67,95 @@ pub enum RevocationCommand {
     },
     /// Adds a kept list to a block or a demotion of record format 1.
     Upgrade,
+    /// Revokes the endorsement of a rejected edit.
+    Rejection,
 }
 
 /// Shortens or cancels one [`Revocation`], or cancels a block of format 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedReinstatement", into = "EncodedReinstatement")]
 pub struct Reinstatement {
     pub issuer: PeerId,
     pub authority: Authority,
     pub revocation: RecordId,
     /// The new end of the interval; the lowest one applies. `None` cancels the whole revocation.
     pub until_ms: Option<u64>,
+    /// A record that is dated after `until_ms` stays covered unless its [`Authority`] has at least
+    /// this number, which shows that it was signed after the unblock. The lowest number applies.
+    /// It is 0 in record format 2, and without `until_ms`.
+    pub unblock_number: u32,
     pub reason: String,
     pub timestamp_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedReinstatement(PeerId, Authority, RecordId, IntervalEnd, String, u64);
+
+/// The first two variants are the encoding of format 2, so stored bytes need no conversion.
+#[derive(Serialize, Deserialize)]
+enum IntervalEnd {
+    Cancelled,
+    Dated(u64),
+    Numbered(u64, NonZeroU32),
+}
+
+impl From<Reinstatement> for EncodedReinstatement {
+    fn from(value: Reinstatement) -> Self {
+        let end = match (value.until_ms, NonZeroU32::new(value.unblock_number)) {
+            (None, _) => IntervalEnd::Cancelled,
+            (Some(until_ms), None) => IntervalEnd::Dated(until_ms),
+            (Some(until_ms), Some(number)) => IntervalEnd::Numbered(until_ms, number),
+        };
+        Self(
+            value.issuer,
+            value.authority,
+            value.revocation,
+            end,
+            value.reason,
+            value.timestamp_ms,
+        )
+    }
+}
+
+impl From<EncodedReinstatement> for Reinstatement {
+    fn from(encoded: EncodedReinstatement) -> Self {
+        let EncodedReinstatement(issuer, authority, revocation, end, reason, timestamp_ms) =
+            encoded;
+        let (until_ms, unblock_number) = match end {
+            IntervalEnd::Cancelled => (None, 0),
+            IntervalEnd::Dated(until_ms) => (Some(until_ms), 0),
+            IntervalEnd::Numbered(until_ms, number) => (Some(until_ms), number.get()),
+        };
+        Self {
+            issuer,
+            authority,
+            revocation,
+            until_ms,
+            unblock_number,
+            reason,
+            timestamp_ms,
+        }
+    }
+}
+
+impl Payload for Reinstatement {
+    const KIND: RecordKind = RecordKind::Reinstatement;
+    const NAME: &'static str = "reinstatement";
+
+    fn get_signer(&self) -> PeerId {
+        self.issuer
+    }
+
+    fn get_format(&self) -> u8 {
+        match self.until_ms.is_some() && self.unblock_number > 0 {
+            true => 3,
+            false => self.authority.get_format().max(2),
+        }
+    }
+
+    fn check_structure(&self) -> Result<(), RecordError> {
+        check_size("reason", self.reason.len(), MAX_REASON_BYTES)
+    }
 }
 
 /// A part of a revocation's list, in ascending order. The revocation signs its hash.
@@ -137,6 +215,13 @@ impl Payload for Revocation {
 
     fn get_signer(&self) -> PeerId {
         self.issuer
+    }
+
+    fn get_format(&self) -> u8 {
+        match self.command {
+            RevocationCommand::Rejection => 3,
+            _ => self.authority.get_format().max(2),
+        }
     }
 
     fn check_structure(&self) -> Result<(), RecordError> {

@@ -58,6 +58,7 @@ fn describe_revocation(roles: &RoleTable, status: RevocationStatus<'_>) -> Value
     let target = status.revocation.target;
     let action = match (status.revocation.command, target) {
         (RevocationCommand::Upgrade, _) => "upgrade",
+        (RevocationCommand::Rejection, _) => "unendorse",
         (_, Target::Appointment(_)) => "dismiss",
         (_, Target::Grant(_)) => "revoke",
         (_, Target::Redemption(_)) => "close",

@@ -127,7 +127,7 @@ async fn preview_rollback(
     let (since_ms, preview) = preview.await??;
     let reverts = preview.reverts.iter().map(|revert| {
         json!({
-            "winner": VersionDocument::from(&revert.winner),
+            "winner": revert.winner.as_ref().map(VersionDocument::from),
             "restored": revert.restored.as_ref().map(VersionDocument::from),
             "history_incomplete": revert.is_history_incomplete,
         })

@@ -17,6 +17,8 @@ import { h } from "../dom.js";
 import { formatBytes, formatCount } from "../format.js";
 import { renderUndoButton } from "./rollback.js";
 
+const AUTOMATIC_ACTIONS = ["upgrade", "unendorse"];
+
 /** @type {Record<string, string>} */
 const ACTION_TEXTS = {
   roster: "Set the policy and the moderators",
@@ -27,6 +29,7 @@ const ACTION_TEXTS = {
   reopen: "Reopened",
   undo: "Undid an action against",
   upgrade: "Listed the edits that stay valid of",
+  unendorse: "Removed a rejected edit that was endorsed by",
   grant: "Granted membership to",
   revoke: "Revoked the membership of",
   block: "Blocked",
@@ -62,7 +65,7 @@ function renderEntryRow(entry) {
     renderPeer(entry.moderator),
     action,
     entry.reason ? h("bdi", {}, entry.reason) : null,
-    entry.revocation_id && entry.action !== "upgrade" && renderUndoButton(entry.revocation_id, entry.undone ?? false),
+    entry.revocation_id && !AUTOMATIC_ACTIONS.includes(entry.action) && renderUndoButton(entry.revocation_id, entry.undone ?? false),
   ];
 }
 

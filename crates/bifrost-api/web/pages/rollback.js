@@ -43,14 +43,16 @@ const PERIODS = {
 
 /** @param {RollbackPreview["reverts"][number]} revert */
 function renderRevert({ winner, restored, history_incomplete }) {
+  const version = /** @type {Version} */ (winner ?? restored);
   const badges = [
+    !winner && renderBadge("will return", "warning"),
     !restored && renderBadge("will be deleted", "danger"),
     history_incomplete && renderBadge("history incomplete here; neighbors will be asked", "warning"),
   ];
   return h(
     "li",
     {},
-    h("div", { class: "row" }, renderTitleLink(winner), renderByline(winner, badges)),
+    h("div", { class: "row" }, renderTitleLink(version), renderByline(version, badges)),
     renderDiff(winner, restored),
   );
 }

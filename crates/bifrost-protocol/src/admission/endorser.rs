@@ -264,10 +264,12 @@ impl Admission {
             && context.roles.get_provenance(edit).endorsement == Some(EndorsementKind::Allowance)
     }
 
-    /// Returns whether the store has `edit` with a revoked endorsement, which only a moderator's
-    /// review may replace.
+    /// Returns whether a rollback or the store shows that `edit` has had a revoked endorsement, which
+    /// only a moderator's review may replace.
     pub(super) fn has_revoked_copy(&self, context: &Context, edit: &VerifiedEdit) -> bool {
-        if context.reader.get_edit(&edit.id()) == Ok(None) {
+        if context.roles.is_change_rolled_back(edit.get_headers()) {
+            return true;
+        } else if context.reader.get_edit(&edit.id()) == Ok(None) {
             return false;
         }
         let mut is_revoked = false;

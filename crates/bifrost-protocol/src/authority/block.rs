@@ -7,12 +7,14 @@
 
 use bifrost_catalog::principal_scan::list_changed_videos;
 use bifrost_record::{
-    MAX_IDS_PER_PAGE, RecordId, Revocation, RoleTable, Target, UNBOUNDED_MS, VideoKey,
+    MAX_IDS_PER_PAGE, RecordId, Revocation, Role, RoleTable, Target, UNBOUNDED_MS, VideoKey,
 };
 
-use super::scope::{list_target_principals, list_target_videos, map_target_parts};
+use super::scope::{RecordSource, list_target_principals, list_target_videos, map_target_parts};
 use super::{AuthorityComponent, CommandResult, RevocationScope, RoleCommand};
 use crate::Context;
+use crate::catalog::arrivals::ArrivalLog;
+use crate::errors::CommandError;
 use crate::store::{StoreError, StoreReader};
 
 /// The last positions of the store, in which a preliminary revocation finds the records of a signer
@@ -20,35 +22,39 @@ use crate::store::{StoreError, StoreReader};
 const RECENT_POSITION_COUNT: u64 = 4096;
 
 /// Returns the scopes that keep the stored records of `targets`, and cover all others. They start at
-/// time 0, so that backdating gains nothing.
+/// time 0, so that backdating gains nothing. Honest members sign for the allowance, so its scope starts now.
 pub(super) fn compute_block_scopes(
-    reader: &dyn StoreReader,
-    roles: &RoleTable,
+    source: &RecordSource,
     targets: &[Target],
     unix_ms: u64,
 ) -> Result<Vec<RevocationScope>, StoreError> {
-    let compute_scope = |&target| match target {
-        Target::GuestAllowance => Ok(RevocationScope::new(target, unix_ms..UNBOUNDED_MS)),
-        _ => {
-            let keys = list_target_videos(reader, roles, target)?;
-            compute_open_scope(reader, roles, target, &keys, 0)
-        }
+    let compute_scope = |&target| {
+        let keys = list_target_videos(&*source.reader, &source.roles, target)?;
+        let from_ms = if target == Target::GuestAllowance {
+            unix_ms
+        } else {
+            0
+        };
+        compute_open_scope(source, target, &keys, from_ms)
     };
     targets.iter().map(compute_scope).collect()
 }
 
 /// Returns the scope from `from_ms` on that keeps the role records, and the records of `keys`.
 fn compute_open_scope(
-    reader: &dyn StoreReader,
-    roles: &RoleTable,
+    source: &RecordSource,
     target: Target,
     keys: &[VideoKey],
     from_ms: u64,
 ) -> Result<RevocationScope, StoreError> {
     let mut scope = RevocationScope::new(target, from_ms..UNBOUNDED_MS);
-    scope.kept_ids = map_target_parts(reader, roles, target, keys, |part, _| {
+    scope.kept_ids = map_target_parts(source, target, keys, |part, _| {
         (part.timestamp_ms >= from_ms).then(|| part.compute_id().into())
     })?;
+    // A repeated block revokes nothing that an earlier one has kept, also if this peer lacks it.
+    if from_ms == 0 {
+        scope.kept_ids.extend(source.roles.list_kept_ids(target));
+    }
     // Sorting here, in a job, makes the sort at signing linear.
     scope.kept_ids.sort_unstable();
     Ok(scope)
@@ -72,19 +78,35 @@ fn is_large_target(
 
 /// Returns the scopes that `command` signs first. All its `targets` have the same keys.
 fn compute_first_scopes(
-    reader: &dyn StoreReader,
-    roles: &RoleTable,
+    source: &RecordSource,
     targets: &[Target],
     unix_ms: u64,
 ) -> Result<Vec<RevocationScope>, StoreError> {
-    if !is_large_target(reader, roles, targets[0])? {
-        return compute_block_scopes(reader, roles, targets, unix_ms);
+    let reader = &*source.reader;
+    if !is_large_target(reader, &source.roles, targets[0])? {
+        return compute_block_scopes(source, targets, unix_ms);
     }
     let position = (reader.get_last_position()).saturating_sub(RECENT_POSITION_COUNT);
     let keys = list_changed_videos(reader, position)?;
     (targets.iter())
-        .map(|target| compute_open_scope(reader, roles, *target, &keys, unix_ms))
+        .map(|target| compute_open_scope(source, *target, &keys, unix_ms))
         .collect()
+}
+
+/// Makes `scopes` keep the records that were stored while a job computed them.
+fn keep_arrivals(
+    context: &Context,
+    arrivals: &ArrivalLog,
+    scopes: &mut [RevocationScope],
+) -> Result<(), StoreError> {
+    let source = RecordSource::new(context);
+    let keys = arrivals.take_videos(list_target_principals(&source.roles, scopes[0].target));
+    for scope in scopes {
+        let later_scope =
+            compute_open_scope(&source, scope.target, &keys, scope.interval_ms.start)?;
+        scope.kept_ids.extend(later_scope.kept_ids);
+    }
+    Ok(())
 }
 
 /// What follows a preliminary revocation.
@@ -95,14 +117,14 @@ struct Completion {
 }
 
 fn compute_completion(
-    reader: &dyn StoreReader,
-    roles: &RoleTable,
+    source: &RecordSource,
     preliminary: &Revocation,
 ) -> Result<Completion, StoreError> {
+    let (reader, roles) = (&*source.reader, &*source.roles);
     let (target, from_ms) = (preliminary.target, preliminary.from_ms);
     let keys = list_target_videos(reader, roles, target)?;
     let is_kept = |id| roles.is_listed(&preliminary.kept_pages, id);
-    let mut records = map_target_parts(reader, roles, target, &keys, |part, stored_at_ms| {
+    let mut records = map_target_parts(source, target, &keys, |part, stored_at_ms| {
         let (id, is_later) = (part.compute_id().into(), part.timestamp_ms >= from_ms);
         // An edit that has been refused since can be retained for review, without an arrival time.
         (!is_later || stored_at_ms > 0 || is_kept(id)).then_some((id, is_later))
@@ -114,6 +136,7 @@ fn compute_completion(
         final_scope.kept_ids.push(id);
         later_scope.kept_ids.extend(is_later.then_some(id));
     }
+    final_scope.kept_ids.extend(roles.list_kept_ids(target));
     let is_correct = later_scope.kept_ids.iter().copied().all(is_kept);
     Ok(Completion {
         final_scope,
@@ -134,25 +157,32 @@ impl AuthorityComponent {
             let result = self.run_role_command(context, command, &reason);
             return finish(self, context, result);
         }
-        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let (source, arrivals) = (
+            RecordSource::new(context),
+            context.catalog.open_arrival_log(),
+        );
         let unix_ms = context.unix_ms;
         context.spawn_job(
             move || {
-                let scopes = compute_first_scopes(&*reader, &roles, &targets, unix_ms);
-                (scopes, targets)
+                let scopes = compute_first_scopes(&source, &targets, unix_ms);
+                (scopes, targets, source.roles)
             },
-            move |this: &mut Self, context, (scopes, targets)| {
+            move |this: &mut Self, context, (scopes, targets, job_roles)| {
+                if let RoleCommand::SetRole { key, role, .. } = command
+                    && role != Role::Blocked
+                    && context.roles.is_blocked(Target::Key(key))
+                    && !job_roles.is_blocked(Target::Key(key))
+                {
+                    let message = format!(
+                        "{key} has just been blocked; repeating the command lifts that block"
+                    );
+                    return finish(this, context, Err(CommandError::Conflict(message)));
+                }
                 if this.list_command_targets(context, command) != Ok(targets) {
                     return this.start_role_command(context, command, reason, finish);
                 }
                 let result = (scopes.map_err(Into::into)).and_then(|mut scopes| {
-                    // A scope that starts now does not cover what arrived during the job.
-                    for scope in scopes
-                        .iter_mut()
-                        .filter(|scope| scope.interval_ms.start > 0)
-                    {
-                        scope.interval_ms.start = context.unix_ms.max(unix_ms);
-                    }
+                    keep_arrivals(context, &arrivals, &mut scopes)?;
                     this.publish_role_command(context, command, &reason, scopes)
                 });
                 match result {
@@ -182,9 +212,8 @@ impl AuthorityComponent {
         if revocations.is_empty() {
             return finish(self, context, Ok(()));
         }
-        let (reader, roles) = (context.reader.clone(), context.roles.clone());
-        let complete =
-            move |(id, revocation)| (id, compute_completion(&*reader, &roles, &revocation));
+        let source = RecordSource::new(context);
+        let complete = move |(id, revocation)| (id, compute_completion(&source, &revocation));
         context.spawn_job(
             move || Vec::from_iter(revocations.into_iter().map(complete)),
             move |this: &mut Self, context, completions| {
@@ -209,7 +238,7 @@ impl AuthorityComponent {
         // The final revocation comes last, so that a restart repeats a lost correction.
         if let Some(scope) = completion.corrected_scope {
             signer.sign_revocation(scope, preliminary.command)?;
-            signer.sign_reinstatement(id, None)?;
+            signer.sign_cancellation(id)?;
         }
         signer.sign_revocation(completion.final_scope, preliminary.command)?;
         let (records, last_command_ms) = (signer.records, self.last_command_ms);
@@ -234,7 +263,7 @@ fn list_unfinished_revocations(context: &Context) -> Vec<(RecordId, Revocation)>
 
 #[cfg(test)]
 mod tests {
-    use bifrost_record::{Body, EditKind, Role, SigningContext, Validity, VerifiedEdit, VideoId};
+    use bifrost_record::{Body, EditKind, SigningContext, Validity, VerifiedEdit, VideoId};
 
     use super::*;
     use crate::Output;

@@ -4,11 +4,13 @@
 //! to [`Context::run_when_durable`] runs; only then are the records pushed.
 
 use bifrost_record::{
-    AuthorityRecord, PeerId, PolicyFields, Rate, RecordId, Role, Target, VerifiedAuthority,
+    AuthorityRecord, EndorsementKind, PartKind, PeerId, PolicyFields, Rate, RecordId,
+    RevocationCommand, Role, Target, VerifiedAuthority, VerifiedEdit,
 };
 
 use super::block::compute_block_scopes;
 use super::role_command::check_member_rate;
+use super::scope::RecordSource;
 use super::{AuthorityComponent, RevocationScope, RoleCommand};
 use crate::Context;
 use crate::errors::CommandError;
@@ -55,9 +57,13 @@ impl AuthorityComponent {
         {
             return Err(CommandError::NotOwner);
         }
-        let blocks = context
-            .roles
-            .list_blocks_to_lift(target, &context.peer_id());
+        let blocks = match target {
+            // Only a change of its role makes a key that has since been a member a moderator again.
+            Target::Key(key) if context.roles.list_appointments(&key).next().is_some() => {
+                context.roles.list_blocks(target).collect()
+            }
+            _ => (context.roles).list_blocks_to_lift(target, &context.peer_id()),
+        };
         if let Target::Key(key) = target
             && context.roles.get_authority(&key) == bifrost_record::Authority::Guest
             && let Some(invite) = context
@@ -94,6 +100,15 @@ impl AuthorityComponent {
         let mut signer = self.create_record_signer(context, reason);
         for status in statuses {
             let affects_moderator = match status.revocation.target {
+                // Only the owner reinstates the fixes and role records of a former moderator.
+                Target::Key(key)
+                    if matches!(
+                        status.revocation.command,
+                        RevocationCommand::Rollback { .. }
+                    ) =>
+                {
+                    context.roles.was_ever_moderator(&key)
+                }
                 Target::Key(key) => {
                     key == owner || context.roles.list_appointments(&key).next().is_some()
                 }
@@ -102,7 +117,7 @@ impl AuthorityComponent {
             if affects_moderator && status.revocation.issuer == owner && issuer != owner {
                 return Err(CommandError::NotOwner);
             } else if !context.roles.is_cancelled_for(status.id, &issuer) {
-                signer.sign_reinstatement(status.id, None)?;
+                signer.sign_cancellation(status.id)?;
             }
         }
         self.publish_authority_records(context, signer.records);
@@ -213,8 +228,7 @@ impl AuthorityComponent {
         reason: &str,
     ) -> Result<(), CommandError> {
         let targets = self.list_command_targets(context, command)?;
-        let scopes =
-            compute_block_scopes(&*context.reader, &context.roles, &targets, context.unix_ms)?;
+        let scopes = compute_block_scopes(&RecordSource::new(context), &targets, context.unix_ms)?;
         self.publish_role_command(context, command, reason, scopes)
     }
 
@@ -231,6 +245,31 @@ impl AuthorityComponent {
         Ok(())
     }
 
+    /// Revokes the endorsement of `edit`, which a moderator has rejected.
+    pub(crate) fn revoke_endorsement(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        let Some(part) = edit.get_headers().get_endorsement_part() else {
+            return;
+        };
+        let target = match part.kind {
+            PartKind::Endorsement(EndorsementKind::Allowance) => Target::GuestAllowance,
+            // The owner's peer does the same once it has the rejection.
+            _ if part.signer == context.roles.get_owner() && part.signer != context.peer_id() => {
+                return;
+            }
+            _ => Target::Key(part.signer),
+        };
+        let mut scope = RevocationScope::new(target, 0..0);
+        scope.revoked_ids.push(part.compute_id().into());
+        let reason = format!("Edit {} was rejected", edit.get_change_id());
+        let mut signer = self.create_record_signer(context, &reason);
+        match signer.sign_revocation(scope, RevocationCommand::Rejection) {
+            Ok(()) => self.publish_authority_records(context, signer.records),
+            Err(error) => {
+                tracing::warn!(%error, "cannot revoke the endorsement of a rejected edit")
+            }
+        }
+    }
+
     /// Blocks `signer`, which has exceeded the rate of its grant.
     pub(crate) fn block_excessive_signer(
         &mut self,
@@ -238,6 +277,9 @@ impl AuthorityComponent {
         signer: PeerId,
         reason: String,
     ) {
+        if context.roles.is_blocked(Target::Key(signer)) {
+            return;
+        }
         let command = RoleCommand::Block(Target::Key(signer));
         self.start_role_command(context, command, reason, move |_, _, result| {
             if let Err(error) = result {

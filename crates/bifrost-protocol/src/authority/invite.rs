@@ -102,7 +102,10 @@ impl AuthorityComponent {
     pub(crate) fn get_unredeemed_invite<'a>(&self, context: &'a Context) -> Option<&'a Invite> {
         let invite = context.ticket.invite.as_ref();
         invite.filter(|invite| {
-            invite.grants_membership && !context.roles.was_ever_member(&context.peer_id())
+            let (roles, key) = (&context.roles, context.peer_id());
+            invite.grants_membership
+                && !roles.was_ever_member(&key)
+                && (roles.list_suspended_invitees(invite.compute_id())).all(|other| other != key)
         })
     }
 
@@ -229,13 +232,16 @@ impl AuthorityComponent {
         member: PeerId,
     ) -> Result<(), InviteRefusal> {
         let info = info.ok_or(InviteRefusal::Unknown)?;
+        // A grant that the owner has revoked has used the invite too.
+        let suspended_keys = Vec::from_iter(context.roles.list_suspended_invitees(info.id));
+        let use_count = context.roles.count_invite_uses(&info.id) as usize + suspended_keys.len();
         if context.roles.is_blocked(Target::Invite(info.id))
             || context.roles.is_blocked(Target::Key(member))
         {
             Err(InviteRefusal::Blocked)
         } else if context.roles.is_blocked(Target::Redemption(info.id)) {
             Err(InviteRefusal::Closed)
-        } else if context.roles.count_invite_uses(&info.id) >= info.max_uses {
+        } else if use_count >= info.max_uses as usize || suspended_keys.contains(&member) {
             Err(InviteRefusal::Exhausted)
         } else {
             Ok(())

@@ -5,6 +5,7 @@
 
 mod answer;
 mod block;
+mod citations;
 mod commands;
 mod invite;
 mod push;
@@ -78,6 +79,7 @@ impl Component for AuthorityComponent {
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.schedule_periodic_summary(context);
         self.start_redemption(context);
+        context.detect_offline_clock_step();
         Ok(())
     }
 
@@ -245,7 +247,6 @@ impl AuthorityComponent {
             return false;
         }
         if let Insertion::Added(change) = Arc::make_mut(&mut context.roles).insert(record.clone()) {
-            context.expect_in_flight_edits(record);
             // Edits that name a grant are refused until it arrives, so the catalog has none.
             if (record.as_grant()).is_none_or(|grant| grant.authority == Authority::Unnamed) {
                 context.revalidate_catalog(&change);

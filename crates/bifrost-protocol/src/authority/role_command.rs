@@ -1,6 +1,8 @@
 //! The records that give a key a role, or block a target.
 
-use bifrost_record::{PeerId, Rate, RecordError, RevocationCommand, Role, RoleTable, Target};
+use bifrost_record::{
+    PeerId, Rate, RecordError, RecordId, RevocationCommand, Role, RoleTable, Target,
+};
 
 use super::RevocationScope;
 use super::signer::RecordSigner;
@@ -16,7 +18,7 @@ pub enum RoleCommand {
         role: Role,
         rate: Option<Rate>,
     },
-    /// Does nothing if the target is blocked.
+    /// Does nothing if the issuer or the owner has blocked the target.
     Block(Target),
 }
 
@@ -38,7 +40,7 @@ impl RoleCommand {
             }
             Self::Block(target) => {
                 return Ok(Vec::from_iter(
-                    (!roles.is_blocked(target)).then_some(target),
+                    (!has_lasting_block(roles, target, issuer)).then_some(target),
                 ));
             }
             Self::SetRole { key, role, rate } => {
@@ -65,13 +67,15 @@ impl RoleCommand {
             targets.extend(roles.list_appointments(&key).map(Target::Appointment));
         }
         match role {
-            Role::Blocked if !roles.is_blocked(Target::Key(key)) => targets.push(Target::Key(key)),
+            Role::Blocked if !has_lasting_block(roles, Target::Key(key), issuer) => {
+                targets.push(Target::Key(key))
+            }
             Role::Guest => {
-                targets.extend(
-                    roles
-                        .list_grants(&key)
-                        .map(|(id, _)| Target::Grant(id.into())),
-                );
+                let to_target = |(id, _): (RecordId, _)| Target::Grant(id.into());
+                let ended = roles.list_all_grants(&key).map(to_target).filter(|target| {
+                    roles.is_blocked(*target) && !has_lasting_block(roles, *target, issuer)
+                });
+                targets.extend(roles.list_grants(&key).map(to_target).chain(ended));
             }
             _ => {}
         }
@@ -96,6 +100,7 @@ impl RoleCommand {
             let grant = roles.get_grant(&key);
             let is_sufficient = grant.is_some_and(|grant| {
                 grant.invite.is_none()
+                    && [signer.get_issuer(), roles.get_owner()].contains(&grant.issuer)
                     && !roles.has_legacy_invite_block(grant)
                     && rate.is_none_or(|rate| rate == grant.rate)
             });
@@ -114,6 +119,20 @@ impl RoleCommand {
         }
         Ok(())
     }
+}
+
+/// Returns whether `target` has a block that neither the undo of a rollback ends, nor the rollback
+/// of another moderator than `issuer`.
+fn has_lasting_block(roles: &RoleTable, target: Target, issuer: PeerId) -> bool {
+    roles.list_blocks(target).any(|id| {
+        roles.get_revocation(&id).is_none_or(|status| {
+            [issuer, roles.get_owner()].contains(&status.revocation.issuer)
+                && !matches!(
+                    status.revocation.command,
+                    RevocationCommand::Rollback { .. }
+                )
+        })
+    })
 }
 
 pub(super) fn check_member_rate(rate: Rate) -> Result<(), CommandError> {

@@ -6,20 +6,23 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bifrost_catalog::principal_scan::list_changed_videos;
 use bifrost_catalog::remaining::{Exclusion, is_revoked};
-use bifrost_record::{RecordId, RevocationCommand, RoleTable, Target, VerifiedAuthority, VideoKey};
+use bifrost_record::{
+    IdPrefix128, RecordId, RevocationCommand, RoleTable, Target, VerifiedAuthority, VideoKey,
+};
 
 use super::AuthorityComponent;
+use super::citations::{list_citation_entries, list_moderator_principals};
 use super::rollback_period::{Period, PeriodRecords};
 use super::rollback_preview::{RollbackEffect, RollbackPreview};
-use super::scope::{list_target_principals, list_target_videos};
+use super::scope::{RecordSource, list_target_principals, list_target_videos};
 use crate::Context;
 use crate::catalog::absence::Absence;
+use crate::catalog::arrivals::ArrivalLog;
 use crate::errors::CommandError;
 use crate::events::PeerEvent;
 use crate::runtime::Callback;
-use crate::store::{StoreError, StoreReader};
+use crate::store::StoreError;
 
 /// Limit on the targets of one rollback.
 const MAX_TARGET_COUNT: usize = 1000;
@@ -47,43 +50,39 @@ pub(crate) type CommandResult<T> = Result<T, CommandError>;
 struct Listing {
     period: Period,
     lists: Vec<PeriodRecords>,
-    /// The store's last position before the listing began.
-    position: u64,
+    arrivals: Arc<ArrivalLog>,
+    /// The result of [`list_citation_entries`].
+    citation_entries: Vec<IdPrefix128>,
 }
 
 impl Listing {
-    fn read_targets(
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-        targets: BTreeSet<Target>,
-        period: Period,
-    ) -> Result<Self, StoreError> {
-        let position = reader.get_last_position();
-        let mut lists = Vec::from_iter(targets.into_iter().map(PeriodRecords::new));
-        for list in &mut lists {
-            let keys = list_target_videos(reader, roles, list.target)?;
-            period.add_records(reader, roles, &keys, list)?;
+    fn read_targets(mut self, source: &RecordSource) -> Result<Self, StoreError> {
+        for list in &mut self.lists {
+            let keys = list_target_videos(&*source.reader, &source.roles, list.target)?;
+            self.period.add_records(source, &keys, list)?;
         }
-        Ok(Self {
-            period,
-            lists,
-            position,
-        })
+        Ok(self)
     }
 
-    /// Reads `fetched_keys` again, and the videos that have changed since the listing began.
+    /// Reads `keys` again, and the videos of the targets' edits that have arrived since the last read.
     fn add_arrivals(
         mut self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
-        fetched_keys: Vec<VideoKey>,
+        source: &RecordSource,
+        mut keys: Vec<VideoKey>,
     ) -> Result<Self, StoreError> {
-        let mut changed_keys = BTreeSet::from_iter(fetched_keys);
-        changed_keys.extend(list_changed_videos(reader, self.position)?);
+        let principals =
+            (self.lists.iter()).flat_map(|list| list_target_principals(&source.roles, list.target));
+        let has_fetched_keys = !keys.is_empty();
+        keys.extend(self.arrivals.take_videos(principals));
         for list in &mut self.lists {
-            let mut keys = list_target_videos(reader, roles, list.target)?;
-            keys.retain(|key| changed_keys.contains(key));
-            self.period.add_records(reader, roles, &keys, list)?;
+            let mut keys = keys.clone();
+            if has_fetched_keys {
+                let target_keys = list_target_videos(&*source.reader, &source.roles, list.target)?;
+                keys.retain(|key| target_keys.binary_search(key).is_ok());
+            }
+            if !keys.is_empty() {
+                self.period.add_records(source, &keys, list)?;
+            }
         }
         Ok(self)
     }
@@ -136,10 +135,14 @@ impl AuthorityComponent {
                     effect.uncertain_keys,
                     Some(exclusion),
                     Callback::new(move |_: &mut Self, context, ()| {
-                        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+                        let source = RecordSource::new(context);
                         context.spawn_job(
-                            move || listing.add_arrivals(&*reader, &roles, fetched_keys),
+                            move || listing.add_arrivals(&source, fetched_keys),
                             move |this: &mut Self, context, listing| {
+                                // Edits have also arrived during that job.
+                                let listing = listing.and_then(|listing| {
+                                    listing.add_arrivals(&RecordSource::new(context), Vec::new())
+                                });
                                 finish(listing.map_err(Into::into).and_then(|listing| {
                                     this.publish_rollback(context, &request, &listing, video_count)
                                 }));
@@ -160,46 +163,86 @@ impl AuthorityComponent {
         + Send
         + 'static,
     ) {
-        let absence = (self.check_rollback(context, &request))
-            .and_then(|()| Ok(context.find_absence(request.since_ms)?));
-        let period = match absence {
-            Ok(absence) => Period {
+        let period = self.check_rollback(context, &request).and_then(|()| {
+            Ok(Period {
                 since_ms: request.since_ms,
                 requested_at_ms: context.unix_ms,
-                absence,
+                absence: context.find_absence(request.since_ms)?,
+                clock_steps: context.list_clock_steps(request.since_ms)?,
+            })
+        });
+        let period = match period {
+            Ok(period) => period,
+            Err(error) => return finish(self, context, Err(error)),
+        };
+        let targets = BTreeSet::from_iter(request.targets.iter().copied());
+        let listing = Listing {
+            period,
+            lists: targets.into_iter().map(PeriodRecords::new).collect(),
+            arrivals: context.catalog.open_arrival_log(),
+            citation_entries: Vec::new(),
+        };
+        let source = RecordSource::new(context);
+        context.spawn_job(
+            move || listing.read_targets(&source),
+            move |this: &mut Self, context, listing| {
+                let principals = list_moderator_principals(&context.roles, &request.targets);
+                let draft = this.sign_draft_rollback(context, &request, listing);
+                let (mut listing, records) = match draft {
+                    Ok(draft) if !principals.is_empty() => draft,
+                    draft => return this.evaluate_draft_rollback(context, draft, limit, finish),
+                };
+                let source = RecordSource::new(context);
+                context.spawn_job(
+                    move || {
+                        listing.citation_entries =
+                            list_citation_entries(&source, principals, records)?;
+                        Ok(listing)
+                    },
+                    move |this: &mut Self, context, listing| {
+                        let draft = this.sign_draft_rollback(context, &request, listing);
+                        this.evaluate_draft_rollback(context, draft, limit, finish);
+                    },
+                );
             },
+        );
+    }
+
+    /// Signs the records whose effect is computed. They are not published.
+    fn sign_draft_rollback(
+        &self,
+        context: &Context,
+        request: &RollbackRequest,
+        listing: Result<Listing, StoreError>,
+    ) -> CommandResult<(Listing, Vec<VerifiedAuthority>)> {
+        let listing = listing?;
+        check_timestamps(request, &listing)?;
+        // After an absence, this peer must fetch the target's earlier edits, which a block would
+        // cover. Stored edits fare the same with and without one.
+        let is_blocking = request.is_blocking && listing.period.absence.is_none();
+        let records = self.sign_rollback(context, request, &listing, is_blocking, 0)?;
+        Ok((listing, records))
+    }
+
+    fn evaluate_draft_rollback(
+        &mut self,
+        context: &mut Context,
+        draft: CommandResult<(Listing, Vec<VerifiedAuthority>)>,
+        limit: usize,
+        finish: impl FnOnce(&mut Self, &mut Context, CommandResult<(Listing, RollbackEffect)>)
+        + Send
+        + 'static,
+    ) {
+        let (listing, records) = match draft {
+            Ok(draft) => draft,
             Err(error) => return finish(self, context, Err(error)),
         };
         let (reader, roles) = (context.reader.clone(), context.roles.clone());
-        let targets = BTreeSet::from_iter(request.targets.iter().copied());
         context.spawn_job(
-            move || Listing::read_targets(&*reader, &roles, targets, period),
-            move |this: &mut Self, context, listing| {
-                let listing = match listing {
-                    Ok(listing) => listing,
-                    Err(error) => return finish(this, context, Err(error.into())),
-                };
-                let records = check_timestamps(&request, &listing).and_then(|()| {
-                    // After an absence, this peer must fetch the target's earlier edits, which a block
-                    // would cover. Stored edits fare the same with and without one.
-                    let is_blocking = request.is_blocking && period.absence.is_none();
-                    this.sign_rollback(context, &request, &listing, is_blocking, 0)
-                });
-                let records = match records {
-                    Ok(records) => records,
-                    Err(error) => return finish(this, context, Err(error)),
-                };
-                let (reader, roles) = (context.reader.clone(), context.roles.clone());
-                context.spawn_job(
-                    move || RollbackEffect::compute(&*reader, &roles, records, limit),
-                    move |this: &mut Self, context, effect| {
-                        finish(
-                            this,
-                            context,
-                            effect.map(|effect| (listing, effect)).map_err(Into::into),
-                        );
-                    },
-                );
+            move || RollbackEffect::compute(&*reader, &roles, records, limit),
+            move |this: &mut Self, context, effect| {
+                let result = effect.map(|effect| (listing, effect));
+                finish(this, context, result.map_err(Into::into));
             },
         );
     }
@@ -218,7 +261,10 @@ impl AuthorityComponent {
             video_count: video_count as u64,
         };
         for list in &listing.lists {
-            let scope = list.to_scope(request.since_ms..context.unix_ms, is_blocking);
+            let mut scope = list.to_scope(request.since_ms..context.unix_ms, is_blocking);
+            if !list_moderator_principals(&context.roles, &[list.target]).is_empty() {
+                scope.kept_ids.extend(&listing.citation_entries);
+            }
             signer.sign_revocation(scope, command)?;
         }
         Ok(signer.records)
@@ -285,8 +331,17 @@ fn check_rollback_target(
 fn check_timestamps(request: &RollbackRequest, listing: &Listing) -> CommandResult<()> {
     let Listing { period, lists, .. } = listing;
     let count: usize = lists.iter().map(PeriodRecords::count_unconfirmed).sum();
+    let clock_count: usize = lists
+        .iter()
+        .map(PeriodRecords::count_before_clock_step)
+        .sum();
+    let count = count + clock_count;
     let (cause, safe_period) = match period.absence {
         _ if count == 0 || request.trusts_timestamps => return Ok(()),
+        _ if clock_count > 0 => (
+            "had stored edits under a clock that was ahead",
+            "all".to_owned(),
+        ),
         None | Some(Absence { start_ms: 0, .. }) => {
             ("had not yet downloaded the catalog", "all".to_owned())
         }

@@ -9,28 +9,36 @@ use bifrost_record::{
     Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS, VideoKey,
 };
 
-use super::scope::{RevocationScope, map_target_parts};
+use super::scope::{RecordSource, RevocationScope, map_target_parts};
 use crate::catalog::absence::Absence;
-use crate::store::{StoreError, StoreReader};
+use crate::catalog::clock_steps::ClockStep;
+use crate::store::StoreError;
 
 /// A record of the period that is dated further before it than this counts as backdated.
 const MAX_ARRIVAL_DELAY_MS: u64 = 60_000;
+/// How far an honest signer's date can be ahead of the arrival of its record.
+const MAX_CLOCK_SKEW_MS: u64 = 120_000;
 
 /// The period of a rollback, in Unix milliseconds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Period {
     pub since_ms: u64,
     /// Later arrivals include the earlier versions that the rollback fetches.
     pub requested_at_ms: u64,
     /// The absence of this peer that contains `since_ms`.
     pub absence: Option<Absence>,
+    /// The steps that can have put an arrival time in the period.
+    pub clock_steps: Vec<ClockStep>,
 }
 
 /// The stored records of one target, each with its date.
 pub(super) struct PeriodRecords {
     pub target: Target,
-    /// In the order of their ids.
-    records: Vec<(IdPrefix128, Position, u64)>,
+    /// In the order of their ids. An endorsement also has its [`SignedPart::compute_change_entry`].
+    records: Vec<(IdPrefix128, Position, u64, Option<IdPrefix128>)>,
+    /// Whether the target got all its authorities within the period, so that any earlier date on a
+    /// record under them is false.
+    is_authorized_in_period: bool,
 }
 
 /// When a record was published. Among its stored copies, the lowest value applies.
@@ -39,6 +47,8 @@ enum Position {
     BeforePeriod,
     /// It is dated before the period, and this peer may have missed it during [`Period::absence`].
     Unconfirmed,
+    /// It is dated before the period, and one of [`Period::clock_steps`] can explain its arrival time.
+    BeforeClockStep,
     InPeriod,
     /// It is dated in the period or later, and its arrival is unknown.
     DatedInPeriod,
@@ -49,16 +59,23 @@ enum Position {
 impl Period {
     /// Adds the role records of the target of `list`, and its records of the videos `keys`.
     pub fn add_records(
-        self,
-        reader: &dyn StoreReader,
-        roles: &RoleTable,
+        &self,
+        source: &RecordSource,
         keys: &[VideoKey],
         list: &mut PeriodRecords,
     ) -> Result<(), StoreError> {
-        let records = map_target_parts(reader, roles, list.target, keys, |part, stored_at_ms| {
+        let roles = &*source.roles;
+        list.is_authorized_in_period =
+            find_first_authority_ms(roles, list.target) >= Some(self.since_ms);
+        let records = map_target_parts(source, list.target, keys, |part, stored_at_ms| {
             let authorized_at_ms = get_authority_timestamp(roles, &part);
             let position = self.find_position(part.timestamp_ms, stored_at_ms, authorized_at_ms);
-            Some((part.compute_id().into(), position, part.timestamp_ms))
+            Some((
+                part.compute_id().into(),
+                position,
+                part.timestamp_ms,
+                part.compute_change_entry(),
+            ))
         })?;
         list.records.extend(records);
         list.records.sort();
@@ -67,7 +84,7 @@ impl Period {
     }
 
     fn find_position(
-        self,
+        &self,
         timestamp_ms: u64,
         stored_at_ms: u64,
         authorized_at_ms: u64,
@@ -77,6 +94,12 @@ impl Period {
         let is_from_catch_up = (self.absence).is_some_and(|absence| {
             stored_at_ms <= absence.end_ms || stored_at_ms > self.requested_at_ms
         });
+        let explains_arrival = |step: &ClockStep| {
+            let corrected_ms = stored_at_ms.saturating_sub(step.from_ms - step.to_ms);
+            stored_at_ms <= step.from_ms
+                && corrected_ms < self.since_ms
+                && timestamp_ms <= corrected_ms.saturating_add(MAX_CLOCK_SKEW_MS)
+        };
         if (self.since_ms..=self.requested_at_ms).contains(&timestamp_ms) {
             Position::InPeriod
         } else if stored_at_ms == 0 {
@@ -88,6 +111,8 @@ impl Period {
             Position::BeforePeriod
         } else if is_from_catch_up && is_dated_earlier {
             Position::Unconfirmed
+        } else if is_dated_earlier && self.clock_steps.iter().any(explains_arrival) {
+            Position::BeforeClockStep
         } else {
             Position::InPeriod
         }
@@ -105,30 +130,60 @@ fn get_authority_timestamp(roles: &RoleTable, part: &SignedPart<'_>) -> u64 {
     timestamp_ms.unwrap_or(0)
 }
 
+/// Returns the date of the first grant or appointment that `target` covers. `None` for a key that
+/// has had none, or that has been a moderator.
+fn find_first_authority_ms(roles: &RoleTable, target: Target) -> Option<u64> {
+    let invite = match target {
+        Target::Grant(id) | Target::Appointment(id) => {
+            return roles.find_record(id)?.get_timestamp_ms();
+        }
+        Target::Key(key) if roles.was_ever_moderator(&key) => return None,
+        Target::Invite(invite) => Some(invite),
+        _ => None,
+    };
+    (roles.list_target_keys(target).iter())
+        .flat_map(|key| roles.list_all_grants(key))
+        .filter(|(_, grant)| invite.is_none() || grant.invite == invite)
+        .map(|(_, grant)| grant.timestamp_ms)
+        .min()
+}
+
 impl PeriodRecords {
     pub fn new(target: Target) -> Self {
-        let records = Vec::new();
-        Self { target, records }
+        Self {
+            target,
+            records: Vec::new(),
+            is_authorized_in_period: false,
+        }
     }
 
     /// Counts the records that only their own date puts before the period.
     pub fn count_unconfirmed(&self) -> usize {
-        let positions = self.records.iter().map(|(_, position, _)| *position);
-        positions
-            .filter(|position| *position == Position::Unconfirmed)
+        self.count_records(Position::Unconfirmed)
+    }
+
+    /// Counts the records for which a step of this peer's clock has the same effect.
+    pub fn count_before_clock_step(&self) -> usize {
+        self.count_records(Position::BeforeClockStep)
+    }
+
+    fn count_records(&self, position: Position) -> usize {
+        (self.records.iter())
+            .filter(|record| record.1 == position)
             .count()
     }
 
     /// Returns the scope that covers the records of the period, whose dates are `period_ms`. With
-    /// `is_blocking`, or if the target backdates, it also covers the earlier dated records that this
-    /// peer lacks.
+    /// `is_blocking`, if the target backdates, or if it is no older than the period, it also covers
+    /// the earlier dated records that this peer lacks.
     pub fn to_scope(&self, period_ms: Range<u64>, is_blocking: bool) -> RevocationScope {
-        let is_backdating = self.records.iter().any(|(_, position, timestamp_ms)| {
+        let is_backdating = self.records.iter().any(|(_, position, timestamp_ms, _)| {
             *position == Position::InPeriod
                 && timestamp_ms.saturating_add(MAX_ARRIVAL_DELAY_MS) < period_ms.start
         });
         // Honest members sign for the allowance, so their dates need no kept list.
-        let has_kept_list = (is_blocking || is_backdating) && self.target != Target::GuestAllowance;
+        let has_kept_list = (is_blocking || is_backdating || self.is_authorized_in_period)
+            && self.target != Target::GuestAllowance;
         let from_ms = if has_kept_list { 0 } else { period_ms.start };
         let until_ms = if is_blocking {
             UNBOUNDED_MS
@@ -136,10 +191,13 @@ impl PeriodRecords {
             period_ms.end
         };
         let mut scope = RevocationScope::new(self.target, from_ms..until_ms);
-        for &(id, position, timestamp_ms) in &self.records {
+        for &(id, position, timestamp_ms, change_entry) in &self.records {
             // `period_ms` ends at the signing, which is later than `Period::requested_at_ms`.
             let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod)
                 || period_ms.contains(&timestamp_ms);
+            scope
+                .revoked_ids
+                .extend(change_entry.filter(|_| is_in_period));
             // An unblock shortens the interval, which must not reinstate a future-dated record.
             if is_in_period && !(from_ms..period_ms.end).contains(&timestamp_ms) {
                 scope.revoked_ids.push(id);
@@ -162,6 +220,7 @@ mod tests {
             start_ms: 90,
             end_ms: 120,
         }),
+        clock_steps: Vec::new(),
     };
 
     #[test]

@@ -1,11 +1,13 @@
 //! What a rollback would change: its unpublished revocations, applied to a copy of the role table.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_catalog::principal_scan::{list_affected_videos, read_in_parallel};
-use bifrost_catalog::remaining::{find_remaining_edit, is_revoked, read_version};
-use bifrost_record::{Body, Insertion, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey};
+use bifrost_catalog::remaining::{is_revoked, read_version, search_versions};
+use bifrost_record::{
+    Body, EditHeaders, Insertion, RoleTable, VerifiedAuthority, VerifiedEdit, VideoKey,
+};
 
 use crate::store::{Principal, StoreError, StoreReader, VersionSummary};
 
@@ -32,7 +34,8 @@ pub struct RollbackPreview {
 /// One description that a rollback changes.
 #[derive(Clone, Debug)]
 pub struct PlannedRevert {
-    pub winner: VerifiedEdit,
+    /// `None` if the description is absent, and the rollback reinstates an edit.
+    pub winner: Option<VerifiedEdit>,
     pub restored: Option<VerifiedEdit>,
     /// Whether a neighbor may hold a higher valid edit than `restored`.
     pub is_history_incomplete: bool,
@@ -68,8 +71,10 @@ impl RollbackEffect {
         let from_ms = revocations.map(|revocation| revocation.from_ms).min();
         let mut roles = current_roles.clone();
         let (mut keys, mut principals) = (BTreeSet::new(), Vec::new());
+        let mut may_validate = false;
         for record in records {
             if let Insertion::Added(change) = roles.insert(record) {
+                may_validate |= change.may_validate;
                 keys.extend(change.keys);
                 principals.extend(change.affects_allowance.then_some(Principal::Allowance));
             }
@@ -85,17 +90,32 @@ impl RollbackEffect {
         };
         let mut uncertain_keys = Vec::new();
         let keys = list_affected_videos(reader, principals)?;
-        let find_remaining = |key| find_remaining_edit(reader, &roles, key, &|_| false);
+        // The rollback of a moderator reinstates what that moderator has revoked.
+        let find_remaining = |key| {
+            let needs_history = may_validate && reader.get_winner_version(key)?.generation > 0;
+            search_versions(reader, &roles, key, None, needs_history, usize::MAX)
+        };
         read_in_parallel(reader, &keys, find_remaining, |key, remaining| {
-            if remaining.revoked_winner.is_some() {
+            let is_revert = remaining.revoked_winner.is_some()
+                || remaining
+                    .best
+                    .as_ref()
+                    .is_some_and(|best| !best.is_winner());
+            let is_certain = remaining.is_certain || remaining.revoked_winner.is_none();
+            if is_revert {
                 preview.total_count += 1;
                 preview.removed_count += usize::from(remaining.best.is_none());
-                uncertain_keys.extend((!remaining.is_certain).then_some(key));
+                uncertain_keys.extend((!is_certain).then_some(key));
             }
             if limit > 0 {
-                let is_revert = remaining.revoked_winner.is_some();
-                let revert = is_revert.then_some((key, remaining.is_certain));
-                preview.add_details(reader, &roles, remaining.best, revert, limit)?;
+                let revert = is_revert.then_some((key, is_certain));
+                preview.add_details(
+                    reader,
+                    [current_roles, &roles],
+                    remaining.best,
+                    revert,
+                    limit,
+                )?;
             }
             Ok(())
         })?;
@@ -110,11 +130,12 @@ impl RollbackEffect {
 }
 
 impl RollbackPreview {
-    /// `revert` is the video and the completeness of its history, if its winner is revoked.
+    /// `roles` are the tables without and with the rollback. `revert` is the video and the
+    /// completeness of its history, if its winner changes.
     fn add_details(
         &mut self,
         reader: &dyn StoreReader,
-        roles: &RoleTable,
+        roles: [&RoleTable; 2],
         best: Option<VersionSummary>,
         revert: Option<(VideoKey, bool)>,
         limit: usize,
@@ -128,11 +149,9 @@ impl RollbackPreview {
                 self.inherited.push(InheritedText { remaining, revoked });
             }
         }
-        if let Some((key, is_certain)) = revert
-            && let Some(winner) = reader.get_winner(key)?
-        {
+        if let Some((key, is_certain)) = revert {
             self.reverts.push(PlannedRevert {
-                winner,
+                winner: reader.get_winner(key)?,
                 restored,
                 is_history_incomplete: !is_certain,
             });
@@ -145,15 +164,18 @@ impl RollbackPreview {
 
     /// Keeps the `limit` reverts with the latest winners.
     fn truncate_reverts(&mut self, limit: usize) {
-        (self.reverts).sort_by_key(|revert| Reverse(revert.winner.rank().timestamp_ms));
+        (self.reverts).sort_by_key(|revert| {
+            let edit = revert.winner.as_ref().or(revert.restored.as_ref());
+            Reverse(edit.map(|edit| edit.rank().timestamp_ms))
+        });
         self.reverts.truncate(limit);
     }
 }
 
-/// Returns the latest revoked ancestor of `edit` whose change `edit` has kept.
+/// Returns the latest ancestor of `edit` that the rollback covers, and whose change `edit` has kept.
 fn find_inherited_edit(
     reader: &dyn StoreReader,
-    roles: &RoleTable,
+    [current_roles, roles]: [&RoleTable; 2],
     edit: &VerifiedEdit,
 ) -> Result<Option<VerifiedEdit>, StoreError> {
     let read_parent =
@@ -163,7 +185,12 @@ fn find_inherited_edit(
         let Some(ancestor) = next_ancestor else { break };
         next_ancestor = read_parent(&ancestor)?;
         let base = next_ancestor.as_ref().map(|base| &base.body);
-        if is_revoked(roles, ancestor.get_headers())
+        let headers = EditHeaders {
+            carried: &[],
+            ..ancestor.get_headers()
+        };
+        if is_revoked(roles, headers)
+            && !is_revoked(current_roles, headers)
             && keeps_change(&edit.body, base, &ancestor.body)
         {
             return Ok(Some(ancestor));
@@ -172,25 +199,43 @@ fn find_inherited_edit(
     Ok(None)
 }
 
-/// Returns whether `current` has a word that `changed` added to `base`. If it added none, returns
-/// whether `current` lacks a word that it removed.
+/// Returns whether `current` has a word, or a pair of adjacent words, that `changed` has more often
+/// than `base`. For a field without an added word, also whether `current` lacks a removed one.
 fn keeps_change(current: &Body, base: Option<&Body>, changed: &Body) -> bool {
-    let base = base.map(list_words).unwrap_or_default();
-    let (current, changed) = (list_words(current), list_words(changed));
-    match changed.is_subset(&base) {
-        true => base
-            .difference(&changed)
-            .any(|word| !current.contains(word)),
-        false => changed.difference(&base).any(|word| current.contains(word)),
-    }
+    let base = base.map(count_terms).unwrap_or_default();
+    let (current, changed) = (count_terms(current), count_terms(changed));
+    (base.iter().zip(&changed).zip(&current)).any(|((base, changed), current)| {
+        let added = Vec::from_iter(
+            changed
+                .keys()
+                .filter(|term| changed.get(term) > base.get(term)),
+        );
+        let mut removed_words =
+            (base.keys()).filter(|term| term.1.is_none() && changed.get(term) < base.get(term));
+        added.iter().any(|term| current.get(term) > base.get(term))
+            || added.iter().all(|term| term.1.is_some())
+                && removed_words.any(|term| current.get(term) < base.get(term))
+    })
 }
 
-/// Returns each word with the index of its field.
-fn list_words(body: &Body) -> BTreeSet<(u8, &str)> {
-    let tags = body.tags.iter().map(|tag| (2, tag));
-    ([(0, &body.title), (1, &body.synopsis)]
-        .into_iter()
-        .chain(tags))
-    .flat_map(|(field, text)| text.split_whitespace().map(move |word| (field, word)))
-    .collect()
+/// The number of occurrences of each word, and of each word with its successor.
+type TermCounts<'a> = BTreeMap<(&'a str, Option<&'a str>), usize>;
+
+/// Counts the terms of the title, the synopsis and the tags.
+fn count_terms(body: &Body) -> [TermCounts<'_>; 3] {
+    let fields = [
+        std::slice::from_ref(&body.title),
+        std::slice::from_ref(&body.synopsis),
+        &body.tags,
+    ];
+    fields.map(|texts| {
+        let mut counts = TermCounts::new();
+        for words in texts.iter().map(|text| text.split_whitespace()) {
+            let pairs = words.clone().zip(words.clone().skip(1).map(Some));
+            for term in words.map(|word| (word, None)).chain(pairs) {
+                *counts.entry(term).or_default() += 1;
+            }
+        }
+        counts
+    })
 }

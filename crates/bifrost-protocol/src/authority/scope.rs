@@ -1,10 +1,16 @@
 //! Listing the stored records of a target, from which a revocation's lists are made.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bifrost_catalog::principal_scan::{list_affected_videos, list_first_copies, read_in_parallel};
-use bifrost_record::{IdPrefix128, RoleTable, SignedPart, Target, VideoKey};
+use bifrost_record::{
+    Authority, CommunityId, IdPrefix128, PartKind, RoleTable, SignedPart, SigningContext, Target,
+    VideoKey,
+};
 
+use crate::Context;
+use crate::decisions::{compute_listed_id, visit_decisions, visit_queued_edits};
 use crate::store::{Principal, StoreError, StoreReader};
 
 /// The records that a new revocation covers.
@@ -28,6 +34,23 @@ impl RevocationScope {
     }
 }
 
+/// The current store, with the roles of the moment at which this was created.
+pub(super) struct RecordSource {
+    pub reader: Arc<dyn StoreReader>,
+    pub roles: Arc<RoleTable>,
+    community: CommunityId,
+}
+
+impl RecordSource {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            reader: context.reader.clone(),
+            roles: context.roles.clone(),
+            community: context.community,
+        }
+    }
+}
+
 /// Lists the entries of the store's index under which the records of `target` are.
 pub fn list_target_principals(roles: &RoleTable, target: Target) -> Vec<Principal> {
     let keys = roles.list_target_keys(target).into_iter();
@@ -44,16 +67,16 @@ pub(super) fn list_target_videos(
     list_affected_videos(reader, list_target_principals(roles, target))
 }
 
-/// Converts each role record, and each stored header and endorsement of the videos `keys`, that is
-/// signed by or under `target`. `convert` also gets the Unix time of its arrival, or 0 if that is
-/// unknown. A part can occur more than once.
+/// Converts each role record and review decision, and each header and endorsement in the review
+/// queue or of the videos `keys`, that is signed by or under `target`. `convert` also gets the Unix
+/// time of its arrival, or 0 if that is unknown. A part can occur more than once.
 pub(super) fn map_target_parts<T: Send + Sync>(
-    reader: &dyn StoreReader,
-    roles: &RoleTable,
+    source: &RecordSource,
     target: Target,
     keys: &[VideoKey],
     convert: impl Fn(SignedPart<'_>, u64) -> Option<T> + Sync,
 ) -> Result<Vec<T>, StoreError> {
+    let (reader, roles) = (&*source.reader, &*source.roles);
     let convert_if_targeted = |part: SignedPart<'_>, stored_at_ms| {
         (roles.is_under_target(&part, target)).then(|| convert(part, stored_at_ms))?
     };
@@ -64,10 +87,33 @@ pub(super) fn map_target_parts<T: Send + Sync>(
                 .filter_map(|part| convert_if_targeted(part, version.stored_at_ms))
         })))
     };
-    let mut values: Vec<_> = (roles.list_target_keys(target).into_iter())
-        .flat_map(|key| roles.list_moderator_records(key))
+    let mut moderators = roles.list_target_keys(target);
+    moderators.retain(|key| roles.was_ever_moderator(key));
+    // An undo of an earlier revocation can reinstate the suspended records.
+    let mut values: Vec<_> = (moderators.iter())
+        .flat_map(|key| roles.list_moderator_records(*key))
+        .chain(roles.list_suspended_records())
         .filter_map(|record| convert_if_targeted(record.get_part(record.id())?, 0))
         .collect();
+    visit_queued_edits(reader, |edit| {
+        let parts = edit.to_headers(&source.community).list_parts();
+        values.extend(parts.filter_map(|part| convert_if_targeted(part, 0)));
+    })?;
+    if !moderators.is_empty() {
+        // A decision names no appointment, so it counts as signed under each one.
+        let authority = match target {
+            Target::Appointment(id) => Authority::Appointment(id),
+            _ => Authority::Guest,
+        };
+        visit_decisions(reader, |decision| {
+            if moderators.contains(&decision.moderator) {
+                let (id, signer) = (compute_listed_id(&decision), decision.moderator);
+                let context = SigningContext::new(authority, decision.timestamp_ms);
+                let part = SignedPart::from_id(id, signer, context, PartKind::RoleRecord);
+                values.extend(convert_if_targeted(part, 0));
+            }
+        })?;
+    }
     read_in_parallel(reader, keys, convert_video, |_, video_values| {
         values.extend(video_values);
         Ok(())

@@ -1,9 +1,11 @@
 //! Signing role records on the basis of one role table.
 
+use std::collections::BTreeSet;
+
 use bifrost_record::{
     Appointment, CommunityId, Grant, IdPage, IdPrefix128, Identity, InviteId, Payload, PeerId,
     PolicyChange, PolicyFields, Rate, RecordError, RecordId, Reinstatement, Revocation,
-    RevocationCommand, RoleTable, SigningContext, Verified, VerifiedAuthority,
+    RevocationCommand, RoleTable, SigningContext, Target, Verified, VerifiedAuthority,
 };
 
 use super::{AuthorityComponent, RevocationScope};
@@ -28,20 +30,31 @@ impl AuthorityComponent {
         context: &'a Context,
         reason: &'a str,
     ) -> RecordSigner<'a> {
-        // Commands in one millisecond get distinct dates, which keeps them apart in the log. A
+        // The revocations of one command are those with one date, so each command gets its own. A
         // record that equals an undone one would also have no effect.
-        let last_ms = self.last_command_ms;
-        let unix_ms = match last_ms.checked_sub(context.unix_ms) {
-            Some(..MAX_TIMESTAMP_LEAD_MS) => last_ms + 1,
-            _ => context.unix_ms,
-        };
+        let issuer = context.peer_id();
+        let get_context = |unix_ms| context.roles.get_signing_context(&issuer, unix_ms);
+        let mut signing_context = get_context(context.unix_ms);
+        if let Some(..MAX_TIMESTAMP_LEAD_MS) = self
+            .last_command_ms
+            .checked_sub(signing_context.timestamp_ms)
+        {
+            signing_context = get_context(self.last_command_ms.saturating_add(1));
+        }
+        let command_keys = context
+            .roles
+            .list_revocations()
+            .map(|status| status.get_command_key());
+        for command_key in BTreeSet::from_iter(command_keys) {
+            if command_key == (signing_context.timestamp_ms, issuer) {
+                signing_context = get_context(command_key.0.saturating_add(1));
+            }
+        }
         RecordSigner {
             identity: &context.identity,
             community: &context.community,
             roles: &context.roles,
-            context: context
-                .roles
-                .get_signing_context(&context.peer_id(), unix_ms),
+            context: signing_context,
             reason,
             records: Vec::new(),
         }
@@ -135,27 +148,41 @@ impl RecordSigner<'_> {
         Ok(())
     }
 
-    /// Ends the interval of `block` now, but not before the block's own date.
+    /// Ends the interval of `block` now, but not before the block's own date, for the signers that
+    /// know of this record.
     pub fn sign_unblock(&mut self, block: RecordId) -> Result<(), RecordError> {
-        let until_ms = (self.roles.get_revocation(&block)).map(|status| {
-            status
-                .revocation
-                .timestamp_ms
-                .max(self.context.timestamp_ms)
-        });
-        self.sign_reinstatement(block, until_ms)
+        let Some(revocation) = self
+            .roles
+            .get_revocation(&block)
+            .map(|status| status.revocation)
+        else {
+            return self.sign_cancellation(block);
+        };
+        let unblock_number = match revocation.target {
+            // Honest members sign for the allowance, so their dates suffice.
+            Target::GuestAllowance | Target::Redemption(_) => 0,
+            _ => self.roles.find_last_unblock_number().saturating_add(1),
+        };
+        let until_ms = revocation.timestamp_ms.max(self.context.timestamp_ms);
+        self.sign_reinstatement(block, Some(until_ms), unblock_number)
     }
 
-    pub fn sign_reinstatement(
+    pub fn sign_cancellation(&mut self, revocation: RecordId) -> Result<(), RecordError> {
+        self.sign_reinstatement(revocation, None, 0)
+    }
+
+    fn sign_reinstatement(
         &mut self,
         revocation: RecordId,
         until_ms: Option<u64>,
+        unblock_number: u32,
     ) -> Result<(), RecordError> {
         self.sign_record(Reinstatement {
             issuer: self.identity.peer_id(),
             authority: self.context.authority,
             revocation,
             until_ms,
+            unblock_number,
             reason: self.reason.to_owned(),
             timestamp_ms: self.context.timestamp_ms,
         })

@@ -17,12 +17,27 @@ pub(crate) struct Absence {
 }
 
 impl Context {
+    /// Stores the open absence, if there is one. Call it before the sync checkpoint advances without
+    /// a completed pull.
+    pub(crate) fn store_open_absence(&mut self) {
+        if let Ok(Some(start_ms)) = self.find_open_absence() {
+            self.write_absence(u64::MAX, Some(start_ms));
+        }
+    }
+
     /// Ends the open absence, if there is one. Call it before the sync checkpoint advances.
     pub(crate) fn end_absence(&mut self) {
         if let Ok(Some(start_ms)) = self.find_open_absence() {
-            let key = make_review_key(ABSENCE_PREFIX, &self.unix_ms.to_be_bytes());
-            self.write_metadata(Table::Review, &key, Some(encode(&start_ms)));
+            self.write_absence(self.unix_ms, Some(start_ms));
+            if let Ok(Some(_)) = self.find_next_absence(u64::MAX) {
+                self.write_absence(u64::MAX, None);
+            }
         }
+    }
+
+    fn write_absence(&mut self, end_ms: u64, start_ms: Option<u64>) {
+        let key = make_review_key(ABSENCE_PREFIX, &end_ms.to_be_bytes());
+        self.write_metadata(Table::Review, &key, start_ms.as_ref().map(encode));
     }
 
     /// Returns the absence that contains `unix_ms`. An open one ends at `u64::MAX`.
@@ -39,7 +54,9 @@ impl Context {
 
     /// Returns the start of the absence that has not ended. The first one starts at 0.
     fn find_open_absence(&self) -> Result<Option<u64>, StoreError> {
-        if self.find_next_absence(0)?.is_none() {
+        if let Some(absence) = self.find_next_absence(u64::MAX)? {
+            return Ok(Some(absence.start_ms));
+        } else if self.find_next_absence(0)?.is_none() {
             return Ok(Some(0));
         }
         let age_ms = (self.get_checkpoint_age()).map_or(u64::MAX, |age| age.as_millis() as u64);

@@ -1,31 +1,107 @@
-//! Offering for review the edits that a block or a demotion revoked only because its issuer had not
-//! received them.
+//! Finds the revoked edits that no moderator has judged, so that they go to review.
+//!
+//! A block or a demotion revokes the edits that its issuer had not received. Any revocation also
+//! invalidates the edits of other authors that carry a revoked header.
 
-use bifrost_record::{AuthorityRecord, RevocationCommand, VideoKey};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use bifrost_record::{EditId, RoleTable, Validity, VerifiedEdit, VideoKey};
 
 use crate::Context;
-use crate::events::PeerEvent;
+use crate::store::{StoreError, StoreReader, VersionKind, VersionSummary};
+use bifrost_catalog::remaining::{is_revoked, read_version};
 
-/// Limit on the winners that this peer offers after one block or demotion.
+/// Limit on the edits of one video that a peer offers after one role change; the lowest go first.
 const MAX_OFFERED_COUNT: usize = 200;
 
-impl Context {
-    /// Renews the limit if the new `record` is a block or a demotion.
-    pub(crate) fn expect_in_flight_edits(&mut self, record: &AuthorityRecord) {
-        if let Some(RevocationCommand::Block | RevocationCommand::Demotion) =
-            record.as_revocation().map(|revocation| revocation.command)
-        {
-            self.revalidation.in_flight_limit = MAX_OFFERED_COUNT;
-        }
+/// Lists the revoked edits of `key` that belong in review, each with whether it is retained.
+pub(crate) fn list_unjudged_edits(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    key: VideoKey,
+) -> Result<Vec<(VerifiedEdit, bool)>, StoreError> {
+    let versions = read_versions(reader, key, usize::MAX)?;
+    let is_candidate = |version: &&VersionSummary| {
+        roles.check_headers(version.get_headers()) == Validity::Revoked
+            && roles.are_headers_reviewable(version.get_headers())
+    };
+    let candidates = BTreeMap::from_iter(
+        (versions.iter().filter(is_candidate)).map(|version| (version.rank, version)),
+    );
+    if candidates.is_empty() {
+        return Ok(Vec::new());
     }
+    let applied_ids = list_applied_changes(roles, &versions);
+    let retained = (versions.iter()).filter(|version| version.kind == VersionKind::Retained);
+    let retained_ids = BTreeSet::from_iter(retained.map(|version| version.rank.id));
+    let read_edit = |version: &VersionSummary| {
+        let is_retained = retained_ids.contains(&version.rank.id);
+        Some((read_version(reader, version).ok()?, is_retained))
+    };
+    Ok((candidates.into_values())
+        .filter(|version| !applied_ids.contains(&get_change_id(version)))
+        .filter_map(read_edit)
+        .take(MAX_OFFERED_COUNT)
+        .collect())
+}
 
-    /// Offers the revoked winner of `key`, which is about to be replaced.
-    pub(crate) fn offer_in_flight_winner(&mut self, key: VideoKey) {
-        if let Some(limit) = self.revalidation.in_flight_limit.checked_sub(1)
-            && let Ok(Some(winner)) = self.reader.get_winner(key)
-        {
-            self.revalidation.in_flight_limit = limit;
-            self.run_when_durable(move |peer| peer.push_event(PeerEvent::ReviewNeeded(winner)));
-        }
+impl Context {
+    /// Returns whether the latest stored versions show that the winner builds on the change of `edit`.
+    pub(crate) fn is_change_applied(&self, edit: &VerifiedEdit) -> bool {
+        read_versions(&*self.reader, edit.key(), super::MAX_INLINE_VERSION_COUNT).is_ok_and(
+            |versions| list_applied_changes(&self.roles, &versions).contains(&edit.get_change_id()),
+        )
     }
+}
+
+fn read_versions(
+    reader: &dyn StoreReader,
+    key: VideoKey,
+    limit: usize,
+) -> Result<Vec<VersionSummary>, StoreError> {
+    let mut versions = Vec::new();
+    reader.visit_versions(key, &mut |version| {
+        versions.push(version);
+        match versions.len() < limit {
+            true => ControlFlow::Continue(()),
+            false => ControlFlow::Break(()),
+        }
+    })?;
+    Ok(versions)
+}
+
+fn get_change_id(version: &VersionSummary) -> EditId {
+    let reapplication = version.header.payload.reapplication;
+    reapplication.map_or(version.rank.id, |reapplication| reapplication.original)
+}
+
+/// Lists the change ids of the highest valid one of `versions`, and of its ancestors. A reapplication
+/// also repeats the edits of its author on which its original directly builds.
+fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<EditId> {
+    let by_id = BTreeMap::from_iter(versions.iter().map(|version| (version.rank.id, version)));
+    let iter_ancestors = |first_id: Option<EditId>| {
+        std::iter::successors(first_id.and_then(|id| by_id.get(&id)), |version| {
+            by_id.get(&version.header.payload.parent?)
+        })
+    };
+    let valid = (versions.iter()).filter(|version| !is_revoked(roles, version.get_headers()));
+    let winner_rank = valid.map(|version| version.rank).max();
+    let mut ids = BTreeSet::new();
+    for version in iter_ancestors(winner_rank.map(|rank| rank.id)) {
+        let header = &version.header.payload;
+        for repeated in iter_ancestors(
+            header
+                .reapplication
+                .map(|reapplication| reapplication.original),
+        ) {
+            if repeated.header.payload.author != header.author
+                || !ids.insert(get_change_id(repeated))
+            {
+                break;
+            }
+        }
+        ids.insert(get_change_id(version));
+    }
+    ids
 }

@@ -4,10 +4,12 @@
 //! result has the higher of each, so a generation can bury no edit.
 
 pub(crate) mod absence;
+pub(crate) mod arrivals;
 pub(crate) mod checkpoint;
+pub(crate) mod clock_steps;
 mod corruption_recovery;
 pub(crate) mod generation_limits;
-mod in_flight;
+pub(crate) mod in_flight;
 mod packing;
 pub(crate) mod pulled_winners;
 pub(crate) mod revalidation;
@@ -102,6 +104,15 @@ impl Context {
         self.stage_version(edit, generation.max(self.get_usable_generation(edit)));
     }
 
+    /// Adds the valid `edit` to the history, or stages it as the winner if it outranks that.
+    pub(crate) fn stage_fetched_edit(&mut self, edit: &VerifiedEdit) {
+        let is_higher = (self.reader.get_winner_version(edit.key()))
+            .is_ok_and(|version| version.rank < Some(edit.rank().truncate_ids()));
+        if !is_higher || self.merge_version(edit, 0).is_err() {
+            self.stage_history(edit);
+        }
+    }
+
     /// Adds the valid `edit` to the history, unless a valid copy is stored.
     pub(crate) fn stage_history(&mut self, edit: &VerifiedEdit) {
         let is_unusable = |copy: VerifiedEdit| is_revoked(&self.roles, copy.get_headers());
@@ -129,12 +140,10 @@ impl Context {
                     .max(self.get_usable_generation(&edit));
                 if has_fallen {
                     self.metrics.add("winners", "restored", 1);
-                    self.offer_in_flight_winner(edit.key());
                 }
                 self.stage_version(&edit, generation);
             }
             Replacement::Absence(video) => {
-                self.offer_in_flight_winner(video.compute_key());
                 let generation = previous.generation + 1;
                 self.catalog.stage_write(Write::Absence {
                     key: video.compute_key(),

@@ -12,11 +12,9 @@ use crate::{Context, Instant};
 #[derive(Default)]
 pub(crate) struct Revalidation {
     pub queue: RevalidationQueue,
-    /// Counts the role changes, to detect a job that used earlier roles.
+    /// Counts the role changes that have added a task.
     pub role_change_count: u64,
     pub suspends_sync_until: Instant,
-    /// How many more revoked winners this peer may offer for review.
-    pub in_flight_limit: usize,
 }
 
 /// How long after its last restoration an unfinished revalidation suspends anti-entropy.

@@ -1,13 +1,16 @@
 //! Stages writes to the store.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 
+use super::arrivals::ArrivalLog;
 use crate::Context;
 use crate::store::{Store, Table, Write, WriteSequence};
 
 /// The writing side of the store, which code outside this module cannot reach directly.
 pub(crate) struct Catalog {
     pub(super) store: Box<dyn Store>,
+    pub(super) arrival_logs: Vec<Weak<ArrivalLog>>,
     /// The last value of [`Write::SetArchive`].
     is_archive: bool,
     staged_sequence: WriteSequence,
@@ -18,6 +21,7 @@ impl Catalog {
     pub fn new(store: Box<dyn Store>) -> Self {
         Self {
             store,
+            arrival_logs: Vec::new(),
             is_archive: false,
             staged_sequence: WriteSequence(0),
             table_sequences: BTreeMap::new(),
@@ -46,6 +50,7 @@ impl Catalog {
     }
 
     pub(super) fn stage_write(&mut self, write: Write) {
+        self.log_arrival(&write);
         self.staged_sequence = self.store.write(write);
     }
 }

@@ -11,15 +11,15 @@ use bifrost_record::{
 use super::{LogAction, LogEntry, Moderation, REAPPLICATION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
-    DECISION_PREFIX, is_decision_revoked, is_plausible_successor, make_review_key,
-    read_review_decision,
+    DECISION_PREFIX, is_decision_authorized, is_decision_revoked, is_plausible_successor,
+    make_review_key, read_review_decision,
 };
 use crate::errors::{CommandError, ConflictCause};
 use crate::events::PeerEvent;
 use crate::message::moderation::{ModerationMessage, ReviewDecision, check_reason};
 use crate::message::routing::SearchTarget;
 use crate::message::{Violation, shorten_id};
-use crate::store::{StoreError, Table, Write};
+use crate::store::{StoreError, StoreReader, Table, Write};
 use crate::{Context, Event, Instant};
 
 /// A decision is pushed to the peers that a search finds within this time. Others learn of it when
@@ -42,13 +42,23 @@ pub struct MergeInput {
 pub(crate) struct OwnDecision {
     edit: VerifiedEdit,
     signed: Signed<ReviewDecision>,
-    is_replicated: bool,
 }
 
 #[derive(Default)]
 pub(super) struct DecisionState {
     /// This peer's latest decisions, each with the edit's author and the end of its push.
     recent: VecDeque<(Signed<ReviewDecision>, PeerId, Instant)>,
+}
+
+/// Returns the edit `id`, or its reapplication if that was rejected in its stead.
+pub(super) fn read_decided_edit(
+    reader: &dyn StoreReader,
+    id: &EditId,
+) -> Result<Option<VerifiedEdit>, StoreError> {
+    let value =
+        reader.get_metadata(Table::Review, &make_review_key(REAPPLICATION_PREFIX, &id.0))?;
+    let id = value.and_then(|value| decode(&value).ok()).unwrap_or(*id);
+    reader.get_edit(&id)
 }
 
 impl Moderation {
@@ -60,21 +70,11 @@ impl Moderation {
         let change_id = self.find_queued_change(id).unwrap_or(*id);
         let edit = match self.read_queued_edit(context, &shorten_id(&change_id))? {
             Some(edit) => Some(edit).filter(|edit| edit.get_change_id() == change_id),
-            None => (self.read_decided_edit(context, id)?).filter(|edit| context.is_rejected(edit)),
+            None => {
+                (read_decided_edit(&*context.reader, id)?).filter(|edit| context.is_rejected(edit))
+            }
         };
         edit.ok_or_else(|| CommandError::NotFound(format!("edit {id} is not in the review queue")))
-    }
-
-    /// Returns the edit `id`, or its reapplication if that was rejected in its stead.
-    pub(super) fn read_decided_edit(
-        &self,
-        context: &Context,
-        id: &EditId,
-    ) -> Result<Option<VerifiedEdit>, StoreError> {
-        let value = (context.reader)
-            .get_metadata(Table::Review, &make_review_key(REAPPLICATION_PREFIX, &id.0))?;
-        let id = value.and_then(|value| decode(&value).ok()).unwrap_or(*id);
-        context.reader.get_edit(&id)
     }
 
     /// Without `input`, the decision is a rejection. Otherwise this also publishes the text.
@@ -88,7 +88,6 @@ impl Moderation {
         context.check_moderator()?;
         check_reason(reason)?;
         let edit = self.get_reviewed_edit(context, id)?;
-        let is_replicated = input.is_none() || context.is_rejected(&edit);
         if input.is_none() && context.is_rejected(&edit) {
             return Err(CommandError::NotFound(format!(
                 "edit {id} is already rejected"
@@ -106,11 +105,7 @@ impl Moderation {
             .identity
             .sign(&context.community, decision)?
             .into_signed();
-        Ok(OwnDecision {
-            edit,
-            signed,
-            is_replicated,
-        })
+        Ok(OwnDecision { edit, signed })
     }
 
     /// Stages `own_decision`, and sends it once it is on disk.
@@ -119,16 +114,10 @@ impl Moderation {
         context: &mut Context,
         own_decision: OwnDecision,
     ) -> Result<ReviewDecision, CommandError> {
-        let OwnDecision {
-            edit,
-            signed,
-            is_replicated,
-        } = own_decision;
+        let OwnDecision { edit, signed } = own_decision;
         let decision = signed.payload.clone();
         self.store_decision(context, Some(&edit), &signed, true)?;
-        let replicated = is_replicated
-            .then(|| self.index_rejection(context, &decision.edit))
-            .flatten();
+        let replicated = self.index_rejection(context, &decision.edit);
         let author = edit.author();
         context.defer_until_durable(move |this: &mut Self, context| {
             this.push_rejections(context, None, replicated.as_slice());
@@ -206,6 +195,9 @@ impl Moderation {
         let read_parent = |id| {
             (base.filter(|base| base.id() == id))
                 .or_else(|| context.reader.get_edit(&id).ok()?)
+                .or_else(|| {
+                    (self.get_reviewed_edit(context, &id).ok()).filter(|edit| edit.id() == id)
+                })
                 .ok_or(CommandError::Merge(ConflictCause::MissingHistory))
         };
         let parent = edit.parent().map(read_parent).transpose()?;
@@ -238,8 +230,9 @@ impl Moderation {
                     },
                 },
             )?;
-            if decision.accepted_as.is_none() {
-                // The rejection may be a mistake.
+            if decision.accepted_as.is_none() || context.roles.check_edit(edit) == Validity::Revoked
+            {
+                // A rejection may be a mistake, and a revoked edit can be the parent of the next one.
                 context.write(Write::Retain { edit: edit.clone() });
             }
         }
@@ -256,6 +249,9 @@ impl Moderation {
         self.remove_submission(context, &id);
         if let Some(edit) = edit {
             self.report_own_decision(context, edit);
+            if decision.accepted_as.is_none() {
+                self.schedule_enforcement(context, edit.key());
+            }
         }
         Ok(())
     }
@@ -264,6 +260,7 @@ impl Moderation {
     pub(super) fn report_own_decision(&mut self, context: &mut Context, edit: &VerifiedEdit) {
         if edit.author() == context.peer_id() {
             let id = edit.get_change_id();
+            self.track_own_rejection(context, edit);
             context.push_event(PeerEvent::OwnEditDecided(edit.key(), id));
             context.defer_until_durable(move |_: &mut Self, context| {
                 context.emit(Event::EditStatusChanged(id))
@@ -300,7 +297,7 @@ impl Moderation {
         is_replicated: bool,
     ) -> Result<bool, Violation> {
         let (id, decision) = (signed.payload.edit, &signed.payload);
-        if !context.roles.is_moderator(&decision.moderator)
+        if !is_decision_authorized(&context.roles, decision)
             || is_decision_revoked(&context.roles, decision)
             || !context.catalog.is_accepting_writes()
         {

@@ -1,16 +1,27 @@
-//! Admits to the review queue a blocked author's edits that the issuer of the block had not received.
+//! Admits to review a blocked author's edits that the issuer of the block had not received.
 //!
-//! A blocked key can sign such edits at any time, so each block admits a fixed number, once.
+//! A blocked key can sign such edits at any time, so each block admits a fixed number.
 
-use bifrost_record::{Authority, VerifiedEdit};
+use bifrost_record::{Authority, Role, Validity, VerifiedEdit};
 
 use super::IN_FLIGHT_PREFIX;
 use crate::Context;
 use crate::decisions::make_review_key;
 use crate::store::Table;
 
-/// Limit on the edits that one block ever admits at one moderator.
+/// Limit on the edits that one block ever admits at one peer.
 const MAX_ADMITTED_COUNT: usize = 200;
+
+/// Returns whether `edit` is reviewable, unless it is revoked and the winner has its change anyway.
+pub(super) fn needs_review(context: &Context, edit: &VerifiedEdit) -> bool {
+    context.roles.is_reviewable(edit)
+        && (context.roles.check_edit(edit) != Validity::Revoked || !context.is_change_applied(edit))
+}
+
+/// Returns whether the author of `edit` is not blocked, or [`try_admit_edit`] admits it.
+pub(super) fn try_admit_author(context: &mut Context, edit: &VerifiedEdit) -> bool {
+    context.roles.get_role(&edit.author()) != Role::Blocked || try_admit_edit(context, edit)
+}
 
 /// Returns whether [`try_admit_edit`] has admitted `edit`.
 pub(super) fn is_admitted(context: &Context, edit: &VerifiedEdit) -> bool {
@@ -24,7 +35,7 @@ pub(super) fn is_admitted(context: &Context, edit: &VerifiedEdit) -> bool {
 }
 
 /// Counts `edit` against the limit of the block that covers it, and returns whether it is within it.
-pub(super) fn try_admit_edit(context: &mut Context, edit: &VerifiedEdit) -> bool {
+fn try_admit_edit(context: &mut Context, edit: &VerifiedEdit) -> bool {
     let Some(prefix) = make_block_prefix(context, edit) else {
         return false;
     };
@@ -32,17 +43,17 @@ pub(super) fn try_admit_edit(context: &mut Context, edit: &VerifiedEdit) -> bool
     let has_capacity = rows.is_ok_and(|rows| {
         (rows.get(MAX_ADMITTED_COUNT - 1)).is_none_or(|(key, _)| !key.starts_with(&prefix))
     });
-    let is_new = has_capacity && !is_admitted(context, edit);
-    if is_new {
+    let was_admitted = is_admitted(context, edit);
+    if has_capacity && !was_admitted {
         let key = [&prefix, &edit.id().0[..]].concat();
         context.write_metadata(Table::Review, &key, Some(Vec::new()));
     }
-    is_new
+    has_capacity || was_admitted
 }
 
 /// Returns `None` if no revocation covers `edit`, or if it was not valid without that either.
 fn make_block_prefix(context: &Context, edit: &VerifiedEdit) -> Option<Vec<u8>> {
     let id = context.roles.find_revocation(edit.get_headers())?;
-    (edit.header.payload.authority != Authority::Guest || edit.endorsement.is_some())
+    (edit.header.payload.authority.get_base() != Authority::Guest || edit.endorsement.is_some())
         .then(|| make_review_key(IN_FLIGHT_PREFIX, &id.0))
 }

@@ -8,13 +8,17 @@
 //! | `1`, edit id | the signed decision on that edit and its reapplications |
 //! | `2`, sequence number | an entry of this peer's moderation log |
 //! | `3` and `5` | unused; stores of release 0.3.0 can have rows there |
-//! | `4`, edit id | the time of an own proposal that has no decision |
+//! | `4`, edit id | the time from which this peer offers a retained edit that has no decision |
 //! | `6`, Unix time | the start of the absence that ended then |
-//! | `7`, edit id | the date of a decision that members replicate, and the id |
+//! | `7`, edit id | the date of a replicated rejection, and the id |
 //! | `8`, edit id | the id of its reapplication that was rejected |
-//! | `9`, revocation id, edit id | empty: the block has admitted that edit to the queue |
+//! | `9`, revocation id, edit id | empty: the block has admitted that edit to review |
+//! | `10`, edit id | the date of a replicated acceptance, and the id |
+//! | `11`, Unix time | the step by which the clock was set back from that time |
 
 mod decision;
+mod decision_polling;
+mod enforcement;
 mod in_flight;
 mod log;
 mod rejections;
@@ -25,6 +29,7 @@ mod submission;
 mod tests;
 
 use crate::Context;
+use crate::decisions::QUEUE_PREFIX;
 use crate::events::PeerEvent;
 use crate::message::Violation;
 pub use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
@@ -36,12 +41,12 @@ pub use decision::MergeInput;
 pub use log::{LogAction, LogEntry};
 pub use review::{AuthorClass, ReviewFilter, ReviewItem, ReviewPage};
 
-const QUEUE_PREFIX: u8 = 0;
 const LOG_PREFIX: u8 = 2;
 const PROPOSAL_PREFIX: u8 = 4;
 const REJECTION_PREFIX: u8 = 7;
 const REAPPLICATION_PREFIX: u8 = 8;
 const IN_FLIGHT_PREFIX: u8 = 9;
+const ACCEPTANCE_PREFIX: u8 = 10;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -52,6 +57,11 @@ pub(crate) struct Moderation {
     decisions: decision::DecisionState,
     rejections: rejections::RejectionSet,
     applied_periods: revoked_rejections::AppliedPeriods,
+    /// The epoch, and the number of role records other than grants, that all of the above reflect.
+    applied_roles: (u64, usize),
+    polling: decision_polling::PollingState,
+    /// The videos whose winners may be rejected edits.
+    rejected_winners: std::collections::BTreeSet<bifrost_record::VideoKey>,
 }
 
 impl Component for Moderation {
@@ -62,8 +72,9 @@ impl Component for Moderation {
     fn start(&mut self, context: &mut Context) -> Result<(), StoreError> {
         self.load_rejections(context)?;
         self.load_review_queue(context)?;
-        self.apply_rolled_back_periods(context);
-        self.load_own_proposals(context)
+        self.apply_revocations_to_review(context);
+        self.load_own_rejections(context)?;
+        self.load_submissions(context)
     }
 
     fn handle_message(
@@ -99,6 +110,8 @@ impl Component for Moderation {
     fn handle_timer(&mut self, context: &mut Context, timer: ModerationTimer) {
         match timer {
             ModerationTimer::OfferRound => self.run_offer_round(context),
+            ModerationTimer::PollDecisions => self.poll_decisions(context),
+            ModerationTimer::EnforceRejections => self.enforce_rejections(context),
         }
     }
 
@@ -106,13 +119,20 @@ impl Component for Moderation {
         match *event {
             PeerEvent::LinkOpened(link) => self.offer_rejections(context, link),
             PeerEvent::LinkClosed(link) => self.remove_rejection_link(link),
+            PeerEvent::Ready => {
+                self.restart_polling(context);
+                self.find_rejected_winners(context);
+            }
             PeerEvent::RolesChanged => {
-                self.apply_rolled_back_periods(context);
+                self.apply_revocations_to_review(context);
                 self.offer_rejections_to_all(context);
             }
             PeerEvent::PeerReachable(ref peer) => self.send_moderation_backlog(context, peer),
             PeerEvent::WinnerStaged(ref edit, _) => {
-                self.remove_from_review_queue(context, &edit.get_change_id())
+                self.remove_from_review_queue(context, &edit.get_change_id());
+                if enforcement::is_rejected_winner(context, edit) {
+                    self.schedule_enforcement(context, edit.key());
+                }
             }
             _ => {}
         }
@@ -120,6 +140,20 @@ impl Component for Moderation {
 }
 
 impl Moderation {
+    /// Does nothing if only grants have arrived since the last call.
+    fn apply_revocations_to_review(&mut self, context: &mut Context) {
+        let roles = &context.roles;
+        let state = (
+            roles.get_epoch(),
+            roles.get_records().len() - roles.get_grant_count(),
+        );
+        if std::mem::replace(&mut self.applied_roles, state) != state {
+            self.apply_rolled_back_periods(context);
+            self.revalidate_review_queue(context);
+            self.retry_deferred_decisions(context);
+        }
+    }
+
     /// Sends what awaits `peer`, which just became reachable.
     fn send_moderation_backlog(&mut self, context: &mut Context, peer: &bifrost_record::PeerId) {
         self.send_recent_decisions(context, peer);

@@ -1,26 +1,36 @@
-//! Replicates rejections among members, so that none endorses a rejected edit.
+//! Replicates decisions among members, so that none endorses a rejected edit, and no moderator
+//! reviews a decided one.
 //!
-//! A new rejection is flooded. On each new link to a member, a peer also sends one digest for each
+//! A new decision is flooded. On each new link to a member, a peer also sends one digest for each
 //! day, and the member asks for the days that differ. An acceptance that reverses a rejection
 //! takes its place in the set.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{EditId, Signed, decode, encode};
 
-use super::{MAX_OFFER_COUNT, Moderation, REJECTION_PREFIX};
-use crate::decisions::{DECISION_PREFIX, make_review_key, read_signed_decision};
+use super::{ACCEPTANCE_PREFIX, MAX_OFFER_COUNT, Moderation, REJECTION_PREFIX};
+use crate::collections::push_bounded;
+use crate::decisions::{
+    DECISION_PREFIX, is_decision_authorized, is_decision_revoked, make_review_key,
+    read_signed_decision,
+};
 use crate::message::Violation;
-use crate::message::moderation::{ModerationMessage, RejectionMessage, ReviewDecision};
+use crate::message::moderation::{
+    ModerationMessage, RejectionMessage, ReviewDecision, check_reason,
+};
 use crate::message::routing::{RoutedContent, RoutingMessage};
 use crate::store::{StoreError, Table, visit_metadata};
 use crate::{Channel, Context, LinkId};
 
-/// Limit on the replicated decisions; the oldest ones go first. About 2 MB on disk.
+/// Limit on the replicated rejections, and on the acceptances; the oldest ones go first. About 2 MB
+/// on disk each.
 const MAX_REJECTION_COUNT: usize = 8192;
 /// Limit on the days that are compared on a new link, the newest first.
 const MAX_DAY_COUNT: usize = 90;
+/// The prefixes of the stored index, by whether the decision is an acceptance.
+const INDEX_PREFIXES: [u8; 2] = [REJECTION_PREFIX, ACCEPTANCE_PREFIX];
 const DAY_MS: u64 = 86_400_000;
 /// What a peer learns within this time after its start is not new to its neighbors.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(2);
@@ -28,8 +38,11 @@ const CATCH_UP_PERIOD: Duration = Duration::from_secs(2);
 /// The index of the replicated decisions.
 #[derive(Default)]
 pub(super) struct RejectionSet {
-    /// The date and the edit of each decision.
-    entries: BTreeSet<(u64, EditId)>,
+    /// The date and the edit of each decision, by whether it is an acceptance.
+    entries: [BTreeSet<(u64, EditId)>; 2],
+    /// The decisions that the roles did not admit on arrival. A neighbor sends each only once, and
+    /// may do so ahead of the role records.
+    deferred: VecDeque<Signed<ReviewDecision>>,
     /// For each link that got digests, the days that it may still request.
     offered_days: BTreeMap<LinkId, BTreeSet<u64>>,
     /// The links whose digests have arrived.
@@ -40,16 +53,31 @@ fn compute_fingerprint((timestamp_ms, id): &(u64, EditId)) -> u32 {
     (id.get_prefix() ^ timestamp_ms) as u32
 }
 
+fn is_admissible(context: &Context, decision: &ReviewDecision) -> bool {
+    is_decision_authorized(&context.roles, decision)
+        && !is_decision_revoked(&context.roles, decision)
+}
+
 impl RejectionSet {
-    /// Returns whether a decision of this date would stay in the set.
-    fn has_capacity(&self, timestamp_ms: u64) -> bool {
-        self.entries.len() < MAX_REJECTION_COUNT
-            || (self.entries.first()).is_some_and(|(oldest_ms, _)| timestamp_ms > *oldest_ms)
+    pub fn list_rejected_ids(&self) -> Vec<EditId> {
+        self.entries[0].iter().map(|(_, id)| *id).collect()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.entries.iter().all(BTreeSet::is_empty)
+    }
+
+    /// Returns whether `decision` is not in the set, and would stay in it.
+    fn is_missing(&self, decision: &ReviewDecision) -> bool {
+        let entries = &self.entries[usize::from(decision.accepted_as.is_some())];
+        let entry = (decision.timestamp_ms, decision.edit);
+        !entries.contains(&entry)
+            && (entries.len() < MAX_REJECTION_COUNT || entries.first() < Some(&entry))
     }
 
     fn compute_digests(&self) -> BTreeMap<u64, u32> {
         let mut digests = BTreeMap::<u64, u32>::new();
-        for entry in &self.entries {
+        for entry in self.entries.iter().flatten() {
             let digest = digests.entry(entry.0 / DAY_MS).or_default();
             *digest = digest.wrapping_add(compute_fingerprint(entry));
         }
@@ -57,31 +85,28 @@ impl RejectionSet {
     }
 
     fn list_day(&self, day: u64) -> impl Iterator<Item = &(u64, EditId)> {
-        (self
-            .entries
-            .range((day.saturating_mul(DAY_MS), EditId::default())..))
-        .take_while(move |(timestamp_ms, _)| timestamp_ms / DAY_MS == day)
+        self.entries.iter().flat_map(move |entries| {
+            (entries.range((day.saturating_mul(DAY_MS), EditId::default())..))
+                .take_while(move |(timestamp_ms, _)| timestamp_ms / DAY_MS == day)
+        })
     }
 }
 
 impl Moderation {
     pub(super) fn load_rejections(&mut self, context: &Context) -> Result<(), StoreError> {
-        let entries = &mut self.rejections.entries;
-        visit_metadata(
-            &*context.reader,
-            Table::Review,
-            &[REJECTION_PREFIX],
-            |(_, value)| {
+        for (prefix, entries) in INDEX_PREFIXES.into_iter().zip(&mut self.rejections.entries) {
+            visit_metadata(&*context.reader, Table::Review, &[prefix], |(_, value)| {
                 entries.extend(decode::<(u64, EditId)>(&value).ok());
-            },
-        )
+            })?;
+        }
+        Ok(())
     }
 
     /// Sends the digests on `link`, once its neighbor is known to be a member.
     pub(super) fn offer_rejections(&mut self, context: &mut Context, link: LinkId) {
         let is_member_link = context.is_member_link(link);
         let state = &mut self.rejections;
-        if is_member_link && !state.entries.is_empty() && !state.offered_days.contains_key(&link) {
+        if is_member_link && !state.is_empty() && !state.offered_days.contains_key(&link) {
             let digests: Vec<_> = state
                 .compute_digests()
                 .into_iter()
@@ -94,7 +119,7 @@ impl Moderation {
     }
 
     pub(super) fn offer_rejections_to_all(&mut self, context: &mut Context) {
-        if !self.rejections.entries.is_empty() {
+        if !self.rejections.is_empty() {
             for link in Vec::from_iter(context.links.keys().copied()) {
                 self.offer_rejections(context, link);
             }
@@ -132,7 +157,7 @@ impl Moderation {
                 }
             }
             RejectionMessage::Request { day, fingerprints }
-                if fingerprints.len() <= MAX_REJECTION_COUNT =>
+                if fingerprints.len() <= 2 * MAX_REJECTION_COUNT =>
             {
                 if !(state.offered_days.get_mut(&link)).is_some_and(|days| days.remove(&day)) {
                     return Ok(());
@@ -153,23 +178,7 @@ impl Moderation {
                 );
             }
             RejectionMessage::Decisions(decisions) if decisions.len() <= MAX_OFFER_COUNT => {
-                let mut new_decisions = Vec::new();
-                for signed in decisions {
-                    let ReviewDecision {
-                        timestamp_ms, edit, ..
-                    } = signed.payload;
-                    let state = &self.rejections;
-                    if state.has_capacity(timestamp_ms)
-                        && !state.entries.contains(&(timestamp_ms, edit))
-                        && self.handle_review_decision(context, signed, true)?
-                    {
-                        new_decisions.extend(self.index_rejection(context, &edit));
-                    }
-                }
-                if context.now - context.started_at > CATCH_UP_PERIOD {
-                    self.push_rejections(context, Some(link), &new_decisions);
-                }
-                self.offer_rejections_to_all(context);
+                self.add_decisions(context, Some(link), decisions)?
             }
             _ => {
                 return Err(Violation(
@@ -180,6 +189,48 @@ impl Moderation {
         Ok(())
     }
 
+    /// Stores and floods those of `decisions` that are new.
+    fn add_decisions(
+        &mut self,
+        context: &mut Context,
+        source: Option<LinkId>,
+        decisions: Vec<Signed<ReviewDecision>>,
+    ) -> Result<(), Violation> {
+        let mut new_decisions = Vec::new();
+        for signed in decisions {
+            let id = signed.payload.edit;
+            if !self.rejections.is_missing(&signed.payload) {
+                continue;
+            } else if is_admissible(context, &signed.payload) {
+                self.handle_review_decision(context, signed, true)?;
+                // The stored decision may be a higher one that an earlier release did not replicate.
+                new_decisions.extend(self.index_rejection(context, &id));
+            } else {
+                check_reason(&signed.payload.reason)?;
+                push_bounded(
+                    &mut self.rejections.deferred,
+                    signed,
+                    2 * MAX_REJECTION_COUNT,
+                );
+            }
+        }
+        if context.now - context.started_at > CATCH_UP_PERIOD {
+            self.push_rejections(context, source, &new_decisions);
+        }
+        self.offer_rejections_to_all(context);
+        Ok(())
+    }
+
+    pub(super) fn retry_deferred_decisions(&mut self, context: &mut Context) {
+        for signed in std::mem::take(&mut self.rejections.deferred) {
+            if !is_admissible(context, &signed.payload) {
+                self.rejections.deferred.push_back(signed);
+            } else if let Err(violation) = self.add_decisions(context, None, vec![signed]) {
+                tracing::debug!(?violation, "a deferred review decision is invalid");
+            }
+        }
+    }
+
     /// Adds the stored decision on `id` to the set, and returns it if it is new there.
     pub(super) fn index_rejection(
         &mut self,
@@ -187,30 +238,27 @@ impl Moderation {
         id: &EditId,
     ) -> Option<Signed<ReviewDecision>> {
         let signed = read_signed_decision(&*context.reader, &id.0).ok()??;
-        let (key, entry) = (
-            make_review_key(REJECTION_PREFIX, &id.0),
-            (signed.payload.timestamp_ms, *id),
-        );
-        let entries = &mut self.rejections.entries;
-        if !entries.insert(entry) {
+        let entry = (signed.payload.timestamp_ms, *id);
+        let index = usize::from(signed.payload.accepted_as.is_some());
+        if self.rejections.entries[index].contains(&entry) {
             return None;
         }
-        let stored_value = context
-            .reader
-            .get_metadata(Table::Review, &key)
-            .ok()
-            .flatten();
-        if let Some(replaced) = stored_value.and_then(|value| decode(&value).ok()) {
-            entries.remove(&replaced);
+        for (prefix, entries) in INDEX_PREFIXES.into_iter().zip(&mut self.rejections.entries) {
+            let key = make_review_key(prefix, &id.0);
+            if let Ok(Some(value)) = context.reader.get_metadata(Table::Review, &key)
+                && let Ok(replaced) = decode(&value)
+            {
+                entries.remove(&replaced);
+                context.write_metadata(Table::Review, &key, None);
+            }
         }
+        let make_key = |id: &EditId| make_review_key(INDEX_PREFIXES[index], &id.0);
+        let entries = &mut self.rejections.entries[index];
+        entries.insert(entry);
         let evicted = (entries.len() > MAX_REJECTION_COUNT).then(|| entries.pop_first());
-        context.write_metadata(Table::Review, &key, Some(encode(&entry)));
+        context.write_metadata(Table::Review, &make_key(id), Some(encode(&entry)));
         if let Some((_, id)) = evicted.flatten() {
-            context.write_metadata(
-                Table::Review,
-                &make_review_key(REJECTION_PREFIX, &id.0),
-                None,
-            );
+            context.write_metadata(Table::Review, &make_key(&id), None);
             if context.reader.get_edit(&id) == Ok(None) {
                 context.write_metadata(
                     Table::Review,

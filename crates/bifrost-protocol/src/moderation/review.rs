@@ -1,14 +1,15 @@
 //! A moderator's bounded queue of pending edits and proposals.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bifrost_record::{Edit, EditId, PeerId, Role, VerifiedEdit, VideoId, decode, encode};
+use bifrost_record::{
+    Edit, EditId, PeerId, Role, RoleTable, Validity, VerifiedEdit, VideoId, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Moderation, QUEUE_PREFIX, in_flight};
-use crate::Context;
+use super::{Moderation, QUEUE_PREFIX, decision_polling, in_flight};
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::errors::CommandError;
 use crate::message::moderation::ModerationMessage;
@@ -16,6 +17,7 @@ use crate::message::{IdPrefix64, Violation, shorten_id};
 use crate::routes::PeerRoute;
 use crate::scheduler::quotas::{Account, Resource};
 use crate::store::{StoreError, Table, visit_metadata};
+use crate::{Context, Instant};
 
 /// Limit on the edits in the queue: about 4 MB on disk.
 const MAX_QUEUE_LENGTH: usize = 2000;
@@ -25,6 +27,8 @@ const MAX_COUNT_PER_AUTHOR: [usize; 3] = [20, 100, 200];
 const ATTACK_REQUEST_COST: f64 = 10.0;
 /// The time before new edits are offered to the other moderators, by whether a member wrote them.
 const SHARING_DELAYS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(5)];
+/// How long an edit that does not belong in the queue is not requested again.
+const REFUSAL_DURATION: Duration = Duration::from_secs(300);
 
 /// The standing of an edit's author. A full queue drops edits of the lowest class first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +71,10 @@ pub struct ReviewPage {
 pub(super) struct ReviewQueue {
     /// By change id, so that an edit and its reapplications are reviewed once.
     entries: BTreeMap<IdPrefix64, Entry>,
+    /// The submitted edits that did not belong in the queue. Their holders keep offering them, which
+    /// must not use up the rate of requests.
+    refused_ids: BTreeSet<IdPrefix64>,
+    refusals_expire_at: Instant,
 }
 
 struct Entry {
@@ -76,9 +84,16 @@ struct Entry {
     video: VideoId,
     /// Whether it is listed although its author is blocked.
     is_in_flight: bool,
+    is_revoked: bool,
     is_proposal: bool,
     author_class: AuthorClass,
     received_at_ms: u64,
+}
+
+impl Entry {
+    fn is_listed(&self, roles: &RoleTable) -> bool {
+        self.is_in_flight || roles.get_role(&self.author) != Role::Blocked
+    }
 }
 
 impl ReviewQueue {
@@ -93,8 +108,8 @@ impl ReviewQueue {
     }
 
     /// Returns the oldest edit of the most prolific author in the lowest class, if the queue is
-    /// over its limit.
-    fn choose_eviction(&self) -> Option<EditId> {
+    /// over its limit. Edits that are not listed go first.
+    fn choose_eviction(&self, roles: &RoleTable) -> Option<EditId> {
         if self.entries.len() <= MAX_QUEUE_LENGTH {
             return None;
         }
@@ -104,6 +119,7 @@ impl ReviewQueue {
         }
         let get_rank = |entry: &&Entry| {
             (
+                entry.is_listed(roles),
                 entry.author_class,
                 Reverse(author_counts[&entry.author]),
                 entry.received_at_ms,
@@ -140,7 +156,7 @@ impl Moderation {
                 && filter
                     .author_class
                     .is_none_or(|class| class == entry.author_class)
-                && (entry.is_in_flight || context.roles.get_role(&entry.author) != Role::Blocked)
+                && entry.is_listed(&context.roles)
         };
         let mut entries: Vec<_> = self.queue.entries.values().filter(is_selected).collect();
         entries.sort_by_key(|entry| (Reverse(entry.author_class), entry.received_at_ms));
@@ -201,7 +217,10 @@ impl Moderation {
         items: &[(IdPrefix64, bool)],
     ) {
         if !context.roles.is_moderator(&context.peer_id()) {
-            return;
+            return decision_polling::answer_poll(context, route, items);
+        }
+        if self.queue.refusals_expire_at <= context.now {
+            self.queue.refused_ids.clear();
         }
         let guest_cost = if context.get_allowance_status().is_under_attack {
             ATTACK_REQUEST_COST
@@ -210,7 +229,10 @@ impl Moderation {
         };
         let mut requested_ids = Vec::new();
         for (id, has_member_author) in items {
-            if self.queue.entries.contains_key(id) || context.answer_with_decision(route, id) {
+            if self.queue.entries.contains_key(id)
+                || context.answer_with_decision(route, id)
+                || self.queue.refused_ids.contains(id)
+            {
                 continue;
             }
             if context.try_acquire(
@@ -249,15 +271,25 @@ impl Moderation {
 
     pub(super) fn add_to_review_queue(&mut self, context: &mut Context, edit: &VerifiedEdit) {
         let id = edit.get_change_id();
-        let is_new = self.has_review_capacity(context, &id, &edit.author())
-            && context.roles.is_reviewable(edit)
-            && read_review_decision(&*context.reader, &context.roles, &id) == Ok(None)
-            && context.reader.get_winner(edit.key()).is_ok_and(|winner| {
-                // An outranked pending edit may have been endorsed. A proposal cannot have been.
-                winner.is_none_or(|winner| winner.rank() < edit.rank() || edit.is_protected())
-            });
-        let is_blocked = context.roles.get_role(&edit.author()) == Role::Blocked;
-        if !is_new || is_blocked && !in_flight::try_admit_edit(context, edit) {
+        if !self.has_review_capacity(context, &id, &edit.author())
+            || read_review_decision(&*context.reader, &context.roles, &id) != Ok(None)
+        {
+            return;
+        }
+        if !in_flight::needs_review(context, edit) || !in_flight::try_admit_author(context, edit) {
+            if self.queue.refusals_expire_at <= context.now {
+                self.queue.refused_ids.clear();
+                self.queue.refusals_expire_at = context.now + REFUSAL_DURATION;
+            }
+            self.queue.refused_ids.insert(shorten_id(&id));
+            return;
+        }
+        // An outranked pending edit may have been endorsed. A proposal cannot have been.
+        if context.roles.check_edit(edit) >= Validity::Pending
+            && !edit.is_protected()
+            && !(context.reader.get_winner(edit.key()))
+                .is_ok_and(|winner| winner.is_none_or(|winner| winner.rank() < edit.rank()))
+        {
             return;
         }
         let author_class = self.classify_author(context, &edit.author());
@@ -268,13 +300,45 @@ impl Moderation {
             Some(value),
         );
         self.index_queued_edit(context, edit, author_class, context.unix_ms);
-        if let Some(id) = self.queue.choose_eviction() {
+        if let Some(id) = self.queue.choose_eviction(&context.roles) {
             self.remove_from_review_queue(context, &id);
         }
         self.restart_offer_rounds(
             context,
             SHARING_DELAYS[usize::from(author_class == AuthorClass::Member)],
         );
+    }
+
+    /// Removes the edits that a role change has rolled back or made valid.
+    pub(super) fn revalidate_review_queue(&mut self, context: &mut Context) {
+        self.queue.refused_ids.clear();
+        self.prune_review_queue(context, |_| true);
+    }
+
+    /// Removes the revoked edits whose authors have reapplied them.
+    pub(super) fn prune_revoked_entries(&mut self, context: &mut Context) {
+        self.prune_review_queue(context, |entry| entry.is_revoked);
+    }
+
+    fn prune_review_queue(&mut self, context: &mut Context, is_selected: impl Fn(&Entry) -> bool) {
+        let entries = self
+            .queue
+            .entries
+            .values()
+            .filter(|entry| is_selected(entry));
+        let entries =
+            entries.map(|entry| (entry.change_id, entry.author_class, entry.received_at_ms));
+        for (id, author_class, received_at_ms) in Vec::from_iter(entries) {
+            let Ok(Some(edit)) = self.read_queued_edit(context, &shorten_id(&id)) else {
+                continue;
+            };
+            if in_flight::needs_review(context, &edit) {
+                in_flight::try_admit_author(context, &edit);
+                self.index_queued_edit(context, &edit, author_class, received_at_ms);
+            } else {
+                self.remove_from_review_queue(context, &id);
+            }
+        }
     }
 
     /// Returns the change id of the queued edit `id`.
@@ -329,6 +393,7 @@ impl Moderation {
             author: edit.author(),
             video: edit.video(),
             is_in_flight: in_flight::is_admitted(context, edit),
+            is_revoked: context.roles.check_edit(edit) == Validity::Revoked,
             is_proposal: edit.is_protected(),
             author_class,
             received_at_ms,

@@ -1,13 +1,14 @@
 //! Returns to review the edits whose rejection the owner has rolled back, and reverses that after an undo.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use bifrost_record::{PeerId, Signed, decode};
+use bifrost_record::PeerId;
 
-use super::{Moderation, ReviewDecision};
+use super::Moderation;
+use super::decision::read_decided_edit;
 use crate::Context;
-use crate::decisions::{DECISION_PREFIX, is_decision_revoked, list_rolled_back_periods};
-use crate::store::{Table, visit_metadata};
+use crate::decisions::{is_decision_revoked, list_rolled_back_periods, visit_decisions};
 
 /// The result of [`list_rolled_back_periods`] that the queue and the offers reflect.
 pub(super) type AppliedPeriods = Vec<(PeerId, Range<u64>)>;
@@ -20,23 +21,16 @@ impl Moderation {
             return;
         }
         let mut rejections = Vec::new();
-        let result = visit_metadata(
-            &*context.reader,
-            Table::Review,
-            &[DECISION_PREFIX],
-            |(_, value)| {
-                let decision =
-                    decode::<Signed<ReviewDecision>>(&value).map(|signed| signed.payload);
-                rejections.extend(decision.ok().filter(|decision| {
-                    let is_covered = |(key, period_ms): &(PeerId, Range<u64>)| {
-                        *key == decision.moderator && period_ms.contains(&decision.timestamp_ms)
-                    };
-                    decision.accepted_as.is_none()
-                        && periods.iter().any(is_covered)
-                            != self.applied_periods.iter().any(is_covered)
-                }));
-            },
+        let changed_keys = BTreeSet::from_iter(
+            (periods.iter().chain(&self.applied_periods))
+                .filter(|period| periods.contains(period) != self.applied_periods.contains(period))
+                .map(|(key, _)| *key),
         );
+        let result = visit_decisions(&*context.reader, |decision| {
+            if decision.accepted_as.is_none() && changed_keys.contains(&decision.moderator) {
+                rejections.push(decision);
+            }
+        });
         if result.is_ok() {
             self.applied_periods = periods;
         }
@@ -46,7 +40,7 @@ impl Moderation {
                 self.remove_from_review_queue(context, &rejection.edit);
                 self.remove_submission(context, &rejection.edit);
             }
-            if let Ok(Some(edit)) = self.read_decided_edit(context, &rejection.edit) {
+            if let Ok(Some(edit)) = read_decided_edit(&*context.reader, &rejection.edit) {
                 if is_revoked {
                     self.submit_for_review(context, &edit);
                 }

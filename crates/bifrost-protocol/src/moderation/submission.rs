@@ -13,7 +13,7 @@ use bifrost_record::{
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::{MAX_OFFER_COUNT, Moderation, ModerationTimer, PROPOSAL_PREFIX};
+use super::{MAX_OFFER_COUNT, Moderation, ModerationTimer, PROPOSAL_PREFIX, in_flight};
 use crate::collections::push_bounded;
 use crate::decisions::{make_review_key, read_review_decision};
 use crate::message::moderation::ModerationMessage;
@@ -22,18 +22,20 @@ use crate::requests::Backoff;
 use crate::routes::PeerRoute;
 use crate::runtime::Timer;
 use crate::scheduler::quotas::{Account, Resource};
-use crate::store::{StoreError, Table, visit_metadata};
+use crate::store::{StoreError, Table};
 use crate::{Context, Instant};
 
-/// Limit on the offered edits. Older ones stay saved, and are offered again after a restart.
+/// Limit on the edits that are offered at a time. Further ones take turns with them.
 const MAX_SUBMISSION_COUNT: usize = 256;
-/// An own proposal older than this is not offered after a restart.
-const PROPOSAL_LIFETIME_MS: u64 = 30 * 86_400_000;
+/// The stored offers that one round loads.
+const PAGE_LENGTH: usize = MAX_SUBMISSION_COUNT / 2;
+/// How long the revoked edit of another author is offered.
+const OFFER_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// The time before the first round. Most pending edits are endorsed within it.
 const PENDING_DELAY: Duration = Duration::from_secs(10);
 const PROPOSAL_DELAY: Duration = Duration::from_millis(100);
 /// The interval between rounds triples from the first value to the second.
-const ROUND_BACKOFF: Backoff =
+pub(super) const ROUND_BACKOFF: Backoff =
     Backoff::new(Duration::from_secs(3), Duration::from_secs(600)).with_factor(3);
 /// The rounds after which the interval is at its maximum.
 const BACKOFF_ROUND_COUNT: u32 = 5;
@@ -51,6 +53,10 @@ pub(super) struct SubmissionState {
     /// The consecutive rounds that reached no moderator.
     failure_count: u32,
     burst_ends_at: Instant,
+    /// Whether an offer was dropped from `submissions` since the last pass over the stored ones began.
+    has_overflowed: bool,
+    /// The first key of the next page; `None` between passes.
+    next_key: Option<Vec<u8>>,
 }
 
 struct Submission {
@@ -60,80 +66,179 @@ struct Submission {
     has_member_author: bool,
     /// A proposal is offered even once it is outranked, because accepting it merges.
     is_proposal: bool,
+    /// So is a revoked edit, until a reapplication replaces it.
+    is_revoked: bool,
     was_requested: bool,
 }
 
-impl Moderation {
-    /// Offers `edit`, which this peer retains, for review until it is decided or outranked.
-    pub(crate) fn submit_for_review(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+impl SubmissionState {
+    fn has_backlog(&self) -> bool {
+        self.has_overflowed || self.next_key.is_some()
+    }
+}
+
+impl Submission {
+    fn new(context: &Context, edit: &VerifiedEdit) -> Self {
         let validity = context.roles.check_edit(edit);
-        if !context.roles.is_reviewable(edit)
-            || (self.find_submission(&edit.get_change_id()))
-                .is_some_and(|rank| rank >= *edit.rank())
-            || matches!(
-                read_review_decision(&*context.reader, &context.roles, &edit.get_change_id()),
-                Ok(Some(_))
-            )
-        {
-            return;
-        }
-        if context.roles.is_moderator(&context.peer_id()) {
-            return self.add_to_review_queue(context, edit);
-        }
-        self.remove_submission(context, &edit.get_change_id());
-        let submission = Submission {
+        Self {
             key: edit.key(),
             rank: *edit.rank(),
             change_id: edit.get_change_id(),
             has_member_author: context.roles.is_member(&edit.author()),
             is_proposal: validity == Validity::Proposal,
+            is_revoked: validity == Validity::Revoked,
             was_requested: false,
-        };
-        let key = make_review_key(PROPOSAL_PREFIX, &edit.id().0);
-        if submission.is_proposal
-            && edit.author() == context.peer_id()
-            && context.reader.get_metadata(Table::Review, &key) == Ok(None)
-        {
-            context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
-        }
-        // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
-        let is_urgent = submission.has_member_author || self.submissions.submissions.is_empty();
-        let state = &mut self.submissions;
-        if submission.has_member_author && state.submissions.len() >= MIN_BURST_COUNT {
-            state.burst_ends_at = context.now + BURST_DURATION;
-        }
-        push_bounded(&mut state.submissions, submission, MAX_SUBMISSION_COUNT);
-        if is_urgent {
-            self.restart_offer_rounds(
-                context,
-                if validity == Validity::Proposal {
-                    PROPOSAL_DELAY
-                } else {
-                    PENDING_DELAY
-                },
-            );
         }
     }
 
-    pub(super) fn load_own_proposals(&mut self, context: &mut Context) -> Result<(), StoreError> {
-        let reader = context.reader.clone();
-        visit_metadata(
-            &*reader,
-            Table::Review,
-            &[PROPOSAL_PREFIX],
-            |(key, value)| {
-                let age_ms = decode(&value).map(|unix_ms| context.unix_ms.abs_diff(unix_ms));
-                let id = key[1..]
-                    .try_into()
-                    .ok()
-                    .filter(|_| age_ms.is_ok_and(|age_ms| age_ms < PROPOSAL_LIFETIME_MS));
-                match id.map(|id| reader.get_edit(&RecordId(id))) {
-                    Some(Ok(Some(edit))) => self.submit_for_review(context, &edit),
-                    Some(Err(_)) => {}
-                    _ => context.write_metadata(Table::Review, &key, None),
+    fn has_ended(&self, context: &Context) -> bool {
+        if self.is_revoked {
+            let edit = context.reader.get_edit(&self.rank.id);
+            return edit.is_ok_and(|edit| {
+                edit.is_none_or(|edit| {
+                    !context.roles.is_reviewable(&edit) || context.is_change_applied(&edit)
+                })
+            });
+        }
+        !self.is_proposal
+            && matches!(context.reader.get_winner(self.key), Ok(Some(winner)) if *winner.rank() >= self.rank)
+    }
+}
+
+fn is_decided(context: &Context, edit: &VerifiedEdit) -> bool {
+    let decision = read_review_decision(&*context.reader, &context.roles, &edit.get_change_id());
+    matches!(decision, Ok(Some(_)))
+}
+
+/// The unrevoked edits of a blocked author are offered too, so that they follow an unblock.
+fn is_offered(context: &mut Context, edit: &VerifiedEdit) -> bool {
+    in_flight::needs_review(context, edit)
+        && (context.roles.check_edit(edit) != Validity::Revoked
+            || in_flight::try_admit_author(context, edit))
+}
+
+impl Moderation {
+    /// Offers `edit`, which this peer stores, for review until it is decided or outranked.
+    pub(crate) fn submit_for_review(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        self.submit_stored_edit(context, edit, edit.author() == context.peer_id());
+    }
+
+    /// Like [`Self::submit_for_review`]. With `is_durable`, the offer outlasts a restart and a full list.
+    pub(crate) fn submit_stored_edit(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        is_durable: bool,
+    ) {
+        if is_decided(context, edit) || !is_offered(context, edit) {
+            return;
+        }
+        if context.roles.is_moderator(&context.peer_id()) {
+            return self.add_to_review_queue(context, edit);
+        }
+        let key = make_review_key(PROPOSAL_PREFIX, &edit.id().0);
+        if is_durable && context.reader.get_metadata(Table::Review, &key) == Ok(None) {
+            context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
+        }
+        let submission = Submission::new(context, edit);
+        let (has_member_author, is_proposal) =
+            (submission.has_member_author, submission.is_proposal);
+        if !self.insert_submission(context, submission) {
+            return;
+        }
+        let state = &mut self.submissions;
+        if has_member_author && state.submissions.len() > MIN_BURST_COUNT {
+            state.burst_ends_at = context.now + BURST_DURATION;
+        }
+        // A guest with many refused edits keeps its interval, which bounds the cost of an attack.
+        if has_member_author || state.submissions.len() == 1 {
+            let delay = if is_proposal {
+                PROPOSAL_DELAY
+            } else {
+                PENDING_DELAY
+            };
+            self.restart_offer_rounds(context, delay);
+        }
+    }
+
+    /// Returns whether `submission` is now offered, and was not before. Of two edits with one change
+    /// id, an unrevoked one prevails, and then the higher.
+    fn insert_submission(&mut self, context: &mut Context, submission: Submission) -> bool {
+        let mut submissions = self.submissions.submissions.iter_mut();
+        if let Some(other) = submissions.find(|other| other.change_id == submission.change_id) {
+            if other.rank == submission.rank {
+                (other.is_proposal, other.is_revoked) =
+                    (submission.is_proposal, submission.is_revoked);
+                return false;
+            } else if (!other.is_revoked, other.rank) > (!submission.is_revoked, submission.rank) {
+                return false;
+            }
+            self.remove_submission(context, &submission.change_id);
+        }
+        let state = &mut self.submissions;
+        state.has_overflowed |= state.submissions.len() >= MAX_SUBMISSION_COUNT;
+        push_bounded(&mut state.submissions, submission, MAX_SUBMISSION_COUNT);
+        true
+    }
+
+    pub(super) fn load_submissions(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        self.submissions.next_key = Some(vec![PROPOSAL_PREFIX]);
+        for edit in self.read_offer_page(context, MAX_SUBMISSION_COUNT)? {
+            self.submit_for_review(context, &edit);
+        }
+        Ok(())
+    }
+
+    /// Reads the edits of the next `limit` stored offers, and deletes the offers that have ended.
+    fn read_offer_page(
+        &mut self,
+        context: &mut Context,
+        limit: usize,
+    ) -> Result<Vec<VerifiedEdit>, StoreError> {
+        let state = &mut self.submissions;
+        if state.next_key.is_none() && std::mem::take(&mut state.has_overflowed) {
+            state.next_key = Some(vec![PROPOSAL_PREFIX]);
+        }
+        let Some(first_key) = &state.next_key else {
+            return Ok(Vec::new());
+        };
+        let mut rows = (context.reader).list_metadata(Table::Review, first_key, limit + 1)?;
+        rows.retain(|(key, _)| key.starts_with(&[PROPOSAL_PREFIX]));
+        state.next_key = rows.get(limit).map(|(key, _)| key.clone());
+        let mut edits = Vec::new();
+        for (key, value) in rows.into_iter().take(limit) {
+            let age_ms =
+                decode(&value).map_or(u64::MAX, |unix_ms| context.unix_ms.abs_diff(unix_ms));
+            let id = key[1..].try_into().map(RecordId).unwrap_or_default();
+            match context.reader.get_edit(&id) {
+                Ok(Some(edit))
+                    if (edit.author() == context.peer_id() || age_ms < OFFER_LIFETIME_MS)
+                        && !is_decided(context, &edit) =>
+                {
+                    edits.push(edit)
                 }
-            },
-        )
+                Ok(_) => context.write_metadata(Table::Review, &key, None),
+                Err(_) => {}
+            }
+        }
+        Ok(edits)
+    }
+
+    /// Gives the next stored offers their turn, if the list could not hold them all.
+    fn rotate_submissions(&mut self, context: &mut Context) {
+        for edit in self
+            .read_offer_page(context, PAGE_LENGTH)
+            .unwrap_or_default()
+        {
+            if is_offered(context, &edit) {
+                // A request for it must not reset the backoff at each turn.
+                let submission = Submission {
+                    was_requested: true,
+                    ..Submission::new(context, &edit)
+                };
+                self.insert_submission(context, submission);
+            }
+        }
     }
 
     pub(super) fn restart_offer_rounds(&mut self, context: &mut Context, delay: Duration) {
@@ -160,17 +265,23 @@ impl Moderation {
             );
             let submissions = &mut self.submissions.submissions;
             submissions.retain(|submission| submission.change_id != *change_id);
+            if self.submissions.has_backlog() && !context.is_attack_reported() {
+                self.restart_offer_rounds(context, ROUND_BACKOFF.first_delay);
+            }
         }
     }
 
     pub(super) fn run_offer_round(&mut self, context: &mut Context) {
         let is_throttled = context.is_attack_reported();
+        self.rotate_submissions(context);
+        self.prune_revoked_entries(context);
+        let submissions = self.submissions.submissions.iter();
+        let ended = submissions.filter(|submission| submission.has_ended(context));
+        for change_id in Vec::from_iter(ended.map(|submission| submission.change_id)) {
+            self.remove_submission(context, &change_id);
+        }
         let state = &mut self.submissions;
-        state.submissions.retain(|submission| {
-            let winner = context.reader.get_winner(submission.key).ok().flatten();
-            submission.is_proposal || winner.is_none_or(|winner| *winner.rank() < submission.rank)
-        });
-        if state.submissions.is_empty() && self.queue.is_empty() {
+        if state.submissions.is_empty() && self.queue.is_empty() && !state.has_backlog() {
             return;
         }
         // During an attack, hundreds of guests have pending edits. Their rounds are spread out.

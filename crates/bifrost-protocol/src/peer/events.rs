@@ -82,6 +82,7 @@ impl Peer {
                     .handle_absence_for_authoring(context, video.compute_key());
             }
 
+            PeerEvent::RejectedEditShown(edit) => self.authority.revoke_endorsement(context, &edit),
             PeerEvent::GrantRateExceeded(signer, reason) => self
                 .authority
                 .block_excessive_signer(context, signer, reason),
@@ -132,6 +133,9 @@ impl Peer {
             }
 
             PeerEvent::ReviewNeeded(edit) => self.moderation.submit_for_review(context, &edit),
+            PeerEvent::UnjudgedEditFound { edit, is_retained } => self
+                .moderation
+                .submit_stored_edit(context, &edit, is_retained),
 
             PeerEvent::SearchNeeded(target, failure_count) => {
                 self.routing.start_search(context, target, failure_count)

@@ -83,8 +83,11 @@ impl Peer {
 
     /// Sets the time for the calls that follow.
     pub fn set_clock(&mut self, clock: Clock) {
+        let elapsed_ms = (clock.now - self.context.now).as_millis() as u64;
+        let expected_ms = self.context.unix_ms.saturating_add(elapsed_ms);
         self.context.now = self.context.now.max(clock.now);
         self.context.unix_ms = clock.unix_ms;
+        self.context.detect_clock_step(expected_ms);
         if let Some(deadline) = self.get_next_deadline() {
             let delay = self.context.now - deadline;
             self.sync.check_timer_delay(&mut self.context, delay);

@@ -10,15 +10,17 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bifrost_catalog::remaining::search_versions;
 pub use bifrost_catalog::remaining::{
     Exclusion, Remaining, find_remaining_edit, is_revoked, read_version,
 };
-use bifrost_record::{RoleTable, VideoKey, decode};
+use bifrost_record::{RoleTable, VerifiedEdit, VideoKey, decode};
 
 use crate::catalog::Replacement;
+use crate::catalog::in_flight::list_unjudged_edits;
 use crate::catalog::revalidation::{MAX_REMAINING_LOOKUP_COUNT, SUSPENSION_DURATION};
 use crate::catalog::revalidation_queue::{Examination, Scope};
 use crate::events::PeerEvent;
@@ -62,6 +64,9 @@ enum Action {
         replacement: Replacement,
     },
 }
+
+/// The action for one video, and the result of [`list_unjudged_edits`].
+type Findings = (Action, Vec<(VerifiedEdit, bool)>);
 
 impl Component for Restoration {
     type Source = ();
@@ -137,15 +142,16 @@ impl Restoration {
     fn start_examinations(&mut self, context: &mut Context) {
         let examinations = context.revalidation.queue.take_examinations(VIDEOS_PER_JOB);
         self.job_count += 1;
-        let role_change_count = context.revalidation.role_change_count;
         let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let job_roles = roles.clone();
         let examine =
-            move |examination| (examination, examine_video(&*reader, &roles, examination));
+            move |examination| (examination, collect_findings(&*reader, &roles, examination));
         context.spawn_job(
             move || Vec::from_iter(examinations.into_iter().map(examine)),
             move |this: &mut Self, context, results| {
                 this.job_count -= 1;
-                let is_outdated = context.revalidation.role_change_count != role_change_count;
+                // The job reads the current store, in which a winner can name a newer grant.
+                let is_outdated = !Arc::ptr_eq(&context.roles, &job_roles);
                 this.apply_examinations(context, results, is_outdated);
                 this.advance_revalidation(context);
             },
@@ -155,13 +161,17 @@ impl Restoration {
     fn apply_examinations(
         &mut self,
         context: &mut Context,
-        results: Vec<(Examination, Result<Action, StoreError>)>,
+        results: Vec<(Examination, Result<Findings, StoreError>)>,
         is_outdated: bool,
     ) {
         let (mut repeated, mut uncertain_keys) = (Vec::new(), Vec::new());
-        let mut has_restored = false;
+        let (mut has_restored, mut unjudged_edits) = (false, Vec::new());
         for (examination, result) in results {
             let key = examination.key;
+            let result = result.map(|(action, edits)| {
+                unjudged_edits.extend(edits);
+                action
+            });
             match result {
                 // A later role change has its own task.
                 Ok(Action::None) => {}
@@ -179,6 +189,9 @@ impl Restoration {
                     repeated.push(examination);
                 }
             }
+        }
+        for (edit, is_retained) in unjudged_edits {
+            context.push_event(PeerEvent::UnjudgedEditFound { edit, is_retained });
         }
         if has_restored {
             self.has_restored = true;
@@ -235,6 +248,23 @@ impl Restoration {
         });
         let has_restored = std::mem::take(&mut self.has_restored);
         context.push_event(PeerEvent::RevalidationFinished { has_restored });
+    }
+}
+
+fn collect_findings(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    examination: Examination,
+) -> Result<Findings, StoreError> {
+    let action = examine_video(reader, roles, examination)?;
+    let edits = match action {
+        // The video is examined again after the lookup.
+        Action::AskNeighbors => Ok(Vec::new()),
+        _ => list_unjudged_edits(reader, roles, examination.key),
+    };
+    match edits {
+        Err(StoreError::Corrupt(_)) => Ok((action, Vec::new())),
+        edits => Ok((action, edits?)),
     }
 }
 

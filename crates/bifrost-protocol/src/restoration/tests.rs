@@ -1,9 +1,11 @@
 use std::sync::Arc;
 
-use bifrost_record::{Authority, Insertion, Revocation, RevocationCommand, Target, UNBOUNDED_MS};
+use bifrost_record::{
+    Authority, Grant, Insertion, Revocation, RevocationCommand, Target, UNBOUNDED_MS,
+};
 
 use super::*;
-use crate::fixture::{Fixture, MEMBER, OWNER, create_identity};
+use crate::fixture::{Fixture, GUEST, MEMBER, OWNER, create_identity};
 
 fn revoke_member_edits(context: &mut Context) {
     let revocation = Revocation {
@@ -80,5 +82,42 @@ fn higher_edit_from_a_lookup_replaces_a_winner_that_is_valid_again() {
 
     assert!(
         matches!(action, Ok(Action::Replace { replacement: Replacement::Edit(edit), .. }) if edit == fetched)
+    );
+}
+
+#[test]
+fn job_with_earlier_roles_does_not_replace_a_winner_under_a_new_grant() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let spam = fixture.add_winner(MEMBER, None, "revoked");
+    let parent = fixture.add_winner(OWNER, Some(&spam), "repaired");
+    revoke_member_edits(&mut fixture.context);
+    fixture.context.prioritize_revalidation(parent.key());
+    fixture.component.advance_revalidation(&mut fixture.context);
+
+    let context = &mut fixture.context;
+    let grant = context.roles.get_grant(&spam.author()).unwrap().clone();
+    let member = create_identity(GUEST).peer_id();
+    let grant = (context.identity).sign(&context.community, Grant { member, ..grant });
+    Arc::make_mut(&mut context.roles).insert(grant.unwrap().into());
+    let edit = fixture.add_winner(GUEST, Some(&parent), "under the new grant");
+    fixture.run_until_idle();
+
+    assert_eq!(
+        fixture.context.reader.get_winner(edit.key()),
+        Ok(Some(edit))
+    );
+}
+
+#[test]
+fn fetched_edit_that_outranks_the_winner_replaces_it() {
+    let mut fixture = Fixture::new(OWNER, Restoration::default());
+    let winner = fixture.add_winner(MEMBER, None, "lower");
+    let fetched = fixture.sign_edit(OWNER, Some(&winner), "higher");
+
+    fixture.context.stage_fetched_edit(&fetched);
+
+    assert_eq!(
+        fixture.context.reader.get_winner(winner.key()),
+        Ok(Some(fetched))
     );
 }

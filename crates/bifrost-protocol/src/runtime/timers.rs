@@ -104,6 +104,8 @@ pub(crate) enum AuthorityTimer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ModerationTimer {
     OfferRound,
+    PollDecisions,
+    EnforceRejections,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -69,10 +69,6 @@ impl ChangeStream {
 
 impl Synchronizer {
     pub(super) fn load_checkpoint(&mut self, context: &mut Context) {
-        // An empty catalog lacks no change to a video that it holds.
-        if Prefix::ROOT.get_fingerprint(&*context.reader).count == 0 {
-            return self.set_checkpoint(context, context.now);
-        }
         let value = context.reader.get_metadata(Table::Sync, CHECKPOINT_KEY);
         let unix_ms = value.ok().flatten().and_then(|bytes| decode(&bytes).ok());
         context.checkpoint = unix_ms.map(|unix_ms| SyncCheckpoint {
@@ -80,6 +76,11 @@ impl Synchronizer {
             measured_at: context.now,
             written_position: None,
         });
+        // An empty catalog lacks no change to a video that it holds.
+        if Prefix::ROOT.get_fingerprint(&*context.reader).count == 0 {
+            context.store_open_absence();
+            return self.set_checkpoint(context, context.now);
+        }
         // The disk is idle while the first links open.
         if context.get_checkpoint_age() > Some(MIN_PREFETCH_AGE) {
             context.reader.prefetch_winner_index();

@@ -1,7 +1,8 @@
 //! Takes the generations that neighbors serve with their winners.
 //!
 //! A member's generation is taken at once. A guest's is a claim, for which this peer requests a
-//! voucher from a member, through other guests if it has no member as a neighbor.
+//! voucher from a member, through other guests if it has no member as a neighbor. While no
+//! member answers at all, a guest takes the claims themselves, at a limited rate.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +25,8 @@ const MAX_QUEUED_CLAIM_COUNT: usize = 1 << 16;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 /// Limit on the time for which guests' claims prolong the first `syncing` state of a process.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time without any voucher after which a guest assumes that no member is online.
+const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// The claims that await a voucher.
 #[derive(Default)]
@@ -33,6 +36,8 @@ pub(super) struct ClaimQueue {
     /// The claims of the request in flight, and their source.
     requested: Option<(LinkId, Vec<GenerationClaim>)>,
     first_claim_at: Option<Instant>,
+    /// The times of the first and the last request in the current series of those without a voucher.
+    failure_times: Option<(Instant, Instant)>,
 }
 
 impl ClaimQueue {
@@ -143,7 +148,11 @@ impl Synchronizer {
                         link,
                         claims.clone(),
                         0,
-                        move |this: &mut Self, context, _| {
+                        move |this: &mut Self, context, voucher| {
+                            match voucher {
+                                Some(_) => this.claims.failure_times = None,
+                                None => this.take_unvouched_claims(context, source, &claims),
+                            }
                             this.finish_voucher_request(context, source, claims);
                         },
                     );
@@ -155,7 +164,37 @@ impl Synchronizer {
                     }
                     return context.set_timer(Timer::Sync(SyncTimer::Vouchers), REQUEST_INTERVAL);
                 }
-                _ => return self.finish_voucher_request(context, source, claims),
+                _ => {
+                    self.take_unvouched_claims(context, source, &claims);
+                    return self.finish_voucher_request(context, source, claims);
+                }
+            }
+        }
+    }
+
+    /// Takes `claims` if this guest has reached no member for [`VOUCHER_TIMEOUT`].
+    fn take_unvouched_claims(
+        &mut self,
+        context: &mut Context,
+        source: LinkId,
+        claims: &[GenerationClaim],
+    ) {
+        let (now, failure_times) = (context.now, self.claims.failure_times.take());
+        if context.roles.is_member(&context.peer_id())
+            || context
+                .links
+                .keys()
+                .any(|link| context.is_member_link(*link))
+        {
+            return;
+        }
+        let series = failure_times.filter(|(_, last_at)| now - *last_at < 10 * VOUCHER_TIMEOUT);
+        let first_at = series.map_or(now, |(first_at, _)| first_at);
+        self.claims.failure_times = Some((first_at, now));
+        let (_, has_credit) = self.rank_partner(context, source);
+        for claim in claims.iter().filter(|_| now - first_at >= VOUCHER_TIMEOUT) {
+            if (context.generation_limits).try_serve_guest(now, 1, has_credit) {
+                self.raise_generation(context, *claim);
             }
         }
     }

@@ -321,7 +321,7 @@ impl Synchronizer {
                 is_certain &= is_usable;
                 if is_usable {
                     context.metrics.add("remaining_edits", "fetched", 1);
-                    context.stage_history(&edit);
+                    context.stage_fetched_edit(&edit);
                     has_progress = true;
                 }
             }

@@ -221,6 +221,20 @@ impl RoleTable {
         (self.moderator_records.list_ids(moderator)).filter_map(|id| self.get_records().get(&id))
     }
 
+    /// Lists the stored records that have lost their authority, and that an undo can reinstate. Peers
+    /// do not replicate them, so tables with equal digests can differ here.
+    pub fn list_suspended_records(&self) -> impl Iterator<Item = &VerifiedAuthority> {
+        self.suspended.as_map().values()
+    }
+
+    /// Lists the keys whose grants for `invite` are among [`Self::list_suspended_records`].
+    pub fn list_suspended_invitees(&self, invite: InviteId) -> impl Iterator<Item = PeerId> {
+        let grants = self
+            .list_suspended_records()
+            .filter_map(|record| record.as_grant());
+        (grants.filter(move |grant| grant.invite == Some(invite))).map(|grant| grant.member)
+    }
+
     /// Returns the only owner, appointee or grantee whose key starts with `prefix`.
     pub fn find_key_by_prefix(&self, prefix: &[u8]) -> Option<PeerId> {
         let first = PeerId(std::array::from_fn(|index| {
@@ -271,10 +285,12 @@ impl RoleTable {
 
     /// Returns whether a grant or an appointment, ended or not, names `peer`.
     pub fn was_ever_member(&self, peer: &PeerId) -> bool {
-        *peer == self.owner
-            || self.was_in_roster(peer)
-            || self.appointments.contains_key(*peer)
-            || self.grants.contains_key(*peer)
+        self.was_ever_moderator(peer) || self.grants.contains_key(*peer)
+    }
+
+    /// Returns whether `peer` is the owner, or an appointment, ended or not, names it.
+    pub fn was_ever_moderator(&self, peer: &PeerId) -> bool {
+        *peer == self.owner || self.was_in_roster(peer) || self.appointments.contains_key(*peer)
     }
 
     fn compute_role(&self, peer: &PeerId) -> Role {

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::RoleTable;
+use crate::carried::compute_change_entry;
 use crate::{
-    AuthorityRecord, IdPrefix128, PeerId, RecordId, Reinstatement, Revocation, SignedPart, Target,
-    UNBOUNDED_MS,
+    AuthorityRecord, EditHeaders, EndorsementKind, IdPrefix128, PartKind, PeerId, RecordId,
+    Reinstatement, Revocation, SignedPart, Target, UNBOUNDED_MS,
 };
 
 /// A revocation in the table.
@@ -15,6 +16,8 @@ pub struct RevocationStatus<'a> {
     pub revocation: &'a Revocation,
     /// The end of its interval after all reinstatements. `None` if it is cancelled.
     pub until_ms: Option<u64>,
+    /// The lowest [`Reinstatement::unblock_number`] among its reinstatements, or 0.
+    pub unblock_number: u32,
     /// Whether all its pages are stored. Until then it has no effect.
     pub is_complete: bool,
 }
@@ -64,14 +67,25 @@ impl RoleTable {
             .chain(self.list_legacy_blocks(target))
     }
 
-    /// Like [`Self::list_blocks`]. For the owner as `issuer` it adds the owner's blocks that only
-    /// another moderator has lifted, which still cover fixes and role records.
+    /// Like [`Self::list_blocks`]. For the owner as `issuer` it adds the blocks that only another
+    /// moderator has lifted. A rollback of that one renews them, and the owner's own still cover fixes
+    /// and role records.
     pub fn list_blocks_to_lift(&self, target: Target, issuer: &PeerId) -> BTreeSet<RecordId> {
-        (self.list_target_revocations(target, *issuer == self.owner))
-            .filter(|status| status.until_ms == Some(UNBOUNDED_MS))
+        (self.revocations.list_ids(target))
+            .filter_map(|id| self.get_revocation_status(id, *issuer == self.owner))
+            .filter(|status| status.is_complete && status.until_ms == Some(UNBOUNDED_MS))
             .map(|status| status.id)
             .chain(self.list_blocks(target))
             .collect()
+    }
+
+    /// Lists the entries of the kept lists of [`Self::list_blocks`].
+    pub fn list_kept_ids(&self, target: Target) -> impl Iterator<Item = IdPrefix128> {
+        (self
+            .list_blocks(target)
+            .filter_map(|id| self.get_revocation(&id)))
+        .flat_map(|status| &status.revocation.kept_pages)
+        .flat_map(|page_id| self.get_page(*page_id).iter().copied())
     }
 
     /// Lists the revocations that one command signed together with the revocation `id`.
@@ -94,11 +108,10 @@ impl RoleTable {
             .find(|status| !status.revocation.is_preliminary())
     }
 
-    /// Returns whether the revocation `id` is cancelled for all records that `issuer` can reinstate.
+    /// Returns whether the revocation `id` is cancelled. For the owner as `issuer`, only the owner's
+    /// cancellation counts.
     pub fn is_cancelled_for(&self, id: RecordId, issuer: &PeerId) -> bool {
-        let is_owner_only = *issuer == self.owner
-            && (self.get_revocation(&id)).is_some_and(|status| status.revocation.issuer == *issuer);
-        (self.get_revocation_status(id, is_owner_only))
+        (self.get_revocation_status(id, *issuer == self.owner))
             .is_none_or(|status| status.until_ms.is_none())
     }
 
@@ -136,6 +149,24 @@ impl RoleTable {
             .collect()
     }
 
+    /// Returns the highest [`Reinstatement::unblock_number`] of all stored records.
+    pub fn find_last_unblock_number(&self) -> u32 {
+        let records = (self.get_records().values()).chain(self.list_suspended_records());
+        records.fold(0, |number, record| match &**record {
+            AuthorityRecord::Reinstatement(signed) => number.max(signed.payload.unblock_number),
+            _ => number,
+        })
+    }
+
+    /// Returns whether a rollback has revoked an endorsement of the edit, of its original, or of
+    /// another reapplication of that.
+    pub fn is_change_rolled_back(&self, headers: EditHeaders<'_>) -> bool {
+        let entry = compute_change_entry(headers.community, headers.header);
+        self.list_revocations().any(|status| {
+            status.until_ms.is_some() && self.is_listed(&status.revocation.revoked_pages, entry)
+        })
+    }
+
     /// Returns the pages that a revocation names and the table lacks.
     pub fn get_missing_pages(&self) -> &BTreeSet<IdPrefix128> {
         &self.missing_pages
@@ -170,13 +201,27 @@ impl RoleTable {
         part: &SignedPart<'_>,
         id: IdPrefix128,
     ) -> Coverage {
-        if status.until_ms.is_none() {
+        let revocation = status.revocation;
+        // The end of the interval is only a date, which does not show when a record was signed.
+        let is_end_ignored = || {
+            part.unblock_number < status.unblock_number
+                || part.kind != PartKind::Endorsement(EndorsementKind::Review)
+                    && !revocation.revoked_pages.is_empty()
+                    && (part.compute_change_entry())
+                        .is_some_and(|entry| self.is_listed(&revocation.revoked_pages, entry))
+        };
+        if status.until_ms.is_none()
+            || part.is_cited
+                && self.is_listed(&revocation.kept_pages, part.compute_citation_entry())
+        {
             Coverage::Unaffected
         } else if self.is_listed(&status.revocation.revoked_pages, id) {
             Coverage::Covered
         } else if self.is_listed(&status.revocation.kept_pages, id) {
             Coverage::Kept
-        } else if status.contains_timestamp(part.timestamp_ms) {
+        } else if status.contains_timestamp(part.timestamp_ms)
+            || part.timestamp_ms >= revocation.from_ms && is_end_ignored()
+        {
             Coverage::Covered
         } else {
             Coverage::Unaffected
@@ -213,19 +258,25 @@ impl RoleTable {
         is_owner_only: bool,
     ) -> Option<RevocationStatus<'_>> {
         let revocation = self.get_records().get(&id)?.as_revocation()?;
-        let until_ms = (self.list_reinstatements(id))
-            .filter(|reinstatement| !is_owner_only || reinstatement.issuer == self.owner)
+        let list_reinstatements = || {
+            (self.list_reinstatements(id))
+                .filter(|reinstatement| !is_owner_only || reinstatement.issuer == self.owner)
+        };
+        let unblock_numbers =
+            list_reinstatements().map(|reinstatement| reinstatement.unblock_number);
+        let until_ms = list_reinstatements()
             .map(|reinstatement| reinstatement.until_ms)
             .fold(Some(revocation.until_ms), Option::min);
         Some(RevocationStatus {
             id,
             revocation,
             until_ms,
+            unblock_number: unblock_numbers.min().unwrap_or(0),
             is_complete: self.complete_revocations.contains(&id),
         })
     }
 
-    fn list_reinstatements(&self, id: RecordId) -> impl Iterator<Item = &Reinstatement> {
+    pub(super) fn list_reinstatements(&self, id: RecordId) -> impl Iterator<Item = &Reinstatement> {
         let ids = self.reinstatements.list_ids(id);
         ids.filter_map(|id| match &**self.get_records().get(&id)? {
             AuthorityRecord::Reinstatement(signed) => Some(&signed.payload),

@@ -4,10 +4,9 @@ use std::cell::LazyCell;
 
 use super::RoleTable;
 use super::revocations::Coverage;
-use crate::carried::IdSource;
 use crate::{
     Authority, Basis, EditHeaders, EndorsementKind, InviteId, PartKind, PeerId, RecordId,
-    SignedPart, SigningContext, Target, UNBOUNDED_MS, VerifiedEdit,
+    RevocationCommand, SignedPart, SigningContext, Target, UNBOUNDED_MS, VerifiedEdit,
 };
 
 /// Whether an authentic edit counts as a version of its description. An edit has the lowest
@@ -70,32 +69,78 @@ impl RoleTable {
         self.evaluate_edit(headers).revocation
     }
 
-    /// Returns whether `edit` belongs in the review queue: it is pending, a proposal, or revoked by
-    /// a block or a demotion whose issuer lacked it.
+    /// Returns whether `edit` belongs in the review queue: it is pending or a proposal, or it is
+    /// revoked although no rollback covers its own change.
     pub fn is_reviewable(&self, edit: &VerifiedEdit) -> bool {
-        let evaluation = self.evaluate_edit(edit.get_headers());
-        match evaluation
-            .revocation
-            .and_then(|id| self.get_revocation(&id))
-        {
-            Some(status) => !matches!(
-                status.revocation.command,
-                crate::RevocationCommand::Rollback { .. }
-            ),
-            None => matches!(
-                evaluation.validity,
-                Validity::Pending | Validity::Proposal | Validity::Withheld
-            ),
+        self.are_headers_reviewable(edit.get_headers())
+    }
+
+    /// Like [`Self::is_reviewable`], without the body.
+    pub fn are_headers_reviewable(&self, headers: EditHeaders<'_>) -> bool {
+        let original_id =
+            (headers.header.reapplication).map(|reapplication| reapplication.original);
+        let is_original = |carried: &EditHeaders<'_>| {
+            original_id.is_some_and(|id| id == carried.get_header_part().compute_id())
+        };
+        match self.check_headers(headers) {
+            Validity::Pending | Validity::Proposal | Validity::Withheld => true,
+            Validity::Revoked => {
+                let own = EditHeaders {
+                    carried: &[],
+                    ..headers
+                };
+                !(std::iter::once(own).chain(headers.list_carried().filter(is_original)))
+                    .flat_map(EditHeaders::list_parts)
+                    .any(|part| self.is_rolled_back(&part))
+                    && self.check_headers(own) != Validity::Unauthorized
+            }
+            // A revoked grant does not spread, so such an edit is like a guest's to most peers.
+            Validity::Unauthorized => {
+                !headers.header.is_fix()
+                    && matches!(headers.header.authority.get_base(), Authority::Grant(id) if self.find_grant(id).is_none())
+            }
+            Validity::Valid => false,
         }
+    }
+
+    /// Returns whether the edit is valid if none of its [`EditHeaders::list_cited_fixes`] is revoked.
+    pub fn is_valid_without_cited_fixes(&self, headers: EditHeaders<'_>) -> bool {
+        self.evaluate_headers(headers, false)
+            .validity
+            .is_valid_if_stored()
+    }
+
+    /// Returns whether a rollback covers `part`, or the grant that it is signed under.
+    fn is_rolled_back(&self, part: &SignedPart<'_>) -> bool {
+        let suspended_grant = match part.authority {
+            Authority::Grant(id) if !part.kind.needs_moderator() => {
+                self.suspended.find_by_prefix(id)
+            }
+            _ => None,
+        };
+        let id = LazyCell::new(|| part.compute_id().into());
+        (self.list_legacy_authorities(part).chain([part.authority]))
+            .flat_map(|authority| self.list_targets(part, authority))
+            .flatten()
+            .flat_map(|target| self.list_target_revocations(target, part.kind.needs_moderator()))
+            .filter(|status| {
+                matches!(
+                    status.revocation.command,
+                    RevocationCommand::Rollback { .. }
+                )
+            })
+            .any(|status| self.get_coverage(&status, part, *id) == Coverage::Covered)
+            || (suspended_grant.and_then(|grant| grant.get_part(grant.id())))
+                .is_some_and(|part| self.is_rolled_back(&part))
     }
 
     /// Returns who answers for `edit`. Validity, rates, floods and rollbacks all follow this rule.
     pub fn get_provenance(&self, edit: &VerifiedEdit) -> Provenance {
-        self.evaluate_header(edit.get_headers()).provenance
+        self.evaluate_header(edit.get_headers(), false).provenance
     }
 
-    /// Returns the authority of `signer`, and the first date from `now_ms` that is in no finite
-    /// interval that is revoked for it.
+    /// Returns the authority of `signer` with its last unblock, and the first date from `now_ms` that
+    /// is in no finite interval that is revoked for it.
     pub fn get_signing_context(&self, signer: &PeerId, now_ms: u64) -> SigningContext {
         self.find_unrevoked_context(signer, now_ms, PartKind::Edit)
     }
@@ -123,13 +168,19 @@ impl RoleTable {
         kind: PartKind,
     ) -> SigningContext {
         let mut context = SigningContext::new(self.get_authority(signer), now_ms);
-        let part = make_unlisted_part(*signer, context, kind);
+        let part = SignedPart::from_id(RecordId::default(), *signer, context, kind);
         let targets = self.list_targets(&part, part.authority);
         let mut revocations: Vec<_> = (targets.into_iter().flatten())
             .flat_map(|target| [(target, false), (target, true)])
             .flat_map(|(target, is_owner_only)| self.list_target_revocations(target, is_owner_only))
             .filter(|status| status.until_ms != Some(UNBOUNDED_MS))
             .collect();
+        let unblock_number = (revocations.iter())
+            .flat_map(|status| self.list_reinstatements(status.id))
+            .fold(0, |number, reinstatement| {
+                reinstatement.unblock_number.max(number)
+            });
+        context.authority = context.authority.with_unblock_number(unblock_number);
         revocations.sort_by_key(|status| status.revocation.from_ms);
         for status in revocations {
             if status.contains_timestamp(context.timestamp_ms) {
@@ -140,12 +191,20 @@ impl RoleTable {
     }
 
     fn evaluate_edit(&self, headers: EditHeaders<'_>) -> Evaluation {
-        let mut result = self.evaluate_header(headers);
+        self.evaluate_headers(headers, true)
+    }
+
+    fn evaluate_headers(&self, headers: EditHeaders<'_>, checks_cited_fixes: bool) -> Evaluation {
+        let mut result = self.evaluate_header(headers, false);
         if headers.is_protected() && !headers.header.is_fix() {
             result.validity = result.validity.min(Validity::Proposal);
         }
         for carried in headers.list_carried() {
-            let mut evaluation = self.evaluate_header(carried);
+            let is_cited = headers.is_cited_fix(carried);
+            if is_cited && !checks_cited_fixes {
+                continue;
+            }
+            let mut evaluation = self.evaluate_header(carried, is_cited);
             if evaluation.validity == Validity::Pending {
                 // Whoever answers for a reapplication also answers for its author's own text, so
                 // an original needs no endorsement.
@@ -166,8 +225,10 @@ impl RoleTable {
     }
 
     /// Checks one header and its endorsement, but no header that it carries.
-    fn evaluate_header(&self, headers: EditHeaders<'_>) -> Evaluation {
-        let mut author = self.check_part(&headers.get_header_part());
+    fn evaluate_header(&self, headers: EditHeaders<'_>, is_cited: bool) -> Evaluation {
+        let mut part = headers.get_header_part();
+        part.is_cited = is_cited;
+        let mut author = self.check_part(&part);
 
         if let Basis::LegacyFix { term, .. } = headers.header.basis
             && term > self.get_legacy_term()
@@ -313,20 +374,5 @@ impl RoleTable {
 
     fn is_survivor(&self, part: &SignedPart<'_>) -> bool {
         part.authority == Authority::Unnamed && self.legacy.survivors.contains(&part.compute_id())
-    }
-}
-
-/// Returns a part with the all-zero id, which no honest revocation lists.
-fn make_unlisted_part(
-    signer: PeerId,
-    context: SigningContext,
-    kind: PartKind,
-) -> SignedPart<'static> {
-    SignedPart {
-        signer,
-        authority: context.authority,
-        timestamp_ms: context.timestamp_ms,
-        kind,
-        source: IdSource::Known(RecordId::default()),
     }
 }

@@ -123,6 +123,7 @@ impl History {
                         authority,
                         revocation,
                         until_ms,
+                        unblock_number: 0,
                         reason,
                         timestamp_ms,
                     },
@@ -225,6 +226,11 @@ impl History {
         }
         let has_authority = match part.authority {
             Authority::Guest | Authority::Unnamed => part.kind == PartKind::Edit,
+            Authority::UnblockedGuest(_)
+            | Authority::UnblockedAppointment(..)
+            | Authority::UnblockedGrant(..) => {
+                unreachable!("a part has the base of its authority")
+            }
             Authority::Charter => part.signer == make_key(OWNER),
             Authority::Appointment(id) => {
                 targets.push(Target::Appointment(id));

@@ -1,4 +1,4 @@
-//! The reference rules of validity and order, for records of format 2.
+//! The reference rules of validity and order, for records of formats 2 and 3.
 //!
 //! It uses the record types and their ids, and none of the product's logic. It recomputes
 //! everything from the whole set of role records, so no arrival order can affect it.
@@ -30,6 +30,11 @@ pub struct Part {
     /// Whether it is a fix or a role record.
     pub needs_moderator: bool,
     uses_allowance: bool,
+    unblock_number: u32,
+    /// For a fix that an edit only cites, the entry by which a kept list exempts that edit.
+    citation_entry: Option<IdPrefix128>,
+    /// For an endorsement without a review, the entry by which a revoked list names its change.
+    change_entry: Option<IdPrefix128>,
 }
 
 /// One stored form of an edit. The copies of an edit differ in their endorsements.
@@ -49,6 +54,8 @@ struct Coverage {
     revocation: Revocation,
     kept_ids: BTreeSet<IdPrefix128>,
     revoked_ids: BTreeSet<IdPrefix128>,
+    /// The lowest number among its unblocks.
+    unblock_number: Option<u32>,
 }
 
 /// The effect of one set of role records.
@@ -67,29 +74,56 @@ pub struct Oracle {
     pub policy: Policy,
 }
 
+fn derive_entry(domain: &str, id: RecordId) -> IdPrefix128 {
+    RecordId(blake3::derive_key(domain, &id.0)).into()
+}
+
 impl Part {
+    fn new(id: RecordId, signer: PeerId, authority: Authority, date_ms: u64) -> Self {
+        let (authority, unblock_number) = match authority {
+            Authority::UnblockedGuest(number) => (Authority::Guest, number),
+            Authority::UnblockedAppointment(id, number) => (Authority::Appointment(id), number),
+            Authority::UnblockedGrant(id, number) => (Authority::Grant(id), number),
+            _ => (authority, 0),
+        };
+        Self {
+            id,
+            signer,
+            authority,
+            date_ms,
+            needs_moderator: false,
+            uses_allowance: false,
+            unblock_number,
+            citation_entry: None,
+            change_entry: None,
+        }
+    }
+
     fn from_header(
         community: &CommunityId,
         header: &EditHeader,
         endorsement: &Option<Signed<Endorsement>>,
     ) -> (Self, Option<Self>) {
+        let id = header.compute_id(community);
+        let change_id = header
+            .reapplication
+            .map_or(id, |reapplication| reapplication.original);
         let header_part = Self {
-            id: header.compute_id(community),
-            signer: header.author,
-            authority: header.authority,
-            date_ms: header.timestamp_ms,
             needs_moderator: !matches!(header.basis, Basis::Ordinary { .. }),
-            uses_allowance: false,
+            ..Self::new(id, header.author, header.authority, header.timestamp_ms)
         };
         let endorsement_part = (endorsement.as_ref())
-            .filter(|_| header.authority == Authority::Guest)
+            .filter(|_| header_part.authority == Authority::Guest)
             .map(|Signed { payload, .. }| Self {
-                id: payload.compute_id(community),
-                signer: payload.endorser,
-                authority: payload.authority,
-                date_ms: payload.timestamp_ms,
-                needs_moderator: false,
                 uses_allowance: payload.kind == EndorsementKind::Allowance,
+                change_entry: (payload.kind != EndorsementKind::Review)
+                    .then(|| derive_entry("bifrost endorsed change", change_id)),
+                ..Self::new(
+                    payload.compute_id(community),
+                    payload.endorser,
+                    payload.authority,
+                    payload.timestamp_ms,
+                )
             });
         (header_part, endorsement_part)
     }
@@ -103,12 +137,13 @@ impl Part {
             _ => return None,
         };
         Some(Self {
-            id,
-            signer: record.get_signer()?,
-            authority,
-            date_ms: record.get_timestamp_ms()?,
             needs_moderator: true,
-            uses_allowance: false,
+            ..Self::new(
+                id,
+                record.get_signer()?,
+                authority,
+                record.get_timestamp_ms()?,
+            )
         })
     }
 }
@@ -116,13 +151,22 @@ impl Part {
 impl EditCopy {
     pub fn new(community: &CommunityId, edit: VerifiedEdit) -> Self {
         let carried = (edit.carried.iter()).map(|carried| (&carried.header, &carried.endorsement));
-        let (headers, payloads): (Vec<_>, Vec<_>) = [(&edit.header, &edit.endorsement)]
+        let (mut headers, payloads): (Vec<_>, Vec<_>) = [(&edit.header, &edit.endorsement)]
             .into_iter()
             .chain(carried)
             .map(|(Signed { payload, .. }, endorsement)| {
                 (Part::from_header(community, payload, endorsement), payload)
             })
             .unzip();
+        let base_ids = Vec::from_iter(
+            (payloads.iter())
+                .filter_map(|header| Some([header.reapplication?.original, header.parent?]))
+                .flatten(),
+        );
+        for (part, _) in &mut headers[1..] {
+            part.citation_entry = (part.needs_moderator && !base_ids.contains(&part.id))
+                .then(|| derive_entry("bifrost cited fix", part.id));
+        }
         let mut rank: Rank = (None, None, (0, payloads[0].timestamp_ms, headers[0].0.id));
         let (mut cited_id, mut is_protected) = (Some(headers[0].0.id), None);
         while let Some(index) = (headers.iter()).position(|(part, _)| Some(part.id) == cited_id) {
@@ -262,8 +306,12 @@ impl Oracle {
     }
 
     /// Returns whether the revocation `id` covers `part`, or `None` if it is cancelled, is
-    /// unauthorized or does not apply to `part`.
+    /// unauthorized or does not apply to `part`. A fix counts as itself, not as a citation.
     pub fn is_covered_by(&self, part: &Part, id: RecordId) -> Option<bool> {
+        let part = &Part {
+            citation_entry: None,
+            ..*part
+        };
         let coverage = (self.get_coverages(part).iter()).find(|coverage| coverage.id == id)?;
         (self.is_under_target(part, coverage.revocation.target))
             .then(|| self.is_in_coverage(part, coverage))
@@ -299,12 +347,9 @@ impl Oracle {
             .chain([Authority::Charter])
             .any(|authority| {
                 self.is_authorized(&Part {
-                    id: RecordId::default(),
-                    signer,
-                    authority,
-                    date_ms: u64::MAX - 1,
                     needs_moderator,
-                    uses_allowance: false,
+                    unblock_number: u32::MAX,
+                    ..Part::new(RecordId::default(), signer, authority, u64::MAX - 1)
                 })
             })
     }
@@ -334,10 +379,14 @@ impl Oracle {
 
     fn is_in_coverage(&self, part: &Part, coverage: &Coverage) -> bool {
         let (revocation, id) = (&coverage.revocation, part.id.into());
+        let has_no_end = Some(part.unblock_number) < coverage.unblock_number
+            || (part.change_entry).is_some_and(|entry| coverage.revoked_ids.contains(&entry));
         self.is_under_target(part, revocation.target)
+            && (part.citation_entry).is_none_or(|entry| !coverage.kept_ids.contains(&entry))
             && (revocation.target != Target::Key(self.owner) || revocation.issuer == self.owner)
             && (coverage.revoked_ids.contains(&id)
-                || (revocation.from_ms..revocation.until_ms).contains(&part.date_ms)
+                || part.date_ms >= revocation.from_ms
+                    && (part.date_ms < revocation.until_ms || has_no_end)
                     && !coverage.kept_ids.contains(&id))
     }
 }
@@ -351,6 +400,8 @@ fn list_coverages(records: &RoleRecords, pages: &RoleRecords) -> Vec<Coverage> {
         if let AuthorityRecord::Reinstatement(Signed { payload, .. }) = record
             && let Some(index) = (coverages.iter()).position(|other| other.id == payload.revocation)
         {
+            let number = coverages[index].unblock_number.get_or_insert(u32::MAX);
+            *number = payload.unblock_number.min(*number);
             let end_ms = &mut coverages[index].revocation.until_ms;
             match payload.until_ms {
                 Some(until_ms) => *end_ms = until_ms.min(*end_ms),
@@ -378,5 +429,6 @@ fn read_coverage(id: RecordId, revocation: &Revocation, pages: &RoleRecords) -> 
         revocation: revocation.clone(),
         kept_ids: read_list(&revocation.kept_pages)?,
         revoked_ids: read_list(&revocation.revoked_pages)?,
+        unblock_number: None,
     })
 }

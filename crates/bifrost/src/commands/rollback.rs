@@ -145,12 +145,18 @@ fn format_planned_revert(revert: &Value) -> String {
     ) {
         (true, _) => ": a later version will be restored if a neighbor has it",
         (_, true) => ": will be deleted",
+        _ if revert["winner"].is_null() => ": will return",
         _ => "",
     };
     let winner = &revert["winner"];
+    let version = if winner.is_null() {
+        &revert["restored"]
+    } else {
+        winner
+    };
     format!(
         "video {}{note}\n{}",
-        format_value(&winner["video_id"]),
+        format_value(&version["video_id"]),
         format_changes(winner, &revert["restored"])
     )
 }

@@ -8,7 +8,7 @@ use super::merging::{add_tag, get_body, get_outcome, set_title};
 use super::rollback::{make_rollback, start_rollback};
 use super::*;
 
-fn decide_review(
+pub(super) fn decide_review(
     simulation: &mut Simulation,
     index: usize,
     edit: &VerifiedEdit,

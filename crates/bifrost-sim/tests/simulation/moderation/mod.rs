@@ -2,12 +2,16 @@
 
 mod allowance;
 mod blocks;
+mod command_effects;
 mod command_pairs;
+mod decision_replication;
 mod decisions;
+mod dependent_edits;
 mod fixes;
 mod guest_priority;
 mod history;
 mod invites;
+mod known_issues_moderation;
 mod merging;
 mod merging_attacks;
 mod merging_faults;
@@ -16,10 +20,13 @@ mod provenance;
 mod replication;
 mod restoration;
 mod review;
+mod review_bounds;
 mod revocations;
 mod rollback;
 mod rollback_faults;
+mod rollback_period;
 mod suspects;
+mod unblocks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

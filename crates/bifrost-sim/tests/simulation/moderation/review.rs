@@ -7,7 +7,7 @@ use bifrost_sim::{Simulation, SimulationConfig};
 
 use super::*;
 
-fn list_queue(simulation: &Simulation, index: usize) -> Vec<ReviewItem> {
+pub(super) fn list_queue(simulation: &Simulation, index: usize) -> Vec<ReviewItem> {
     simulation
         .get_peer(index)
         .list_review_queue(ReviewFilter::default(), 0, usize::MAX)
@@ -16,7 +16,7 @@ fn list_queue(simulation: &Simulation, index: usize) -> Vec<ReviewItem> {
 }
 
 #[track_caller]
-fn wait_until_queued(
+pub(super) fn wait_until_queued(
     simulation: &mut Simulation,
     timeout: Duration,
     moderators: &[usize],

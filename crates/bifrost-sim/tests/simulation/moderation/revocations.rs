@@ -12,18 +12,22 @@ use super::rollback::{
 };
 use super::*;
 
-fn get_target(simulation: &Simulation, index: usize) -> Target {
+pub(super) fn get_target(simulation: &Simulation, index: usize) -> Target {
     Target::Key(simulation.get_peer_id(index))
 }
 
-fn roll_back_key(simulation: &mut Simulation, index: usize, is_blocking: bool) -> RecordId {
+pub(super) fn roll_back_key(
+    simulation: &mut Simulation,
+    index: usize,
+    is_blocking: bool,
+) -> RecordId {
     let request = make_rollback(get_target(simulation, index), is_blocking);
     start_rollback(simulation, &request).unwrap()
 }
 
 /// Waits until all peers agree, and show `titles` for the first videos.
 #[track_caller]
-fn wait_until_titles(simulation: &mut Simulation, titles: &[&str]) {
+pub(super) fn wait_until_titles(simulation: &mut Simulation, titles: &[&str]) {
     simulation.wait_until(
         seconds(300),
         &format!("the titles {titles:?}"),
@@ -155,7 +159,7 @@ fn rollback_of_a_moderator_undoes_its_fixes_grants_and_rollbacks() {
 
     let request = make_rollback(get_target(&simulation, 1), true);
     let preview = get_preview(&mut simulation, &request).unwrap();
-    assert_eq!((preview.total_count, preview.role_record_count), (2, 2));
+    assert_eq!((preview.total_count, preview.role_record_count), (3, 2));
     start_rollback(&mut simulation, &request).unwrap();
     wait_until_titles(&mut simulation, &["Honest", "Video 1", "Video 2"]);
     for (index, role) in [(1, Role::Blocked), (2, Role::Member), (6, Role::Guest)] {

@@ -72,7 +72,7 @@ pub(super) fn get_unix_ms(simulation: &Simulation) -> u64 {
 }
 
 /// Starts peer 0, which then pulls the winners only.
-fn start_moderator(simulation: &mut Simulation) {
+pub(super) fn start_moderator(simulation: &mut Simulation) {
     simulation.set_filter(|_, message| message.get_kind() != "custody");
     simulation.start(0);
     simulation.wait_until_ready();
@@ -271,7 +271,7 @@ fn closing_the_allowance_reverts_what_it_admitted() {
 
 /// Peer 2 edits videos 0 and 1 before the period, and videos 1 and 2 within it. The moderator has
 /// missed all of that.
-fn miss_start_of_period(stop_moderator: StopPeer) -> (Simulation, RollbackRequest) {
+pub(super) fn miss_start_of_period(stop_moderator: StopPeer) -> (Simulation, RollbackRequest) {
     let mut simulation = start_community(SimulationConfig::with_members(6, 8).with_catalog(3));
     stop_moderator(&mut simulation, 0);
     simulation.run_for(seconds(60));

@@ -1,0 +1,78 @@
+//! Which of the fixes that a rollback revokes other authors' edits may go on citing.
+//!
+//! An edit carries the fixes that it builds on, and would be revoked with them. The kept list
+//! therefore names those that the stored edits of other authors cite. A fix gives its rank to the edits
+//! that cite it, so none is named that would bury a protected fix.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bifrost_catalog::principal_scan::{list_affected_videos, list_first_copies, read_in_parallel};
+use bifrost_catalog::remaining::is_revoked;
+use bifrost_record::{IdPrefix128, RoleTable, Target, VerifiedAuthority};
+
+use super::scope::RecordSource;
+use crate::store::{Principal, StoreError, VersionSummary};
+
+/// Lists the keys of `targets` that can have signed a fix.
+pub(super) fn list_moderator_principals(roles: &RoleTable, targets: &[Target]) -> Vec<Principal> {
+    let keys = (targets.iter()).flat_map(|target| roles.list_target_keys(*target));
+    (keys.filter(|key| roles.was_ever_moderator(key)))
+        .map(Principal::Key)
+        .collect()
+}
+
+/// Lists the entries that the kept lists of the rollback `records` need for the fixes of `principals`.
+pub(super) fn list_citation_entries(
+    source: &RecordSource,
+    principals: Vec<Principal>,
+    records: Vec<VerifiedAuthority>,
+) -> Result<Vec<IdPrefix128>, StoreError> {
+    let (reader, mut roles) = (&*source.reader, RoleTable::clone(&source.roles));
+    for record in records {
+        roles.insert(record);
+    }
+    let read_video = |key| {
+        let versions = list_first_copies(reader, key, &source.roles)?;
+        Ok(select_citations(&source.roles, &roles, &versions))
+    };
+    let (keys, mut entries) = (list_affected_videos(reader, principals)?, Vec::new());
+    read_in_parallel(reader, &keys, read_video, |_, video_entries| {
+        entries.extend(video_entries);
+        Ok(())
+    })?;
+    Ok(entries)
+}
+
+/// `versions` are those of one video, the highest first. `roles` has the rollback.
+fn select_citations(
+    current_roles: &RoleTable,
+    roles: &RoleTable,
+    versions: &[VersionSummary],
+) -> BTreeSet<IdPrefix128> {
+    let parents = BTreeMap::from_iter(
+        (versions.iter()).map(|version| (version.rank.id, version.header.payload.parent)),
+    );
+    // `protected_id` is the highest remaining version so far, if that is protected.
+    let (mut entries, mut protected_id) = (BTreeSet::new(), None);
+    for version in versions.iter().rev() {
+        let headers = version.get_headers();
+        if is_revoked(current_roles, headers) || !roles.is_valid_without_cited_fixes(headers) {
+            continue;
+        }
+        let revoked_fixes = headers
+            .list_cited_fixes()
+            .filter(|fix| is_revoked(roles, *fix));
+        let parts = Vec::from_iter(revoked_fixes.map(|fix| fix.get_header_part()));
+        // A moderator that has built on the protected fix has decided to replace it.
+        let is_decision = || {
+            let mut ancestors =
+                std::iter::successors(Some(version.rank.id), |id| *parents.get(id)?);
+            headers.header.is_fix() && ancestors.any(|id| Some(id) == protected_id)
+        };
+        if parts.is_empty() || protected_id.is_none() || is_decision() {
+            entries.extend(parts.iter().map(|part| part.compute_citation_entry()));
+            protected_id = headers.is_protected().then_some(version.rank.id);
+        }
+    }
+    entries
+}

@@ -1,0 +1,156 @@
+//! Rollbacks and review decisions hold at the peers that were absent when they were made.
+
+use bifrost_protocol::authoring::Outcome;
+use bifrost_record::Target;
+
+use super::decisions::decide_review;
+use super::merging::{add_tag, get_outcome, set_title};
+use super::review::wait_until_queued;
+use super::revocations::wait_until_titles;
+use super::rollback::{make_rollback, start_rollback};
+use super::*;
+
+const MODERATOR: usize = 1;
+const ABSENT_MEMBERS: std::ops::Range<usize> = 5..9;
+const GUEST: usize = 9;
+
+fn set_allowance_blocked(simulation: &mut Simulation, is_blocked: bool) {
+    let result = simulation.call(0, |peer| match is_blocked {
+        true => peer.block_target(Target::GuestAllowance, ""),
+        false => peer.unblock_target(Target::GuestAllowance, ""),
+    });
+    result.unwrap();
+    simulation.run_for(seconds(2));
+}
+
+/// Returns a saved pending edit, whose author and [`ABSENT_MEMBERS`] are offline.
+fn start_with_pending_edit(seed: u64, duration: Duration) -> (Simulation, VerifiedEdit) {
+    let config = SimulationConfig::with_roles(seed, 2, 7, 1).with_catalog(1);
+    let mut simulation = start_community(config);
+    ABSENT_MEMBERS.for_each(|index| simulation.stop(index));
+    set_allowance_blocked(&mut simulation, true);
+    let edit = set_title(&mut simulation, GUEST, "Spam");
+    simulation.run_for(duration);
+    simulation.stop(GUEST);
+    (simulation, edit)
+}
+
+/// Lets the guest return to the members that were absent, and to no other peer.
+fn replace_online_peers(simulation: &mut Simulation) {
+    ABSENT_MEMBERS.for_each(|index| simulation.start(index));
+    simulation.run_for(seconds(60));
+    (0..ABSENT_MEMBERS.start).for_each(|index| simulation.stop(index));
+    simulation.start(GUEST);
+    simulation.run_for(seconds(300));
+}
+
+fn is_accepted(simulation: &Simulation, index: usize, edit: &VerifiedEdit) -> bool {
+    let decision = simulation.get_peer(index).get_review_decision(&edit.id());
+    (decision.unwrap()).is_some_and(|decision| decision.accepted_as.is_some())
+}
+
+#[test]
+fn absent_members_endorse_neither_a_rolled_back_edit_nor_its_reapplication() {
+    for is_outranked in [false, true] {
+        let (mut simulation, edit) = start_with_pending_edit(1, seconds(0));
+        set_allowance_blocked(&mut simulation, false);
+        simulation.wait_until_shown(seconds(120), &edit);
+        let request = make_rollback(Target::GuestAllowance, false);
+        start_rollback(&mut simulation, &request).unwrap();
+        wait_until_titles(&mut simulation, &["Video 0"]);
+        if is_outranked {
+            add_tag(&mut simulation, 2, "noir");
+        }
+        replace_online_peers(&mut simulation);
+        assert_eq!(get_title(&simulation, 5, 0), "Video 0");
+    }
+}
+
+#[test]
+fn absent_members_obey_the_rejection_of_a_removed_moderator() {
+    let (mut simulation, edit) = start_with_pending_edit(2, seconds(30));
+    decide_review(&mut simulation, MODERATOR, &edit, false).unwrap();
+    set_role(&mut simulation, 0, MODERATOR, Role::Member);
+    set_allowance_blocked(&mut simulation, false);
+    // This peer gets the rejection before it has any role record.
+    simulation.wipe(5);
+    replace_online_peers(&mut simulation);
+    for index in ABSENT_MEMBERS {
+        let decision = simulation.get_peer(index).get_review_decision(&edit.id());
+        assert!(decision.unwrap().is_some(), "peer {index}");
+    }
+    assert_eq!(get_title(&simulation, 5, 0), "Video 0");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
+}
+
+#[test]
+fn rejected_edit_that_a_partitioned_member_endorsed_is_removed() {
+    let mut simulation = start_community(SimulationConfig::with_roles(3, 2, 7, 1).with_catalog(1));
+    set_allowance_blocked(&mut simulation, true);
+    let edit = set_title(&mut simulation, GUEST, "Rejected");
+    wait_until_queued(&mut simulation, seconds(60), &[MODERATOR], &[&edit]);
+    simulation.partition(&[vec![MODERATOR, 2, 3, 4], vec![0, 5, 6, 7, 8, GUEST]]);
+    decide_review(&mut simulation, MODERATOR, &edit, false).unwrap();
+    set_allowance_blocked(&mut simulation, false);
+    simulation.run_for(seconds(90));
+    assert_eq!(get_title(&simulation, 5, 0), "Rejected");
+    simulation.heal();
+    simulation.run_for(seconds(120));
+    wait_until_titles(&mut simulation, &["Video 0"]);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
+    decide_review(&mut simulation, MODERATOR, &edit, true).unwrap();
+    wait_until_titles(&mut simulation, &["Rejected"]);
+}
+
+#[test]
+fn returning_guest_learns_that_its_rejected_edit_was_accepted() {
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 2, 7, 1).with_catalog(1));
+    set_title(&mut simulation, 0, "Protected");
+    let proposal = add_tag(&mut simulation, GUEST, "noir");
+    wait_until_queued(&mut simulation, seconds(60), &[0], &[&proposal]);
+    decide_review(&mut simulation, 0, &proposal, false).unwrap();
+    assert_eq!(get_outcome(&simulation, &proposal), Outcome::Rejected);
+    simulation.stop(GUEST);
+    decide_review(&mut simulation, 0, &proposal, true).unwrap();
+    simulation.stop(0);
+    simulation.stop(MODERATOR);
+    simulation.start(GUEST);
+    simulation.run_for(seconds(60));
+    assert!(is_accepted(&simulation, GUEST, &proposal));
+}
+
+#[test]
+fn acceptance_reaches_an_absent_moderator_and_replaces_a_concurrent_rejection() {
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 2, 7, 0).with_catalog(1));
+    set_title(&mut simulation, 0, "Protected");
+    let proposal = add_tag(&mut simulation, 2, "noir");
+    wait_until_queued(&mut simulation, seconds(60), &[0, MODERATOR], &[&proposal]);
+    simulation.partition(&[vec![0, 2, 3, 4], vec![MODERATOR, 5, 6, 7, 8]]);
+    simulation.run_for(seconds(60));
+    decide_review(&mut simulation, MODERATOR, &proposal, true).unwrap();
+    simulation.stop(MODERATOR);
+    decide_review(&mut simulation, 0, &proposal, false).unwrap();
+    simulation.heal();
+    simulation.run_for(seconds(180));
+    assert!((simulation.list_active_peers()).all(|index| is_accepted(
+        &simulation,
+        index,
+        &proposal
+    )));
+}
+
+#[test]
+fn guests_agree_on_versions_after_a_rollback_without_any_member() {
+    let mut simulation = start_community(SimulationConfig::with_roles(6, 1, 3, 4).with_catalog(1));
+    simulation.stop(4);
+    let spam = set_title(&mut simulation, 1, "Spam");
+    let request = make_rollback(Target::Key(spam.author()), false);
+    start_rollback(&mut simulation, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Video 0"]);
+    (0..4).for_each(|index| simulation.stop(index));
+    simulation.start(4);
+    simulation.wait_until(seconds(600), "equal versions", |simulation| {
+        let get_version = |index| Some(simulation.get_shown(index, spam.video())?.version());
+        get_version(4) == get_version(5)
+    });
+}

@@ -1,0 +1,174 @@
+//! Edits that a revocation invalidates, although its issuer has not judged them.
+
+use bifrost_protocol::authoring::Outcome;
+
+use super::decisions::decide_review;
+use super::merging::{add_tag, change_body, get_body, get_outcome, set_title};
+use super::review::{list_queue, wait_until_queued};
+use super::revocations::{get_target, roll_back_key, wait_until_titles};
+use super::rollback::{get_preview, make_rollback};
+use super::*;
+
+const MODERATOR: usize = 1;
+const GUEST: usize = 8;
+
+fn start_with_one_video(seed: u64) -> Simulation {
+    start_community(SimulationConfig::with_roles(seed, 2, 6, 1).with_catalog(1))
+}
+
+fn isolate_owner(simulation: &mut Simulation) {
+    simulation.partition(&[vec![0], (1..=GUEST).collect()]);
+    simulation.run_for(seconds(30));
+}
+
+fn set_role_at_owner(simulation: &mut Simulation, index: usize, role: Role) {
+    let key = simulation.get_peer_id(index);
+    (simulation.call(0, |peer| peer.set_role(key, role))).unwrap();
+}
+
+fn set_synopsis(simulation: &mut Simulation, index: usize, synopsis: &str) -> VerifiedEdit {
+    change_body(simulation, index, |body| body.synopsis = synopsis.into())
+}
+
+/// Waits until the owner's queue has exactly `edits`, and accepts them in that order.
+#[track_caller]
+fn accept_edits(simulation: &mut Simulation, edits: &[&VerifiedEdit]) {
+    wait_until_queued(simulation, seconds(600), &[0], edits);
+    for edit in edits {
+        decide_review(simulation, 0, edit, true).unwrap();
+    }
+    wait_until_converged(simulation);
+}
+
+#[test]
+fn later_edits_stay_after_the_rollback_of_the_fix_that_they_cite() {
+    let mut simulation = start_with_one_video(1);
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Fixed", false);
+    simulation.wait_until_shown(seconds(5), &fix);
+    let tag_edit = add_tag(&mut simulation, 2, "noir");
+    let last_edit = set_synopsis(&mut simulation, 3, "Rewritten.");
+    simulation.stop(2);
+    simulation.stop(3);
+    let request = make_rollback(get_target(&simulation, MODERATOR), false);
+    let preview = get_preview(&mut simulation, &request).unwrap();
+    for is_blocking in [false, true] {
+        roll_back_key(&mut simulation, MODERATOR, is_blocking);
+        simulation.run_for(seconds(30));
+        simulation.wait_until_shown(seconds(0), &last_edit);
+    }
+    assert_eq!((preview.total_count, preview.inherited_count), (0, 1));
+    let successor = add_tag(&mut simulation, 4, "1940s");
+    simulation.wipe(5);
+    simulation.start(5);
+    simulation.start(2);
+    simulation.wait_until_shown(seconds(120), &successor);
+    assert_eq!(get_outcome(&simulation, &tag_edit), Outcome::Included);
+    assert!(list_queue(&simulation, 0).is_empty());
+
+    // The fix itself is revoked.
+    for author in 2..=4 {
+        roll_back_key(&mut simulation, author, false);
+    }
+    wait_until_titles(&mut simulation, &["Video 0"]);
+}
+
+#[test]
+fn rollback_of_an_unprotection_restores_the_fix_and_sends_later_edits_to_review() {
+    let mut simulation = start_with_one_video(2);
+    set_title(&mut simulation, 0, "Protected");
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Unprotected", false);
+    simulation.wait_until_shown(seconds(5), &fix);
+    let edit = add_tag(&mut simulation, 2, "noir");
+    simulation.stop(2);
+    roll_back_key(&mut simulation, MODERATOR, false);
+    wait_until_titles(&mut simulation, &["Protected"]);
+    accept_edits(&mut simulation, &[&edit]);
+    assert!(get_body(&simulation, 4).tags.contains(&"noir".to_owned()));
+}
+
+#[test]
+fn reapplication_on_rolled_back_spam_goes_to_review_only_if_its_author_is_offline() {
+    for is_author_offline in [true, false] {
+        let mut simulation = start_with_one_video(3);
+        simulation.partition(&[vec![0, 1, 2, 3], (4..=GUEST).collect()]);
+        let edit = add_tag(&mut simulation, 2, "noir");
+        set_synopsis(&mut simulation, 4, "Rewritten.");
+        simulation.run_for(seconds(30));
+        set_title(&mut simulation, 5, "Spam");
+        simulation.heal();
+        simulation.run_for(seconds(120));
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+        let reapplication = simulation.get_shown(0, edit.video()).unwrap();
+        if is_author_offline {
+            simulation.stop(2);
+        }
+        roll_back_key(&mut simulation, 5, true);
+        simulation.run_for(seconds(60));
+        let expected = Vec::from_iter(is_author_offline.then_some(&reapplication));
+        accept_edits(&mut simulation, &expected);
+        let body = get_body(&simulation, 4);
+        assert_eq!((&*body.title, &body.tags), ("Video 0", &edit.body.tags));
+    }
+}
+
+#[test]
+fn block_sends_every_edit_in_flight_of_a_video_to_review() {
+    let mut simulation = start_with_one_video(4);
+    isolate_owner(&mut simulation);
+    let first_edit = add_tag(&mut simulation, 2, "noir");
+    let second_edit = set_synopsis(&mut simulation, 2, "Rewritten.");
+    simulation.stop(2);
+    set_role_at_owner(&mut simulation, 2, Role::Blocked);
+    simulation.heal();
+    accept_edits(&mut simulation, &[&first_edit, &second_edit]);
+    assert!(get_body(&simulation, 4).has_equal_text(&second_edit.body));
+}
+
+#[test]
+fn outranked_edit_in_flight_reaches_review_after_all_its_holders_restart() {
+    let mut simulation = start_with_one_video(5);
+    simulation.stop(MODERATOR);
+    simulation.partition(&[vec![0, 7], vec![2, 3, 4, 5, 6, GUEST]]);
+    simulation.run_for(seconds(30));
+    let edit = add_tag(&mut simulation, 2, "noir");
+    simulation.stop(2);
+    set_role_at_owner(&mut simulation, 2, Role::Blocked);
+    set_synopsis(&mut simulation, 7, "Rewritten.");
+    simulation.run_for(seconds(30));
+    simulation.stop(0);
+    simulation.heal();
+    wait_until_role(&mut simulation, seconds(120), 2, Role::Blocked);
+    simulation.run_for(seconds(60));
+    for index in 3..=GUEST {
+        simulation.kill(index);
+        simulation.start(index);
+    }
+    simulation.start(0);
+    accept_edits(&mut simulation, &[&edit]);
+    let body = get_body(&simulation, 4);
+    assert_eq!(
+        (&*body.synopsis, &body.tags),
+        ("Rewritten.", &edit.body.tags)
+    );
+}
+
+#[test]
+fn demotion_sends_the_edits_under_a_fix_or_a_grant_in_flight_to_review() {
+    let mut simulation = start_with_one_video(6);
+    isolate_owner(&mut simulation);
+    let key = simulation.get_peer_id(GUEST);
+    (simulation.call(MODERATOR, |peer| peer.set_role(key, Role::Member))).unwrap();
+    simulation.run_for(seconds(10));
+    let granted_edit = submit_edit(&mut simulation, GUEST, 1, "Under the grant");
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Fixed", false);
+    simulation.run_for(seconds(10));
+    let citing_edit = add_tag(&mut simulation, 2, "noir");
+    for index in [MODERATOR, 2, GUEST] {
+        simulation.stop(index);
+    }
+    set_role_at_owner(&mut simulation, MODERATOR, Role::Member);
+    simulation.heal();
+    accept_edits(&mut simulation, &[&granted_edit, &fix, &citing_edit]);
+    assert_eq!(get_title(&simulation, 4, 1), "Under the grant");
+    assert!(get_body(&simulation, 4).has_equal_text(&citing_edit.body));
+}

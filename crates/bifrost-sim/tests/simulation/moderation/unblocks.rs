@@ -1,0 +1,55 @@
+//! An unblock accepts only the records that are signed after it.
+
+use bifrost_record::Validity;
+
+use super::revocations::{get_target, roll_back_key, wait_until_titles};
+use super::rollback::submit_chain;
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// Lets peer `vandal` future-date an edit that the owner lacks, and then blocks and unblocks it.
+fn block_and_unblock_key(simulation: &mut Simulation, vandal: usize, is_rollback: bool) {
+    let target = get_target(simulation, vandal);
+    let role = (simulation.get_peer(0).get_roles()).get_role(&simulation.get_peer_id(vandal));
+    simulation.set_clock_offset(vandal, DAY_MS);
+    simulation.partition(&[vec![0], (1..simulation.count_peers()).collect()]);
+    simulation.run_for(seconds(30));
+    let spam = submit_edit(simulation, vandal, 0, "Spam");
+    simulation.run_for(seconds(30));
+    assert_eq!(get_title(simulation, 3, 0), "Spam");
+    match is_rollback {
+        true => drop(roll_back_key(simulation, vandal, true)),
+        false => (simulation.call(0, |peer| peer.block_target(target, ""))).unwrap(),
+    }
+    simulation.heal();
+    wait_until_titles(simulation, &["Video 0"]);
+    (simulation.call(0, |peer| peer.unblock_target(target, ""))).unwrap();
+    wait_until_role(simulation, seconds(120), vandal, role);
+    simulation.run_for(seconds(60));
+    let validity = simulation.get_peer(3).get_roles().check_edit(&spam);
+    assert_eq!(validity, Validity::Revoked, "peer {vandal}");
+    wait_until_titles(simulation, &["Video 0"]);
+}
+
+#[test]
+fn unblock_reinstates_no_future_dated_edit_of_a_moderator_a_member_or_a_guest() {
+    for (vandal, is_rollback) in [(2, true), (2, false), (1, true), (6, true), (6, false)] {
+        let config = SimulationConfig::with_roles(1, 2, 4, 1).with_catalog(2);
+        let mut simulation = start_community(config);
+        for title in ["After the first unblock", "After the second unblock"] {
+            block_and_unblock_key(&mut simulation, vandal, is_rollback);
+            submit_chain(&mut simulation, 1, &[(vandal, title)]);
+        }
+    }
+}
+
+#[test]
+fn undo_after_an_unblock_reinstates_a_future_dated_edit() {
+    let mut simulation = start_community(SimulationConfig::with_members(2, 6).with_catalog(1));
+    block_and_unblock_key(&mut simulation, 2, true);
+    let roles = simulation.get_peer(0).get_roles();
+    let id = roles.list_revocations().next().unwrap().id;
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    wait_until_titles(&mut simulation, &["Spam"]);
+}

@@ -1,0 +1,13 @@
+# A repeated command signed nothing
+
+**Found by:** A model that tested the core protocol on real processes.
+
+**Symptom:** The owner repeated a moderator's block and grant, and then rolled that moderator back. Both were undone.
+
+**Cause:** A command was skipped if its effect held, whoever had signed the record behind it.
+
+**Fix:** A block, demotion or grant is skipped only if the issuer or the owner has signed it, and a blocking rollback does not count as a
+block. The owner also repeats another moderator's unblock and undo. A repeated block keeps all that the earlier one kept.
+
+**Test:** `commands_that_the_owner_has_repeated_outlast_the_rollback_of_a_moderator`,
+`block_outlasts_the_undo_of_an_earlier_blocking_rollback`.

@@ -1,0 +1,15 @@
+# A rollback trusted arrival times from a fast clock
+
+**Found by:** A model that tested network and clock faults.
+
+**Symptom:** An edit that arrived while the moderator's clock was 2 hours ahead was revoked by a later rollback, although it was older than
+the period.
+
+**Cause:** The stored arrival time was taken as true.
+
+**Fix:** Every peer records when its wall clock falls behind its monotonic clock by 5 s, or at a start behind the arrival of its last
+winner. If such a step can explain why an earlier dated edit seems to have arrived in the period, the rollback is refused, as after an
+absence. Testing only for arrivals in the future would fail once real time has passed them. A clock that is corrected during a stop of
+longer than its error leaves no evidence.
+
+**Test:** `arrival_under_a_fast_clock_does_not_put_an_edit_in_the_period`.

@@ -1,0 +1,18 @@
+# A rollback missed a backdated edit that the moderator lacked
+
+**Found by:** The project's own documents listed it as a limit, and a model that tested floods showed it on real processes.
+
+**Symptom:** A vandal with a slow clock edited on the other side of a partition. A rollback without `--block` did not cover the edit.
+
+**Cause:** The interval was the period, and the revoked list can name only stored edits.
+
+**Fix:** Partly. If the target got its grant or appointment within the period, none of the records under it can be older, so the interval
+starts at 0 and keeps the stored earlier records.
+
+For an older member no rule is right. Take two runs: in one the member signs an edit two days before the period, and is cut off until after
+the rollback; in the other it signs the same bytes within the period, with a clock that is two days slow. Every other peer gets the same
+messages at the same times, but the first edit must stay and the second must go. `--block` chooses to revoke both. Without it both stay, and
+repeating the rollback after the edit has arrived revokes it.
+
+**Test:** `rollback_covers_an_unreceived_backdated_edit_under_a_grant_from_the_period`,
+`rollback_covers_an_unreceived_backdated_edit_of_an_older_member`.
