@@ -35,6 +35,20 @@ fn pair_with_original(edit: &VerifiedEdit) -> Option<(EditId, EditId)> {
     Some((edit.original()?, edit.id()))
 }
 
+/// Returns `base`, with the fields that `edit` changed as they are in `latest`.
+fn select_changed_fields(base: &Body, edit: &Body, latest: &Body) -> Body {
+    let select_source = |is_changed| if is_changed { latest } else { base };
+    Body {
+        title: select_source(edit.title != base.title).title.clone(),
+        tags: select_source(edit.tags != base.tags).tags.clone(),
+        synopsis: select_source(edit.synopsis != base.synopsis)
+            .synopsis
+            .clone(),
+        deleted: select_source(edit.deleted != base.deleted).deleted,
+        summary: String::new(),
+    }
+}
+
 impl Lineage {
     pub fn new(winner: Option<&VerifiedEdit>) -> Self {
         Self {
@@ -118,7 +132,17 @@ impl Lineage {
                     get_edit(reapplication_id).is_none_or(|reapplication| {
                         let chain_end = (reapplication.original()).filter(|id| *id != version.id());
                         is_included(&reapplication)
-                            || !(chain_end.and_then(get_edit)).is_some_and(|end| is_included(&end))
+                            || match (&parent, chain_end.and_then(get_edit)) {
+                                (Some(Some(parent)), Some(end)) => {
+                                    let own = select_changed_fields(
+                                        &parent.body,
+                                        &version.body,
+                                        &end.body,
+                                    );
+                                    is_change_included(&parent.body, &own, &reapplication.body)
+                                }
+                                (_, end) => end.is_none_or(|end| !is_included(&end)),
+                            }
                     })
                 }
                 None if self

@@ -93,6 +93,13 @@ pub fn read_identity(path: &Path) -> Result<Identity, NodeError> {
     read_optional_identity(path)?.ok_or_else(|| NodeError::MissingIdentity(path.to_owned()))
 }
 
+/// Writes the file that [`read_identity`] reads.
+pub fn write_identity(path: &Path, identity: &Identity) -> Result<(), NodeError> {
+    let key_pair = [identity.get_seed(), identity.peer_id().0];
+    let line = HEXLOWER_PERMISSIVE.encode(key_pair.as_flattened()) + "\n";
+    write_private_file(path, line.as_bytes())
+}
+
 /// Replaces `path` atomically and durably with a file of mode 0600.
 pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<(), NodeError> {
     let directory = path
@@ -146,13 +153,8 @@ fn save_membership(
     is_new_identity: bool,
 ) -> Result<Membership, NodeError> {
     if is_new_identity {
-        let key_pair = [
-            membership.identity.get_seed(),
-            membership.identity.peer_id().0,
-        ];
-        let line = HEXLOWER_PERMISSIVE.encode(key_pair.as_flattened()) + "\n";
         mark_identity_new(directory, membership.identity.peer_id())?;
-        write_private_file(&directory.join(IDENTITY_FILE_NAME), line.as_bytes())?;
+        write_identity(&directory.join(IDENTITY_FILE_NAME), &membership.identity)?;
     }
     save_ticket(directory, &membership.ticket)?;
     Ok(membership)

@@ -65,7 +65,9 @@ function renderEntryRow(entry) {
     renderPeer(entry.moderator),
     action,
     entry.reason ? h("bdi", {}, entry.reason) : null,
-    entry.revocation_id && !AUTOMATIC_ACTIONS.includes(entry.action) && renderUndoButton(entry.revocation_id, entry.undone ?? false),
+    entry.revocation_id &&
+      !AUTOMATIC_ACTIONS.includes(entry.action) &&
+      renderUndoButton(entry.revocation_id, entry.undone ?? false),
   ];
 }
 

@@ -166,8 +166,13 @@ export async function renderRollbackPage(page) {
     const notice = renderNotice("accent", renderProgress("Preview", 0, 0), "Reading the targets’ edits.");
     setChildren(previewElement, notice);
     const path = `/v1/rollbacks/preview?limit=${PAGE_LENGTH}`;
-    const preview = await sendJson("POST", path, { ...scope, since_ms }).finally(() => notice.remove());
-    setChildren(previewElement, renderPreview(preview, scope, previewElement));
+    try {
+      const preview = await sendJson("POST", path, { ...scope, since_ms });
+      // Any input since the request has removed the notice.
+      if (notice.parentNode) setChildren(previewElement, renderPreview(preview, scope, previewElement));
+    } finally {
+      notice.remove();
+    }
   };
   const form = renderForm(
     loadPreview,

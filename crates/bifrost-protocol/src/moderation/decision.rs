@@ -36,6 +36,8 @@ pub struct MergeInput {
     pub resolution: Option<Body>,
     /// If set, accepting fails unless this version is the winner.
     pub winner_id: Option<EditId>,
+    /// By default, the protection stays as it is.
+    pub protect: Option<bool>,
 }
 
 /// A decision that this peer has signed, but not yet staged.
@@ -152,10 +154,13 @@ impl Moderation {
                 "parent {id} is no longer the winning version"
             )));
         }
-        let is_endorsable = matches!(
-            context.roles.check_edit(edit),
-            Validity::Pending | Validity::Valid
-        ) && input.resolution.is_none()
+        let protected = (input.protect).unwrap_or(winner.is_some_and(VerifiedEdit::is_protected));
+        let is_endorsable = input.protect.is_none()
+            && matches!(
+                context.roles.check_edit(edit),
+                Validity::Pending | Validity::Valid
+            )
+            && input.resolution.is_none()
             && !context.is_own_key_blocked()
             && edit.parent() == winner.map(VerifiedEdit::id)
             && is_plausible_successor(edit.rank(), winner.map(VerifiedEdit::rank));
@@ -168,11 +173,12 @@ impl Moderation {
             Some(body) => body,
             None => self.merge_accepted_edit(context, edit, input.base, winner)?,
         };
-        if let Some(winner) = winner.filter(|winner| winner.body.has_equal_text(&body)) {
+        if let Some(winner) = winner.filter(|winner| {
+            winner.body.has_equal_text(&body) && winner.is_protected() == protected
+        }) {
             return Ok(winner.id());
         }
         body.summary = format!("Accepted edit {} by {}", edit.id(), edit.author());
-        let protected = winner.is_some_and(VerifiedEdit::is_protected);
         let fix = context.sign_own_edit(
             edit.video(),
             winner,

@@ -56,6 +56,8 @@ pub(crate) struct Names {
     /// Whether a nickname was ignored since the last role change because its signer is no member.
     has_ignored_signer: bool,
     request_limit: TokenBucket,
+    /// The nickname that the user has set since the start, until it is signed a second time.
+    own_text: Option<String>,
 }
 
 impl Default for Names {
@@ -63,6 +65,7 @@ impl Default for Names {
         Self {
             index: NicknameIndex::default(),
             is_loading: false,
+            own_text: None,
             puller: Puller::default(),
             has_ignored_signer: false,
             request_limit: TokenBucket::new(REQUESTS_PER_SECOND, REQUEST_BURST),
@@ -98,7 +101,10 @@ impl Names {
                 text,
             },
         )?;
+        let text = nickname.text.clone();
+        self.own_text = None;
         self.store_nicknames(context, vec![nickname]);
+        self.own_text = Some(text);
         Ok(())
     }
 
@@ -313,6 +319,15 @@ impl Names {
                 self.has_ignored_signer = true;
             } else if self.index.insert(&nickname) {
                 NICKNAMES.write_value(context, &nickname.member.0, nickname.as_signed());
+                // An earlier nickname, which a lost disk had, can have a later date.
+                if nickname.member == context.peer_id()
+                    && let Some(text) = self.own_text.take()
+                {
+                    // Without a new signature, the user sees the earlier nickname.
+                    let _ = self.set_nickname(context, text);
+                    // Two processes with one key must not outbid each other without end.
+                    self.own_text = None;
+                }
             }
         }
         if self.index.get_digest() != previous_digest {

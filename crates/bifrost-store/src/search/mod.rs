@@ -15,6 +15,7 @@ mod intersection;
 mod matcher;
 mod query;
 mod segments;
+mod served_pages;
 mod updater;
 mod view;
 
@@ -120,6 +121,7 @@ pub(crate) struct Search {
     state: Mutex<SearchState>,
     update_requested: Condvar,
     view_updated: Condvar,
+    served_pages: Mutex<served_pages::ServedPages>,
 }
 
 #[derive(Default)]
@@ -164,7 +166,7 @@ pub(crate) fn search_winners(
     timeout: Duration,
 ) -> Result<SearchPage, SearchError> {
     let result_count = offset.saturating_add(limit);
-    let query = parse_query(query)?;
+    let (text, query) = (query, parse_query(query)?);
     if result_count > MAX_SEARCH_RESULT_COUNT {
         return Err(SearchError::TooManyResults { result_count });
     }
@@ -173,7 +175,7 @@ pub(crate) fn search_winners(
     }
     let deadline = Instant::now() + timeout;
     for _ in 0..MAX_READ_ATTEMPT_COUNT {
-        if let Some(page) = read_page(shared, &query, offset, result_count, deadline)? {
+        if let Some(page) = read_page(shared, text, &query, offset, result_count, deadline)? {
             return Ok(page);
         }
     }
@@ -196,6 +198,7 @@ fn parse_query(text: &str) -> Result<Query, SearchError> {
 /// Returns `None` if a match of a complete index ended while it was read, so that later matches move up.
 fn read_page(
     shared: &Arc<Shared>,
+    text: &str,
     query: &Query,
     offset: usize,
     result_count: usize,
@@ -208,8 +211,11 @@ fn read_page(
         indexed_position,
         progress,
     } = find_matches(shared, query, result_count + 1, deadline)?;
+    let served_pages = &shared.search.served_pages;
+    let keys = served_pages.lock().continue_ranking(text, offset, keys);
     let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
-    let keys = &keys[offset.min(keys.len())..result_count.min(keys.len())];
+    let served_keys = &keys[..result_count.min(keys.len())];
+    let keys = served_keys.get(offset..).unwrap_or_default();
     shared.database.prefetch_winners(keys);
     let mut winners = Vec::new();
     for key in keys {
@@ -227,6 +233,9 @@ fn read_page(
             Err(StoreError::Corrupt(_)) => drop(shared.database.get_winner_entry(*key)?),
             Err(error) => return Err(error.into()),
         }
+    }
+    if progress.is_none() {
+        served_pages.lock().record_keys(text, served_keys);
     }
     match progress {
         Some(progress) => Err(SearchError::Indexing {

@@ -16,8 +16,14 @@ pub(super) struct ServedPages(VecDeque<(String, Vec<VideoKey>, Instant)>);
 
 impl ServedPages {
     /// Returns `ranked_keys`, reordered to start with the first `offset` results that `query` has listed.
-    pub fn continue_ranking(&self, query: &str, offset: usize, mut ranked_keys: Vec<VideoKey>) -> Vec<VideoKey> {
-        let entry = (self.0.iter()).find(|(text, _, time)| text == query && time.elapsed() < LIFETIME);
+    pub fn continue_ranking(
+        &self,
+        query: &str,
+        offset: usize,
+        mut ranked_keys: Vec<VideoKey>,
+    ) -> Vec<VideoKey> {
+        let entry =
+            (self.0.iter()).find(|(text, _, time)| text == query && time.elapsed() < LIFETIME);
         let served_keys = (entry.and_then(|(_, keys, _)| keys.get(..offset))).unwrap_or_default();
         let served_set: HashSet<_> = served_keys.iter().collect();
         ranked_keys.retain(|key| !served_set.contains(key));

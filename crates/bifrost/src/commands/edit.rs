@@ -231,6 +231,9 @@ impl TextFields {
             ),
             None => self.synopsis.clone(),
         };
+        let synopsis = synopsis
+            .as_deref()
+            .map(|text| text.trim_start_matches('\u{feff}'));
         Ok(json!({ "title": self.title, "tags": self.list_tags(), "synopsis": synopsis }))
     }
 

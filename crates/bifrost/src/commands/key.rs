@@ -5,7 +5,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
-use bifrost_node::{IDENTITY_FILE_NAME, NodeError, read_identity, write_private_file};
+use bifrost_node::{IDENTITY_FILE_NAME, NodeError, read_identity, write_identity};
 use serde_json::json;
 
 use crate::Context;
@@ -49,9 +49,7 @@ impl Key {
                 fs::set_permissions(destination, Permissions::from_mode(0o600))
                     .with_context(|| format!("cannot make {} private", destination.display()))?
             }
-            Err(NodeError::MissingIdentity(_)) => {
-                write_private_file(destination, &fs::read(source)?)?
-            }
+            Err(NodeError::MissingIdentity(_)) => write_identity(destination, &identity)?,
             _ => {
                 return Err(Failure::Conflict.with_message(format!(
                     "{} exists and does not hold this key; move it away first",

@@ -89,9 +89,13 @@ pub fn parse_start_time(text: &str) -> Result<u64, String> {
             .to_duration(jiff::SpanRelativeTo::days_are_24_hours())?;
         jiff::Timestamp::now().checked_sub(duration)
     };
-    let time = text
-        .parse()
-        .or_else(|_| text.parse().and_then(subtract_span));
+    // As a span, the time of day 08:30:00 would mean the last 8.5 hours.
+    let time = match text.contains(':') {
+        true => text.parse(),
+        false => text
+            .parse()
+            .or_else(|_| text.parse().and_then(subtract_span)),
+    };
     let time: jiff::Timestamp = time.map_err(
         |_| "expected a duration such as 2h, a time such as 2026-05-01T12:00Z, or \"all\"",
     )?;

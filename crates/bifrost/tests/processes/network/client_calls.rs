@@ -258,3 +258,37 @@ async fn repeated_import_keeps_a_merged_correction() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nickname_of_a_restored_peer_replaces_one_with_a_future_date() -> Result<()> {
+    let cluster = launch_members().await?;
+    let (emulator, path) = (
+        cluster.get_emulator(),
+        format!("/v1/names?ids={}", cluster.get_peer_id(AUTHOR)),
+    );
+    let wait_for_nickname = async |text: &str| {
+        poll_until(TIMEOUT, POLL_INTERVAL, || async {
+            ensure!(get_json(&cluster, READER, &path).await?["names"][0]["nickname"] == text);
+            Ok(())
+        })
+        .await
+    };
+    cluster.stop_peer(AUTHOR, StopMode::Term).await?;
+    cluster.snapshot_disk(AUTHOR)?;
+    cluster.set_clock_offset(AUTHOR, 3_600_000);
+    cluster.start_peer(AUTHOR).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    read_text(&cluster, AUTHOR, "nickname Earlier")?;
+    wait_for_nickname("Earlier").await?;
+    cluster.stop_peer(AUTHOR, StopMode::Term).await?;
+    cluster.restore_disk(AUTHOR)?;
+    cluster.set_clock_offset(AUTHOR, 0);
+    emulator.set_partition(&[vec![AUTHOR], vec![0, 1, 3, 4, 5]], false);
+    cluster.start_peer(AUTHOR).await?;
+    poll_until(TIMEOUT, POLL_INTERVAL, || async {
+        read_text(&cluster, AUTHOR, "nickname Later")
+    })
+    .await?;
+    emulator.heal_partition();
+    wait_for_nickname("Later").await
+}

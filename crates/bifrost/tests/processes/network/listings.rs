@@ -293,3 +293,38 @@ async fn history_has_the_revoked_versions_that_members_hold() -> Result<()> {
     assert_eq!(items, ["0 current", "1 revoked", "0 ancestor"]);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_lists_the_conflicts_of_a_partly_reapplied_chain() -> Result<()> {
+    let cluster = launch_members().await?;
+    publish_title(&cluster, OWNER, 1, "Moon").await?;
+    let (video, emulator) = (make_video_id(1), cluster.get_emulator());
+    emulator.set_partition(&[vec![VANDAL], vec![0, 1, 3, 4, 5]], false);
+    for option in ["--title Mars", "--title Venus", "--add-tag sea"] {
+        read_text(&cluster, AUTHOR, &format!("edit {video} {option}"))?;
+    }
+    for index in 0..4 {
+        super::moderation::run_command(
+            &cluster,
+            VANDAL,
+            &format!("edit {video} --title Sun{index} --timeout 0"),
+        )?;
+    }
+    emulator.heal_partition();
+    wait_until_value(
+        &cluster,
+        [VANDAL],
+        &format!("show {video}"),
+        "/tags/1",
+        json!("sea"),
+    )
+    .await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    let page = get_json(&cluster, READER, &format_history_path(1)).await?;
+    let items = summarize_items(&page["versions"]);
+    assert_eq!(
+        items.iter().find(|item| item[0] == "Mars").unwrap()[1],
+        "conflict"
+    );
+    Ok(())
+}

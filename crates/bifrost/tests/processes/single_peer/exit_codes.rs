@@ -104,3 +104,46 @@ fn key_backup_makes_an_existing_copy_private() {
         0o600
     );
 }
+
+#[test]
+fn key_is_restored_from_a_pipe() {
+    let (original, restored) = (TestPeer::create(), TestPeer::create());
+    original.run_json(&["init", "--name", "Test"]);
+    let key = std::fs::read(original.get_path("data/identity.key")).unwrap();
+    let mut process = (restored.build_command(&["key", "restore", "/dev/stdin"]))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    std::io::Write::write_all(process.stdin.as_mut().unwrap(), &key).unwrap();
+    assert!(process.wait().unwrap().success());
+    assert_eq!(
+        std::fs::read(restored.get_path("data/identity.key")).unwrap(),
+        key
+    );
+}
+
+#[test]
+fn command_reads_the_endpoint_file_again_if_a_crash_has_left_it() {
+    let peer = TestPeer::start_founder();
+    let (path, listener) = (
+        peer.get_path("data/api.json"),
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    std::fs::rename(&path, peer.get_path("current.json")).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::fs::write(&path, json!({ "url": url, "token": "old" }).to_string()).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| peer.run_json(&["status"]));
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream)
+            .lines()
+            .find(|line| line.as_ref().unwrap().is_empty());
+        std::fs::rename(peer.get_path("current.json"), &path).unwrap();
+        std::io::Write::write_all(
+            &mut stream,
+            b"HTTP/1.1 401 Unauthorized\r\ncontent-length: 0\r\n\r\n",
+        )
+        .unwrap();
+    });
+}

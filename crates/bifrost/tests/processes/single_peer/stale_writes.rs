@@ -28,7 +28,7 @@ fn edit_command_keeps_the_fields_of_a_concurrent_creation() {
             VIDEO_PATH,
             json!({ "title": "Tide", "tags": ["ocean"] }),
         );
-        pipe.write_all(b"At night.").unwrap();
+        pipe.write_all("\u{feff}At night.".as_bytes()).unwrap();
     });
     let winner = peer.get_json(VIDEO_PATH);
     assert_eq!(winner["tags"], json!(["ocean"]));
