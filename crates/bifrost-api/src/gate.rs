@@ -47,10 +47,21 @@ pub(crate) async fn check_readiness(
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
+    let segments: Vec<_> = request.uri().path().split('/').skip(1).collect();
+    // These send records before they are durable, and their author would lose track of them.
+    if matches!(
+        (request.method(), &segments[..]),
+        (
+            &Method::POST,
+            ["v1", "rollbacks"] | ["v1", "review", _, "accept" | "reject"]
+        )
+    ) && let Some(error) = state.get_reader().get_metrics().write_error
+    {
+        return Err(Problem::from(SubmitError::StoreBusy).with_advice(&error));
+    }
     if Query::<LocalQuery>::try_from_uri(request.uri()).is_ok_and(|query| query.local) {
         return Ok(next.run(request).await);
     }
-    let segments: Vec<_> = request.uri().path().split('/').skip(1).collect();
     match (request.method(), &segments[..]) {
         (&Method::GET, ["v1", resource, ..]) => {
             let Some(tables) = get_backing_tables(resource) else {
@@ -62,7 +73,7 @@ pub(crate) async fn check_readiness(
             let is_durable =
                 move |peer: &mut Peer| tables.iter().all(|table| peer.is_table_durable(*table));
             if !state.call(is_durable).await? {
-                state.wait_until_durable().await?;
+                state.wait_for_staged_writes().await?;
             }
             return Ok(response);
         }

@@ -17,6 +17,7 @@ use crate::InvalidVideoId;
 use crate::documents::ConflictDocument;
 
 const CONTENT_TYPE: &str = "application/problem+json";
+const UNKNOWN_OUTCOME_MEMBER: &str = "is_outcome_unknown";
 /// Limit on the text that is copied from a framework's error reply.
 const MAX_PLAIN_ERROR_BYTES: usize = 4096;
 
@@ -68,6 +69,20 @@ impl Problem {
     pub fn with_advice(mut self, advice: &str) -> Self {
         self.detail = format!("{}; {advice}", self.detail);
         self
+    }
+
+    /// States that the call has made its change, or may still make it, despite this problem.
+    pub fn with_unknown_outcome(self) -> Self {
+        self.with_advice("the change was accepted, and may still take effect")
+            .with_extensions(json!({ UNKNOWN_OUTCOME_MEMBER: true }))
+    }
+
+    /// Adds the members of `record`, which name the changed record, if the outcome is unknown.
+    pub fn with_affected_record(self, record: Value) -> Self {
+        match self.extensions.contains_key(UNKNOWN_OUTCOME_MEMBER) {
+            true => self.with_extensions(record),
+            false => self,
+        }
     }
 
     /// Adds a `Retry-After` header.

@@ -128,8 +128,13 @@ impl ApiState {
         self.0.ready_lease_end.store(time.0, Ordering::Release);
     }
 
-    /// Waits until all that the peer has staged is on disk, or fails with 503.
+    /// Like [`Self::wait_for_staged_writes`], after this call has made a change.
     pub async fn wait_until_durable(&self) -> ApiResult<()> {
+        (self.wait_for_staged_writes().await).map_err(Problem::with_unknown_outcome)
+    }
+
+    /// Waits until all that the peer has staged is on disk, or fails with 503.
+    pub async fn wait_for_staged_writes(&self) -> ApiResult<()> {
         let wait = self.call_deferred(|peer, reply| peer.run_when_durable(|_| reply.send(())));
         (timeout(DURABILITY_TIMEOUT, wait).await).map_err(|_| SubmitError::StoreBusy)?
     }

@@ -32,6 +32,9 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 /// The kernel's timeout does not count system sleep, so this bounds the reaction to a wake.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
+/// With fewer neighbors than this, the peer may be in a small group that runs another release.
+const MAX_ISOLATED_NEIGHBOR_COUNT: usize = 8;
+
 /// The close code of a shutdown. The protocol's own codes start at 1.
 const SHUTDOWN_CODE: u8 = 0;
 
@@ -179,10 +182,13 @@ impl EventLoop {
                 transport::Event::Probe {
                     remote_address,
                     payload,
-                } => Input::ProbeReceived {
-                    address: remote_address,
-                    payload,
-                },
+                } => {
+                    self.incompatible_peers.record_answer(remote_address);
+                    Input::ProbeReceived {
+                        address: remote_address,
+                        payload,
+                    }
+                }
                 transport::Event::LinkUp { link, .. }
                     if let Some(address) = self.test_dials.get(&link) =>
                 {
@@ -253,11 +259,13 @@ impl EventLoop {
     }
 
     fn test_wire_version(&mut self, probed_address: SocketAddr, now: Instant) {
-        if self.peer.list_neighbors().is_empty()
+        let neighbors = self.peer.list_neighbors();
+        if neighbors.len() < MAX_ISOLATED_NEIGHBOR_COUNT
             && self.dials.is_empty()
             && let Some(address) = self
                 .incompatible_peers
                 .record_isolated_probe(probed_address, now)
+            && neighbors.iter().all(|neighbor| neighbor.address != address)
             && let Ok(link) = self.transport.connect(now, address)
         {
             self.test_dials.insert(link, address);

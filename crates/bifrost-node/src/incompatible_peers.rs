@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 const MAX_ADDRESS_COUNT: usize = 256;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(3600);
-/// Test handshakes start after this time without a neighbor.
+/// Test handshakes start after this time without a new neighbor.
 const MIN_ISOLATION: Duration = Duration::from_secs(10);
 const MAX_TEST_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -18,7 +18,7 @@ pub(crate) struct IncompatiblePeers {
     isolation: Option<Isolation>,
 }
 
-/// A period without neighbors.
+/// A period with few neighbors, and without a new one.
 struct Isolation {
     started_at: Instant,
     next_test_at: Instant,
@@ -40,14 +40,25 @@ impl IncompatiblePeers {
             probed_addresses: VecDeque::new(),
         });
         let addresses = &mut isolation.probed_addresses;
+        // This probe has had no time for an answer.
+        let has_silent_address = !addresses.is_empty();
         if addresses.len() < MAX_ADDRESS_COUNT && !addresses.contains(&address) {
             addresses.push_back(address);
         }
-        if now < isolation.next_test_at {
+        if now < isolation.next_test_at || !has_silent_address {
             return None;
         }
         isolation.next_test_at = now + ((now - isolation.started_at) / 4).min(MAX_TEST_INTERVAL);
         addresses.pop_front()
+    }
+
+    /// Records a probe from `address`, which then needs no test: the protocol dials it if necessary.
+    pub fn record_answer(&mut self, address: SocketAddr) {
+        if let Some(isolation) = &mut self.isolation {
+            isolation
+                .probed_addresses
+                .retain(|other_address| *other_address != address);
+        }
     }
 
     pub fn record_neighbor(&mut self, address: SocketAddr, now: Instant) {

@@ -1,13 +1,15 @@
-//! Starts on a data directory that was damaged, restored, or given another key.
+//! Nodes after damage, a restore, a change of their key, or an upgrade.
 
-#[expect(dead_code, reason = "these tests need only a part of the helpers")]
 mod common;
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::time::Instant;
 
 use bifrost_node::{IDENTITY_FILE_NAME, NEW_IDENTITY_FILE_NAME};
 use bifrost_protocol::message::sync::DiskState;
-use common::{TestNode, wait_until};
+use bifrost_transport::{Config, Transport};
+use common::{TestNode, block_on, wait_until};
 use tempfile::TempDir;
 
 const LOOPBACK: &str = "127.0.0.1:0";
@@ -84,4 +86,54 @@ fn corrupt_index_block_that_the_start_reads_is_rebuilt() {
                 .all(|edit| matches!(node.handle.get_reader().get_edit(&edit.id()), Ok(Some(_))))
         });
     }
+}
+
+#[test]
+fn winner_is_written_again_after_a_temporary_read_error() {
+    let node = TestNode::create(None, LOOPBACK, |_| {});
+    let edit = node.submit_edit(1);
+    wait_until("the edit is durable", || node.has_edit(&edit));
+    let get_position = || {
+        Some(
+            node.handle
+                .get_reader()
+                .get_winner(&edit.video())
+                .ok()??
+                .position,
+        )
+    };
+    let position = get_position();
+    let path = node.directory.path().join("store/log-00000001");
+    let signature = edit.header.signature.0[0];
+    let offset = fs::read(&path)
+        .unwrap()
+        .windows(32)
+        .position(|window| window == signature)
+        .unwrap() as u64;
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[0; 32], offset).unwrap();
+    assert_eq!(get_position(), None);
+    file.write_all_at(&signature, offset).unwrap();
+    wait_until("the winner has a new position", || {
+        get_position() > position
+    });
+}
+
+#[test]
+fn node_with_one_neighbor_detects_that_most_peers_have_another_wire_format() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let mut ticket = owner.create_ticket();
+    let mut transports = [1, 2].map(|seed| {
+        let (address, community) = (LOOPBACK.parse().unwrap(), ticket.charter.community_id());
+        Transport::bind(Config::new(address, [seed; 32], community.0, 1)).unwrap()
+    });
+    (ticket.addresses).extend(transports.iter().map(Transport::get_local_address));
+    let node = TestNode::create(Some(&ticket), LOOPBACK, |_| {});
+    wait_until("the warning", || {
+        for transport in &mut transports {
+            while transport.receive(Instant::now()) {}
+            transport.flush(Instant::now());
+        }
+        node.find_neighbor(&owner).is_some() && block_on(node.handle.is_upgrade_needed()).unwrap()
+    });
 }

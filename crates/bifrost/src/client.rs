@@ -67,7 +67,8 @@ impl ClientError {
             Self::NotRunning(_) => true,
             Self::Transport(error) => matches!(error, ureq::Error::Timeout(ureq::Timeout::Connect)),
             Self::Problem { status, document } => {
-                *status < 500 || document["code"] != "stopping" && document["edit_id"].is_null()
+                *status < 500
+                    || document["code"] != "stopping" && document["is_outcome_unknown"] != true
             }
         }
     }

@@ -21,15 +21,25 @@ async fn submit_record(State(state): State<ApiState>, bytes: Bytes) -> ApiResult
     match record {
         Record::Edit(edit) => {
             let edit = state.call(|peer| peer.submit_foreign_edit(*edit)).await??;
-            state.wait_until_durable().await?;
-            Ok(Json(json!(EditStatusDocument::load(&state, &edit).await?)))
+            let load_status = async {
+                state.wait_for_staged_writes().await?;
+                EditStatusDocument::load(&state, &edit).await
+            };
+            let status = (load_status.await).map_err(|problem| {
+                problem
+                    .with_unknown_outcome()
+                    .with_extensions(json!({ "edit_id": edit.id() }))
+            })?;
+            Ok(Json(json!(status)))
         }
         Record::Authority(record) => {
             let id = state
                 .call(|peer| peer.submit_authority_record(record))
                 .await??;
-            state.wait_until_durable().await?;
-            Ok(Json(json!({ "record_id": id })))
+            let document = json!({ "record_id": id });
+            (state.wait_until_durable().await)
+                .map_err(|problem| problem.with_affected_record(document.clone()))?;
+            Ok(Json(document))
         }
     }
 }

@@ -165,7 +165,8 @@ async fn start_rollback(
         describe_progress(&revocations, peer.is_revalidating())
     });
     let document = document.await?;
-    state.wait_until_durable().await?;
+    (state.wait_until_durable().await)
+        .map_err(|problem| problem.with_affected_record(json!({ "rollback_id": id })))?;
     Ok((StatusCode::CREATED, Json(document)))
 }
 

@@ -220,12 +220,18 @@ pub(super) async fn save_edit(
         }
         ApiResult::Ok(())
     };
-    match timeout_at(deadline, wait_until_saved).await {
-        Ok(result) => result?,
-        Err(_) => (state.wait_until_durable().await)
-            .map_err(|problem| problem.with_extensions(json!({ "edit_id": id })))?,
-    }
-    let status = EditStatusDocument::load(state, &edit).await?;
+    let load_status = async {
+        match timeout_at(deadline, wait_until_saved).await {
+            Ok(result) => result?,
+            Err(_) => state.wait_for_staged_writes().await?,
+        }
+        EditStatusDocument::load(state, &edit).await
+    };
+    let status = (load_status.await).map_err(|problem| {
+        problem
+            .with_unknown_outcome()
+            .with_extensions(json!({ "edit_id": id }))
+    })?;
     let status_code = match status.state {
         SaveState::Saved => StatusCode::CREATED,
         SaveState::Queued => StatusCode::ACCEPTED,

@@ -244,6 +244,7 @@ impl Context {
     /// Stages `edit` as the winner under `generation`, and returns it so.
     fn stage_version(&mut self, edit: &VerifiedEdit, generation: u64) -> VerifiedEdit {
         let edit = edit.with_generation(generation);
+        self.report_if_new_own_edit(&edit);
         self.catalog.stage_write(Write::Winner {
             edit: edit.clone(),
             unix_ms: self.unix_ms,

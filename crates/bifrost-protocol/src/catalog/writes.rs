@@ -5,6 +5,7 @@ use std::sync::Weak;
 
 use super::arrivals::ArrivalLog;
 use crate::Context;
+use crate::events::PeerEvent;
 use crate::store::{Store, Table, Write, WriteSequence};
 
 /// The writing side of the store, which code outside this module cannot reach directly.
@@ -62,7 +63,19 @@ impl Context {
             !matches!(write, Write::Winner { .. } | Write::Absence { .. }),
             "only the catalog writes winners"
         );
+        if let Write::History { edit, .. } | Write::Retain { edit } = &write {
+            self.report_if_new_own_edit(edit);
+        }
         self.catalog.stage_write(write);
+    }
+
+    /// Call it before `edit` is staged.
+    pub(super) fn report_if_new_own_edit(&mut self, edit: &bifrost_record::VerifiedEdit) {
+        if edit.author() == self.peer_id()
+            && !matches!(self.reader.get_edit(&edit.id()), Ok(Some(_)))
+        {
+            self.push_event(PeerEvent::OwnEditStored(edit.clone()));
+        }
     }
 
     /// Makes `edit` the winner, without any check or event.

@@ -174,7 +174,6 @@ impl Component for Custody {
             }
             PeerEvent::WinnerStaged(ref edit, _) => {
                 self.refund_custody_rate(context, edit);
-                self.check_stored_edit(context, edit);
                 if edit.endorsement.is_some() && edit.author() == context.peer_id() {
                     self.record_own_endorsement(context, &edit.id());
                 }

@@ -4,14 +4,15 @@
 //! neighbors for each missing ancestor of a new winner. So does a peer whose user watches anything.
 //! It asks for all videos, so its requests do not reveal what is watched.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use bifrost_record::{EditId, VerifiedEdit};
+use bifrost_record::EditId;
 
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::runtime::MetadataTable;
-use crate::store::{StoreError, StoreReader, Table};
+use crate::store::{StoreError, StoreReader, Table, VersionKind};
 use crate::{Acceptance, Context, LinkId};
 
 const CURSORS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
@@ -19,6 +20,8 @@ const CURSORS: MetadataTable<u64> = MetadataTable::new(Table::Sync);
 const CURSOR_KEY: &[u8] = b"backfill_cursor";
 /// The Unix milliseconds since which the user has watched a video or an author.
 const WATCH_START_KEY: &[u8] = b"backfill_watch_start";
+/// The Unix milliseconds before which all stored versions have been examined.
+const EXAMINED_TIME_KEY: &[u8] = b"backfill_examined_time";
 /// How the keys of the watch lists in [`Table::Application`] begin.
 const WATCH_KEY_PREFIX: &[u8] = b"watch";
 /// The winners that one job examines, and so the limit on requests in progress.
@@ -26,8 +29,8 @@ const PAGE_LENGTH: usize = 16;
 /// The pause after a full page, which bounds the rate, and after the last one.
 const PAGE_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_INTERVAL: Duration = Duration::from_secs(10);
-/// The stored ancestors of a winner behind which a gap is still found.
-const MAX_STORED_DEPTH: usize = 4;
+/// The newest versions of a video that are examined whatever their time, in case the clock went back.
+const MIN_EXAMINED_COUNT: usize = 4;
 /// Limit on the consecutive versions that are fetched for one winner.
 const MAX_GAP_LENGTH: usize = 1024;
 /// Limit on the neighbors that are asked for one version.
@@ -35,46 +38,46 @@ const MAX_SOURCE_COUNT: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Backfill {
-    /// The position after the page in progress, and the number of its unfinished gaps.
+    /// The position after the page in progress, and the number of gaps that are being fetched.
     page: Option<(u64, usize)>,
+    /// The gaps of that page for which no request has been sent.
+    waiting_ids: Vec<EditId>,
+    /// The store's last position and the Unix milliseconds when that page began.
+    page_start: (u64, u64),
 }
 
 /// Returns the position of the last change of the next page, and the missing parents of its
-/// versions that were stored since `since_ms`.
+/// versions that were stored since `since_ms`. Those before `examined_ms` have been examined.
 fn find_gaps(
     reader: &dyn StoreReader,
     cursor: u64,
     since_ms: u64,
+    examined_ms: u64,
 ) -> Result<Option<(u64, Vec<EditId>)>, StoreError> {
     let changes = reader.list_changes(cursor, PAGE_LENGTH)?;
-    let find_gap = |key| {
-        let mut child = reader.get_winner(key).ok()??;
-        for _ in 0..MAX_STORED_DEPTH {
-            let id = child.parent()?;
-            match reader.get_edit(&id).ok()? {
-                Some(edit) => child = edit,
-                None => return is_stored_since(reader, &child, since_ms).then_some(id),
+    let mut ids = Vec::new();
+    for change in &changes {
+        let (mut parent_ids, mut version_count) = (BTreeSet::new(), 0);
+        // An unreadable winner is listed again after its repair.
+        let _ = reader.visit_versions(change.winner.key, &mut |version| {
+            version_count += 1;
+            if version.kind == VersionKind::Retained
+                || version_count > MIN_EXAMINED_COUNT && version.stored_at_ms < examined_ms
+            {
+                return ControlFlow::Break(());
             }
-        }
-        None
-    };
-    let ids = changes
-        .iter()
-        .filter_map(|change| find_gap(change.winner.key));
-    Ok(changes.last().map(|last| (last.position, ids.collect())))
-}
-
-fn is_stored_since(reader: &dyn StoreReader, edit: &VerifiedEdit, since_ms: u64) -> bool {
-    let mut stored_at_ms = u64::MAX;
-    // After a read error the version counts as recent.
-    let _ = reader.visit_versions(edit.key(), &mut |summary| {
-        if summary.rank.id != edit.id() {
-            return ControlFlow::Continue(());
-        }
-        stored_at_ms = summary.stored_at_ms;
-        ControlFlow::Break(())
-    });
-    stored_at_ms >= since_ms
+            parent_ids.extend(
+                (version.header.payload.parent).filter(|_| version.stored_at_ms >= since_ms),
+            );
+            ControlFlow::Continue(())
+        });
+        ids.extend(
+            parent_ids
+                .into_iter()
+                .filter(|id| reader.get_edit(id) == Ok(None)),
+        );
+    }
+    Ok(changes.last().map(|last| (last.position, ids)))
 }
 
 /// Returns the `since_ms` of [`find_gaps`], or `None` if this peer fetches no ancestors.
@@ -140,23 +143,21 @@ impl Synchronizer {
         }
         self.backfill.page = Some((cursor, 1));
         let reader = context.reader.clone();
+        let examined_ms = CURSORS
+            .read_value(&*reader, EXAMINED_TIME_KEY)
+            .ok()
+            .flatten();
+        self.backfill.page_start = (reader.get_last_position(), context.unix_ms);
         context.spawn_job(
-            move || find_gaps(&*reader, cursor, since_ms),
+            move || find_gaps(&*reader, cursor, since_ms, examined_ms.unwrap_or(0)),
             |this: &mut Self, context, page| {
                 this.backfill.page = None;
                 let Ok(Some((position, ids))) = page else {
                     return;
                 };
-                this.backfill.page = Some((position, ids.len() + 1));
-                for id in ids {
-                    this.fetch_ancestor(
-                        context,
-                        id,
-                        this.list_backfill_sources(context),
-                        MAX_GAP_LENGTH,
-                    );
-                }
-                this.finish_gap(context);
+                this.backfill.page = Some((position, PAGE_LENGTH));
+                this.backfill.waiting_ids = ids;
+                (0..PAGE_LENGTH).for_each(|_| this.finish_gap(context));
             },
         );
     }
@@ -202,8 +203,18 @@ impl Synchronizer {
     }
 
     fn finish_gap(&mut self, context: &mut Context) {
+        while let Some(id) = self.backfill.waiting_ids.pop() {
+            let sources = self.list_backfill_sources(context);
+            if !sources.is_empty() && context.reader.get_edit(&id) == Ok(None) {
+                return self.fetch_ancestor(context, id, sources, MAX_GAP_LENGTH);
+            }
+        }
         match self.backfill.page.take() {
             Some((position, 1)) => {
+                let (last_position, unix_ms) = self.backfill.page_start;
+                if position >= last_position {
+                    CURSORS.write_value(context, EXAMINED_TIME_KEY, &unix_ms);
+                }
                 self.write_backfill_cursor(context, position);
                 context.set_timer(Timer::Sync(SyncTimer::Backfill), PAGE_INTERVAL);
             }

@@ -28,7 +28,7 @@ pub enum SyncingCause {
     Reconciling,
 }
 
-/// `other_members` lists all other members, or more than [`REQUIRED_PARTNER_COUNT`] of them.
+/// `other_members` lists all other members, or more of them than there are `partners`.
 fn is_quorum(
     disk: DiskState,
     partners: &[Partner],
@@ -49,9 +49,7 @@ fn is_quorum(
                 .count();
             let is_partner = |peer: &PeerId| partners.iter().any(|partner| partner.peer == *peer);
             current_count >= REQUIRED_PARTNER_COUNT
-                || current_count > 0
-                    && other_members.len() <= REQUIRED_PARTNER_COUNT
-                    && other_members.iter().all(is_partner)
+                || current_count > 0 && other_members.iter().all(is_partner)
         }
     }
 }
@@ -78,21 +76,20 @@ impl Synchronizer {
 
     pub(crate) fn is_disconnected(&self, context: &Context) -> bool {
         self.count_responsive_neighbors(context) == 0
-            && !self.list_other_members(context).is_empty()
+            && !self.list_other_members(context, 1).is_empty()
     }
 
     pub(super) fn has_quorum(&self, context: &Context, partners: &[Partner]) -> bool {
-        let members = self.list_other_members(context);
+        let members = self.list_other_members(context, partners.len() + 1);
         is_quorum(context.status.disk, partners, &members, |peer| {
             context.is_trusted(peer)
         })
     }
 
-    /// Lists at most one more than [`REQUIRED_PARTNER_COUNT`].
-    fn list_other_members(&self, context: &Context) -> Vec<PeerId> {
+    fn list_other_members(&self, context: &Context, limit: usize) -> Vec<PeerId> {
         let members = context.roles.list_members();
         (members.filter(|peer| *peer != context.peer_id()))
-            .take(REQUIRED_PARTNER_COUNT + 1)
+            .take(limit)
             .collect()
     }
 }

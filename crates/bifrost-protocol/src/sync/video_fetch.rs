@@ -10,6 +10,7 @@ use super::quorum::Partner;
 use crate::collections::push_bounded;
 use crate::context::REQUIRED_PARTNER_COUNT;
 use crate::message::sync::DiskState;
+use crate::store::WinnerVersion;
 use crate::{Acceptance, Context, LinkId};
 
 /// The neighbors that are asked beyond the required ones, so that a slow one delays nothing.
@@ -110,6 +111,12 @@ impl Synchronizer {
         winner: Option<VerifiedEdit>,
     ) -> bool {
         winner.is_none_or(|winner| {
+            let version = context.reader.get_winner_version(winner.key());
+            if !context.catalog.is_accepting_writes()
+                && version == Ok(WinnerVersion::from_edit(&winner))
+            {
+                return true;
+            }
             let acceptance = self.accept_version(context, link, &winner);
             context.status.fetched_count += u64::from(acceptance == Acceptance::Won);
             matches!(
@@ -134,6 +141,10 @@ impl Synchronizer {
                 fetch.key,
                 MAX_CURRENT_KEY_COUNT,
             );
+            // A full disk must not delay a video that is already stored.
+            if context.reader.is_winner_durable(fetch.key) {
+                return (fetch.finish)(self, context, true);
+            }
             context.defer_until_durable(move |this: &mut Self, context| {
                 (fetch.finish)(this, context, true)
             });

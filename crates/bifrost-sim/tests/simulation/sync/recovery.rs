@@ -227,3 +227,45 @@ fn peers_that_lack_partners_have_a_slot_for_an_outbound_only_member() {
         (simulation.list_active_peers()).all(|index| simulation.is_ready(index))
     });
 }
+
+#[test]
+fn restored_community_becomes_ready_after_the_documented_commands() {
+    for (peer_count, online_count, command_count) in
+        [(5, 5, 1), (8, 8, 1), (12, 12, 1), (8, 7, 3), (60, 50, 3)]
+    {
+        let mut simulation = start_with_disk_markers(peer_count);
+        for index in 0..peer_count {
+            simulation.stop(index);
+            simulation.configure(index, |config, _| config.sync.disk_marker = Some(20));
+        }
+        (0..online_count).for_each(|index| simulation.start(index));
+        for index in 0..command_count {
+            // An absent member may have newer versions, so fewer commands release no other peer.
+            simulation.run_for(seconds(60));
+            assert!((index..online_count).all(|other| !simulation.is_ready(other)));
+            simulation.call(index, |peer| peer.assume_current());
+        }
+        simulation.wait_until(
+            seconds(600),
+            &format!("{online_count} ready peers"),
+            |simulation| (0..online_count).all(|index| simulation.is_ready(index)),
+        );
+    }
+}
+
+#[test]
+fn archive_fetches_gaps_behind_any_number_of_newer_versions() {
+    let mut simulation = start_with_disk_markers(5);
+    simulation.stop(0);
+    let mut edits = Vec::new();
+    for number in 0..30 {
+        edits.extend(edit_on_active_peers(&simulation, 0..1));
+        if number % 10 >= 3 {
+            write_winners(&simulation, 0, &edits[number..]);
+        }
+    }
+    simulation.start(0);
+    simulation.wait_until(seconds(90), "the missed versions", |simulation| {
+        (edits.iter()).all(|edit| simulation.get_store(0).has_durable_edit(edit))
+    });
+}

@@ -226,3 +226,33 @@ async fn no_read_shows_an_edit_or_a_block_that_a_full_disk_has_not_stored() -> R
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn error_on_a_full_disk_has_no_effect_or_states_that_its_outcome_is_unknown() -> Result<()> {
+    let (cluster, _) = launch_with_titles(&[(VANDAL, "Harbor")]).await?;
+    cluster.set_disk_full(OWNER, true)?;
+    let owner = cluster.get_client(OWNER)?;
+    let path = format!("/v1/blocks/{}", cluster.get_peer_id(READER));
+    let error = owner
+        .call_json(Method::PUT, &path, Some(&json!({})))
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(error.contains("\"is_outcome_unknown\":true"), "{error}");
+
+    let body = json!({ "targets": [cluster.get_peer_id(VANDAL)] });
+    let error = owner
+        .call_json(Method::POST, "/v1/rollbacks", Some(&body))
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.contains("store_busy") && !error.contains("is_outcome_unknown"),
+        "{error}"
+    );
+    let reply = owner
+        .call_json(Method::GET, "/v1/rollbacks?local=true", None)
+        .await?;
+    assert_eq!(reply["rollbacks"], json!([]));
+    Ok(())
+}
