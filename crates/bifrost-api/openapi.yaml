@@ -218,8 +218,9 @@ paths:
   /v1/merge:
     post:
       summary: Apply the change from base to own on top of other, and publish nothing; null stands for no description
+      description: With edit_id instead of base and own, the result is the text that resolving this stored edit on top of other would publish
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { base: &optional_text { anyOf: [*text, { type: "null" }] }, own: *optional_text, other: *optional_text } } } }
+        content: { application/json: { schema: { type: object, properties: { base: &optional_text { anyOf: [*text, { type: "null" }] }, own: *optional_text, other: *optional_text, edit_id: *id } } } }
       responses:
         "200": { description: The result, content: { application/json: { schema: &merge { $ref: "#/components/schemas/Merge" } } } }
         default: *problem

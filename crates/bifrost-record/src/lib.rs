@@ -53,7 +53,8 @@ pub use id::{
 pub use identity::{Identity, Signature};
 pub use legacy::{LegacyBlock, Roster, SurvivorList, Withdrawal};
 pub use merge::{
-    Field, Merge, is_change_included, merge_bodies, merge_edit, remove_undone_changes,
+    Field, Merge, is_change_included, is_change_redundant, merge_bodies, merge_edit,
+    remove_undone_changes,
 };
 pub use record::{MAX_RECORD_BYTES, RECORD_FORMAT_VERSION, Record};
 pub use revocation::{

@@ -4,7 +4,7 @@ use axum::extract::{Path, Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
 use bifrost_protocol::authoring::{Change, EditRequest};
-use bifrost_protocol::authoring::{ConflictCause, Outcome};
+use bifrost_protocol::authoring::{ConflictCause, Outcome, Resolution};
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::custody::{BLANK_TITLE_MESSAGE, SubmitError, deduplicate_tags, is_blank};
 use bifrost_record::{
@@ -63,6 +63,8 @@ struct MergeBody {
     base: Option<TextFields>,
     own: Option<TextFields>,
     other: Option<TextFields>,
+    /// An edit whose change stands for `base` and `own`.
+    edit_id: Option<EditId>,
 }
 
 #[derive(Deserialize)]
@@ -96,14 +98,14 @@ impl TextFields {
     }
 
     /// Merges `edit` into `winner`, with the words of `edit` where they conflict, and then applies
-    /// these fields.
+    /// these fields. Also returns the earlier own conflicts whose changes the result is known to have.
     pub async fn resolve_edit(
         mut self,
         state: &ApiState,
         edit: &VerifiedEdit,
         winner: Option<&VerifiedEdit>,
         is_local: bool,
-    ) -> ApiResult<Body> {
+    ) -> ApiResult<(Body, Vec<EditId>)> {
         if self.title.as_deref().is_some_and(is_blank) {
             return Err(Problem::bad_request(BLANK_TITLE_MESSAGE));
         }
@@ -115,11 +117,16 @@ impl TextFields {
             deduplicate_tags(tags);
         }
         if self.title.is_some() && self.tags.is_some() && self.synopsis.is_some() {
-            return Ok(self.apply_to(edit.body.clone()));
+            return Ok((self.apply_to(edit.body.clone()), Vec::new()));
         }
-        let base = fetch_base(state, edit, is_local).await?;
         let other = winner.map_or_else(Body::absent, |winner| winner.body.clone());
-        Ok(self.apply_to(run_merge([base, edit.body.clone(), other]).await?.body))
+        let Resolution {
+            merge,
+            mut ancestor_ids,
+        } = compute_resolution(state, edit.clone(), other, is_local).await?;
+        let body = self.apply_to(merge.body.clone());
+        ancestor_ids.retain(|_| body == merge.body);
+        Ok((body, ancestor_ids))
     }
 }
 
@@ -138,6 +145,19 @@ impl From<Merge> for MergeDocument {
 async fn run_merge([base, own, other]: [Body; 3]) -> ApiResult<Merge> {
     let task = tokio::task::spawn_blocking(move || merge_bodies(&base, &own, &other));
     task.await.map_err(Problem::internal)
+}
+
+async fn compute_resolution(
+    state: &ApiState,
+    edit: VerifiedEdit,
+    other: Body,
+    is_local: bool,
+) -> ApiResult<Resolution> {
+    let base = fetch_base(state, &edit, is_local).await?;
+    let outcomes = state.call(|peer| peer.get_outcome_reader()).await?;
+    state
+        .read_blocking(move |_| outcomes.compute_resolution(&edit, &base, &other))
+        .await
 }
 
 /// Returns the text that `edit` changed.
@@ -170,14 +190,28 @@ pub(super) async fn publish_body(
     save_edit(state, request, query, readable).await
 }
 
-async fn merge_descriptions(JsonBody(body): JsonBody<MergeBody>) -> ApiResult<Json<MergeDocument>> {
+async fn merge_descriptions(
+    State(state): State<ApiState>,
+    JsonBody(body): JsonBody<MergeBody>,
+) -> ApiResult<Json<MergeDocument>> {
     let mut bodies = [body.base, body.own, body.other]
         .map(|fields| fields.map_or_else(Body::absent, |fields| fields.apply_to(Body::default())));
     for body in &mut bodies {
         body.normalize();
         body.check_limits()?;
     }
-    Ok(Json(run_merge(bodies).await?.into()))
+    let Some(id) = body.edit_id else {
+        return Ok(Json(run_merge(bodies).await?.into()));
+    };
+    let edit = (fetch_edit(&state, id, true).await?)
+        .ok_or_else(|| Problem::not_found(format!("no edit has the id {id}")))?;
+    let [.., other] = bodies;
+    Ok(Json(
+        compute_resolution(&state, edit, other, false)
+            .await?
+            .merge
+            .into(),
+    ))
 }
 
 async fn undo_edit(
@@ -222,12 +256,19 @@ async fn resolve_conflict(
         return Err(CommandError::Conflict(detail).into());
     }
     let winner = state.get_winner(edit.video()).await?;
-    let body = (fields.resolve_edit(&state, &edit, winner.as_ref(), readable.is_local)).await?;
+    let (body, ancestor_ids) =
+        (fields.resolve_edit(&state, &edit, winner.as_ref(), readable.is_local)).await?;
     options.expect_absent |= winner.is_none();
     options.parent = options.parent.or(winner.map(|winner| winner.version_id()));
     let reply = publish_body(&state, edit.video(), body, options, query, readable).await?;
     // An examination may have ended the conflict already, since the winner now has the change.
-    let _ = state.call(move |peer| peer.dismiss_conflict(&id)).await?;
+    state
+        .call(move |peer| {
+            for id in ancestor_ids.into_iter().chain([id]) {
+                let _ = peer.dismiss_conflict(&id);
+            }
+        })
+        .await?;
     state.wait_until_durable().await?;
     Ok(reply)
 }

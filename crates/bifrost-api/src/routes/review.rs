@@ -123,8 +123,11 @@ async fn accept_edit(
         {
             return Err(SubmitError::AlreadyDescribed(winner.version_id()).into());
         }
-        input.resolution =
-            Some((fields.resolve_edit(&state, &edit, winner.as_ref(), is_local)).await?);
+        input.resolution = Some(
+            (fields.resolve_edit(&state, &edit, winner.as_ref(), is_local))
+                .await?
+                .0,
+        );
         input.winner_id = body.parent.or(winner.map(|winner| winner.version_id()));
     } else if let Some(parent_id) = edit.parent() {
         input.base = fetch_edit(&state, parent_id, is_local).await?;

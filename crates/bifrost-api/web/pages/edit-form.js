@@ -142,11 +142,16 @@ async function loadForm(page) {
   /** Once the user has left the page, the draft may belong to a later form. */
   const saveDraft = () => page.signal.aborted || sessionStorage.setItem(draftKey, formatDraft());
 
-  /** Moves the form's change on top of `winner`. @param {Version | null} winner */
-  async function rebaseForm(winner) {
+  /**
+   * Moves the form's change on top of `winner`. If the form still has the text of the conflict `editId`, the peer adds
+   * the user's other edits that belong to it.
+   * @param {Version | null} winner @param {string | null} [editId]
+   */
+  async function rebaseForm(winner, editId) {
     const own = fields.getDescription();
+    const change = editId ? { edit_id: editId } : { base: selectText(base), own };
     /** @type {Merge} */
-    const merged = await sendJson("POST", "/v1/merge", { base: selectText(base), own, other: selectText(winner) });
+    const merged = await sendJson("POST", "/v1/merge", { ...change, other: selectText(winner) });
     // The reply must not replace what the user typed meanwhile.
     if (JSON.stringify(own) !== JSON.stringify(fields.getDescription())) return rebaseForm(winner);
     setChildren(conflict, renderConflict(base, winner, merged.conflicts));
@@ -232,8 +237,9 @@ async function loadForm(page) {
   if (draft) [base, summary.value, protect.checked] = [draft.base, draft.summary, draft.isProtected];
   fields.setDescription(draft?.description ?? winner ?? EMPTY_DESCRIPTION);
   sentTexts = draft?.sentTexts ?? [];
+  const conflictId = sessionStorage.getItem(draftKey) ? null : resolvedId;
   try {
-    if (!(await adoptSubmittedEdit()) && base?.edit_id !== winner?.edit_id) await rebaseForm(winner);
+    if (!(await adoptSubmittedEdit()) && base?.edit_id !== winner?.edit_id) await rebaseForm(winner, conflictId);
   } catch (error) {
     // The draft stays on its old base, so publishing it merges again.
     setChildren(conflict, renderError(error));

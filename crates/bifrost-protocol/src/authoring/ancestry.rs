@@ -134,6 +134,18 @@ impl<'a> Ancestry<'a> {
         None
     }
 
+    /// Returns the oldest known ancestor of the version `id`, or that version, if its parent is missing.
+    pub fn find_gap(&self, id: &EditId) -> Option<Node> {
+        let mut node = self.read_node(id)?;
+        for _ in 0..MAX_ANCESTOR_COUNT {
+            match self.read_node(&node.parent?) {
+                Some(parent) => node = Some(parent).filter(|parent| parent.rank < node.rank)?,
+                None => return Some(node),
+            }
+        }
+        None
+    }
+
     /// Lists the winner and its known ancestors that outrank `min_rank`, in descending rank.
     pub fn list_ancestors(&mut self, min_rank: Option<Rank>) -> Vec<Node> {
         let nodes = (0..).map_while(|index| self.get_ancestor(index));

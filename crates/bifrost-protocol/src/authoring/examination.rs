@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bifrost_record::{
     Authority, EditId, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
+    is_change_included, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
-use super::own_edit::OwnEdit;
+use super::own_edit::{OwnEdit, check_own_headers};
 use super::rebase::{Plan, Rebase};
 use super::reverts::{MissingText, RevertFinder};
-use super::table::{Entry, State, read_examined_rank};
+use super::table::{Entry, MergeRecord, State, read_examined_rank};
 use crate::errors::ConflictCause;
-use crate::store::{StoreError, StoreReader};
+use crate::message::admission::RETRY_PERIOD;
+use crate::store::{StoreError, StoreReader, Write};
 
 /// The newest conflicts and other unsettled edits that are examined again with each winner.
 const MAX_REEXAMINED_COUNT: usize = 16;
@@ -29,6 +32,7 @@ pub(super) struct Examiner<'a> {
     pub reader: &'a dyn StoreReader,
     pub roles: &'a RoleTable,
     pub author: PeerId,
+    pub unix_ms: u64,
     pub has_imports: bool,
     pub key: VideoKey,
     pub fetched: &'a FetchedHistory,
@@ -43,6 +47,13 @@ pub(super) struct Examination {
     pub examined_rank: Option<Rank>,
     /// The own edits that became, or ceased to be, the winner.
     pub visibility_changes: Vec<EditId>,
+    /// The winner that was examined before.
+    pub previous_id: Option<EditId>,
+    pub merge_writes: Vec<Write>,
+    /// The own edits that outrank the winner, and lack an endorsement.
+    pub pending_attempts: Vec<VerifiedEdit>,
+    /// The time after which a state changes even if nothing else does.
+    pub repeat_delay: Option<Duration>,
     pub plan: Option<Plan>,
 }
 
@@ -54,7 +65,7 @@ pub(super) enum ExaminationError {
         child: Box<Node>,
         min_rank: Box<Rank>,
     },
-    /// The text of this parent of an own edit is needed.
+    /// This parent of an own edit, or this edit that accepted one, is needed.
     MissingBase(EditId),
     Store(StoreError),
 }
@@ -97,12 +108,32 @@ impl Examiner<'_> {
         let mut examination = Examination::default();
         for (index, own) in edits.iter().enumerate() {
             let state = match (own.check_admission(self.roles), &mut transition) {
+                // A rollback that revoked only the reapplication can restore the edit itself.
+                (Some(State::Revoked), Some(transition))
+                    if self.roles.check_edit(&own.edit).is_valid_if_stored() =>
+                {
+                    let rank = own.entry.rank;
+                    match transition
+                        .ancestry
+                        .find_ancestor(&rank, |node| node.rank == rank)
+                    {
+                        Descent::Found(_) => State::Applied {
+                            witness: rank,
+                            is_concurrent: false,
+                        },
+                        _ => State::Revoked,
+                    }
+                }
                 (Some(state), _) => state,
                 (None, Some(transition)) => {
                     self.resolve_state(own, &edits[index + 1..], transition)?
                 }
                 (None, None) => State::Waiting,
             };
+            let state = self.track_pending_attempt(own, state, winner.as_ref(), &mut examination);
+            let merge_writes = (transition.as_mut()).map_or_else(Vec::new, |transition| {
+                std::mem::take(&mut transition.rebase.merge_writes)
+            });
             let entry = Entry {
                 state,
                 ..own.entry.clone()
@@ -113,8 +144,9 @@ impl Examiner<'_> {
                 None if entry.state == State::Revoked => {
                     winner.as_ref().map(VerifiedEdit::rank) > Some(&entry.rank)
                 }
-                None => matches!(entry.state, State::Waiting | State::Conflict(_)),
+                None => !entry.state.is_settled() || !merge_writes.is_empty(),
             };
+            examination.merge_writes.extend(merge_writes);
             if needs_write {
                 let stored_state = own.stored_entry.as_ref().map(|entry| entry.state.clone());
                 examination.updates.push((entry, stored_state));
@@ -130,12 +162,45 @@ impl Examiner<'_> {
             || transition.winner.rank().edit_number > MAX_UNRECORDED_DEPTH as u64;
         if needs_record && examined_rank != Some(*transition.winner.rank()) {
             examination.examined_rank = Some(*transition.winner.rank());
+            examination.previous_id = examined_rank.map(|rank| rank.id);
             let versions = previous.iter().chain(&winner);
             let own_versions = versions.filter(|edit| edit.author() == self.author);
             examination.visibility_changes = own_versions.map(VerifiedEdit::id).collect();
         }
         examination.plan = transition.rebase.into_plan();
         Ok(examination)
+    }
+
+    /// Returns `state`, unless `own` waits for an endorsement that nothing requests any more.
+    fn track_pending_attempt(
+        &self,
+        own: &OwnEdit,
+        state: State,
+        winner: Option<&VerifiedEdit>,
+        examination: &mut Examination,
+    ) -> State {
+        let attempt = own.get_last_attempt();
+        if state != State::Waiting
+            || own.get_accepting_id().is_some()
+            || self.roles.check_edit(attempt) != Validity::Pending
+            || Some(attempt.rank()) <= winner.map(VerifiedEdit::rank)
+        {
+            return state;
+        } else if own.entry.state == State::Conflict(ConflictCause::Attack) {
+            return own.entry.state.clone();
+        }
+        // Moderators decide on each change only once, so no review follows the last request.
+        if let Some(decision) = &own.decision {
+            let since_ms = decision.timestamp_ms.max(attempt.rank().timestamp_ms);
+            let delay =
+                RETRY_PERIOD.saturating_sub(Duration::from_millis(self.unix_ms.abs_diff(since_ms)));
+            if delay.is_zero() {
+                return State::Conflict(ConflictCause::Unauthorized);
+            }
+            examination.repeat_delay = Some(delay);
+        }
+        examination.pending_attempts.push(attempt.clone());
+        state
     }
 
     fn create_transition<'a>(
@@ -184,6 +249,12 @@ impl Examiner<'_> {
             entries.extend(
                 (Entry::list(self.reader, self.key, true)?.into_iter()).filter(is_affected),
             );
+        }
+        for (id, record) in MergeRecord::list(self.reader, self.key)? {
+            if record.has_revoked_successor(self.reader, self.roles) {
+                let entry = Entry::read(self.reader, self.key, &id)?;
+                entries.extend(entry.filter(|entry| matches!(entry.state, State::Applied { witness, .. } if witness != entry.rank)));
+            }
         }
         // Of two copies of an entry, the unsettled one counts, as in `Entry::read`.
         let mut entries: BTreeMap<_, _> = (entries.into_iter().rev())
@@ -242,12 +313,8 @@ impl Examiner<'_> {
         later_edits: &[OwnEdit],
         transition: &mut Transition<'_>,
     ) -> Result<State, ExaminationError> {
-        let Entry {
-            rank,
-            state,
-            reapplications,
-            ..
-        } = &own.entry;
+        let Entry { rank, state, .. } = &own.entry;
+        let reapplications = own.get_complete_reapplications();
         let is_unsignable = matches!(
             state,
             State::Conflict(ConflictCause::Contention | ConflictCause::Unauthorized)
@@ -259,7 +326,8 @@ impl Examiner<'_> {
             witness,
             is_concurrent: false,
         };
-        let previous = (transition.previous).filter(|_| matches!(state, State::Applied { .. }));
+        let previous = (transition.previous)
+            .filter(|_| matches!(state, State::Applied { .. }) && !own.is_merge_outdated);
         // A reapplication can reverse the part of a change that the readers have left.
         let was_changed = || {
             previous.is_some_and(|previous| match own.is_text_change() {
@@ -268,11 +336,16 @@ impl Examiner<'_> {
             })
         };
         let witness = match *state {
+            _ if own.is_merge_outdated => None,
             State::Applied {
                 witness,
                 is_concurrent,
-            } => Some(witness)
-                .filter(|_| !(is_concurrent && transition.has_reapplication) || was_changed()),
+            } => {
+                // The text that the edit changed can itself descend from a lower witness.
+                let is_doubtful =
+                    is_concurrent && (transition.has_reapplication || witness < *rank);
+                (!is_doubtful || was_changed()).then_some(witness)
+            }
             _ => None,
         };
         if witness.is_some() && witness <= transition.common_ancestor {
@@ -289,6 +362,12 @@ impl Examiner<'_> {
             return Ok(match Some(node.rank) == witness {
                 true => state.clone(),
                 false if node.rank == *rank => make_applied(node.rank),
+                false
+                    if !reapplications.contains(&node.rank.id)
+                        && !self.has_accepted_change(own, &node, transition) =>
+                {
+                    State::Conflict(ConflictCause::Unauthorized)
+                }
                 false => self.resolve_reapplied_state(own, node.rank, later_edits, transition)?,
             });
         }
@@ -300,20 +379,25 @@ impl Examiner<'_> {
         }
         let attempt = own.get_last_attempt();
         if let (Some(id), Descent::NotFound) = (accepting_id, descent) {
-            return Ok(self.resolve_lost_acceptance(own, id, transition.winner));
+            return self.resolve_lost_acceptance(own, id, transition.winner);
         } else if attempt.rank() > transition.winner.rank()
             && self.roles.check_edit(attempt) >= Validity::Pending
         {
             transition.rebase.postpone_plan();
             return Ok(State::Waiting);
         }
+        let is_untracked = own.stored_entry.is_none();
         let error = match (own.edit.parent().filter(|_| own.parent.is_none()), descent) {
             (Some(id), _) => ExaminationError::MissingBase(id),
-            // The text decides the usual case after an absence, which then needs no request.
-            (None, Descent::Unknown(_)) if own.is_included_in(transition.winner) => {
+            // The text decides the usual case after an absence, which then needs no request. An
+            // imported correction gets an entry only if it lost, which takes the history to know.
+            (None, Descent::Unknown(_))
+                if !(is_untracked && own.parent.is_some() && !self.fetched.is_exhausted)
+                    && own.is_redundant_in(transition.winner) =>
+            {
                 return Ok(State::Applied {
                     witness: *transition.winner.rank(),
-                    is_concurrent: true,
+                    is_concurrent: !is_untracked || own.parent.is_some(),
                 });
             }
             (None, Descent::Unknown(child)) => ExaminationError::MissingAncestors {
@@ -324,9 +408,10 @@ impl Examiner<'_> {
         };
         if !self.fetched.is_exhausted {
             Err(error)
-        } else if previous
-            .is_some_and(|previous| own.is_remainder_included(previous, transition.winner))
-        {
+        } else if previous.is_some_and(|previous| {
+            own.is_remainder_included(previous, transition.winner)
+                && !has_replaced_text(own, previous, transition.winner)
+        }) {
             Ok(make_applied(*transition.winner.rank()))
         } else {
             Ok(State::Conflict(ConflictCause::MissingHistory))
@@ -355,14 +440,16 @@ impl Examiner<'_> {
             if own.is_included_in(transition.winner) {
                 continue;
             }
-            let read_edit = |id: EditId| self.reader.get_edit(&id).ok()?;
-            let Some(version) = read_edit(node.rank.id) else {
+            let read_body = |id: EditId| transition.ancestry.read_body(&id);
+            let Some(body) = read_body(node.rank.id) else {
                 return Ok(State::Conflict(ConflictCause::MissingHistory));
             };
             // Whatever its parent already lacked, the reapplication has not removed.
-            let is_intact = own.is_included_in(&version)
-                || (node.parent.and_then(read_edit))
-                    .is_some_and(|parent| own.is_remainder_included(&parent, &version));
+            let is_intact = own.compare_text(&body, is_change_included)
+                || (node.parent.and_then(read_body)).is_some_and(|parent| {
+                    !own.compare_text(&parent, is_change_included)
+                        && own.has_remainder(&parent, &body)
+                });
             if !is_intact {
                 return self.rebase_edit(own, None, later_edits, &lost_ids, transition);
             }
@@ -383,22 +470,28 @@ impl Examiner<'_> {
         transition: &mut Transition<'_>,
     ) -> Result<State, ExaminationError> {
         let Transition {
+            winner,
             ancestry,
             rebase,
             reverts,
             ..
         } = transition;
         rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
-            let fork_rank = (ancestry.find_common_ancestor(own.entry.rank)).or_else(|| {
-                // The fork is below the stored ancestors, or in a gap of the winner's history.
-                let oldest = self.iter_ancestors(own).last()?;
-                oldest.parent().map(|_| *oldest.rank())
-            });
+            let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
+            if fork_rank.is_none() {
+                // The fork is below the higher of the gaps in the two histories.
+                let gaps = [own.edit.id(), winner.id()].map(|id| ancestry.find_gap(&id));
+                let child = gaps.into_iter().flatten().max_by_key(|node| node.rank);
+                if let Some(child) = child.filter(|child| self.fetched.can_fetch_parent(child)) {
+                    let (child, min_rank) = (Box::new(child), Box::new(child.rank));
+                    return Err(ExaminationError::MissingAncestors { child, min_rank });
+                }
+            }
             let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
             let mut versions = ancestry.list_ancestors(fork_rank);
             versions.retain(|node| {
                 node.original.is_none_or(|id| !known_ids.contains(&id))
-                    && !own.entry.reapplications.contains(&node.rank.id)
+                    && !own.get_complete_reapplications().contains(&node.rank.id)
             });
             match reverts.find_overlaps(ancestry, &versions, current, merged) {
                 Ok(fields) => Ok((!fields.is_empty()).then_some(ConflictCause::Overlap(fields))),
@@ -464,23 +557,57 @@ impl Examiner<'_> {
         own: &OwnEdit,
         accepting_id: EditId,
         winner: &VerifiedEdit,
-    ) -> State {
-        let accepting_edit = self.reader.get_edit(&accepting_id).ok().flatten();
-        if winner.id() == accepting_id || own.is_included_in(winner) {
-            State::Applied {
+    ) -> Result<State, ExaminationError> {
+        let accepting_edit = (self.reader.get_edit(&accepting_id).ok().flatten())
+            .or_else(|| self.fetched.bases.get(&accepting_id).cloned());
+        if winner.id() == accepting_id || own.is_redundant_in(winner) {
+            return Ok(State::Applied {
                 witness: *winner.rank(),
                 is_concurrent: winner.id() != accepting_id,
-            }
-        } else if accepting_edit
-            .is_some_and(|edit| self.roles.check_edit(&edit) == Validity::Revoked)
-        {
-            State::Revoked
-        } else if own.get_last_attempt().parent() == Some(winner.id()) {
-            State::Waiting
-        } else {
-            State::Conflict(ConflictCause::Unauthorized)
+            });
         }
+        let conflict = State::Conflict(ConflictCause::Unauthorized);
+        let moderator = own.decision.as_ref().map(|decision| decision.moderator);
+        Ok(match accepting_edit {
+            // If the winner already had the change, the decision names that edit of another author.
+            Some(edit) if self.roles.check_edit(&edit) == Validity::Revoked => {
+                match edit.is_fix()
+                    && Some(edit.author()) == moderator
+                    && check_own_headers(self.roles, &edit) == Validity::Revoked
+                {
+                    true => State::Revoked,
+                    false => conflict,
+                }
+            }
+            _ if own.get_last_attempt().parent() != Some(winner.id()) => conflict,
+            Some(edit) if edit.rank() > winner.rank() => State::Waiting,
+            None if !self.fetched.is_exhausted => {
+                return Err(ExaminationError::MissingBase(accepting_id));
+            }
+            _ => conflict,
+        })
     }
+
+    /// Returns whether the accepting edit `node` has the change of `own`. A decision on the last
+    /// edit of a shared reapplication may have been about that edit alone.
+    fn has_accepted_change(&self, own: &OwnEdit, node: &Node, transition: &Transition<'_>) -> bool {
+        let Some(decision) = own.decision.as_ref().filter(|_| !own.is_merge_outdated) else {
+            return false;
+        };
+        decision.edit == own.edit.id()
+            || match [decision.edit, node.rank.id].map(|id| transition.ancestry.read_body(&id)) {
+                [Some(decided), Some(accepted)] => own.has_remainder(&decided, &accepted),
+                _ => own.is_included_in(transition.winner),
+            }
+    }
+}
+
+/// Returns whether `winner` has text that `own` replaced, and that `previous` had not restored.
+fn has_replaced_text(own: &OwnEdit, previous: &VerifiedEdit, winner: &VerifiedEdit) -> bool {
+    own.get_base().is_none_or(|base| {
+        let remaining = remove_undone_changes(&base, &own.edit.body, &previous.body);
+        remove_undone_changes(&base, &remaining, &winner.body) != remaining
+    })
 }
 
 fn is_retry_age(previous_age: u64, age: u64) -> bool {

@@ -9,7 +9,8 @@ use rand::RngExt;
 use super::ancestry::{FetchedHistory, Node};
 use super::examination::{Examination, ExaminationError, Examiner};
 use super::rebase::Plan;
-use super::table::{State, make_examined_rank_write};
+use super::schedule::{Scan, ScanPage};
+use super::table::{EditFilter, State, make_examined_rank_write};
 use super::{Authoring, AuthoringTimer};
 use crate::Context;
 use crate::errors::ConflictCause;
@@ -42,16 +43,18 @@ impl Authoring {
         if !context.catalog.is_accepting_writes() {
             return context.advance_timer(timer, RETRY_INTERVAL);
         }
+        let roles = context.roles.clone();
         let batch = self.schedule.take_batch(context.now);
         if !batch.is_empty() {
             self.is_job_running = true;
             context.metrics.add("examinations", "started", batch.len());
-            let (roles, author) = (context.roles.clone(), context.peer_id());
+            let (author, unix_ms) = (context.peer_id(), context.unix_ms);
             let examine_video = move |(key, fetched): (VideoKey, Arc<FetchedHistory>)| {
                 let examiner = Examiner {
                     reader: &*reader,
                     roles: &roles,
                     author,
+                    unix_ms,
                     has_imports,
                     key,
                     fetched: &fetched,
@@ -71,21 +74,34 @@ impl Authoring {
         } else if let Some(scan) = self.schedule.take_scan() {
             self.is_job_running = true;
             context.spawn_job(
-                move || (scan.read_page(&*reader, has_imports), scan),
+                move || (scan.read_page(&*reader, &roles, has_imports), scan),
                 move |this: &mut Self, context, (page, scan)| {
                     let delay = page.as_ref().map_or(RETRY_INTERVAL, |_| Duration::ZERO);
-                    let (keys, next_scan) = page.unwrap_or((Vec::new(), Some(scan)));
                     this.is_job_running = false;
-                    keys.into_iter()
-                        .for_each(|key| this.schedule.enqueue_video(key));
-                    next_scan
-                        .into_iter()
-                        .for_each(|scan| this.schedule.add_scan(scan));
+                    match page {
+                        Ok(page) => this.handle_scan_page(context, &scan, page),
+                        Err(_) => this.schedule.add_scan(scan),
+                    }
                     context.advance_timer(timer, delay);
                 },
             );
         } else if let Some(deadline) = self.schedule.get_next_deadline() {
             context.advance_timer(timer, deadline - context.now);
+        }
+    }
+
+    fn handle_scan_page(&mut self, context: &mut Context, scan: &Scan, page: ScanPage) {
+        for key in page.keys {
+            self.schedule.enqueue_video(key);
+        }
+        for (id, writes) in page.index_writes {
+            self.update_indexes(context, id, writes);
+        }
+        if let Some(next_scan) = page.next_scan {
+            self.schedule.add_scan(next_scan);
+        }
+        if matches!(scan, Scan::Index(EditFilter::All, _)) {
+            self.is_full_scan_running = self.schedule.has_index_scan(EditFilter::All);
         }
     }
 
@@ -109,12 +125,28 @@ impl Authoring {
                     context.write(make_examined_rank_write(key, examination.examined_rank));
                 }
 
+                for write in examination.merge_writes {
+                    context.write(write);
+                }
+                if let Some((previous_id, rank)) =
+                    examination.previous_id.zip(examination.examined_rank)
+                {
+                    self.log_winner_change(context, key, previous_id, rank.id);
+                }
+                for edit in examination.pending_attempts {
+                    context.push_event(PeerEvent::AdmissionNeeded(edit));
+                }
                 for id in examination.visibility_changes {
                     self.report_status_change(context, id);
                 }
                 match (examination.plan).map_or(Ok(()), |plan| self.try_reapply(context, key, plan))
                 {
-                    Ok(()) => self.schedule.remove_deferral(key),
+                    Ok(()) => {
+                        self.schedule.remove_deferral(key);
+                        if let Some(delay) = examination.repeat_delay {
+                            self.defer_examination(context, key, delay);
+                        }
+                    }
                     Err(delay) => self.defer_examination(context, key, delay),
                 }
             }
@@ -257,6 +289,9 @@ impl Authoring {
             });
         }
         if let Ok(edit) = result {
+            for write in plan.merge_writes {
+                context.write(write);
+            }
             context.metrics.add("reapplications", "signed", 1);
             context.push_event(PeerEvent::OwnEditSigned(edit.clone()));
         }

@@ -7,9 +7,11 @@
 mod ancestry;
 mod examination;
 mod execution;
+mod notification;
 mod outcome;
 mod own_edit;
 mod rebase;
+mod resolution;
 mod reverts;
 mod schedule;
 mod submit;
@@ -29,7 +31,9 @@ use crate::message::Violation;
 use crate::runtime::{AuthoringTimer, Component, Timer};
 use crate::store::StoreError;
 use crate::{Context, Event};
+use notification::{WinnerLog, compute_revocation_digest};
 pub use outcome::{Outcome, OutcomeReader, OutcomeReport, OwnEditPage};
+pub use resolution::Resolution;
 use schedule::{Scan, Schedule};
 pub use submit::{Change, EditRequest};
 pub use table::EditFilter;
@@ -50,6 +54,11 @@ pub(crate) struct Authoring {
     imported_id: Option<EditId>,
     schedule: Schedule,
     is_job_running: bool,
+    winner_log: WinnerLog,
+    revocation_digest: Option<blake3::Hash>,
+    /// Whether the revocations have changed since the last scan of all entries began.
+    is_full_scan_due: bool,
+    is_full_scan_running: bool,
 }
 
 impl Authoring {
@@ -63,6 +72,7 @@ impl Authoring {
             roles: context.roles.clone(),
             author: context.peer_id(),
             unexamined_keys: self.schedule.list_videos(),
+            are_indexes_stale: self.is_full_scan_due || self.is_full_scan_running,
         }
     }
 
@@ -129,9 +139,16 @@ impl Component for Authoring {
     }
 
     fn handle_timer(&mut self, context: &mut Context, timer: AuthoringTimer) {
-        if timer == AuthoringTimer::ScanIndexes {
-            for filter in [EditFilter::Waiting, EditFilter::Revoked] {
-                (self.schedule).add_scan(Scan::Index(filter, Vec::new()));
+        match timer {
+            AuthoringTimer::Examine => self.compare_logged_winners(context),
+            AuthoringTimer::ScanIndexes if std::mem::take(&mut self.is_full_scan_due) => {
+                self.is_full_scan_running = true;
+                (self.schedule).add_scan(Scan::Index(EditFilter::All, Vec::new()));
+            }
+            AuthoringTimer::ScanIndexes => {
+                for filter in [EditFilter::Waiting, EditFilter::Revoked] {
+                    (self.schedule).add_scan(Scan::Index(filter, Vec::new()));
+                }
             }
         }
         self.start_authoring_job(context);
@@ -158,6 +175,9 @@ impl Authoring {
 
     fn apply_roles_to_authoring(&mut self, context: &mut Context) {
         if self.checkpoint.is_some() {
+            let digest = compute_revocation_digest(&context.roles);
+            self.is_full_scan_due |=
+                std::mem::replace(&mut self.revocation_digest, digest) != digest;
             context.advance_timer(
                 Timer::Authoring(AuthoringTimer::ScanIndexes),
                 INDEX_SCAN_DELAY,

@@ -58,6 +58,20 @@ pub struct OutcomeReader {
     pub(super) roles: Arc<RoleTable>,
     pub(super) author: PeerId,
     pub(super) unexamined_keys: BTreeSet<VideoKey>,
+    /// Whether the indexes may still lack the effect of a revocation.
+    pub(super) are_indexes_stale: bool,
+}
+
+impl EditFilter {
+    fn get_outcome(self) -> Option<Outcome> {
+        match self {
+            Self::All => None,
+            Self::Waiting => Some(Outcome::Waiting),
+            Self::Conflict => Some(Outcome::Conflict),
+            Self::Revoked => Some(Outcome::Revoked),
+            Self::Rejected => Some(Outcome::Rejected),
+        }
+    }
 }
 
 impl OutcomeReader {
@@ -81,8 +95,9 @@ impl OutcomeReader {
             Entry::read(reader, key, &id)?,
         )?;
         let reapplied_as = own.entry.reapplications.last().copied();
-        let state = (own.check_admission(&self.roles)).unwrap_or_else(|| own.entry.state.clone());
-        let is_included = winner.is_some_and(|winner| own.is_included_in(winner));
+        let state = own.get_state(&self.roles);
+        let is_included = winner.is_some_and(|winner| own.is_present_in(winner));
+        let winner_rank = winner.map(|winner| *winner.rank());
         let mut conflict = None;
         let outcome = match state {
             State::Revoked => Outcome::Revoked,
@@ -94,7 +109,10 @@ impl OutcomeReader {
                 Outcome::Conflict
             }
             State::Closed => Outcome::Changed,
-            State::Applied { .. } if winner.map(|winner| *winner.rank()) <= examined_rank => {
+            // The witness can be staged while the caller still reads an older, durable winner.
+            State::Applied { witness, .. }
+                if (Some(witness)..=examined_rank).contains(&winner_rank) =>
+            {
                 Outcome::Changed
             }
             State::Waiting
@@ -123,12 +141,7 @@ impl OutcomeReader {
         let (reader, mut items) = (&*self.reader, Vec::new());
         for &key in &self.unexamined_keys {
             let winner = reader.get_winner(key)?;
-            for entry in [
-                Entry::list(reader, key, false)?,
-                Entry::list(reader, key, true)?,
-            ]
-            .concat()
-            {
+            for entry in Entry::list_all(reader, key)? {
                 if matches!(entry.state, State::Applied { .. })
                     && let Some(edit) = reader.get_edit(&entry.rank.id)?
                     && let Some(report) = self.get_outcome(&edit, winner.as_ref())?
@@ -149,31 +162,67 @@ impl OutcomeReader {
         cursor: &[u8],
         limit: usize,
     ) -> Result<OwnEditPage, StoreError> {
-        let mut items = list_index(&*self.reader, filter, cursor, limit.saturating_add(1))?;
-        let mut unexamined_ids = BTreeSet::new();
-        if filter == EditFilter::Waiting {
-            let unexamined_items = self.list_unexamined_items()?;
-            unexamined_ids.extend(unexamined_items.iter().map(|item| item.id));
-            items.extend((unexamined_items.into_iter()).filter(|item| *item.cursor > *cursor));
+        let index = if self.are_indexes_stale {
+            EditFilter::All
+        } else {
+            filter
+        };
+        let unexamined_items = match filter {
+            EditFilter::Waiting => self.list_unexamined_items()?,
+            _ => Vec::new(),
+        };
+        let unexamined_ids = BTreeSet::from_iter(unexamined_items.iter().map(|item| item.id));
+        let (mut edits, mut cursor) = (Vec::new(), cursor.to_vec());
+        loop {
+            let page_length = limit.saturating_add(1);
+            let mut items = list_index(&*self.reader, index, &cursor, page_length)?;
+            items.extend(
+                (unexamined_items.iter())
+                    .filter(|item| item.cursor > cursor)
+                    .cloned(),
+            );
             items.sort_by(|left, right| left.cursor.cmp(&right.cursor));
             items.dedup_by_key(|item| item.id);
+            items.truncate(page_length);
+            if items.is_empty() {
+                return Ok(OwnEditPage {
+                    edits,
+                    next_cursor: None,
+                });
+            }
+            for item in items {
+                let edit =
+                    self.read_matching_edit(&item, filter, unexamined_ids.contains(&item.id));
+                if edit.is_some() && edits.len() == limit {
+                    return Ok(OwnEditPage {
+                        edits,
+                        next_cursor: Some(cursor),
+                    });
+                }
+                edits.extend(edit);
+                cursor = item.cursor;
+            }
         }
-        let has_more = items.len() > limit;
-        items.truncate(limit);
-        // A crash can leave an item in the index of its previous state.
-        let is_current = |item: &&IndexItem| {
-            let entry = Entry::read(&*self.reader, item.key, &item.id)
-                .ok()
-                .flatten();
-            filter == EditFilter::All
-                || unexamined_ids.contains(&item.id)
-                || entry.is_some_and(|entry| entry.state.get_filter() == Some(filter))
-        };
-        let edits = (items.iter().filter(is_current))
-            .filter_map(|item| self.reader.get_edit(&item.id).ok()?);
-        Ok(OwnEditPage {
-            edits: edits.collect(),
-            next_cursor: items.pop().filter(|_| has_more).map(|item| item.cursor),
-        })
+    }
+
+    /// Returns the edit of `item` if it has the outcome of `filter`. An index can list others too.
+    fn read_matching_edit(
+        &self,
+        item: &IndexItem,
+        filter: EditFilter,
+        is_unexamined: bool,
+    ) -> Option<VerifiedEdit> {
+        let reader = &*self.reader;
+        if filter == EditFilter::All || is_unexamined {
+            return reader.get_edit(&item.id).ok()?;
+        }
+        let entry = Entry::read(reader, item.key, &item.id).ok()??;
+        let own = OwnEdit::load_entry(reader, &self.roles, entry).ok()??;
+        if own.get_state(&self.roles).get_filter() != Some(filter) {
+            return None;
+        }
+        let winner = reader.get_winner(item.key).ok().flatten();
+        let report = self.get_outcome(&own.edit, winner.as_ref()).ok()??;
+        (Some(report.outcome) == filter.get_outcome()).then_some(own.edit)
     }
 }

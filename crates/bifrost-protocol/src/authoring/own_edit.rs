@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 
 use bifrost_record::{
-    Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_change_included, merge_bodies,
+    Body, EditHeaders, EditId, RoleTable, Validity, VerifiedEdit, is_change_included,
+    is_change_redundant, merge_bodies,
 };
 
-use super::table::{Entry, State};
+use super::table::{Entry, MergeRecord, State};
 use crate::decisions::read_review_decision;
 use crate::message::moderation::ReviewDecision;
-use crate::store::{StoreError, StoreReader};
+use crate::store::{StoreError, StoreReader, Write};
 
 pub(super) struct OwnEdit {
     pub edit: VerifiedEdit,
@@ -20,9 +21,41 @@ pub(super) struct OwnEdit {
     pub entry: Entry,
     /// `None` for an imported edit that has never lost.
     pub stored_entry: Option<Entry>,
+    pub merge_record: MergeRecord,
+    /// Whether the last merge left out a part for a successor that has since been revoked.
+    pub is_merge_outdated: bool,
+}
+
+/// Returns the validity of `edit` without the headers that it carries.
+pub(super) fn check_own_headers(roles: &RoleTable, edit: &VerifiedEdit) -> Validity {
+    roles.check_headers(EditHeaders {
+        carried: &[],
+        ..edit.get_headers()
+    })
+}
+
+impl MergeRecord {
+    pub fn has_revoked_successor(&self, reader: &dyn StoreReader, roles: &RoleTable) -> bool {
+        (self
+            .undoing_ids
+            .iter()
+            .filter_map(|id| reader.get_edit(id).ok()?))
+        .any(|edit| check_own_headers(roles, &edit) == Validity::Revoked)
+    }
 }
 
 impl OwnEdit {
+    /// Returns `None` if the edit of `entry` cannot be read.
+    pub fn load_entry(
+        reader: &dyn StoreReader,
+        roles: &RoleTable,
+        entry: Entry,
+    ) -> Result<Option<Self>, StoreError> {
+        let edit = reader.get_edit(&entry.rank.id).ok().flatten();
+        edit.map(|edit| Self::load(reader, roles, edit, Some(entry)))
+            .transpose()
+    }
+
     pub fn load(
         reader: &dyn StoreReader,
         roles: &RoleTable,
@@ -42,7 +75,11 @@ impl OwnEdit {
                 decision = read_review_decision(reader, roles, &original_id)?;
             }
         }
+        let merge_record = MergeRecord::read(reader, edit.key(), &edit.id())?;
         Ok(Self {
+            is_merge_outdated: entry.state != State::Closed
+                && merge_record.has_revoked_successor(reader, roles),
+            merge_record,
             parent: edit.parent().and_then(read_edit),
             edit,
             last_reapplication,
@@ -54,6 +91,32 @@ impl OwnEdit {
 
     pub fn get_last_attempt(&self) -> &VerifiedEdit {
         self.last_reapplication.as_ref().unwrap_or(&self.edit)
+    }
+
+    /// Returns the reapplications that have all of the change that no valid successor undid.
+    pub fn get_complete_reapplications(&self) -> &[EditId] {
+        (self
+            .entry
+            .reapplications
+            .get(self.merge_record.incomplete_count..))
+        .filter(|_| !self.is_merge_outdated)
+        .unwrap_or_default()
+    }
+
+    /// Returns the write that records a merge which left out what `undoing_ids` undid.
+    pub fn make_merge_write(&self, mut undoing_ids: Vec<EditId>) -> Option<Write> {
+        if !self.is_merge_outdated {
+            undoing_ids.extend(&self.merge_record.undoing_ids);
+        }
+        undoing_ids.sort_unstable();
+        undoing_ids.dedup();
+        let record = MergeRecord {
+            undoing_ids,
+            incomplete_count: self.entry.reapplications.len()
+                - self.get_complete_reapplications().len(),
+            ..self.merge_record.clone()
+        };
+        (record != self.merge_record).then(|| record.to_write(self.entry.key, &self.edit.id()))
     }
 
     /// Returns the other author's edit in which a moderator has accepted the change.
@@ -78,11 +141,29 @@ impl OwnEdit {
     }
 
     pub fn is_included_in(&self, version: &VerifiedEdit) -> bool {
-        let is_text_included = match self.get_base() {
-            Some(base) => is_change_included(&base, &self.edit.body, &version.body),
-            None => self.edit.body.has_equal_text(&version.body),
-        };
-        is_text_included && !self.is_protection_missing(version)
+        self.compare_text(&version.body, is_change_included) && !self.is_protection_missing(version)
+    }
+
+    /// Like [`Self::is_included_in`], for a `version` whose authors may not have seen the edit.
+    pub fn is_redundant_in(&self, version: &VerifiedEdit) -> bool {
+        self.compare_text(&version.body, is_change_redundant)
+            && !self.is_protection_missing(version)
+    }
+
+    /// Returns whether the outcome counts the change as being in `winner`.
+    pub fn is_present_in(&self, winner: &VerifiedEdit) -> bool {
+        match self.stored_entry.as_ref().map(|entry| &entry.state) {
+            None | Some(State::Applied { .. }) => self.is_included_in(winner),
+            Some(_) => self.is_redundant_in(winner),
+        }
+    }
+
+    /// Passes the change and `body` to `has_change`. Without the parent, only equal text has it.
+    pub fn compare_text(&self, body: &Body, has_change: fn(&Body, &Body, &Body) -> bool) -> bool {
+        match self.get_base() {
+            Some(base) => has_change(&base, &self.edit.body, body),
+            None => self.edit.body.has_equal_text(body),
+        }
     }
 
     /// Returns whether `previous` has replaced a part of the change, and `version` has the rest.
@@ -111,6 +192,11 @@ impl OwnEdit {
         !self.edit.body.deleted && self.get_base().is_some_and(|base| !base.deleted)
     }
 
+    pub fn get_state(&self, roles: &RoleTable) -> State {
+        self.check_admission(roles)
+            .unwrap_or_else(|| self.entry.state.clone())
+    }
+
     /// Returns the state that revocations and reviews impose, whatever the winner is.
     pub fn check_admission(&self, roles: &RoleTable) -> Option<State> {
         let attempt = self.get_last_attempt();
@@ -123,14 +209,11 @@ impl OwnEdit {
     }
 
     fn is_revoked(&self, roles: &RoleTable) -> bool {
-        // A reapplication that is revoked only with its parent can be repeated on another one.
-        let is_reapplication_revoked = self.last_reapplication.as_ref().is_some_and(|edit| {
-            let headers = EditHeaders {
-                carried: &[],
-                ..edit.get_headers()
-            };
-            roles.check_headers(headers) == Validity::Revoked
-        });
-        is_reapplication_revoked || roles.check_edit(&self.edit) <= Validity::Unauthorized
+        let is_ancestor = matches!(self.entry.state, State::Applied { witness, .. } if witness == self.entry.rank);
+        let reapplication = self.last_reapplication.iter().filter(|_| !is_ancestor);
+        // An edit that is revoked only with its parent, or with a fix that it cites, can be repeated.
+        (reapplication.chain([&self.edit]))
+            .any(|edit| check_own_headers(roles, edit) == Validity::Revoked)
+            || roles.check_edit(&self.edit) == Validity::Unauthorized
     }
 }

@@ -4,21 +4,21 @@ use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use bifrost_record::{
-    Body, EditId, EditKind, RoleTable, Target, VerifiedEdit, is_change_included, merge_bodies,
-    remove_undone_changes,
+    Body, EditId, EditKind, Field, RoleTable, Target, VerifiedEdit, is_change_redundant,
+    merge_bodies, remove_undone_changes,
 };
 
 use super::examination::ExaminationError;
-use super::own_edit::OwnEdit;
+use super::own_edit::{OwnEdit, check_own_headers};
 use super::table::State;
 use crate::errors::ConflictCause;
-use crate::store::StoreReader;
+use crate::store::{StoreReader, Write};
 
 /// Limit on the reapplications of one edit.
 const MAX_REAPPLICATION_COUNT: usize = 10;
 /// The most recently stored versions that are searched for successors of an edit that lost.
 const RECENT_VERSION_COUNT: usize = 64;
-/// Limit on the later own edits of the same parent that can override parts of an edit.
+/// Limit on the later own edits of the same parent that are tested for an overlap.
 const MAX_SIBLING_COUNT: usize = 8;
 /// Limit on the branches of successors that can undo parts of an edit.
 const MAX_BRANCH_COUNT: usize = 8;
@@ -34,6 +34,8 @@ pub(super) struct Plan {
     pub body: Body,
     /// The greatest number of earlier reapplications of any of `ids`.
     pub attempt_count: usize,
+    /// The records of what `body` leaves out, which hold once it is signed.
+    pub merge_writes: Vec<Write>,
 }
 
 /// Takes the edits that lost in ascending rank, and collects a [`Plan`].
@@ -41,12 +43,14 @@ pub(super) struct Rebase<'a> {
     reader: &'a dyn StoreReader,
     roles: &'a RoleTable,
     winner: &'a VerifiedEdit,
-    /// The valid ones, in ascending rank.
+    /// Those whose own headers are valid, in ascending rank.
     recent_versions: OnceCell<Vec<VerifiedEdit>>,
     plan: Option<Plan>,
     /// The last edit of the chain of own edits that `plan` started.
     chain_end: Option<EditId>,
     is_postponed: bool,
+    /// The records of the merges that needed no reapplication.
+    pub merge_writes: Vec<Write>,
 }
 
 impl<'a> Rebase<'a> {
@@ -63,6 +67,7 @@ impl<'a> Rebase<'a> {
             plan: None,
             chain_end: None,
             is_postponed: false,
+            merge_writes: Vec::new(),
         }
     }
 
@@ -97,10 +102,13 @@ impl<'a> Rebase<'a> {
         if own.is_protection_missing(self.winner) {
             return Ok(State::Conflict(ConflictCause::Protection));
         }
-        let body = self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
+        let (body, undoing_ids) =
+            self.compute_remaining_change(own, &base, successor, later_edits, lost_ids);
         let current = (self.plan.as_ref()).map_or(&self.winner.body, |plan| &plan.body);
-        let is_included = is_change_included(&base, &body, current);
+        let is_included = is_change_redundant(&base, &body, current);
+        let merge_write = own.make_merge_write(undoing_ids);
         if is_included && self.plan.is_none() {
+            self.merge_writes.extend(merge_write);
             return Ok(State::Applied {
                 witness: *self.winner.rank(),
                 is_concurrent: !body.has_equal_text(&base),
@@ -112,10 +120,16 @@ impl<'a> Rebase<'a> {
             true => EditKind::ReappliedFix,
             false => EditKind::Ordinary,
         };
-        let needs_review =
-            self.winner.is_protected() || self.roles.is_blocked(Target::GuestAllowance);
+        let is_allowance_closed = self.roles.is_blocked(Target::GuestAllowance)
+            || self.roles.get_policy().guest_allowance.per_minute == 0
+                && !self.roles.is_member(&edit.author());
+        let needs_review = self.winner.is_protected() || is_allowance_closed;
         if !is_included && !merge.conflicts.is_empty() {
             return Ok(State::Conflict(ConflictCause::Overlap(merge.conflicts)));
+        } else if !is_included
+            && let Some(fields) = self.find_own_overlap(own, &base, &body, later_edits)
+        {
+            return Ok(State::Conflict(ConflictCause::Overlap(fields)));
         } else if edit.is_protected() && !self.winner.is_protected() {
             return Ok(State::Conflict(ConflictCause::Protection));
         } else if own.decision.is_some() && needs_review {
@@ -128,8 +142,14 @@ impl<'a> Rebase<'a> {
         } else if !is_included && let Some(cause) = check_reverts(current, &merge.body)? {
             return Ok(State::Conflict(cause));
         }
+        // A reapplication is reviewed under the id of its last edit. If moderators may already have
+        // another text under that id, they would never see the earlier changes.
+        let may_be_in_review =
+            own.decision.is_some() || self.roles.is_reviewable(own.get_last_attempt());
         match &mut self.plan {
+            Some(_) if is_chained && may_be_in_review => self.chain_end = None,
             Some(plan) if is_chained && plan.kind == kind => {
+                plan.merge_writes.extend(merge_write);
                 if !is_included {
                     plan.body = merge.body;
                 }
@@ -147,14 +167,14 @@ impl<'a> Rebase<'a> {
                     kind,
                     body: merge.body,
                     attempt_count,
+                    merge_writes: Vec::from_iter(merge_write),
                 });
             }
         }
         Ok(State::Waiting)
     }
 
-    /// Returns the text of `own` without the parts that a successor undid, or that its author
-    /// changed again on the same parent, as a guest does while the first edit is pending.
+    /// Returns the text of `own` without the parts that successors undid, and those successors.
     fn compute_remaining_change(
         &self,
         own: &OwnEdit,
@@ -162,7 +182,7 @@ impl<'a> Rebase<'a> {
         successor: Option<&VerifiedEdit>,
         later_edits: &[OwnEdit],
         lost_ids: &[EditId],
-    ) -> Body {
+    ) -> (Body, Vec<EditId>) {
         let (edit, versions) = (&own.edit, self.list_recent_versions());
         let mut descendant_ids: BTreeSet<_> = own.entry.reapplications.iter().copied().collect();
         descendant_ids.insert(edit.id());
@@ -177,40 +197,58 @@ impl<'a> Rebase<'a> {
                 && descendant_ids.insert(version.id())
         });
         // Each branch of successors can have undone another part.
-        let mut tips = Vec::from_iter(descendants.chain(successor));
+        let successors = Vec::from_iter(descendants.chain(successor));
+        let mut tips = successors.clone();
         let parent_ids = BTreeSet::from_iter(tips.iter().filter_map(|version| version.parent()));
         tips.retain(|version| !parent_ids.contains(&version.id()));
         tips.sort_by_key(|version| std::cmp::Reverse(*version.rank()));
-        let mut body = (tips.iter().take(MAX_BRANCH_COUNT)).fold(edit.body.clone(), |body, tip| {
+        let body = (tips.iter().take(MAX_BRANCH_COUNT)).fold(edit.body.clone(), |body, tip| {
             remove_undone_changes(base, &body, &tip.body)
         });
+        let is_undoing = |version: &&VerifiedEdit| {
+            body != edit.body && remove_undone_changes(base, &edit.body, &version.body) != edit.body
+        };
+        let undoing_ids = Vec::from_iter(
+            successors
+                .into_iter()
+                .filter(is_undoing)
+                .map(VerifiedEdit::id),
+        );
+        (body, undoing_ids)
+    }
+
+    /// Returns the fields in which the author of `own` has overridden the change from `base` to
+    /// `body` without building on it, as a guest does while its first edit is pending.
+    fn find_own_overlap(
+        &self,
+        own: &OwnEdit,
+        base: &Body,
+        body: &Body,
+        later_edits: &[OwnEdit],
+    ) -> Option<Vec<Field>> {
+        let edit = &own.edit;
         let admissible_edits = (later_edits.iter())
             .filter(|later| later.edit.parent() == edit.parent())
             .filter(|later| later.check_admission(self.roles).is_none());
-        let siblings =
-            (admissible_edits.map(|later| &later.edit).chain(versions)).filter(|other| {
+        let siblings = (admissible_edits.map(|later| &later.edit))
+            .chain(self.list_recent_versions())
+            .filter(|other| {
                 (other.author(), other.parent(), other.original())
                     == (edit.author(), edit.parent(), None)
                     && other.rank() > edit.rank()
-                    && other.rank().timestamp_ms >= edit.rank().timestamp_ms
             });
-        for sibling in siblings.take(MAX_SIBLING_COUNT) {
-            let both = merge_bodies(base, &sibling.body, &body);
-            if !both.conflicts.is_empty() {
-                body = Body {
-                    summary: body.summary,
-                    ..merge_bodies(&sibling.body, base, &both.body).body
-                };
-            }
-        }
-        body
+        let overlaps = (siblings.take(MAX_SIBLING_COUNT))
+            .map(|sibling| merge_bodies(base, &sibling.body, body).conflicts);
+        std::iter::once(own.merge_record.withdrawn_fields.clone())
+            .chain(overlaps)
+            .find(|fields| !fields.is_empty())
     }
 
     fn list_recent_versions(&self) -> &[VerifiedEdit] {
         self.recent_versions.get_or_init(|| {
             let versions = (self.reader).list_versions(self.winner.key(), RECENT_VERSION_COUNT);
             let mut versions = versions.unwrap_or_default();
-            versions.retain(|version| self.roles.check_edit(version).is_valid_if_stored());
+            versions.retain(|version| check_own_headers(self.roles, version).is_valid_if_stored());
             versions.sort_by_key(|version| *version.rank());
             versions
         })

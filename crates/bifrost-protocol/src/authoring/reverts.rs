@@ -117,7 +117,7 @@ fn list_overlapped_fields<'a>(
 }
 
 /// Returns a body that has only `field` of `body`.
-fn extract_field(body: &Body, field: Field) -> Body {
+pub(super) fn extract_field(body: &Body, field: Field) -> Body {
     let mut result = Body::default();
     match field {
         Field::Title => result.title.clone_from(&body.title),

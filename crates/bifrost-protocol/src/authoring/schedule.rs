@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bifrost_record::VideoKey;
+use bifrost_record::{EditId, RoleTable, VideoKey};
 
 use super::ancestry::FetchedHistory;
-use super::table::{EditFilter, list_index, read_examined_rank};
+use super::own_edit::OwnEdit;
+use super::table::{EditFilter, Entry, list_index, read_examined_rank};
 use crate::Instant;
-use crate::store::{StoreError, StoreReader};
+use crate::store::{StoreError, StoreReader, Write};
 
 /// Limit on the videos that are queued or deferred. The store's change order has the others.
 const MAX_QUEUE_LENGTH: usize = 2048;
@@ -48,32 +49,53 @@ pub(super) enum Scan {
     Index(EditFilter, Vec<u8>),
 }
 
+/// The result of [`Scan::read_page`].
+#[derive(Default)]
+pub(super) struct ScanPage {
+    /// The videos to examine.
+    pub keys: Vec<VideoKey>,
+    /// The result of [`Entry::list_index_writes`] for each edit.
+    pub index_writes: Vec<(EditId, Vec<Write>)>,
+    pub next_scan: Option<Scan>,
+}
+
 impl Scan {
-    /// Returns the tracked videos of one page, and the scan of the next page.
+    /// The scan of [`EditFilter::All`] applies the revocations of `roles` to every entry.
     pub fn read_page(
         &self,
         reader: &dyn StoreReader,
+        roles: &RoleTable,
         has_imports: bool,
-    ) -> Result<(Vec<VideoKey>, Option<Self>), StoreError> {
+    ) -> Result<ScanPage, StoreError> {
+        let mut page = ScanPage::default();
         match self {
             Self::Changes { after_position } => {
                 let changes = reader.list_changes(*after_position, SCAN_PAGE_LENGTH)?;
                 let keys = (changes.iter().map(|change| change.winner.key))
                     .filter(|key| has_imports || read_examined_rank(reader, *key) != Ok(None));
-                let next = changes.last().map(|change| Self::Changes {
+                page.keys = keys.collect();
+                page.next_scan = changes.last().map(|change| Self::Changes {
                     after_position: change.position,
                 });
-                Ok((keys.collect(), next))
             }
             Self::Index(filter, cursor) => {
-                let mut items = list_index(reader, *filter, cursor, SCAN_PAGE_LENGTH)?;
-                let keys = items.iter().map(|item| item.key).collect();
-                Ok((
-                    keys,
-                    items.pop().map(|item| Self::Index(*filter, item.cursor)),
-                ))
+                for item in list_index(reader, *filter, cursor, SCAN_PAGE_LENGTH)? {
+                    if *filter != EditFilter::All {
+                        page.keys.push(item.key);
+                    } else if let Ok(Some(entry)) = Entry::read(reader, item.key, &item.id)
+                        && let Ok(Some(own)) = OwnEdit::load_entry(reader, roles, entry)
+                    {
+                        let writes = own.entry.list_index_writes(reader, &own.get_state(roles));
+                        page.index_writes
+                            .push((item.id, writes.unwrap_or_default()));
+                        let is_examined = !own.entry.state.is_settled() || own.is_merge_outdated;
+                        page.keys.extend(is_examined.then_some(item.key));
+                    }
+                    page.next_scan = Some(Self::Index(*filter, item.cursor));
+                }
             }
         }
+        Ok(page)
     }
 }
 
@@ -94,6 +116,10 @@ impl Schedule {
     /// Lists the videos that are queued or deferred.
     pub fn list_videos(&self) -> BTreeSet<VideoKey> {
         (self.queue.iter().chain(self.deferred.keys()).copied()).collect()
+    }
+
+    pub fn has_index_scan(&self, filter: EditFilter) -> bool {
+        self.index_scans.iter().any(|(other, _)| *other == filter)
     }
 
     pub fn has_backlog(&self) -> bool {

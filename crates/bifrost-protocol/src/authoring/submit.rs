@@ -1,10 +1,13 @@
 //! Signing and publishing one edit of this peer's user, and taking a record from that user.
 
 use bifrost_record::{
-    Body, Edit, EditId, EditKind, Role, VerifiedEdit, VideoId, is_import_summary,
+    Body, Edit, EditId, EditKind, Field, Role, VerifiedEdit, VideoId, VideoKey, is_import_summary,
 };
 
 use super::Authoring;
+use super::own_edit::OwnEdit;
+use super::reverts::extract_field;
+use super::table::{Entry, State};
 use crate::errors::SubmitError;
 use crate::events::PeerEvent;
 use crate::{Acceptance, Context};
@@ -73,6 +76,34 @@ impl From<Body> for Change {
 }
 
 impl Change {
+    /// Lists the fields that the user has deliberately set to their value in `current`. A
+    /// replacement must name all fields, so it counts only if it changes none.
+    fn list_confirmed_fields(&self, current: &Body) -> Vec<Field> {
+        let are_confirmed = match self {
+            Self::Replace {
+                title,
+                tags,
+                synopsis,
+            } => [(title, tags, synopsis) == (&current.title, &current.tags, &current.synopsis); 3],
+            Self::Patch {
+                title,
+                tags,
+                synopsis,
+            } => [
+                title.as_ref() == Some(&current.title),
+                tags.as_ref() == Some(&current.tags),
+                synopsis.as_ref() == Some(&current.synopsis),
+            ],
+            Self::Delete => [false; 3],
+        };
+        let fields = [Field::Title, Field::Tags, Field::Synopsis]
+            .into_iter()
+            .zip(are_confirmed);
+        fields
+            .filter_map(|(field, is_confirmed)| is_confirmed.then_some(field))
+            .collect()
+    }
+
     /// Returns the changed body, or `None` if this change needs a `current` one and there is none.
     fn apply(self, current: Option<&Body>, summary: String) -> Option<Body> {
         let current = current.filter(|body| !body.deleted);
@@ -144,6 +175,9 @@ impl Authoring {
         if kind == EditKind::Ordinary && context.is_own_key_blocked() {
             return Err(SubmitError::Blocked);
         }
+        let confirmed_fields = (winner.as_ref()).map_or_else(Vec::new, |winner| {
+            request.change.list_confirmed_fields(&winner.body)
+        });
         // A client may have copied it from the parent, and the next import would replace this edit.
         let summary = Some(request.summary).filter(|summary| !is_import_summary(summary));
         let body = request
@@ -172,9 +206,43 @@ impl Authoring {
         context
             .take_signing_tokens(1)
             .map_err(SubmitError::RateLimited)?;
+        if !confirmed_fields.is_empty() {
+            self.withdraw_waiting_changes(context, edit.key(), &confirmed_fields)?;
+        }
         self.track_own_edit(context, &edit, winner.as_ref());
         context.push_event(PeerEvent::OwnEditSigned(edit.clone()));
         Ok(edit)
+    }
+
+    /// Prevents the reapplication of the waiting edits of the video `key` that change one of `fields`.
+    fn withdraw_waiting_changes(
+        &mut self,
+        context: &mut Context,
+        key: VideoKey,
+        fields: &[Field],
+    ) -> Result<(), SubmitError> {
+        for entry in Entry::list(&*context.reader, key, false)? {
+            if entry.state == State::Waiting
+                && let Some(own) = OwnEdit::load_entry(&*context.reader, &context.roles, entry)?
+                && !context
+                    .roles
+                    .check_edit(own.get_last_attempt())
+                    .is_valid_if_stored()
+                && let Some(base) = own.get_base()
+            {
+                let mut record = own.merge_record.clone();
+                record
+                    .withdrawn_fields
+                    .extend(fields.iter().filter(|field| {
+                        extract_field(&base, **field) != extract_field(&own.edit.body, **field)
+                            && !own.merge_record.withdrawn_fields.contains(field)
+                    }));
+                if record != own.merge_record {
+                    context.write(record.to_write(key, &own.edit.id()));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn submit_foreign_edit(

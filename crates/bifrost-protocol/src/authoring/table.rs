@@ -6,8 +6,9 @@
 //! | `1`, video key | the rank of the last winner that was examined |
 //! | `2`, video key, whether it is settled, edit id | an [`Entry`] |
 //! | `3`, [`EditFilter`], inverted timestamp, edit id | the video key |
+//! | `4`, video key, edit id | a [`MergeRecord`] |
 
-use bifrost_record::{EditId, Rank, RecordId, VideoKey, decode, encode};
+use bifrost_record::{EditId, Field, Rank, RecordId, VideoKey, decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,7 @@ const CHECKPOINT_KEY: &[u8] = &[0];
 const VIDEO_PREFIX: u8 = 1;
 const ENTRY_PREFIX: u8 = 2;
 const INDEX_PREFIX: u8 = 3;
+const MERGE_RECORD_PREFIX: u8 = 4;
 
 /// Selects own edits. The numbers are part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -68,7 +70,19 @@ pub(super) enum State {
     Closed,
 }
 
+/// The later edits that limit the merge of an own edit. Most edits have none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MergeRecord {
+    /// The fields that the user set to their shown value while the edit was waiting.
+    pub withdrawn_fields: Vec<Field>,
+    /// The successors for which the last merge left out a part of the change.
+    pub undoing_ids: Vec<EditId>,
+    /// The number of initial [`Entry::reapplications`] that lack a part for a revoked successor.
+    pub incomplete_count: usize,
+}
+
 /// One entry of an index, which lists the newest edit first.
+#[derive(Clone)]
 pub(super) struct IndexItem {
     pub key: VideoKey,
     pub id: EditId,
@@ -83,6 +97,32 @@ impl Checkpoint {
 
     pub fn to_write(self) -> Write {
         make_write(CHECKPOINT_KEY.to_vec(), Some(encode(&self)))
+    }
+}
+
+impl MergeRecord {
+    pub fn read(reader: &dyn StoreReader, key: VideoKey, id: &EditId) -> Result<Self, StoreError> {
+        match read_value(reader, &make_merge_record_key(key, &id.0)) {
+            Err(StoreError::Corrupt(_)) => Ok(Self::default()),
+            result => Ok(result?.unwrap_or_default()),
+        }
+    }
+
+    /// Lists the records of one video, each with the id of its edit.
+    pub fn list(
+        reader: &dyn StoreReader,
+        key: VideoKey,
+    ) -> Result<Vec<(EditId, Self)>, StoreError> {
+        let (prefix, mut records) = (make_merge_record_key(key, &[]), Vec::new());
+        visit_metadata(reader, Table::Authoring, &prefix, |(key, value)| {
+            records.extend((key.last_chunk().copied().map(RecordId)).zip(decode(&value).ok()));
+        })?;
+        Ok(records)
+    }
+
+    pub fn to_write(&self, key: VideoKey, id: &EditId) -> Write {
+        let value = (*self != Self::default()).then(|| encode(self));
+        make_write(make_merge_record_key(key, &id.0), value)
     }
 }
 
@@ -140,6 +180,45 @@ impl Entry {
         Ok(entries)
     }
 
+    /// Lists all entries of one video, in ascending rank.
+    pub fn list_all(reader: &dyn StoreReader, key: VideoKey) -> Result<Vec<Self>, StoreError> {
+        let mut entries = [
+            Self::list(reader, key, false)?,
+            Self::list(reader, key, true)?,
+        ]
+        .concat();
+        entries.sort_by_key(|entry| entry.rank);
+        entries.dedup_by_key(|entry| entry.rank);
+        Ok(entries)
+    }
+
+    /// Lists the writes that leave the entry in the indexes of its own state and of
+    /// `imposed_state`, which follows from revocations and reviews, and in no others.
+    pub fn list_index_writes(
+        &self,
+        reader: &dyn StoreReader,
+        imposed_state: &State,
+    ) -> Result<Vec<Write>, StoreError> {
+        let mut writes = Vec::new();
+        for filter in [
+            EditFilter::Waiting,
+            EditFilter::Revoked,
+            EditFilter::Rejected,
+        ] {
+            let key = self.make_index_key(filter);
+            let is_expected =
+                [self.state.get_filter(), imposed_state.get_filter()].contains(&Some(filter));
+            if is_expected != reader.get_metadata(Table::Authoring, &key)?.is_some() {
+                writes.push(make_write(key, is_expected.then(|| encode(&self.key))));
+            }
+        }
+        Ok(writes)
+    }
+
+    fn make_index_key(&self, filter: EditFilter) -> Vec<u8> {
+        [&[INDEX_PREFIX, filter as u8], &self.make_index_suffix()[..]].concat()
+    }
+
     pub fn to_index_item(&self) -> IndexItem {
         IndexItem {
             key: self.key,
@@ -159,10 +238,7 @@ impl Entry {
     /// Lists the writes that replace the entry with the state `previous`. A crash loses a suffix of
     /// them, so the indexes gain the entry before it changes, and lose it afterwards.
     pub fn list_writes(&self, previous: Option<&State>) -> Vec<Write> {
-        let make_index_write = |filter: EditFilter, value| {
-            let key = [&[INDEX_PREFIX, filter as u8], &self.make_index_suffix()[..]].concat();
-            make_write(key, value)
-        };
+        let make_index_write = |filter, value| make_write(self.make_index_key(filter), value);
         let make_key =
             |state: &State| make_entry_key(self.key, state.is_settled(), &self.rank.id.0);
         let (filter, old_filter) = (
@@ -238,6 +314,10 @@ fn make_entry_key(key: VideoKey, is_settled: bool, suffix: &[u8]) -> Vec<u8> {
         suffix,
     ]
     .concat()
+}
+
+fn make_merge_record_key(key: VideoKey, suffix: &[u8]) -> Vec<u8> {
+    [&make_video_key(MERGE_RECORD_PREFIX, key), suffix].concat()
 }
 
 fn make_write(key: Vec<u8>, value: Option<Vec<u8>>) -> Write {

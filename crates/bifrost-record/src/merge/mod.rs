@@ -5,15 +5,18 @@
 
 mod diff;
 #[cfg(test)]
+mod prose_tests;
+#[cfg(test)]
 mod tests;
 mod text;
+mod text_diff;
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
-use text::{is_text_included, merge_text, remove_undone_text};
+use text::{TextRelation, is_text_included, merge_text, remove_undone_text};
 
 /// A part of a description in which two changes can conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
         return merge;
     }
     let title = merge_text(&base.title, &own.title, &other.title);
-    let tags = merge_tags(&base.tags, &own.tags, &other.tags);
+    let (tags, has_tag_conflict) = merge_tags(&base.tags, &own.tags, &other.tags);
     let synopsis = merge_text(&base.synopsis, &own.synopsis, &other.synopsis);
     let Merge { body, conflicts } = &mut merge;
     (body.title, body.tags, body.synopsis) = (title.text, tags, synopsis.text);
@@ -69,8 +72,11 @@ pub fn merge_bodies(base: &Body, own: &Body, other: &Body) -> Merge {
     if is_title_invalid || title.has_conflict {
         conflicts.push(Field::Title);
     }
-    if body.tags.len() > MAX_TAG_COUNT {
+    let are_tags_invalid = body.tags.len() > MAX_TAG_COUNT;
+    if are_tags_invalid {
         body.tags.clone_from(&own.tags);
+    }
+    if are_tags_invalid || has_tag_conflict {
         conflicts.push(Field::Tags);
     }
     let is_synopsis_invalid = body.synopsis.len() > MAX_SYNOPSIS_BYTES;
@@ -96,6 +102,16 @@ pub fn merge_edit(
 
 /// Returns whether the whole change is in `current`, possibly beside others.
 pub fn is_change_included(base: &Body, own: &Body, current: &Body) -> bool {
+    contains_change(base, own, current, TextRelation::Successor)
+}
+
+/// Like [`is_change_included`], for a text whose authors may not have seen the change. Words that
+/// they wrote inside it, or in the stead of deleted words, compete with it.
+pub fn is_change_redundant(base: &Body, own: &Body, other: &Body) -> bool {
+    contains_change(base, own, other, TextRelation::Concurrent)
+}
+
+fn contains_change(base: &Body, own: &Body, current: &Body, relation: TextRelation) -> bool {
     let is_tag_included = |tag| {
         let is_expected = contains_tag(&own.tags, tag);
         is_expected == contains_tag(&base.tags, tag)
@@ -104,8 +120,8 @@ pub fn is_change_included(base: &Body, own: &Body, current: &Body) -> bool {
     own.has_equal_text(base)
         || own.deleted == current.deleted
             && (base.tags.iter().chain(&own.tags)).all(|tag| is_tag_included(tag))
-            && is_text_included(&base.title, &own.title, &current.title)
-            && is_text_included(&base.synopsis, &own.synopsis, &current.synopsis)
+            && is_text_included(&base.title, &own.title, &current.title, relation)
+            && is_text_included(&base.synopsis, &own.synopsis, &current.synopsis, relation)
 }
 
 /// Returns `own` without the parts of the change that `successor`, which builds on it, undid.
@@ -133,20 +149,31 @@ pub fn remove_undone_changes(base: &Body, own: &Body, successor: &Body) -> Body 
     }
 }
 
-fn merge_tags(base: &[String], own: &[String], other: &[String]) -> Vec<String> {
+/// Also returns whether the sides spell one tag in different letter case, where `own` prevails.
+fn merge_tags(base: &[String], own: &[String], other: &[String]) -> (Vec<String>, bool) {
     if other == base {
-        return own.to_vec();
+        return (own.to_vec(), false);
     }
     let is_kept = |tag: &&String| contains_tag(own, tag) || !contains_tag(base, tag);
     let mut tags: Vec<_> = other.iter().filter(is_kept).cloned().collect();
-    for tag in own.iter().filter(|tag| !contains_tag(base, tag)) {
-        // Both sides may have added the tag, in different letter case.
+    let mut has_conflict = false;
+    for tag in own
+        .iter()
+        .filter(|tag| !contains_tag(base, tag) && !contains_tag(other, tag))
+    {
         let lowercase_tag = tag.to_lowercase();
-        if tags.iter().all(|kept| kept.to_lowercase() != lowercase_tag) {
-            tags.push(tag.clone());
+        match tags
+            .iter_mut()
+            .find(|kept| kept.to_lowercase() == lowercase_tag)
+        {
+            Some(kept) => {
+                kept.clone_from(tag);
+                has_conflict = true;
+            }
+            None => tags.push(tag.clone()),
         }
     }
-    tags
+    (tags, has_conflict)
 }
 
 fn contains_tag(tags: &[String], tag: &str) -> bool {

@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 
-fn make_body(synopsis: &str) -> Body {
+pub(super) fn make_body(synopsis: &str) -> Body {
     Body {
         title: "Title".to_owned(),
         synopsis: synopsis.to_owned(),
@@ -18,7 +18,7 @@ fn make_tagged_body(tags: &str) -> Body {
 }
 
 /// Returns `None` for a conflict.
-fn merge_synopses(base: &str, own: &str, other: &str) -> Option<String> {
+pub(super) fn merge_synopses(base: &str, own: &str, other: &str) -> Option<String> {
     let merge = merge_bodies(&make_body(base), &make_body(own), &make_body(other));
     merge.conflicts.is_empty().then_some(merge.body.synopsis)
 }
@@ -68,17 +68,30 @@ fn overlapping_changes_conflict() {
 
 #[test]
 fn conflict_keeps_the_own_words_and_the_separate_changes() {
-    let [base, own, other] = ["a red boat", "a blue boat", "the green boat"].map(make_body);
+    let [base, own, other] =
+        ["a big red boat", "a big blue boat", "the big green boat"].map(make_body);
     let merge = merge_bodies(&base, &own, &other);
-    assert_eq!(merge.body.synopsis, "the blue boat");
+    assert_eq!(merge.body.synopsis, "the big blue boat");
     assert_eq!(merge.conflicts, [Field::Synopsis]);
 }
 
 #[test]
 fn tags_merge_as_sets() {
-    let [base, own, other] = ["k a b", "k b own Both", "k a other both"].map(make_tagged_body);
+    let [base, own, other] = ["k a b", "k b own both", "k a other both"].map(make_tagged_body);
     let expected = make_tagged_body("k other both own");
     assert_eq!(merge_bodies(&base, &own, &other).body, expected);
+}
+
+#[test]
+fn two_spellings_of_one_tag_conflict() {
+    for base_tags in ["k nasa", "k"] {
+        let [base, own, other] = [base_tags, "k NASA", "k Nasa other"].map(make_tagged_body);
+        let merge = merge_bodies(&base, &own, &other);
+        assert_eq!(
+            (merge.body, merge.conflicts),
+            (make_tagged_body("k NASA other"), vec![Field::Tags])
+        );
+    }
 }
 
 #[test]

@@ -1,51 +1,222 @@
-//! Three-way operations on one text, word by word.
+//! Three-way operations on one text, passage by passage.
 //!
 //! Tokens are Unicode words, spaces and punctuation. In scripts without spaces they are single
 //! graphemes, and changes of adjacent tokens overlap, so two changes never combine into a new word.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use unicode_segmentation::UnicodeSegmentation;
-
-use super::diff::list_replacements;
+use super::text_diff::{Hunk, TextDiff, find_touching_items, is_sentence_end, is_word, list_words};
 
 /// The result of [`merge_text`].
 pub(super) struct TextMerge {
-    /// Has the words of `own` wherever the changes overlap.
+    /// Has the whole passage of `own` wherever the changes overlap.
     pub text: String,
     pub has_conflict: bool,
 }
 
-/// The difference between two texts.
-struct TextDiff<'a> {
-    before: Vec<&'a str>,
-    after: Vec<&'a str>,
-    hunks: Vec<Hunk>,
-}
-
-/// Replaces the tokens `before` by the tokens `after`.
-struct Hunk {
-    before: Range<usize>,
-    after: Range<usize>,
-    /// `before`, extended by each position at which the hunk has the same effect. Two diffs may
-    /// align one insertion differently, and a merge must not apply it twice.
-    extent: Range<usize>,
+/// How the text that may include a change relates to that change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum TextRelation {
+    /// Its authors saw the change, so words that they put into it are later additions.
+    Successor,
+    /// Such words are a competing change.
+    Concurrent,
 }
 
 /// Applies the change from `base` to `own` on top of `other`.
 pub(super) fn merge_text(base: &str, own: &str, other: &str) -> TextMerge {
-    let mut merge = TextMerge {
-        text: String::new(),
-        has_conflict: false,
-    };
     if own == base || other == base || own == other {
-        merge.append_region(base, own, other);
-        return merge;
+        return TextMerge {
+            text: if own == base { other } else { own }.to_owned(),
+            has_conflict: false,
+        };
     }
     let (own_diff, other_diff) = (TextDiff::new(base, own), TextDiff::new(base, other));
-    let hunks = own_diff.hunks.iter().chain(&other_diff.hunks);
-    let mut regions: Vec<_> = hunks.map(|hunk| hunk.extent.clone()).collect();
+    let moves = join_ranges(
+        iter_contested_moves(&own_diff, &other_diff)
+            .chain(iter_contested_moves(&other_diff, &own_diff)),
+    );
+    let regions = join_ranges(
+        (list_regions(&own_diff, &other_diff).into_iter())
+            .chain(list_shared_sentences(&own_diff, &other_diff))
+            .chain(moves.iter().cloned()),
+    );
+    let mut has_conflict = false;
+    let text = replace_regions(&own_diff.before, &regions, |region| {
+        let is_subset = |diff: &TextDiff, superset: &TextDiff| {
+            find_touching_items(&moves, region, |range| range).is_empty()
+                && (diff.find_hunks(region).iter()).all(|hunk| superset.has_equal_hunk(diff, hunk))
+        };
+        let [own, other] = [&own_diff, &other_diff].map(|diff| diff.apply_region(region).concat());
+        if is_subset(&own_diff, &other_diff) {
+            return other;
+        }
+        has_conflict |= own != other && !is_subset(&other_diff, &own_diff);
+        own
+    });
+    TextMerge { text, has_conflict }
+}
+
+/// Returns `own` without those of its changes at which `successor` has the words of `base` again.
+pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> String {
+    if own == base || own == successor {
+        return own.to_owned();
+    }
+    let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, successor));
+    replace_regions(&undo.before, &list_regions(&undo, &later), |region| {
+        let base_tokens = undo.apply_region(region);
+        if base_tokens == later.apply_region(region) {
+            return base_tokens.concat();
+        }
+        let (mut undone, others): (Vec<_>, Vec<_>) =
+            (undo.find_hunks(region).iter()).partition(|hunk| later.has_equal_hunk(&undo, hunk));
+        // A successor that rewrites the passage can repeat a word of `base` by chance.
+        let kept_count = (others.iter())
+            .filter(|hunk| later.find_hunks(&hunk.before).is_empty())
+            .count();
+        let new_hunks =
+            (later.find_hunks(region).iter()).filter(|hunk| !undo.has_equal_hunk(&later, hunk));
+        if new_hunks
+            .map(|hunk| later.count_changed_words(hunk))
+            .sum::<usize>()
+            > (kept_count / 2).max(1)
+        {
+            undone.clear();
+        }
+        undo.apply_hunks(region, undone).concat()
+    })
+}
+
+/// Returns whether `current` has all words that `own` added to `base`, and none that it removed.
+pub(super) fn is_text_included(
+    base: &str,
+    own: &str,
+    current: &str,
+    relation: TextRelation,
+) -> bool {
+    let merge = merge_text(base, own, current);
+    if !merge.has_conflict {
+        return merge.text == current;
+    }
+    let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, current));
+    (list_regions(&undo, &later).iter()).all(|region| is_region_included(&undo, &later, region))
+        && (relation == TextRelation::Successor
+            || !has_competing_words(&undo, &later) && !keeps_removed_word(base, own, current))
+}
+
+/// Returns whether the diff `later` keeps each change in `region` that the diff `undo` reverses.
+fn is_region_included(undo: &TextDiff, later: &TextDiff, region: &Range<usize>) -> bool {
+    let (base, current) = (undo.apply_region(region), later.apply_region(region));
+    let [base_words, own_words, current_words] =
+        [&base, &undo.before[region.clone()], &current].map(list_words);
+    let changes = undo.find_hunks(region);
+    let is_intact = !changes.iter().any(|change| is_replaced(change, later));
+    if base_words == own_words {
+        // Only spaces changed.
+        return (changes.iter()).all(|change| later.find_hunks(&change.before).is_empty());
+    }
+    let mut counts = BTreeMap::<&str, [usize; 3]>::new();
+    for (index, words) in [&base_words, &own_words, &current_words]
+        .into_iter()
+        .enumerate()
+    {
+        for word in words {
+            counts.entry(word).or_default()[index] += 1;
+        }
+    }
+    let mut remaining_words = current_words.iter();
+    base_words != current_words
+        && counts.values().all(|[base, own, current]| {
+            (own >= base || current <= own) && (own <= base || current >= own || is_intact)
+        })
+        && (changes.iter())
+            .flat_map(|change| list_words(&undo.before[change.before.clone()]))
+            .all(|word| remaining_words.any(|other| *other == word))
+}
+
+/// Returns whether `later` removes a word of `change.before`.
+fn is_replaced(change: &Hunk, later: &TextDiff) -> bool {
+    later.find_hunks(&change.before).iter().any(|hunk| {
+        let overlap =
+            hunk.before.start.max(change.before.start)..hunk.before.end.min(change.before.end);
+        !list_words(&later.before[overlap]).is_empty()
+    })
+}
+
+/// Returns whether `later` alters a change that `undo` reverses: it replaces or splits the added
+/// words, has words in the stead of deleted ones, or has the deleted ones elsewhere.
+fn has_competing_words(undo: &TextDiff, later: &TextDiff) -> bool {
+    let has_words = |range| {
+        (undo.before.get(range))
+            .is_some_and(|tokens: &[&str]| tokens.iter().any(|token| is_word(token)))
+    };
+    let is_altered = |change: &Hunk| {
+        let Range { start, end } = change.before;
+        is_replaced(change, later)
+            || later
+                .find_hunks(&change.before)
+                .iter()
+                .any(|hunk| match has_words(start..end) {
+                    true => has_words(start..hunk.before.start) && has_words(hunk.before.end..end),
+                    false => !list_words(&later.after[hunk.after.clone()]).is_empty(),
+                })
+    };
+    undo.hunks.iter().any(is_altered)
+        || (undo.insertions.keys()).any(|words| later.insertions.contains_key(words))
+}
+
+/// Returns whether `other` leaves a word of `base` unchanged that `own` removed.
+fn keeps_removed_word(base: &str, own: &str, other: &str) -> bool {
+    let (own_diff, other_diff) = (TextDiff::new(base, own), TextDiff::new(base, other));
+    let mut indexes = own_diff.hunks.iter().flat_map(|hunk| hunk.before.clone());
+    indexes.any(|index| {
+        let mut hunks = other_diff.find_hunks(&(index..index)).iter();
+        is_word(own_diff.before[index]) && !hunks.any(|hunk| hunk.before.contains(&index))
+    })
+}
+
+/// Iterates over the destinations of the text that `moving` moved and `deleting` removed.
+fn iter_contested_moves<'a>(
+    moving: &'a TextDiff,
+    deleting: &'a TextDiff,
+) -> impl Iterator<Item = Range<usize>> + 'a {
+    moving.insertions.iter().filter_map(|(words, destination)| {
+        let (source, deleted) = (moving.deletions.get(words)?, deleting.deletions.get(words)?);
+        let span = source.start.min(destination.start)..source.end.max(destination.end);
+        // One word in another sentence is a coincidence.
+        let is_move = words.len() > 1
+            || !moving.before[span]
+                .iter()
+                .any(|token| is_sentence_end(token));
+        (is_move && source.start < deleted.end && deleted.start < source.end)
+            .then(|| destination.clone())
+    })
+}
+
+/// Lists a range around each sentence that both diffs add between the same unchanged sentences.
+/// They may align it differently, and a merge must not apply it twice.
+fn list_shared_sentences(first: &TextDiff, second: &TextDiff) -> Vec<Range<usize>> {
+    let mut ranges = Vec::new();
+    for (section, sentences) in &first.sections {
+        for (_, others) in find_touching_items(&second.sections, section, |(range, _)| range) {
+            ranges.extend(sentences.iter().filter_map(|(words, range)| {
+                let other = others.get(words)?;
+                Some(range.start.min(other.start)..range.end.max(other.end))
+            }));
+        }
+    }
+    ranges
+}
+
+/// Lists the ranges of the text that two diffs share as `before` in which either has a passage.
+fn list_regions(first: &TextDiff, second: &TextDiff) -> Vec<Range<usize>> {
+    join_ranges(first.passages.iter().chain(&second.passages).cloned())
+}
+
+/// Sorts `ranges`, and joins those that overlap or are adjacent.
+fn join_ranges(ranges: impl Iterator<Item = Range<usize>>) -> Vec<Range<usize>> {
+    let mut regions = Vec::from_iter(ranges);
     regions.sort_by_key(|region| region.start);
     regions.dedup_by(|next, region| {
         let is_adjacent = next.start <= region.end;
@@ -54,114 +225,19 @@ pub(super) fn merge_text(base: &str, own: &str, other: &str) -> TextMerge {
         }
         is_adjacent
     });
-    let (tokens, mut index) = (&own_diff.before, 0);
+    regions
+}
+
+fn replace_regions(
+    tokens: &[&str],
+    regions: &[Range<usize>],
+    mut render_region: impl FnMut(&Range<usize>) -> String,
+) -> String {
+    let (mut text, mut index) = (String::new(), 0);
     for region in regions {
-        let apply = |diff: &TextDiff| diff.apply_hunks(&region, diff.find_hunks(&region));
-        merge.text += &tokens[index..region.start].concat();
-        let base_text = tokens[region.clone()].concat();
-        merge.append_region(&base_text, &apply(&own_diff), &apply(&other_diff));
+        text += &tokens[index..region.start].concat();
+        text += &render_region(region);
         index = region.end;
     }
-    merge.text += &tokens[index..].concat();
-    merge
-}
-
-/// Returns `own` without those of its changes at which `successor` has the words of `base` again.
-pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> String {
-    if own == base || own == successor {
-        return own.to_owned();
-    }
-    let (own_diff, successor_diff) = (TextDiff::new(base, own), TextDiff::new(base, successor));
-    let is_kept = |hunk: &&Hunk| !successor_diff.find_hunks(&hunk.extent).is_empty();
-    let kept_hunks = own_diff.hunks.iter().filter(is_kept);
-    own_diff.apply_hunks(&(0..own_diff.before.len()), kept_hunks)
-}
-
-/// Returns whether `current` has all words that `own` added to `base`, and none that it removed.
-pub(super) fn is_text_included(base: &str, own: &str, current: &str) -> bool {
-    let merge = merge_text(base, own, current);
-    if !merge.has_conflict {
-        return merge.text == current;
-    }
-    let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, current));
-    undo.hunks.iter().all(|change| {
-        let removed_words = collect_words(&undo.after[change.after.clone()]);
-        later.find_hunks(&change.extent).iter().all(|hunk| {
-            let overlap =
-                hunk.before.start.max(change.before.start)..hunk.before.end.min(change.before.end);
-            let added_words = collect_words(&later.after[hunk.after.clone()]);
-            overlap.is_empty() && added_words.is_disjoint(&removed_words)
-        })
-    })
-}
-
-/// Returns `tokens` without whitespace, unless there is nothing else.
-fn collect_words<'a>(tokens: &[&'a str]) -> BTreeSet<&'a str> {
-    let is_word = |token: &&str| !token.trim().is_empty();
-    let has_word = tokens.iter().any(is_word);
-    let tokens = tokens.iter().copied();
-    tokens.filter(|token| is_word(token) || !has_word).collect()
-}
-
-impl TextMerge {
-    fn append_region(&mut self, base: &str, own: &str, other: &str) {
-        self.text += if own == base { other } else { own };
-        self.has_conflict |= own != base && other != base && own != other;
-    }
-}
-
-impl<'a> TextDiff<'a> {
-    fn new(before: &'a str, after: &'a str) -> Self {
-        let before: Vec<_> = before.split_word_bounds().collect();
-        let after: Vec<_> = after.split_word_bounds().collect();
-        let mut ranges = list_replacements(&before, &after).into_iter().peekable();
-        let mut hunks = Vec::<Hunk>::new();
-        while let Some((removed, added)) = ranges.next() {
-            let sliding_tokens = match (removed.is_empty(), added.is_empty()) {
-                (true, _) => &after[added.clone()],
-                (_, true) => &before[removed.clone()],
-                _ => &[],
-            };
-            let previous_end = hunks.last().map_or(0, |hunk| hunk.before.end);
-            let next_start = ranges.peek().map_or(before.len(), |(next, _)| next.start);
-            let is_equal = |(left, right): &(&&str, &&str)| left == right;
-            let preceding_pairs = (before[previous_end..removed.start].iter().rev())
-                .zip(sliding_tokens.iter().rev().cycle());
-            let following_pairs =
-                (before[removed.end..next_start].iter()).zip(sliding_tokens.iter().cycle());
-            hunks.push(Hunk {
-                extent: removed.start - preceding_pairs.take_while(is_equal).count()
-                    ..removed.end + following_pairs.take_while(is_equal).count(),
-                before: removed,
-                after: added,
-            });
-        }
-        Self {
-            before,
-            after,
-            hunks,
-        }
-    }
-
-    /// Returns the hunks whose extent overlaps `range`, or is adjacent to it.
-    fn find_hunks(&self, range: &Range<usize>) -> &[Hunk] {
-        let start = (self.hunks).partition_point(|hunk| hunk.extent.end < range.start);
-        let count = self.hunks[start..].partition_point(|hunk| hunk.extent.start <= range.end);
-        &self.hunks[start..][..count]
-    }
-
-    /// Returns the text of the tokens `range` after `hunks`, which must lie within it.
-    fn apply_hunks(
-        &self,
-        range: &Range<usize>,
-        hunks: impl IntoIterator<Item = &'a Hunk>,
-    ) -> String {
-        let (mut text, mut index) = (String::new(), range.start);
-        for hunk in hunks {
-            text += &self.before[index..hunk.before.start].concat();
-            text += &self.after[hunk.after.clone()].concat();
-            index = hunk.before.end;
-        }
-        text + &self.before[index..range.end].concat()
-    }
+    text + &tokens[index..].concat()
 }

@@ -1,5 +1,9 @@
 //! The reapplication of edits that lose to concurrent ones, and their outcomes.
 
+mod lost_changes;
+mod status;
+mod waiting;
+
 use std::sync::Arc;
 
 use bifrost_protocol::authoring::{ConflictCause, EditFilter, Outcome, OutcomeReport};
@@ -81,6 +85,39 @@ pub(super) fn list_own_ids(
     let reader = simulation.get_peer(index).get_outcome_reader();
     let page = reader.list_edits(filter, &[], 10_000).unwrap();
     page.edits.iter().map(VerifiedEdit::id).collect()
+}
+
+/// Rolls back peer `index`, and returns the id of the revocation.
+fn roll_back_peer(simulation: &mut Simulation, index: usize) -> EditId {
+    let request = make_rollback(Target::Key(simulation.get_peer_id(index)), false);
+    let id = start_rollback(simulation, &request).unwrap();
+    simulation.run_for(seconds(30));
+    id
+}
+
+fn undo_rollback(simulation: &mut Simulation, id: &EditId) {
+    (simulation.call(0, |peer| peer.undo_revocation(id, ""))).unwrap();
+    simulation.run_for(seconds(30));
+}
+
+fn block_allowance(simulation: &mut Simulation) {
+    (simulation.call(0, |peer| peer.block_target(Target::GuestAllowance, ""))).unwrap();
+    simulation.run_for(seconds(2));
+}
+
+fn list_review_ids(simulation: &Simulation) -> Vec<EditId> {
+    let page = simulation
+        .get_peer(0)
+        .list_review_queue(Default::default(), 0, 100);
+    Vec::from_iter(page.unwrap().items.iter().map(|item| item.edit.id()))
+}
+
+fn accept_queued_edits(simulation: &mut Simulation) {
+    simulation.run_for(seconds(60));
+    while let Some(id) = list_review_ids(simulation).first() {
+        (simulation.call(0, |peer| peer.decide_review(id, true, ""))).unwrap();
+        simulation.run_for(seconds(120));
+    }
 }
 
 fn count_reapplications(simulation: &Simulation) -> u64 {
@@ -365,9 +402,9 @@ fn guests_pending_edits_merge_and_its_last_words_win() {
     body.tags.sort();
     assert_eq!(
         (&*body.title, body.tags.join(" ")),
-        ("Second", "a b documentary railways".to_owned())
+        ("Second", "a documentary railways".to_owned())
     );
-    assert_eq!(get_outcome(&simulation, &overridden), Outcome::Changed);
+    assert_eq!(get_outcome(&simulation, &overridden), Outcome::Conflict);
 }
 
 #[test]

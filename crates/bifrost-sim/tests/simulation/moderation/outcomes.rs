@@ -12,7 +12,7 @@ use super::*;
 
 const AUTHOR: usize = 2;
 
-fn import_title(simulation: &mut Simulation, title: &str) {
+pub(super) fn import_title(simulation: &mut Simulation, title: &str) {
     let row = ImportRow {
         video: make_video(0),
         title: title.to_owned(),
@@ -32,7 +32,7 @@ fn import_title(simulation: &mut Simulation, title: &str) {
 }
 
 /// Signs a chain of `length` edits of `parent` by the owner, and returns the last one.
-fn sign_chain(
+pub(super) fn sign_chain(
     simulation: &Simulation,
     parent: VerifiedEdit,
     length: usize,
@@ -163,7 +163,7 @@ fn later_pending_edit_prevails_although_the_clock_was_set_back() {
     simulation.heal();
     simulation.wait_until_shown(seconds(120), &second);
     simulation.run_for(seconds(5));
-    assert_eq!(get_outcome(&simulation, &first), Outcome::Changed);
+    assert_eq!(get_outcome(&simulation, &first), Outcome::Conflict);
 }
 
 #[test]

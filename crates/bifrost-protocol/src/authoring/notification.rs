@@ -1,0 +1,124 @@
+//! Reports the outcomes that change while their entry stays the same.
+//!
+//! An outcome also depends on the winner's text, on revocations and on review decisions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bifrost_record::{EditId, RoleTable, VideoKey, encode};
+
+use super::ancestry::count_text_bytes;
+use super::own_edit::OwnEdit;
+use super::table::Entry;
+use super::{Authoring, AuthoringTimer};
+use crate::runtime::Timer;
+use crate::store::{StoreError, StoreReader, Write};
+use crate::{Context, Instant};
+
+/// The winners within this time share one comparison.
+const COMPARISON_DELAY: Duration = Duration::from_secs(1);
+/// Limit on the text that is compared for one video. Its other edits are all reported.
+const MAX_COMPARED_BYTES: usize = 64 << 10;
+
+/// The videos whose winner has changed since the last comparison.
+#[derive(Default)]
+pub(super) struct WinnerLog {
+    /// The old and the new winner, or `None` after several changes, for which all edits are reported.
+    winner_ids: BTreeMap<VideoKey, Option<[EditId; 2]>>,
+    due_at: Option<Instant>,
+    is_job_running: bool,
+}
+
+/// Returns a value that changes with the effect of any revocation, or `None` if there is none.
+pub(super) fn compute_revocation_digest(roles: &RoleTable) -> Option<blake3::Hash> {
+    let mut hasher = blake3::Hasher::new();
+    for status in roles.list_revocations() {
+        hasher.update(&encode(&(status.id, status.until_ms, status.is_complete)));
+    }
+    (hasher.count() > 0).then(|| hasher.finalize())
+}
+
+/// Lists the own edits of the video `key` whose change may be in only one of `winner_ids`.
+fn list_affected_edits(
+    reader: &dyn StoreReader,
+    roles: &RoleTable,
+    key: VideoKey,
+    winner_ids: Option<[EditId; 2]>,
+) -> Result<Vec<EditId>, StoreError> {
+    let winners =
+        Vec::from_iter((winner_ids.iter().flatten()).filter_map(|id| reader.get_edit(id).ok()?));
+    let text_bytes: usize = winners
+        .iter()
+        .map(|winner| count_text_bytes(&winner.body))
+        .sum();
+    let mut ids = Vec::new();
+    for (index, entry) in Entry::list_all(reader, key)?.into_iter().enumerate() {
+        let id = entry.rank.id;
+        if let [previous, winner] = &winners[..]
+            && index * text_bytes < MAX_COMPARED_BYTES
+            && let Ok(Some(own)) = OwnEdit::load_entry(reader, roles, entry)
+            && own.is_present_in(previous) == own.is_present_in(winner)
+        {
+            continue;
+        }
+        ids.push(id);
+    }
+    Ok(ids)
+}
+
+impl Authoring {
+    /// Records that the examined winner of the video `key` has changed.
+    pub(super) fn log_winner_change(
+        &mut self,
+        context: &mut Context,
+        key: VideoKey,
+        previous_id: EditId,
+        winner_id: EditId,
+    ) {
+        (self.winner_log.winner_ids.entry(key))
+            .and_modify(|ids| *ids = None)
+            .or_insert(Some([previous_id, winner_id]));
+        (self.winner_log.due_at).get_or_insert(context.now + COMPARISON_DELAY);
+        self.compare_logged_winners(context);
+    }
+
+    /// Starts the comparison if it is due, and otherwise sets the timer for it.
+    pub(super) fn compare_logged_winners(&mut self, context: &mut Context) {
+        let log = &mut self.winner_log;
+        let Some(due_at) = log.due_at.filter(|_| !log.is_job_running) else {
+            return;
+        };
+        if context.now < due_at {
+            return context.advance_timer(
+                Timer::Authoring(AuthoringTimer::Examine),
+                due_at - context.now,
+            );
+        }
+        (log.due_at, log.is_job_running) = (None, true);
+        let winner_ids = std::mem::take(&mut self.winner_log.winner_ids);
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        let list_edits =
+            move |(key, ids)| list_affected_edits(&*reader, &roles, key, ids).unwrap_or_default();
+        context.spawn_job(
+            move || Vec::from_iter(winner_ids.into_iter().flat_map(list_edits)),
+            |this: &mut Self, context, ids| {
+                this.winner_log.is_job_running = false;
+                for id in ids {
+                    this.report_status_change(context, id);
+                }
+                this.compare_logged_winners(context);
+            },
+        );
+    }
+
+    /// Stages the result of [`Entry::list_index_writes`] for the edit `id`.
+    pub(super) fn update_indexes(&mut self, context: &mut Context, id: EditId, writes: Vec<Write>) {
+        let has_changed = !writes.is_empty();
+        for write in writes {
+            context.write(write);
+        }
+        if has_changed {
+            self.report_status_change(context, id);
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Merges of prose with repeated words. The expected texts follow from the generated edits, not
+//! from a diff.
+
+use super::tests::{make_body, merge_synopses};
+use super::*;
+
+const SENTENCES: [&str; 16] = [
+    "The ferry leaves the harbor at dawn.",
+    "The captain is a friend of the cook.",
+    "A storm hits the coast in the night.",
+    "It was filmed in the north of Norway.",
+    "The crew of the ferry sings a song.",
+    "A girl and a dog wait on the pier.",
+    "Nobody sleeps.",
+    "The sound is by a student of the academy.",
+    "It is the last film of the series.",
+    "In the end the ferry returns to the harbor.",
+    "Was the cook a spy?",
+    "The negative was lost in a fire.",
+    "Three copies of the film exist, and one is in color.",
+    "The dog is the hero of the story.",
+    "A critic called it a poem of the sea.",
+    "The island has a church and a school.",
+];
+const COMMON_WORDS: [&str; 8] = ["the", "a", "of", "in", "film", "ferry", "is", "old"];
+const CASE_COUNT: u64 = 20_000;
+
+struct Generator(blake3::OutputReader);
+
+/// The text at one position in the base, and after the change of `sides`: bit 0 is the own side.
+struct Part {
+    base: String,
+    changed: String,
+    sides: usize,
+}
+
+impl Generator {
+    fn new(seed: u64) -> Self {
+        Self(
+            blake3::Hasher::new()
+                .update(&seed.to_be_bytes())
+                .finalize_xof(),
+        )
+    }
+
+    fn choose_index(&mut self, count: usize) -> usize {
+        let mut bytes = [0; 4];
+        self.0.fill(&mut bytes);
+        u32::from_be_bytes(bytes) as usize % count
+    }
+
+    fn take_sentence(&mut self, sentences: &mut Vec<&str>) -> String {
+        sentences
+            .swap_remove(self.choose_index(sentences.len()))
+            .to_owned()
+    }
+
+    /// Inserts, removes or replaces one word before the last.
+    fn change_word(&mut self, sentence: &str) -> String {
+        let mut words = Vec::from_iter(sentence.split(' '));
+        let index = self.choose_index(words.len() - 1);
+        let word = COMMON_WORDS[self.choose_index(COMMON_WORDS.len())];
+        match self.choose_index(3) {
+            0 => drop(words.remove(index)),
+            1 if words[index] != word => words[index] = word,
+            _ => words.insert(index, word),
+        }
+        words.join(" ")
+    }
+
+    /// Returns 7 sentences, each inserted, deleted, rewritten or corrected by up to two sides.
+    fn generate_sentence_parts(&mut self) -> Vec<Part> {
+        let mut sentences = SENTENCES.to_vec();
+        let generate_part = |_| {
+            let sentence = self.take_sentence(&mut sentences);
+            let (changed, base) = match self.choose_index(5) {
+                0 => (sentence, String::new()),
+                1 => (String::new(), sentence),
+                2 => (self.take_sentence(&mut sentences), sentence),
+                _ => (self.change_word(&sentence), sentence),
+            };
+            let sides = [0, 0, 0, 0, 0, 1, 1, 2, 2, 3][self.choose_index(10)];
+            Part {
+                base,
+                changed,
+                sides,
+            }
+        };
+        (0..7).map(generate_part).collect()
+    }
+
+    /// Returns the words of one sentence, with deleted words and inserted phrases.
+    fn generate_word_parts(&mut self) -> Vec<Part> {
+        let mut parts = Vec::<Part>::new();
+        let sentence = SENTENCES[self.choose_index(SENTENCES.len())];
+        for (index, word) in sentence.trim_end_matches(['.', '?']).split(' ').enumerate() {
+            for (base, changed) in [("", format!("from {index}")), (word, String::new())] {
+                // Deleting either of two equal words can give the same text, so only one is deleted.
+                let is_repeated = parts
+                    .iter()
+                    .any(|part| part.sides != 0 && part.base == word);
+                let sides = Some(self.choose_index(20))
+                    .filter(|sides| *sides < 4 && !is_repeated)
+                    .unwrap_or(0);
+                parts.push(Part {
+                    base: base.to_owned(),
+                    changed,
+                    sides,
+                });
+            }
+        }
+        parts
+    }
+}
+
+/// Returns the base, the own text, the other text, and the text with the changes of both.
+fn render_texts(parts: &[Part]) -> [String; 4] {
+    [0, 1, 2, 3].map(|sides| {
+        let texts = parts.iter().map(|part| match part.sides & sides {
+            0 => &*part.base,
+            _ => &*part.changed,
+        });
+        Vec::from_iter(texts.filter(|text| !text.is_empty())).join(" ")
+    })
+}
+
+fn sort_sentences(text: &str) -> Vec<&str> {
+    let mut sentences = Vec::from_iter(text.split_inclusive(['.', '?']).map(str::trim));
+    sentences.sort_unstable();
+    sentences
+}
+
+fn list_sentence_triples() -> impl Iterator<Item = [&'static str; 3]> {
+    let count = SENTENCES.len();
+    (0..count.pow(3))
+        .map(move |index| [1, count, count * count].map(|step| SENTENCES[index / step % count]))
+        .filter(|[first, second, third]| first != second && second != third && first != third)
+}
+
+#[test]
+fn merge_of_sentence_edits_has_each_change_once_or_conflicts() {
+    for seed in 0..CASE_COUNT {
+        let mut parts = Generator::new(seed).generate_sentence_parts();
+        let texts = render_texts(&parts);
+        let [base, own, other, expected] = &texts;
+        parts.retain(|part| part.sides != 0 || !part.base.is_empty());
+        let are_separate = (parts.split(|part| part.sides == 0))
+            .all(|run| run.iter().all(|part| part.sides == run[0].sides));
+        // No text shows whether an insertion preceded or followed a sentence that was deleted.
+        let has_ambiguous_order = parts.split(|part| part.sides == 0).any(|run| {
+            run.iter().any(|part| part.base.is_empty())
+                && run.iter().any(|part| part.changed.is_empty())
+        });
+        match merge_synopses(base, own, other) {
+            Some(text) if has_ambiguous_order => assert_eq!(
+                sort_sentences(&text),
+                sort_sentences(expected),
+                "seed {seed}: {texts:#?}"
+            ),
+            Some(text) => assert_eq!(text, *expected, "seed {seed}: {texts:#?}"),
+            None => assert!(!are_separate, "seed {seed} conflicts: {texts:#?}"),
+        }
+    }
+}
+
+#[test]
+fn merge_of_word_edits_has_each_insertion_once_or_conflicts() {
+    for seed in 0..CASE_COUNT {
+        let texts = render_texts(&Generator::new(seed).generate_word_parts());
+        let [base, own, other, expected] = &texts;
+
+        if let Some(text) = merge_synopses(base, own, other) {
+            assert_eq!(text, *expected, "seed {seed}: {texts:#?}");
+        }
+    }
+}
+
+#[test]
+fn change_is_not_included_in_a_text_without_it() {
+    for seed in 0..CASE_COUNT {
+        let mut generator = Generator::new(seed);
+        for parts in [
+            generator.generate_sentence_parts(),
+            generator.generate_word_parts(),
+        ] {
+            let texts = render_texts(&parts);
+            let [base, own, other, expected] = texts.each_ref().map(|text| make_body(text));
+            assert!(
+                other == expected || !is_change_redundant(&base, &own, &other),
+                "seed {seed}: {texts:#?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn rewrites_of_neighboring_sentences_merge() {
+    for [first, second, new] in list_sentence_triples() {
+        let first = first.replace('?', ".");
+        let own = format!("Gulls follow the boat. {second}");
+        assert_eq!(
+            merge_synopses(
+                &format!("{first} {second}"),
+                &own,
+                &format!("{first} {new}")
+            ),
+            Some(format!("Gulls follow the boat. {new}")),
+            "{first} {second}"
+        );
+    }
+}
+
+#[test]
+fn conflict_of_two_rewrites_has_the_whole_own_sentence() {
+    for sentences in list_sentence_triples() {
+        let [base, own, other] = sentences.map(make_body);
+        let merge = merge_bodies(&base, &own, &other);
+        assert_eq!(
+            (merge.body, merge.conflicts),
+            (own, vec![Field::Synopsis]),
+            "{sentences:?}"
+        );
+    }
+}
+
+#[test]
+fn successor_that_adds_or_rewrites_a_sentence_undoes_nothing() {
+    for [old, new, third] in list_sentence_triples() {
+        let [base, own] = [old, new].map(make_body);
+        for text in [
+            format!("{third} {new}"),
+            format!("{new} {third}"),
+            third.to_owned(),
+        ] {
+            assert_eq!(
+                remove_undone_changes(&base, &own, &make_body(&text)),
+                own,
+                "{old} {text}"
+            );
+        }
+    }
+}
+
+#[test]
+fn change_conflicts_with_a_different_change_of_its_words() {
+    for texts in [
+        ["a dul film", "a film", "a dull film"],
+        ["Go.", "Go. It is good.", "Go. It is not good."],
+        [
+            "One. Two. Three. Four.",
+            "Two. Three. Four.",
+            "Two. Three. Four. One.",
+        ],
+        [
+            "HD Night Ferry North",
+            "Night Ferry North",
+            "Night Ferry North HD",
+        ],
+    ] {
+        let [base, own, other] = texts.map(make_body);
+        assert!(!is_change_redundant(&base, &own, &other), "{texts:?}");
+        let merge = merge_bodies(&base, &own, &other);
+        assert_eq!((merge.body, merge.conflicts), (own, vec![Field::Synopsis]));
+    }
+}

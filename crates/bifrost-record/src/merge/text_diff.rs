@@ -1,0 +1,329 @@
+//! The difference between two texts, as changed words and as the passages that they form.
+//!
+//! Equal sentences are aligned first, then similar ones, and then the words between those. Spaces
+//! are never aligned. Here a *word* is any other token, so also a punctuation mark or a line break.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use unicode_segmentation::UnicodeSegmentation;
+
+use super::diff::{
+    MAX_COMPARED_COUNT, Replacement, find_certain_matches, match_equal_items, match_tokens,
+    split_at_matches,
+};
+
+/// Limit on the pairs of consecutive changed sentences that are tested for similarity.
+const MAX_SENTENCE_PAIR_COUNT: usize = 1 << 16;
+
+pub(super) struct TextDiff<'a> {
+    pub before: Vec<&'a str>,
+    pub after: Vec<&'a str>,
+    /// In ascending order.
+    pub hunks: Vec<Hunk>,
+    /// The ranges of `before` that each count as one change, with the words that it happens to
+    /// keep. They cover all hunks, and can overlap.
+    pub passages: Vec<Range<usize>>,
+    /// The ranges of `before` between unchanged sentences, in ascending order, with their new sentences.
+    pub sections: Vec<(Range<usize>, Phrases<'a>)>,
+    /// The sentences, and the runs of words, that were deleted whole.
+    pub deletions: Phrases<'a>,
+    /// The same for insertions.
+    pub insertions: Phrases<'a>,
+}
+
+/// Sequences of words, each with a range of [`TextDiff::before`] that has its change.
+pub(super) type Phrases<'a> = BTreeMap<Vec<&'a str>, Range<usize>>;
+
+/// Replaces the tokens `before` by the tokens `after`. Unless it replaces one word by one, both
+/// ranges include the surrounding spaces, so that it touches a change of either neighboring word.
+pub(super) struct Hunk {
+    pub before: Range<usize>,
+    pub after: Range<usize>,
+}
+
+struct Sentence<'a> {
+    /// Starts at a word, and includes the final punctuation mark.
+    range: Range<usize>,
+    /// Its words with a letter or a digit.
+    sorted_terms: Vec<&'a str>,
+}
+
+pub(super) fn is_word(token: &str) -> bool {
+    token.ends_with('\n') || !token.trim().is_empty()
+}
+
+fn is_term(token: &str) -> bool {
+    token.chars().any(char::is_alphanumeric)
+}
+
+pub(super) fn is_sentence_end(token: &str) -> bool {
+    token.ends_with(['.', '!', '?', '\n', '…', '。', '！', '？', '؟', '।'])
+}
+
+fn count_words(tokens: &[&str]) -> usize {
+    tokens.iter().filter(|token| is_word(token)).count()
+}
+
+pub(super) fn list_words<'a>(tokens: &[&'a str]) -> Vec<&'a str> {
+    Vec::from_iter(tokens.iter().copied().filter(|token| is_word(token)))
+}
+
+/// Returns those of the ascending `items` whose range overlaps `range`, or is adjacent to it.
+pub(super) fn find_touching_items<'a, T>(
+    items: &'a [T],
+    range: &Range<usize>,
+    get_range: impl Fn(&T) -> &Range<usize>,
+) -> &'a [T] {
+    let items = &items[items.partition_point(|item| get_range(item).end < range.start)..];
+    &items[..items.partition_point(|item| get_range(item).start <= range.end)]
+}
+
+fn split_sentences<'a>(tokens: &[&'a str]) -> Vec<Sentence<'a>> {
+    let (mut sentences, mut offset) = (Vec::new(), 0);
+    for part in tokens.split_inclusive(|token| is_sentence_end(token)) {
+        let is_visible = |token: &&str| !token.trim().is_empty();
+        let mut sorted_terms = Vec::from_iter(part.iter().copied().filter(|token| is_term(token)));
+        sorted_terms.sort_unstable();
+        if let Some(first) = part.iter().position(is_visible)
+            && let Some(last) = part.iter().rposition(is_visible)
+            && !sorted_terms.is_empty()
+        {
+            let range = offset + first..offset + last + 1;
+            sentences.push(Sentence {
+                range,
+                sorted_terms,
+            });
+        }
+        offset += part.len();
+    }
+    sentences
+}
+
+impl Sentence<'_> {
+    /// Returns the bytes of the shared terms, or 0 if `other` is a rewrite and not a correction.
+    fn compute_similarity(&self, other: &Self) -> u16 {
+        let (mut shared_count, mut shared_bytes) = (0, 0);
+        let mut other_terms = other.sorted_terms.iter().peekable();
+        for term in &self.sorted_terms {
+            while other_terms.next_if(|other| *other < term).is_some() {}
+            if other_terms.next_if_eq(&term).is_some() {
+                shared_count += 1;
+                shared_bytes += term.len();
+            }
+        }
+        let [count, other_count] = [self, other].map(|sentence| sentence.sorted_terms.len());
+        let terms = self.sorted_terms.iter().chain(&other.sorted_terms);
+        let is_similar = shared_count == count.min(other_count)
+            || shared_count + 1 == count.max(other_count)
+            || 4 * shared_bytes >= terms.map(|term| term.len()).sum();
+        match is_similar {
+            true => shared_bytes.try_into().unwrap_or(u16::MAX),
+            false => 0,
+        }
+    }
+}
+
+impl<'a> TextDiff<'a> {
+    pub fn new(before: &'a str, after: &'a str) -> Self {
+        let mut diff = Self {
+            before: before.split_word_bounds().collect(),
+            after: after.split_word_bounds().collect(),
+            hunks: Vec::new(),
+            passages: Vec::new(),
+            sections: Vec::new(),
+            deletions: Phrases::new(),
+            insertions: Phrases::new(),
+        };
+        let (old, new) = (split_sentences(&diff.before), split_sentences(&diff.after));
+        let [old_texts, new_texts] =
+            [(&old, &diff.before), (&new, &diff.after)].map(|(sentences, tokens)| {
+                Vec::from_iter(
+                    sentences
+                        .iter()
+                        .map(|sentence| &tokens[sentence.range.clone()]),
+                )
+            });
+        let [mut sentence_budget, mut budget] = [MAX_COMPARED_COUNT; 2];
+        let (Ok(matches) | Err(matches)) =
+            match_equal_items(&old_texts, &new_texts, &mut sentence_budget);
+        for (section, is_match) in split_at_matches((0..old.len(), 0..new.len()), &matches) {
+            if !is_match {
+                diff.add_section([&old, &new], section, &mut budget);
+            }
+        }
+        diff.join_hunks();
+        diff
+    }
+
+    /// Compares the sentences `removed` of `old` with the sentences `added` of `new`.
+    fn add_section(
+        &mut self,
+        [old, new]: [&[Sentence]; 2],
+        (removed, added): Replacement,
+        budget: &mut usize,
+    ) {
+        let get_outer_range = |sentences: &[Sentence], range: &Range<usize>, token_count| {
+            sentences[..range.start]
+                .last()
+                .map_or(0, |previous| previous.range.end)
+                ..sentences
+                    .get(range.end)
+                    .map_or(token_count, |next| next.range.start)
+        };
+        let section = get_outer_range(old, &removed, self.before.len());
+        let matches = match removed.len() * added.len() {
+            1..=MAX_SENTENCE_PAIR_COUNT => {
+                find_certain_matches(removed.len(), added.len(), |left, right| {
+                    old[removed.start + left].compute_similarity(&new[added.start + right])
+                })
+            }
+            _ => Vec::new(),
+        };
+        let mut new_sentences = Phrases::new();
+        for ((removed, added), is_match) in split_at_matches((removed, added), &matches) {
+            let (before, after) = match is_match {
+                true => (
+                    old[removed.start].range.clone(),
+                    new[added.start].range.clone(),
+                ),
+                false => (
+                    get_outer_range(old, &removed, self.before.len()),
+                    get_outer_range(new, &added, self.after.len()),
+                ),
+            };
+            self.add_hunks((before.clone(), after), budget);
+            let make_phrase = |tokens: &[&'a str], sentence: &Sentence| {
+                (list_words(&tokens[sentence.range.clone()]), before.clone())
+            };
+            let (old, new) = (&old[removed], &new[added]);
+            let new_phrases = new
+                .iter()
+                .map(|sentence| make_phrase(&self.after, sentence));
+            new_sentences.extend(new_phrases.clone());
+            if is_match {
+                continue;
+            }
+            self.insertions.extend(new_phrases);
+            (self.deletions).extend(
+                old.iter()
+                    .map(|sentence| make_phrase(&self.before, sentence)),
+            );
+            if let (Some(first), Some(last), false) = (old.first(), old.last(), new.is_empty()) {
+                // A passage that adds no sentence does not compete with an insertion after it.
+                let omits_final_mark =
+                    new.len() <= old.len() && is_sentence_end(self.before[last.range.end - 1]);
+                (self.passages)
+                    .push(first.range.start..last.range.end - usize::from(omits_final_mark));
+            }
+        }
+        self.sections.push((section, new_sentences));
+    }
+
+    /// Compares the tokens `removed` with the tokens `added`, word by word.
+    fn add_hunks(&mut self, (removed, added): Replacement, budget: &mut usize) {
+        let (old, new) = (&self.before[removed.clone()], &self.after[added.clone()]);
+        if old == new {
+            return;
+        }
+        let [old_indexes, new_indexes] = [old, new].map(|tokens| {
+            Vec::from_iter((0..tokens.len()).filter(|index| is_word(tokens[*index])))
+        });
+        let mut matches = match_tokens(&list_words(old), &list_words(new), budget);
+        for pair in &mut matches {
+            *pair = (old_indexes[pair.0], new_indexes[pair.1]);
+        }
+        for ((before, after), _) in split_at_matches((removed, added), &matches) {
+            let (old, new) = (&self.before[before.clone()], &self.after[after.clone()]);
+            if old == new {
+                continue;
+            }
+            // Equal unmatched words show that the position of the change is ambiguous.
+            let is_word_for_word = old.len() == new.len()
+                && old.iter().zip(new).all(|(old, new)| match is_word(old) {
+                    true => is_word(new) && old != new,
+                    false => old == new,
+                });
+            if is_word_for_word {
+                let pairs = before
+                    .zip(after)
+                    .filter(|pair| is_word(self.before[pair.0]));
+                self.hunks.extend(pairs.map(|(left, right)| Hunk {
+                    before: left..left + 1,
+                    after: right..right + 1,
+                }));
+                continue;
+            }
+            let (old_words, new_words) = (list_words(old), list_words(new));
+            match (old_words.is_empty(), new_words.is_empty()) {
+                (false, true) => self.deletions.insert(old_words, before.clone()),
+                (true, false) => self.insertions.insert(new_words, before.clone()),
+                _ => None,
+            };
+            self.hunks.push(Hunk { before, after });
+        }
+    }
+
+    /// Adds a passage for each run of hunks in one sentence that are longer than the gaps between them.
+    fn join_hunks(&mut self) {
+        let mut runs = Vec::<(Range<usize>, usize)>::new();
+        for hunk in &self.hunks {
+            let mut range = hunk.before.clone();
+            let mut word_count = self.count_changed_words(hunk);
+            while let Some((previous, previous_count)) =
+                runs.pop_if(|(previous, previous_count)| {
+                    let gap = &self.before[previous.end..range.start];
+                    let gap_count = count_words(gap);
+                    gap_count <= word_count.min(*previous_count)
+                        && gap_count < word_count.max(*previous_count)
+                        && !gap.iter().any(|token| is_sentence_end(token))
+                })
+            {
+                range.start = previous.start;
+                word_count += previous_count;
+            }
+            runs.push((range, word_count));
+        }
+        self.passages
+            .extend(runs.into_iter().map(|(range, _)| range));
+    }
+
+    pub fn count_changed_words(&self, hunk: &Hunk) -> usize {
+        count_words(&self.before[hunk.before.clone()])
+            .max(count_words(&self.after[hunk.after.clone()]))
+    }
+
+    /// Returns the hunks that overlap `range`, or are adjacent to it.
+    pub fn find_hunks(&self, range: &Range<usize>) -> &[Hunk] {
+        find_touching_items(&self.hunks, range, |hunk| &hunk.before)
+    }
+
+    /// Returns whether this diff also has `hunk` of `other`, which has the same `before`.
+    pub fn has_equal_hunk(&self, other: &Self, hunk: &Hunk) -> bool {
+        self.find_hunks(&hunk.before).iter().any(|own| {
+            own.before == hunk.before
+                && self.after[own.after.clone()] == other.after[hunk.after.clone()]
+        })
+    }
+
+    /// Returns the tokens `range` after `hunks`, which must lie within it.
+    pub fn apply_hunks<'b>(
+        &self,
+        range: &Range<usize>,
+        hunks: impl IntoIterator<Item = &'b Hunk>,
+    ) -> Vec<&'a str> {
+        let (mut tokens, mut index) = (Vec::new(), range.start);
+        for hunk in hunks {
+            tokens.extend(&self.before[index..hunk.before.start]);
+            tokens.extend(&self.after[hunk.after.clone()]);
+            index = hunk.before.end;
+        }
+        tokens.extend(&self.before[index..range.end]);
+        tokens
+    }
+
+    /// Returns the tokens that replace `region`, which must contain each hunk that it touches.
+    pub fn apply_region(&self, region: &Range<usize>) -> Vec<&'a str> {
+        self.apply_hunks(region, self.find_hunks(region))
+    }
+}

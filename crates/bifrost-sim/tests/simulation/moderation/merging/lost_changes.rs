@@ -1,0 +1,254 @@
+//! An edit is settled only on evidence that its change was shown, and only while that evidence is valid.
+
+use super::super::outcomes::{import_title, sign_chain};
+use super::*;
+
+const AUTHOR: usize = 2;
+const GUEST: usize = 4;
+
+pub(super) fn start_with_guest(seed: u64) -> Simulation {
+    start_community(SimulationConfig::with_roles(seed, 1, 3, 1).with_catalog(1))
+}
+
+pub(super) fn isolate_peer(simulation: &mut Simulation, index: usize) {
+    let others = (0..=GUEST).filter(|other| *other != index).collect();
+    simulation.partition(&[vec![index], others]);
+}
+
+#[test]
+fn accepting_a_later_edit_keeps_the_earlier_one_that_lost_with_it() {
+    let mut simulation = start_with_guest(1);
+    isolate_peer(&mut simulation, 1);
+    let first = set_title(&mut simulation, GUEST, "Corrected");
+    simulation.run_for(seconds(60));
+    assert!(simulation.is_showing(GUEST, &first));
+    block_allowance(&mut simulation);
+    let second = add_tag(&mut simulation, GUEST, "noir");
+    simulation.run_for(seconds(60));
+    assert_eq!(list_review_ids(&simulation), [second.id()]);
+    extend_branch(&mut simulation, 1, 3);
+    heal_partition(&mut simulation);
+    accept_queued_edits(&mut simulation);
+    let body = get_body(&simulation, 0);
+    assert_eq!((&*body.title, &body.tags), ("Corrected", &second.body.tags));
+}
+
+#[test]
+fn earlier_of_two_overlapping_pending_edits_is_a_conflict() {
+    let mut simulation = start_with_guest(2);
+    isolate_peer(&mut simulation, GUEST);
+    let [first, second] = [" One.", " Two."]
+        .map(|sentence| change_body(&mut simulation, GUEST, |body| body.synopsis += sentence));
+    heal_partition(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).synopsis, second.body.synopsis);
+    assert_eq!(
+        list_own_ids(&simulation, GUEST, EditFilter::Conflict),
+        [first.id()]
+    );
+}
+
+#[test]
+fn replaced_and_then_removed_word_is_a_conflict_without_history() {
+    let mut simulation = start_with_guest(3);
+    let base = set_title(&mut simulation, 1, "A dull film");
+    let edits = ["A slow film", "A film"].map(|title| set_title(&mut simulation, AUTHOR, title));
+    let winner = Edit::clone(&sign_chain(&simulation, base.clone(), 5, &base.body));
+    (simulation.call(1, |peer| peer.submit_foreign_edit(winner))).unwrap();
+    simulation.run_for(seconds(60));
+    assert_eq!(
+        edits.map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Conflict; 2]
+    );
+}
+
+#[test]
+fn imported_correction_survives_the_reapplication_of_the_corrected_edit() {
+    let mut simulation = start_with_guest(4);
+    add_tag(&mut simulation, AUTHOR, "noir");
+    isolate_peer(&mut simulation, 0);
+    set_title(&mut simulation, 1, "Video 0 mistake");
+    simulation.run_for(seconds(60));
+    simulation.stop(1);
+    import_title(&mut simulation, "Video 0");
+    submit_fix(&mut simulation, 0, 0, "Film 0", false);
+    heal_partition(&mut simulation);
+    simulation.start(1);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 0, 0), "Film 0");
+    assert_eq!(count_reapplications(&simulation), 2);
+}
+
+#[test]
+fn rollback_of_a_revert_that_lost_restores_the_reverted_change() {
+    for (title, is_author_online) in [("Video 0", true), ("Corrected", true), ("Corrected", false)]
+    {
+        let mut simulation = start_with_guest(5);
+        isolate_peer(&mut simulation, 1);
+        let edit = change_body(&mut simulation, AUTHOR, |body| {
+            body.title = title.to_owned();
+            body.tags.push("noir".to_owned());
+        });
+        simulation.run_for(seconds(60));
+        change_body(&mut simulation, 3, |body| {
+            assert_eq!(body.tags.pop().unwrap(), "noir")
+        });
+        extend_branch(&mut simulation, 1, 3);
+        heal_partition(&mut simulation);
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+        if !is_author_online {
+            simulation.stop(AUTHOR);
+        }
+        roll_back_peer(&mut simulation, 3);
+        if !is_author_online {
+            simulation.start(AUTHOR);
+            simulation.run_for(seconds(60));
+        }
+        let body = get_body(&simulation, 0);
+        assert_eq!((&*body.title, &body.tags), (title, &edit.body.tags));
+        // A later removal is final, whatever else is revoked.
+        change_body(&mut simulation, 1, |body| body.tags.truncate(2));
+        roll_back_peer(&mut simulation, GUEST);
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+    }
+}
+
+#[test]
+fn accepted_edit_is_listed_if_the_equal_edit_of_another_author_is_revoked() {
+    for is_author_online in [true, false] {
+        let mut simulation = start_with_guest(6);
+        block_allowance(&mut simulation);
+        let edit = set_title(&mut simulation, GUEST, "Corrected");
+        simulation.run_for(seconds(60));
+        if !is_author_online {
+            simulation.stop(GUEST);
+        }
+        change_body(&mut simulation, 1, |body| {
+            (body.title, body.synopsis) = ("Corrected".to_owned(), "Spam".to_owned());
+        });
+        (simulation.call(0, |peer| peer.decide_review(&edit.id(), true, ""))).unwrap();
+        simulation.run_for(seconds(5));
+        roll_back_peer(&mut simulation, 1);
+        if !is_author_online {
+            simulation.start(GUEST);
+        }
+        simulation.run_for(seconds(120));
+        assert_eq!(
+            list_own_ids(&simulation, GUEST, EditFilter::Conflict),
+            [edit.id()]
+        );
+    }
+}
+
+#[test]
+fn reinstated_import_with_a_later_date_makes_an_edit_a_conflict() {
+    let mut simulation = start_with_guest(7);
+    simulation.set_clock_offset(AUTHOR, 3_600_000);
+    import_title(&mut simulation, "Imported");
+    simulation.stop(AUTHOR);
+    simulation.set_clock_offset(AUTHOR, 0);
+    simulation.start(AUTHOR);
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    let edit = set_title(&mut simulation, AUTHOR, "Later");
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_title(&simulation, 0, 0), "Imported");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+}
+
+#[test]
+fn restoration_with_equal_text_does_not_settle_a_pending_edit() {
+    let mut simulation = start_with_guest(8);
+    block_allowance(&mut simulation);
+    set_title(&mut simulation, 3, "Video 0 spam");
+    isolate_peer(&mut simulation, 1);
+    extend_branch(&mut simulation, 1, 5);
+    let edit = set_title(&mut simulation, GUEST, "Video 0");
+    simulation.run_for(seconds(60));
+    for tag in ["a", "b"] {
+        add_tag(&mut simulation, 3, tag);
+    }
+    roll_back_peer(&mut simulation, 3);
+    assert_eq!(get_title(&simulation, GUEST, 0), "Video 0");
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+}
+
+#[test]
+fn author_without_its_own_ancestors_does_not_replace_a_revert() {
+    for (title, expected) in [
+        ("Wrong", Outcome::Conflict),
+        ("Video 0", Outcome::Reapplied),
+    ] {
+        let mut simulation = start_partition(9);
+        simulation.stop(AUTHOR);
+        set_title(&mut simulation, 6, "Wrong");
+        set_title(&mut simulation, 7, "Video 0");
+        submit_fix(&mut simulation, 1, 0, "Video 0", false);
+        extend_branch(&mut simulation, 3, 5);
+        simulation.run_for(seconds(120));
+        simulation.start(AUTHOR);
+        simulation.run_for(seconds(60));
+        let edit = change_body(&mut simulation, AUTHOR, |body| {
+            body.title = title.to_owned();
+            body.tags.push("noir".to_owned());
+        });
+        simulation.stop(3);
+        heal_partition(&mut simulation);
+        assert_eq!(get_title(&simulation, 0, 0), "Video 0");
+        assert_eq!(get_outcome(&simulation, &edit), expected);
+    }
+}
+
+#[test]
+fn pending_change_that_its_author_took_back_is_a_conflict() {
+    for tags in [None, Some(vec!["noir".to_owned()])] {
+        let mut simulation = start_with_guest(10);
+        isolate_peer(&mut simulation, GUEST);
+        let mistake = set_title(&mut simulation, GUEST, "Mistake");
+        let change = Change::Patch {
+            title: Some("Video 0".to_owned()),
+            tags,
+            synopsis: None,
+        };
+        let request = EditRequest::new(make_video(0), change);
+        (simulation.call(GUEST, |peer| peer.submit_edit(request))).unwrap();
+        heal_partition(&mut simulation);
+        assert_eq!(get_title(&simulation, 0, 0), "Video 0");
+        assert_eq!(get_outcome(&simulation, &mistake), Outcome::Conflict);
+    }
+}
+
+#[test]
+fn resolving_consecutive_edits_in_any_order_gives_the_final_text() {
+    for (final_title, is_newest_first) in [
+        ("A sailor waits. The end.", true),
+        ("A sailor waits. The end.", false),
+        ("A sailor waits.", false),
+    ] {
+        let mut simulation = start_with_guest(11);
+        set_title(&mut simulation, 1, "A man waits.");
+        isolate_peer(&mut simulation, AUTHOR);
+        let mut edits = ["A sailor waits. Teh end.", final_title].map(|title| {
+            (
+                get_body(&simulation, AUTHOR),
+                set_title(&mut simulation, AUTHOR, title),
+            )
+        });
+        set_title(&mut simulation, 1, "A cook waits.");
+        extend_branch(&mut simulation, 1, 2);
+        heal_partition(&mut simulation);
+        edits.rotate_left(usize::from(is_newest_first));
+        for (base, edit) in edits {
+            if get_outcome(&simulation, &edit) == Outcome::Conflict {
+                let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+                change_body(&mut simulation, AUTHOR, |body| {
+                    *body = reader
+                        .compute_resolution(&edit, &base, body)
+                        .unwrap()
+                        .merge
+                        .body;
+                });
+            }
+        }
+        assert_eq!(get_title(&simulation, 0, 0), final_title);
+    }
+}

@@ -1,0 +1,137 @@
+//! The outcome of an edit, the filtered lists and the events agree.
+
+use super::lost_changes::{isolate_peer, start_with_guest};
+use super::*;
+
+const AUTHOR: usize = 2;
+
+#[track_caller]
+fn assert_listed_outcome(simulation: &Simulation, edit: &VerifiedEdit, expected: Outcome) {
+    assert_eq!(get_outcome(simulation, edit), expected);
+    for (filter, outcome) in [
+        (EditFilter::Waiting, Outcome::Waiting),
+        (EditFilter::Conflict, Outcome::Conflict),
+        (EditFilter::Revoked, Outcome::Revoked),
+        (EditFilter::Rejected, Outcome::Rejected),
+    ] {
+        let is_listed = list_own_ids(simulation, AUTHOR, filter).contains(&edit.id());
+        assert_eq!(is_listed, outcome == expected, "{filter:?}");
+    }
+}
+
+/// Returns whether `edit` had an event since the last call.
+fn take_status_event(simulation: &mut Simulation, edit: &VerifiedEdit) -> bool {
+    let has_event = (simulation.list_events(AUTHOR))
+        .any(|(_, event)| matches!(event, Event::EditStatusChanged(id) if *id == edit.id()));
+    simulation.take_observations();
+    has_event
+}
+
+fn create_conflict(simulation: &mut Simulation) -> VerifiedEdit {
+    isolate_peer(simulation, AUTHOR);
+    let edit = set_title(simulation, AUTHOR, "Left");
+    set_title(simulation, 1, "Right");
+    heal_partition(simulation);
+    assert_listed_outcome(simulation, &edit, Outcome::Conflict);
+    edit
+}
+
+#[test]
+fn revocation_of_an_ancestor_of_the_winner_is_listed_and_reported() {
+    let mut simulation = start_with_guest(1);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    extend_branch(&mut simulation, 1, 3);
+    simulation.take_observations();
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    assert_listed_outcome(&simulation, &edit, Outcome::Revoked);
+    assert!(take_status_event(&mut simulation, &edit));
+    undo_rollback(&mut simulation, &id);
+    assert_listed_outcome(&simulation, &edit, Outcome::Included);
+    assert!(take_status_event(&mut simulation, &edit));
+}
+
+#[test]
+fn dismissal_outlasts_a_rollback_and_its_undo() {
+    let mut simulation = start_with_guest(2);
+    let edit = create_conflict(&mut simulation);
+    (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(&edit.id()))).unwrap();
+    let id = roll_back_peer(&mut simulation, AUTHOR);
+    assert_listed_outcome(&simulation, &edit, Outcome::Revoked);
+    undo_rollback(&mut simulation, &id);
+    assert_listed_outcome(&simulation, &edit, Outcome::Changed);
+}
+
+#[test]
+fn replacement_of_an_old_change_is_reported() {
+    let mut simulation = start_with_guest(3);
+    let edit = set_title(&mut simulation, AUTHOR, "Corrected");
+    extend_branch(&mut simulation, 1, 3);
+    simulation.take_observations();
+    for (title, outcome) in [
+        ("Replaced", Outcome::Changed),
+        ("Corrected", Outcome::Included),
+    ] {
+        extend_branch(&mut simulation, 1, 1);
+        assert!(!take_status_event(&mut simulation, &edit));
+        set_title(&mut simulation, 1, title);
+        assert_listed_outcome(&simulation, &edit, outcome);
+        assert!(take_status_event(&mut simulation, &edit));
+    }
+}
+
+#[test]
+fn old_conflict_leaves_its_list_if_another_author_makes_the_change() {
+    let mut simulation = start_with_guest(4);
+    let edit = create_conflict(&mut simulation);
+    extend_branch(&mut simulation, 1, 20);
+    set_title(&mut simulation, 1, "Left");
+    assert_listed_outcome(&simulation, &edit, Outcome::Included);
+}
+
+#[test]
+fn reinstated_proposal_is_listed_as_waiting() {
+    let mut simulation = start_partition(5);
+    let edit = change_body(&mut simulation, AUTHOR, |body| {
+        body.synopsis = "Left".to_owned()
+    });
+    set_title(&mut simulation, 1, "Protected");
+    heal_partition(&mut simulation);
+    change_body(&mut simulation, 0, |body| {
+        body.synopsis = "Right".to_owned()
+    });
+    let id = roll_back_peer(&mut simulation, 1);
+    assert_listed_outcome(&simulation, &edit, Outcome::Conflict);
+    undo_rollback(&mut simulation, &id);
+    assert_listed_outcome(&simulation, &edit, Outcome::Waiting);
+    assert_eq!(list_review_ids(&simulation).len(), 1);
+}
+
+#[test]
+fn edit_is_not_changed_while_its_parent_is_the_durable_winner() {
+    let mut simulation = start_with_guest(6);
+    let parent = simulation.get_shown(AUTHOR, make_video(0));
+    let edit = set_title(&mut simulation, AUTHOR, "Corrected");
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let report = reader.get_outcome(&edit, parent.as_ref()).unwrap();
+    assert_eq!(report.unwrap().outcome, Outcome::Waiting);
+}
+
+#[test]
+fn reapplied_change_that_is_replaced_during_an_absence_is_no_conflict() {
+    let mut simulation = start_partition(7);
+    add_tag(&mut simulation, 3, "first");
+    let edit = add_tag(&mut simulation, AUTHOR, "second");
+    simulation.stop(3);
+    submit_fix(&mut simulation, 1, 0, "Fixed", false);
+    heal_partition(&mut simulation);
+    simulation.stop(AUTHOR);
+    simulation.start(3);
+    simulation.run_for(seconds(60));
+    change_body(&mut simulation, 4, |body| {
+        body.tags.retain(|tag| tag != "second")
+    });
+    simulation.run_for(seconds(120));
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(60));
+    assert_listed_outcome(&simulation, &edit, Outcome::Changed);
+}

@@ -1,0 +1,80 @@
+//! A waiting edit is being endorsed or offered for review.
+
+use super::lost_changes::{isolate_peer, start_with_guest};
+use super::*;
+
+const GUEST: usize = 4;
+
+#[test]
+fn guests_conflict_is_endorsed_after_the_rollback_of_the_winner() {
+    for is_dismissed in [false, true] {
+        let mut simulation = start_with_guest(1);
+        isolate_peer(&mut simulation, GUEST);
+        let edit = set_title(&mut simulation, GUEST, "Corrected");
+        simulation.stop(GUEST);
+        simulation.heal();
+        set_title(&mut simulation, 1, "Spam");
+        simulation.start(GUEST);
+        simulation.run_for(seconds(60));
+        assert_eq!(get_outcome(&simulation, &edit), Outcome::Conflict);
+        if is_dismissed {
+            (simulation.call(GUEST, |peer| peer.dismiss_conflict(&edit.id()))).unwrap();
+        }
+        roll_back_peer(&mut simulation, 1);
+        assert_eq!(get_title(&simulation, 0, 0) == "Corrected", !is_dismissed);
+    }
+}
+
+#[test]
+fn guests_revoked_edit_is_endorsed_after_the_undo() {
+    let mut simulation = start_with_guest(2);
+    isolate_peer(&mut simulation, GUEST);
+    let edit = set_title(&mut simulation, GUEST, "Corrected");
+    simulation.stop(GUEST);
+    simulation.heal();
+    let id = roll_back_peer(&mut simulation, GUEST);
+    simulation.start(GUEST);
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Revoked);
+    undo_rollback(&mut simulation, &id);
+    assert_eq!(get_title(&simulation, 0, 0), "Corrected");
+}
+
+#[test]
+fn accepted_edit_that_loses_without_an_allowance_is_a_conflict() {
+    let mut simulation = start_with_guest(3);
+    let mut policy = simulation.get_peer(0).get_roles().get_policy().clone();
+    (
+        policy.guest_allowance.per_minute,
+        policy.guest_allowance.burst,
+    ) = (0, 0);
+    (simulation.call(0, |peer| peer.set_policy(policy.into(), ""))).unwrap();
+    simulation.run_for(seconds(2));
+    isolate_peer(&mut simulation, 1);
+    let edit = add_tag(&mut simulation, GUEST, "noir");
+    accept_queued_edits(&mut simulation);
+    assert!(simulation.is_showing(GUEST, &edit));
+    extend_branch(&mut simulation, 1, 2);
+    heal_partition(&mut simulation);
+    assert_eq!(
+        get_report(&simulation, &edit).conflict,
+        Some(ConflictCause::Unauthorized)
+    );
+}
+
+#[test]
+fn absent_guests_edit_reaches_review_after_the_rollback_of_higher_spam() {
+    let mut simulation = start_community(SimulationConfig::with_roles(4, 1, 4, 1).with_catalog(1));
+    block_allowance(&mut simulation);
+    simulation.stop(0);
+    let edit = set_title(&mut simulation, 5, "Corrected");
+    simulation.run_for(seconds(5));
+    simulation.stop(5);
+    extend_branch(&mut simulation, 1, 2);
+    simulation.run_for(seconds(120));
+    simulation.start(0);
+    simulation.run_for(seconds(30));
+    roll_back_peer(&mut simulation, 1);
+    simulation.run_for(seconds(120));
+    assert_eq!(list_review_ids(&simulation), [edit.id()]);
+}
