@@ -111,6 +111,20 @@ impl Authoring {
         );
     }
 
+    /// Handles a new or revoked review decision on the own edit `id`.
+    pub(crate) fn handle_own_decision(&mut self, context: &mut Context, key: VideoKey, id: EditId) {
+        let (reader, roles) = (context.reader.clone(), context.roles.clone());
+        if let Ok(Some(entry)) = Entry::read(&*reader, key, &id)
+            && let Ok(Some(own)) = OwnEdit::load_entry(&*reader, &roles, entry)
+            && let Ok(writes) = own
+                .entry
+                .list_index_writes(&*reader, &own.get_state(&roles))
+        {
+            self.update_indexes(context, id, writes);
+        }
+        self.examine_own_edits(context, key);
+    }
+
     /// Stages the result of [`Entry::list_index_writes`] for the edit `id`.
     pub(super) fn update_indexes(&mut self, context: &mut Context, id: EditId, writes: Vec<Write>) {
         let has_changed = !writes.is_empty();

@@ -71,6 +71,14 @@ pub(super) fn is_in_catalog(acceptance: &Acceptance) -> bool {
     )
 }
 
+/// Returns whether the pending `edit` can be shown only after a rollback of the winner.
+pub(super) fn is_outranked_and_pending(context: &Context, edit: &VerifiedEdit) -> bool {
+    context.roles.check_edit(edit) == Validity::Pending
+        && (context.reader.get_winner(edit.key()).ok().flatten()).is_some_and(|winner| {
+            winner.rank() >= edit.rank() && context.roles.check_edit(&winner).is_valid_if_stored()
+        })
+}
+
 fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
     [&[prefix], suffix].concat()
 }
@@ -167,8 +175,8 @@ impl Custody {
         context.write_metadata(Table::Custody, &key, holding.as_ref().map(encode));
     }
 
-    /// Publishes those of `edits` that have become valid, and removes them and the outranked ones
-    /// from the list. Returns the others.
+    /// Publishes those of `edits` that have become valid, and removes them and those that can no
+    /// longer be shown from the list. Returns the others.
     pub(super) fn settle_edits(
         &mut self,
         context: &mut Context,
@@ -192,6 +200,12 @@ impl Custody {
                 Validity::Valid => false,
                 // A moderator can merge a proposal into a later version.
                 Validity::Proposal => {
+                    matches!(context.get_review_decision(&edit.id()), Ok(Some(_)))
+                }
+                // Its author may be absent when a rollback removes the higher edits. It may also
+                // have been endorsed meanwhile, so from here on it is only offered for review.
+                Validity::Pending if is_outranked && edit.author() != context.peer_id() => {
+                    self.cancel_endorsement_requests(context, &edit.id());
                     matches!(context.get_review_decision(&edit.id()), Ok(Some(_)))
                 }
                 _ => is_outranked,
@@ -251,11 +265,15 @@ impl Custody {
     ) -> bool {
         let edits = page.iter().filter_map(|(_, edit)| edit.clone());
         for edit in self.settle_edits(context, edits.collect()) {
-            if !self.review.has_finished_pass && context.roles.check_edit(&edit) != Validity::Valid
+            if is_outranked_and_pending(context, &edit) {
+                continue;
+            } else if !self.review.has_finished_pass
+                && context.roles.check_edit(&edit) != Validity::Valid
             {
                 context.push_event(PeerEvent::AdmissionNeeded(edit.clone()));
                 self.schedule_waiting_edit(context, &edit);
             } else {
+                self.resume_waiting_edit(context, &edit);
                 context.push_event(PeerEvent::RetainedEditWaiting(edit));
             }
         }

@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
 
 use super::quota::{Payer, compute_charged_bytes};
-use super::retained::Holding;
+use super::retained::{Holding, is_outranked_and_pending};
 use super::{Custody, CustodyTimer};
 use crate::events::PeerEvent;
 use crate::message::admission::{AdmissionMessage, EndorsementMessage, RETRY_PERIOD};
@@ -115,6 +115,13 @@ impl Custody {
         context.advance_timer(Timer::Custody(CustodyTimer::Waiting), delay);
     }
 
+    /// Resumes the checks of `edit`, if a role change has made it wait again.
+    pub(super) fn resume_waiting_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        if !self.waiting.entries.contains_key(&edit.id()) && self.is_waiting(context, edit) {
+            self.schedule_waiting_edit(context, edit);
+        }
+    }
+
     /// `author` is no longer a neighbor, so this peer soon acts for its edits.
     pub(super) fn handle_author_departure(&mut self, context: &mut Context, author: &PeerId) {
         (self.waiting).advance_checks(author, context.now + MIN_CHECK_INTERVAL);
@@ -153,12 +160,15 @@ impl Custody {
             return;
         }
         for id in schedule.entries.keys().copied().collect::<Vec<_>>() {
-            if let Some(mut holding) = self.read_holding(context, &id)
-                && std::mem::replace(&mut holding.request_count, MAX_REQUEST_COUNT)
-                    < MAX_REQUEST_COUNT
-            {
-                self.write_holding(context, &id, Some(holding));
-            }
+            self.cancel_endorsement_requests(context, &id);
+        }
+    }
+
+    pub(super) fn cancel_endorsement_requests(&mut self, context: &mut Context, id: &EditId) {
+        if let Some(mut holding) = self.read_holding(context, id)
+            && std::mem::replace(&mut holding.request_count, MAX_REQUEST_COUNT) < MAX_REQUEST_COUNT
+        {
+            self.write_holding(context, id, Some(holding));
         }
     }
 
@@ -192,7 +202,8 @@ impl Custody {
         let edit = context.reader.get_edit(id).ok()??;
         let holding = self.read_holding(context, id)?;
         let is_listed = self.settle_edits(context, vec![edit.clone()]).len() == 1;
-        (is_listed && self.is_waiting(context, &edit)).then_some((edit, holding))
+        (is_listed && self.is_waiting(context, &edit) && !is_outranked_and_pending(context, &edit))
+            .then_some((edit, holding))
     }
 
     fn is_waiting(&self, context: &Context, edit: &VerifiedEdit) -> bool {

@@ -57,7 +57,7 @@ impl Peer {
             PeerEvent::ImportSigned(id) => self.authoring.expect_import(id),
             PeerEvent::OwnEditDecided(key, id) => {
                 self.admission.cancel_admission(&id);
-                self.authoring.examine_own_edits(context, key);
+                self.authoring.handle_own_decision(context, key, id);
             }
 
             PeerEvent::RoutedContentReceived(route, content) => {

@@ -43,7 +43,7 @@ fn guests_revoked_edit_is_endorsed_after_the_undo() {
 #[test]
 fn accepted_edit_that_loses_without_an_allowance_is_a_conflict() {
     let mut simulation = start_with_guest(3);
-    let mut policy = simulation.get_peer(0).get_roles().get_policy().clone();
+    let mut policy = simulation.get_peer(0).get_roles().get_policy();
     (
         policy.guest_allowance.per_minute,
         policy.guest_allowance.burst,
