@@ -182,13 +182,25 @@ impl Adapter {
         let pending_bytes = self.attribution.list_pending_bytes(Instant::now());
         let connections: Vec<_> = pending_bytes.filter_map(describe_connection).collect();
         let probe_ports = self.probe_ports.clone();
-        let identities: Vec<_> = block_on(self.node.call(move |peer| {
+        let ids: Vec<_> = (connections.iter())
+            .map(|connection| (connection.infohash.clone(), connection.remote_ip))
+            .collect();
+        let unconfirmed_bytes: Vec<_> = (ids.iter())
+            .map(|id| self.attribution.get_unconfirmed_bytes(id))
+            .collect();
+        let (identities, confirmed_uploads) = block_on(self.node.call(move |peer| {
             let identities = peer.identify_partners(&connections, &probe_ports);
-            let ids = connections
-                .into_iter()
-                .map(|connection| (connection.infohash, connection.remote_ip));
-            ids.zip(identities).collect()
+            let confirmed_uploads: Vec<_> = (connections.iter().zip(unconfirmed_bytes))
+                .map(|(connection, bytes)| {
+                    peer.exchange_receipts(connection, bytes.downloaded_bytes, bytes.uploaded_bytes)
+                })
+                .collect();
+            (identities, confirmed_uploads)
         }))?;
+        for (id, uploaded_bytes) in ids.iter().zip(confirmed_uploads) {
+            self.attribution.confirm_bytes(id, uploaded_bytes);
+        }
+        let identities: Vec<_> = ids.into_iter().zip(identities).collect();
         let mut transfers = self.attribution.build_transfers(&identities);
         let total_bytes = self.meter.get_total_bytes();
         transfers.extend(

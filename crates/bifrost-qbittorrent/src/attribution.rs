@@ -26,12 +26,21 @@ pub struct Totals {
     pub unknown_address: Bytes,
     /// Traded with addresses at which several peers run.
     pub shared_address: Bytes,
+    /// Sent to the address of a known partner, which has not signed a receipt for them.
+    pub unconfirmed: Bytes,
 }
 
 #[derive(Default)]
 pub(crate) struct Attribution {
     /// The waiting bytes, which count as `unknown_address`, and when the first of them were read.
     pending: BTreeMap<ConnectionId, (Bytes, Instant)>,
+    /// The part of `pending` that is in no receipt: downloads in none of this peer, and uploads in
+    /// none of the partner.
+    unconfirmed: BTreeMap<ConnectionId, Bytes>,
+    /// The part of `pending` that counts as [`Totals::unconfirmed`] instead.
+    awaiting_receipt: BTreeMap<ConnectionId, Bytes>,
+    /// The time of the last call of [`Self::list_pending_bytes`].
+    listed_at: Option<Instant>,
     totals: Totals,
 }
 
@@ -43,6 +52,8 @@ impl Attribution {
     pub fn add_increment(&mut self, connection: ConnectionId, increment: Bytes, now: Instant) {
         self.totals.unknown_address = self.totals.unknown_address.saturating_add(increment);
         if self.pending.len() < MAX_PENDING_COUNT || self.pending.contains_key(&connection) {
+            let unconfirmed = self.unconfirmed.entry(connection.clone()).or_default();
+            *unconfirmed = unconfirmed.saturating_add(increment);
             let (bytes, _) = self
                 .pending
                 .entry(connection)
@@ -58,9 +69,30 @@ impl Attribution {
     ) -> impl Iterator<Item = (&ConnectionId, Bytes)> {
         self.pending
             .retain(|_, (_, read_at)| now - *read_at < PENDING_LIFETIME);
+        self.listed_at = Some(now);
+        (self.awaiting_receipt).retain(|connection, _| self.pending.contains_key(connection));
+        self.unconfirmed
+            .retain(|connection, _| self.pending.contains_key(connection));
         self.pending
             .iter()
             .map(|(connection, (bytes, _))| (connection, *bytes))
+    }
+
+    pub fn get_unconfirmed_bytes(&self, connection: &ConnectionId) -> Bytes {
+        self.unconfirmed
+            .get(connection)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Records that receipts cover all downloads of `connection`, and `uploaded_bytes` more.
+    pub fn confirm_bytes(&mut self, connection: &ConnectionId, uploaded_bytes: u64) {
+        if let Some(bytes) = self.unconfirmed.get_mut(connection) {
+            *bytes = bytes.saturating_sub(Bytes {
+                uploaded_bytes,
+                ..*bytes
+            });
+        }
     }
 
     /// Returns the transfers that [`Self::resolve_connections`] will count as attributed.
@@ -80,18 +112,45 @@ impl Attribution {
     pub fn resolve_connections(&mut self, identities: &[(ConnectionId, HostIdentity)]) {
         for (connection, identity) in identities {
             let bytes = self.get_resolved_bytes(connection, *identity);
+            if *identity != HostIdentity::Unknown {
+                let remaining_bytes = match identity {
+                    HostIdentity::Partner(_) => {
+                        self.get_unconfirmed_bytes(connection).uploaded_bytes
+                    }
+                    _ => 0,
+                };
+                self.set_awaiting_receipt(connection, remaining_bytes);
+            }
             let total = match identity {
                 HostIdentity::Shared => &mut self.totals.shared_address,
                 _ => &mut self.totals.attributed,
             };
             *total = total.saturating_add(bytes);
             self.totals.unknown_address = self.totals.unknown_address.saturating_sub(bytes);
-            if let Some((pending_bytes, _)) = self.pending.get_mut(connection) {
+            if let Some((pending_bytes, read_at)) = self.pending.get_mut(connection) {
+                // Receipts lag behind a steady upload, whose newest bytes must not expire.
+                if bytes != Bytes::default() {
+                    *read_at = self.listed_at.unwrap_or(*read_at);
+                }
                 *pending_bytes = pending_bytes.saturating_sub(bytes);
             }
         }
         self.pending
             .retain(|_, (bytes, _)| *bytes != Bytes::default());
+    }
+
+    fn set_awaiting_receipt(&mut self, connection: &ConnectionId, uploaded_bytes: u64) {
+        let new_bytes = Bytes {
+            uploaded_bytes,
+            downloaded_bytes: 0,
+        };
+        let old_bytes =
+            (self.awaiting_receipt.insert(connection.clone(), new_bytes)).unwrap_or_default();
+        let totals = &mut self.totals;
+        totals.unconfirmed =
+            (totals.unconfirmed.saturating_add(new_bytes)).saturating_sub(old_bytes);
+        totals.unknown_address =
+            (totals.unknown_address.saturating_add(old_bytes)).saturating_sub(new_bytes);
     }
 
     fn get_resolved_bytes(&self, connection: &ConnectionId, identity: HostIdentity) -> Bytes {
@@ -101,7 +160,11 @@ impl Attribution {
                 uploaded_bytes: 0,
                 ..bytes
             },
-            (HostIdentity::Partner(_) | HostIdentity::Shared, Some(&(bytes, _))) => bytes,
+            (HostIdentity::Shared, Some(&(bytes, _))) => bytes,
+            (HostIdentity::Partner(_), Some(&(bytes, _))) => bytes.saturating_sub(Bytes {
+                downloaded_bytes: 0,
+                ..self.get_unconfirmed_bytes(connection)
+            }),
         }
     }
 }
@@ -141,9 +204,13 @@ mod tests {
         attribution.add_increment(shared.clone(), make_bytes(0, 20), now);
         attribution.add_increment(late.clone(), make_bytes(0, 100), now);
         attribution.resolve_connections(&[(late.clone(), HostIdentity::Unknown)]);
-        attribution.add_increment(late.clone(), make_bytes(5, 200), now);
+        attribution.add_increment(late.clone(), make_bytes(8, 200), now);
         attribution.add_increment(linked.clone(), make_bytes(70, 4000), now);
         assert_eq!(attribution.list_pending_bytes(now).count(), 3);
+        let unconfirmed_transfers =
+            attribution.build_transfers(&[(late.clone(), HostIdentity::Partner(PARTNER))]);
+        assert_eq!(unconfirmed_transfers[0].uploaded_bytes, 0);
+        attribution.confirm_bytes(&late, 5);
 
         let identities = [
             (late, HostIdentity::Partner(PARTNER)),
@@ -160,6 +227,7 @@ mod tests {
             attributed: make_bytes(5, 4300),
             unknown_address: make_bytes(70, 1),
             shared_address: make_bytes(0, 20),
+            unconfirmed: make_bytes(3, 0),
         };
         assert_eq!(attribution.get_totals(), expected_totals);
     }

@@ -150,8 +150,17 @@ pub enum ConnectionProbe {
     },
     Proof {
         peer: PeerId,
+        receipt: DownloadReceipt,
         signature: Signature,
     },
+}
+
+/// What the signer's client has kept from one torrent connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DownloadReceipt {
+    /// Random. It changes when `downloaded_bytes` restarts at zero.
+    pub counter_id: u32,
+    pub downloaded_bytes: u64,
 }
 
 /// Tells the other end of a connection where the sender's peer listens, within the sender's network.

@@ -15,9 +15,10 @@ use rand::RngExt;
 use serde::Serialize;
 
 use super::hosts::Binding;
+use super::receipts::Receipts;
 use super::{HostIdentity, Transfers};
 use crate::events::PeerEvent;
-use crate::message::transfers::{ConnectionProbe, Introduction, ReporterKey};
+use crate::message::transfers::{ConnectionProbe, DownloadReceipt, Introduction, ReporterKey};
 use crate::token_bucket::TokenBucket;
 use crate::{Context, Instant, LinkId};
 
@@ -27,6 +28,9 @@ const MIN_PENDING_BYTES: [u64; 2] = [1_000_000, 10_000_000];
 
 /// The waits after the first walk, which may have been lost, and after each later one.
 const WALK_INTERVALS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
+
+/// How long the answer to a challenge is expected.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long a connection is kept after its last bytes.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(900);
@@ -60,6 +64,7 @@ struct ConnectionProof {
     /// Keeps the challenger from passing the proof off as one of its own side.
     challenger_network: IpAddr,
     nonce: [u8; 16],
+    receipt: DownloadReceipt,
 }
 
 impl Payload for ConnectionProof {
@@ -167,6 +172,7 @@ struct Connection {
     /// Sent only to the remote host, and replaced for each walk.
     nonce: [u8; 16],
     binding: Binding,
+    receipts: Receipts,
     listed_at: Instant,
     /// `None` before the first walk, and after a proof.
     next_walk_at: Option<Instant>,
@@ -214,13 +220,7 @@ impl Transfers {
         listed: &TorrentConnection,
         public_address: Option<SocketAddr>,
     ) -> HostIdentity {
-        let own_address = self.choose_own_address(context, listed, public_address);
-        let endpoints = Endpoints::new(
-            &context.community,
-            &listed.infohash,
-            own_address,
-            listed.remote_ip,
-        );
+        let endpoints = self.make_endpoints(context, listed, public_address);
         let (table, key, now) = (&mut self.connections, endpoints.get_key(), context.now);
         if table.connections.len() >= MAX_CONNECTION_COUNT && !table.connections.contains_key(&key)
         {
@@ -230,6 +230,7 @@ impl Transfers {
             endpoints,
             nonce: context.rng.random(),
             binding: Binding::default(),
+            receipts: Receipts::new(context.rng.random()),
             listed_at: now,
             next_walk_at: None,
             remaining_operation_count: 0,
@@ -249,6 +250,57 @@ impl Transfers {
             self.start_rendezvous(context, key, endpoints.build_introduction(), is_retry);
         }
         identity
+    }
+
+    pub(crate) fn exchange_receipts(
+        &mut self,
+        context: &mut Context,
+        listed: &TorrentConnection,
+        downloaded_bytes: u64,
+        uploaded_bytes: u64,
+    ) -> u64 {
+        let public_address = self.estimate_public_address(context);
+        let (key, now) = (
+            self.make_endpoints(context, listed, public_address)
+                .get_key(),
+            context.now,
+        );
+        let Some(connection) = self.connections.connections.get_mut(&key) else {
+            return 0;
+        };
+        connection.receipts.add_download(downloaded_bytes, now);
+        let HostIdentity::Partner(peer) =
+            connection.binding.get_identity(now, HostIdentity::Partner)
+        else {
+            return 0;
+        };
+        let confirmed_bytes = connection
+            .receipts
+            .confirm_uploads(peer, uploaded_bytes, now);
+        // A proof that arrives after the binding has expired would renew it at this end only.
+        let later_identity =
+            (connection.binding).get_identity(now + PROOF_TIMEOUT, HostIdentity::Partner);
+        if later_identity != HostIdentity::Unknown
+            && let Some(address) = connection.receipts.get_challenge_address(now)
+        {
+            self.send_connection_challenge(context, key, address, true);
+        }
+        confirmed_bytes
+    }
+
+    fn make_endpoints(
+        &self,
+        context: &Context,
+        listed: &TorrentConnection,
+        public_address: Option<SocketAddr>,
+    ) -> Endpoints {
+        let own_address = self.choose_own_address(context, listed, public_address);
+        Endpoints::new(
+            &context.community,
+            &listed.infohash,
+            own_address,
+            listed.remote_ip,
+        )
     }
 
     pub(crate) fn record_observed_address(&mut self, link: LinkId, address: SocketAddr) {
@@ -338,25 +390,35 @@ impl Transfers {
         let endpoints = connection.endpoints;
         match probe {
             ConnectionProbe::Challenge { nonce, is_reply } => {
+                let receipt = connection.receipts.own_receipt;
                 let payload = ConnectionProof {
                     peer: own_id,
                     secret: endpoints.secret,
                     challenger_network: endpoints.get_remote_network(),
                     nonce,
+                    receipt,
                 };
                 if let Ok(proof) = context.identity.sign(&context.community, payload) {
                     let (peer, signature) = (own_id, proof.into_signed().signature);
                     context.push_event(PeerEvent::ConnectionProbeNeeded(
                         address,
                         key,
-                        ConnectionProbe::Proof { peer, signature },
+                        ConnectionProbe::Proof {
+                            peer,
+                            receipt,
+                            signature,
+                        },
                     ));
                 }
                 if !is_reply {
                     self.send_connection_challenge(context, key, address, true);
                 }
             }
-            ConnectionProbe::Proof { peer, signature } => {
+            ConnectionProbe::Proof {
+                peer,
+                receipt,
+                signature,
+            } => {
                 let payload = ConnectionProof {
                     peer,
                     secret: endpoints.secret,
@@ -365,13 +427,25 @@ impl Transfers {
                         endpoints.remote_ip,
                     ),
                     nonce: connection.nonce,
+                    receipt,
                 };
                 if peer != own_id
                     && (Signed { payload, signature })
                         .verify(&context.community)
                         .is_ok()
                 {
-                    connection.binding.add_peer(peer, context.now);
+                    // A receipt does not extend the binding, so that a new walk finds a second peer.
+                    if connection
+                        .binding
+                        .get_identity(context.now, HostIdentity::Partner)
+                        != HostIdentity::Partner(peer)
+                    {
+                        connection.binding.add_peer(peer, context.now);
+                    }
+                    if connection.receipts.add_receipt(peer, address, receipt) {
+                        // A replay of the previous counter's receipt would confirm its bytes again.
+                        connection.nonce = context.rng.random();
+                    }
                     connection.next_walk_at = None;
                 }
             }

@@ -332,9 +332,12 @@ impl Transfers {
     /// Returns whether `version` of an uploader's report counts against the update budget.
     fn is_minor_update(&self, context: &Context, key: ReporterKey, version: ReportVersion) -> bool {
         let held_version = self.get_stored_version(key).0;
-        self.uploaders.get(&key).is_some_and(|uploader| {
+        let reporter = self
+            .get_stored_reporter(key)
+            .filter(|_| self.uploaders.contains_key(&key));
+        reporter.is_some_and(|uploader| {
             let is_major = version.0 as f64 >= held_version as f64 * MAJOR_UPDATE_FACTOR;
-            held_version > 0 && !(is_major && context.is_trusted(uploader))
+            !(is_major && context.is_trusted(&uploader))
         })
     }
 

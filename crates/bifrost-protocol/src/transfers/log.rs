@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::Transfers;
 use super::storage::read_report;
 use crate::Context;
-use crate::message::transfers::ReporterKey;
 use crate::store::{StoreError, Table};
 use crate::trust::{RUNS_KEY, TOTALS_KEY};
 
@@ -132,9 +131,9 @@ impl Transfers {
                 context.save_run_increment(&log_id, &pair.partner, None);
             }
         }
-        self.uploaders = (log.iter_pairs())
+        self.uploaders.0 = (log.iter_pairs())
             .filter(|pair| pair.counters.downloaded_bytes > 0)
-            .map(|pair| (ReporterKey::from(&pair.partner), pair.partner))
+            .map(|pair| pair.partner)
             .collect();
         context.reputation = Reputation::new(log, DEFAULT_MEMORY_BUDGET_BYTES);
         self.apply_roles_to_transfers(context);
@@ -166,7 +165,7 @@ impl Transfers {
         let mut uploaders: Vec<_> = partners.into_iter().collect();
         uploaders.retain(|partner| context.reputation.get_first_hand_bytes(partner) > 0);
         for uploader in &uploaders {
-            if self.uploaders.insert(uploader.into(), *uploader).is_none() {
+            if self.uploaders.0.insert(*uploader) {
                 self.apply_role_to_uploader(context, uploader);
                 self.adopt_cached_report(context, uploader);
             }

@@ -214,8 +214,10 @@ impl Transfers {
     /// Looks `key` up again, after no offer of it led to a report.
     pub(super) fn repeat_lookup(&mut self, context: &mut Context, key: ReporterKey) {
         let lookups = &mut self.lookup.lookups;
-        let uploader = self.uploaders.get(&key);
-        if let Some(lookup) = uploader.and_then(|uploader| lookups.get_mut(uploader)) {
+        for uploader in self.uploaders.find_ids(key) {
+            let Some(lookup) = lookups.get_mut(uploader) else {
+                continue;
+            };
             let delay = compute_retry_delay(lookup.attempt_count);
             (lookup.is_pending, lookup.due_at) = (true, context.now + delay);
             context.advance_timer(Timer::Transfers(TransfersTimer::LookUp), delay);
@@ -272,7 +274,7 @@ impl Transfers {
         let now = context.now;
         (self.lookup.lookups).retain(|_, lookup| lookup.is_pending || lookup.due_at > now);
         self.schedule_missing_lookups(context);
-        let uploaders: Vec<_> = self.uploaders.values().copied().collect();
+        let uploaders: Vec<_> = self.uploaders.0.iter().copied().collect();
         let reputation = &context.reputation;
         let get_weight = |uploader: &PeerId| reputation.get_first_hand_bytes(uploader) as f64;
         if let Ok(&uploader) = uploaders.choose_weighted(&mut context.rng, get_weight) {

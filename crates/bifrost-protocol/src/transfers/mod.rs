@@ -22,6 +22,8 @@
 //! | `hosts` | which peer runs at the IP address of a torrent client |
 //! | `link_history` | which IP addresses several peers share |
 //! | `connections`, `rendezvous` | finding and verifying the other end of a torrent connection |
+//! | `receipts` | limiting logged uploads to what that end says it received |
+//! | `uploaders` | finding an uploader by the key of its report |
 
 mod connections;
 mod displaced;
@@ -32,6 +34,7 @@ mod log;
 mod lookup;
 mod poll;
 mod publication;
+mod receipts;
 mod recovery;
 mod relays;
 mod rendezvous;
@@ -40,12 +43,11 @@ mod serve;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod uploaders;
 mod verdicts;
 mod walk;
 
 use std::collections::BTreeMap;
-
-use bifrost_record::PeerId;
 
 pub use self::connections::TorrentConnection;
 pub use self::hosts::HostIdentity;
@@ -62,8 +64,7 @@ use crate::{Context, Instant, LinkId};
 
 #[derive(Default)]
 pub(crate) struct Transfers {
-    /// The full ids of the peers that uploaded to this one.
-    uploaders: BTreeMap<ReporterKey, PeerId>,
+    uploaders: uploaders::UploaderSet,
     /// The peers whose verdict a user has requested.
     requested_at: BTreeMap<ReporterKey, Instant>,
     recovery: recovery::RecoveryState,

@@ -11,6 +11,7 @@ use bifrost_reputation::{NeighborPoll, Votes};
 
 use super::Transfers;
 use super::route::QUERY_COST_BYTES;
+use super::uploaders::make_id_range;
 use crate::message::transfers::{ReporterKey, TransfersMessage};
 use crate::scheduler::quotas::{Account, Resource};
 use crate::{Channel, Context, Instant, LinkId};
@@ -55,12 +56,7 @@ impl PollTable {
 
     /// Counts the first answer of each neighbor that was asked.
     pub fn add_answer(&mut self, link: LinkId, key: ReporterKey, votes: Votes) {
-        let [first, last] = [0, u8::MAX].map(|padding| {
-            PeerId(std::array::from_fn(|index| {
-                key.0.get(index).copied().unwrap_or(padding)
-            }))
-        });
-        for (_, poll) in self.0.range_mut(first..=last) {
+        for (_, poll) in self.0.range_mut(make_id_range(key)) {
             if poll.unanswered_links.contains(&link) {
                 poll.unanswered_links.retain(|other| *other != link);
                 poll.result.add_answer(votes);

@@ -220,13 +220,10 @@ impl Transfers {
         size_bytes: usize,
     ) -> bool {
         let key = ReporterKey::from(&report.reporter);
-        let expected_reporter = self
-            .uploaders
-            .get(&key)
-            .copied()
-            .or(self.get_stored_reporter(key));
+        let has_other_reporter =
+            (self.get_stored_reporter(key)).is_some_and(|reporter| reporter != report.reporter);
         if report.get_version() <= self.get_stored_version(key)
-            || expected_reporter.is_some_and(|reporter| reporter != report.reporter)
+            || has_other_reporter && !self.uploaders.0.contains(&report.reporter)
         {
             return false;
         }

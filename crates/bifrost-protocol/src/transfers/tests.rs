@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use bifrost_record::encode;
+use bifrost_record::{PeerId, encode};
 use bifrost_reputation::{Counters, Pair, Transfer, TransferReport};
 
 use super::*;
@@ -161,4 +161,18 @@ fn bytes_from_a_shared_address_expire_before_the_remaining_peer_gets_credit() {
         fixture.context.now = fixture.context.now + Duration::from_secs(400);
         assert_eq!(identify_loopback_host(&mut fixture), expected);
     }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a peer gets the credit of an outside seeder at its address"
+)]
+fn peer_gets_no_credit_for_an_outside_seeder_at_its_address() {
+    let (mut fixture, peer) = start_with_download(1);
+    open_link(&mut fixture, GUEST);
+    assert_ne!(
+        identify_loopback_host(&mut fixture),
+        HostIdentity::Host(peer),
+        "known issue: a peer gets the credit of an outside seeder at its address"
+    );
 }

@@ -83,7 +83,7 @@ impl Transfers {
 
     /// Stops the flows through blocked uploaders, and restores those through unblocked ones.
     pub(super) fn apply_roles_to_transfers(&mut self, context: &mut Context) {
-        for uploader in self.uploaders.values().copied().collect::<Vec<_>>() {
+        for uploader in self.uploaders.0.clone() {
             self.apply_role_to_uploader(context, &uploader);
         }
     }

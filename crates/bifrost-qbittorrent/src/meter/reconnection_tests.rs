@@ -116,3 +116,23 @@ fn bytes_that_were_discarded_before_their_reading_earn_no_credit() {
         assert_eq!(fixture.sum_increments(3).downloaded_bytes, 34 * MEGABYTE);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: discarded blocks lower the credit of other senders")]
+fn honest_sender_keeps_its_credit_beside_a_sender_of_discarded_blocks() {
+    let mut fixture = Fixture::with_download();
+    fixture.read_connections(&[(2, 1, 0, 16), (3, 1, 0, 16)]);
+    fixture
+        .list_torrent(json!({ "downloaded_session": 32 * MEGABYTE, "completed": 16 * MEGABYTE }));
+    fixture.wait_for_refresh();
+    assert_eq!(
+        fixture.meter.get_total_bytes().downloaded_bytes,
+        16 * MEGABYTE
+    );
+    assert_eq!(fixture.sum_increments(2).downloaded_bytes, 0);
+    assert_eq!(
+        fixture.sum_increments(3).downloaded_bytes,
+        16 * MEGABYTE,
+        "known issue: discarded blocks lower the credit of other senders"
+    );
+}

@@ -60,3 +60,17 @@ fn higher_counters_without_all_bytes_of_a_run_are_no_successor() {
     assert!(!extend_report(None, 2, 500).is_successor_of(&complete));
     assert!(extend_report(Some(&complete), 2, 50).is_successor_of(&complete));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the reports of two lost disks merge by maxima")]
+fn reports_of_two_lost_disks_are_added() {
+    let mut view = make_view(3, usize::MAX);
+    view.recover_log(&extend_report(None, 1, 100));
+    view.recover_log(&extend_report(None, 2, 30));
+    let recovered_bytes = get_counters(&view).downloaded_bytes;
+    assert!((100..=130).contains(&recovered_bytes));
+    assert_eq!(
+        recovered_bytes, 130,
+        "known issue: the reports of two lost disks merge by maxima"
+    );
+}

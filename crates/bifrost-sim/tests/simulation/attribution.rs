@@ -119,3 +119,39 @@ fn host_without_a_client_is_identified_only_through_a_link_and_the_binding_expir
     }
     assert_eq!(identify_hosts(&mut simulation), [HostIdentity::Unknown; 2]);
 }
+
+#[test]
+fn uploads_are_confirmed_only_as_far_as_the_partners_client_received_them() {
+    let mut simulation = start_cluster(1, 20);
+    let [upload, download] = [[VIEWER, 2], [2, VIEWER]];
+    let exchange_receipts =
+        |simulation: &mut Simulation, ends: [usize; 2], downloaded_bytes, uploaded_bytes| {
+            identify_partner(simulation, ends[0], ends, &[]);
+            let [local_ip, remote_ip] = ends.map(|index| simulation.get_address(index).ip());
+            let connection = TorrentConnection {
+                infohash: "ab".repeat(20),
+                remote_ip,
+                local_ip,
+                pending_bytes: 0,
+            };
+            let confirmed_bytes = simulation.call(ends[0], |peer| {
+                peer.exchange_receipts(&connection, downloaded_bytes, uploaded_bytes)
+            });
+            simulation.run_for(Duration::from_secs(2));
+            confirmed_bytes
+        };
+    exchange_receipts(&mut simulation, download, 18, 0);
+    for expected_bytes in [0, 18, 0] {
+        assert_eq!(
+            exchange_receipts(&mut simulation, upload, 0, 566),
+            expected_bytes
+        );
+    }
+    exchange_receipts(&mut simulation, download, 7, 0);
+    for expected_bytes in [0, 7, 0] {
+        assert_eq!(
+            exchange_receipts(&mut simulation, upload, 0, 566),
+            expected_bytes
+        );
+    }
+}

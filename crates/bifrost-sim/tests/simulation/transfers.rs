@@ -14,7 +14,7 @@ use bifrost_protocol::transfers::{
     Walk, WalkPurpose,
 };
 use bifrost_protocol::{Channel, SourceRoute};
-use bifrost_record::PeerId;
+use bifrost_record::{PeerId, Role};
 use bifrost_reputation::{
     Counters, NeighborPoll, Pair, ReportVersion, Transfer, TransferReport, Votes,
 };
@@ -608,5 +608,24 @@ fn backup_from_between_a_wipe_and_the_first_report_counts_no_byte_twice() {
         let log = simulation.get_peer(VIEWER).get_reputation().get_log();
         assert_eq!(log.get_totals().downloaded_bytes, 15 * GIGABYTE);
         assert_eq!(log.iter_pairs().len(), 1);
+    }
+}
+
+#[test]
+fn partner_id_with_the_prefix_of_an_uploader_does_not_affect_its_report() {
+    let mut simulation = start_cluster(1, 6);
+    let uploader_id = simulation.get_peer_id(2);
+    record_download(&mut simulation, 2, SOURCE, GIGABYTE);
+    record_viewer_download(&mut simulation, 2);
+    wait_until_credited(&mut simulation, GIGABYTE);
+    let mut mistyped_id = uploader_id;
+    mistyped_id.0[28..].fill(u8::MAX);
+    record_download(&mut simulation, VIEWER, mistyped_id, 1);
+    for (role, expected_bytes) in [(Role::Blocked, 0), (Role::Member, GIGABYTE)] {
+        (simulation.call(0, |peer| peer.set_role(uploader_id, role))).unwrap();
+        wait_until_credited(&mut simulation, expected_bytes);
+        simulation.stop(VIEWER);
+        simulation.start(VIEWER);
+        assert_eq!(get_credit(&simulation, VIEWER, &SOURCE), expected_bytes);
     }
 }

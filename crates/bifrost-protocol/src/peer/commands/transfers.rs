@@ -19,6 +19,23 @@ impl Peer {
             .identify_partners(&mut self.context, connections, probe_ports)
     }
 
+    /// Adds the newly kept `downloaded_bytes` to the receipt for the other end of `connection`, which
+    /// [`Self::identify_partners`] has just listed. Returns how many of the unconfirmed
+    /// `uploaded_bytes` its partner's receipt confirms. Only those may be logged for that partner.
+    pub fn exchange_receipts(
+        &mut self,
+        connection: &TorrentConnection,
+        downloaded_bytes: u64,
+        uploaded_bytes: u64,
+    ) -> u64 {
+        self.transfers.exchange_receipts(
+            &mut self.context,
+            connection,
+            downloaded_bytes,
+            uploaded_bytes,
+        )
+    }
+
     /// Stages all of `transfers`, or none. Confirm them to the caller with
     /// [`Self::run_when_durable`].
     pub fn record_transfers(&mut self, transfers: &[Transfer]) -> Result<(), RecordTransfersError> {

@@ -1,5 +1,6 @@
 //! Requests for an endorsement that are repeated, and the payments for them.
 
+use bifrost_protocol::message::Message;
 use bifrost_record::Target;
 
 use super::*;
@@ -14,6 +15,13 @@ pub fn start_without_allowance(seed: u64) -> Simulation {
     (simulation.call(0, |peer| peer.block_target(Target::GuestAllowance, ""))).unwrap();
     simulation.run_for(seconds(2));
     simulation
+}
+
+fn is_endorsement_message(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Admission(AdmissionMessage::Endorsement(_))
+    )
 }
 
 fn get_spent_bytes(simulation: &Simulation, member: usize) -> u64 {
@@ -67,22 +75,19 @@ fn guest_that_pays_for_six_edits_a_second_is_no_violator() {
 
 #[test]
 fn guest_whose_refusals_are_lost_is_no_violator() {
-    use bifrost_protocol::admission::AdmissionMessage;
-    use bifrost_protocol::message::Message;
-
     let mut config = SimulationConfig::with_roles(1, 1, 0, 1);
     config.peers[1].site = config.peers[0].site;
     let mut simulation = start_community(config);
     (simulation.call(0, |peer| peer.block_target(Target::GuestAllowance, ""))).unwrap();
-    simulation.set_filter(|envelope, message| {
-        envelope.source == 1
-            || !matches!(
-                message,
-                Message::Admission(AdmissionMessage::Endorsement(_))
-            )
-    });
+    simulation
+        .set_filter(|envelope, message| envelope.source == 1 || !is_endorsement_message(message));
     submit_steadily(&mut simulation, 1..2, 360, seconds(50), "Refused");
-    assert!(sum_counter(&simulation, "endorsement_refusals", "allowance") > 40);
+    // The other half of the member's limit covers requests that a stall delivers at once.
+    let refusal_count = sum_counter(&simulation, "endorsement_refusals", "allowance");
+    assert!(
+        (40..=120).contains(&refusal_count),
+        "{refusal_count} refusals"
+    );
     assert_eq!(sum_counter(&simulation, "links", "violation"), 0);
 }
 
@@ -126,4 +131,31 @@ fn replicas_that_downloaded_from_the_member_follow_all_its_payments() {
     simulation.start(1);
     simulation.run_for(seconds(40));
     assert_eq!(get_spent_bytes(&simulation, 1), 100 * PRICE_BYTES);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edit is paid at each member whose answer is lost")]
+fn edit_is_paid_once_if_the_guest_turns_to_a_second_member() {
+    let mut simulation = start_without_allowance(1);
+    for member in [1, 2] {
+        record_upload(&mut simulation, GUEST, member, 20 * PRICE_BYTES);
+        simulation.run_for(seconds(2));
+        simulation.set_disk_full(member, true);
+    }
+    simulation.set_filter(|envelope, message| {
+        ![1, 2].contains(&envelope.source) || !is_endorsement_message(message)
+    });
+    let edit = submit_edit(&mut simulation, GUEST, 0, "Paid");
+    simulation.run_for(seconds(20));
+    for member in [1, 2] {
+        simulation.set_disk_full(member, false);
+    }
+    simulation.wait_until_shown(seconds(60), &edit);
+    let payments = [1, 2].map(|member| get_spent_bytes(&simulation, member));
+    assert_eq!(payments.iter().max(), Some(&PRICE_BYTES));
+    assert_eq!(
+        payments.iter().sum::<u64>(),
+        PRICE_BYTES,
+        "known issue: an edit is paid at each member whose answer is lost"
+    );
 }
