@@ -144,6 +144,7 @@ impl Qbittorrent {
                     "unknown_address",
                 ),
                 ("Address shared by several peers", "shared_address"),
+                ("No receipt from the partner", "unconfirmed"),
                 ("Moved between two polls", "unobserved"),
             ];
             let rows = groups.map(|(label, name)| {
