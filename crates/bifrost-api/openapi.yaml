@@ -416,7 +416,7 @@ paths:
       summary: Accept a queued or rejected edit, and merge it into the winner; 409 on a conflict, unless there is a resolution
       parameters: [*edit_id]
       requestBody:
-        content: { application/json: { schema: { type: object, properties: { reason: *string, parent: *id, resolution: *text, expect_absent: *boolean, expect_queued: { type: boolean, description: 409 if the edit is rejected } } } } }
+        content: { application/json: { schema: { type: object, properties: { reason: *string, parent: *id, resolution: *text, protect: *boolean, expect_absent: *boolean, expect_queued: { type: boolean, description: 409 if the edit is rejected } } } } }
       responses: &decision_responses
         "200": { description: The decision, content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } } }
         default: *problem

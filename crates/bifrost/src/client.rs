@@ -27,15 +27,29 @@ const REPEATABLE_PATHS: [&str; 4] = [
     "/v1/rollbacks/preview",
 ];
 
-/// Waits up to `START_TIMEOUT` for the endpoint file, if `data_directory` is initialized.
+/// Waits up to `START_TIMEOUT` for the endpoint file of a running peer, if `data_directory` is
+/// initialized.
 pub fn wait_for_endpoint(data_directory: &Path) {
     let deadline = Instant::now() + START_TIMEOUT;
-    while !data_directory.join(ENDPOINT_FILE_NAME).exists()
-        && data_directory.join(TICKET_FILE_NAME).exists()
+    while data_directory.join(TICKET_FILE_NAME).exists()
         && Instant::now() < deadline
+        && is_endpoint_outdated(data_directory)
     {
         std::thread::sleep(START_POLL_INTERVAL);
     }
+}
+
+/// Returns whether the endpoint file is absent, or was left by a crash.
+fn is_endpoint_outdated(data_directory: &Path) -> bool {
+    let result = Client::from_data_directory(data_directory).and_then(|client| {
+        client
+            .with_reply_timeout(Some(START_TIMEOUT))
+            .get("/v1/session-key")
+    });
+    matches!(
+        result.as_ref().err().and_then(|error| error.downcast_ref()),
+        Some(ClientError::NotRunning(_) | ClientError::Problem { status: 401, .. })
+    )
 }
 
 /// Why a call gave no result.

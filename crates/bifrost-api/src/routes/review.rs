@@ -49,6 +49,7 @@ struct AcceptBody {
     /// If present, the edit's words prevail in a conflict, and these fields replace the result's.
     resolution: Option<TextFields>,
     parent: Option<EditId>,
+    protect: Option<bool>,
     /// Refuses a resolution if the video has a description.
     #[serde(default)]
     expect_absent: bool,
@@ -113,6 +114,7 @@ async fn accept_edit(
     .await??;
     let mut input = MergeInput {
         winner_id: body.parent,
+        protect: body.protect,
         ..MergeInput::default()
     };
     if let Some(fields) = body.resolution {

@@ -126,7 +126,9 @@ async function loadForm(page) {
   });
   let isProtectChosen = false;
   protect.addEventListener("change", () => (isProtectChosen = true));
-  const isProposal = !isModerator() && (winner ?? (await fetchDeletion(page.id)))?.protected === true;
+  const wasProtected = (winner ?? (await fetchDeletion(page.id)))?.protected === true;
+  protect.checked ||= wasProtected;
+  const isProposal = !isModerator() && wasProtected;
   const submitButton = renderSubmitButton(isProposal ? "Send proposal" : "Publish");
   const [conflict, preview] = [h("div", { tabindex: -1 }), h("div")];
 
@@ -163,7 +165,7 @@ async function loadForm(page) {
     conflict.focus();
   }
 
-  /** Returns the id of the new edit. @param {Description & {summary: string, parent?: string, expect_absent: boolean}} body @returns {Promise<string>} */
+  /** Returns the id of the new edit. @param {Description & {summary: string, parent?: string, expect_absent: boolean, protect?: boolean}} body @returns {Promise<string>} */
   async function publish(body) {
     if (acceptedId) {
       const decision = {
@@ -171,6 +173,7 @@ async function loadForm(page) {
         parent: body.parent,
         expect_absent: body.expect_absent,
         expect_queued: true,
+        protect: body.protect,
         resolution: selectText(body),
       };
       return (await sendJson("POST", `/v1/review/${encodeURIComponent(acceptedId)}/accept`, decision)).accepted_as;
@@ -202,7 +205,6 @@ async function loadForm(page) {
   async function submit() {
     if (await adoptSubmittedEdit()) return;
     const text = fields.getDescription();
-    const isFix = isModerator() && (protect.checked || base !== null);
     const isUnchanged = base !== null && formatComparable(base) === formatComparable(text);
     // The default of the checkbox alone is no change.
     const isProtected = protect.checked && (!isUnchanged || isProtectChosen || !!resolvedId || base?.protected);
@@ -211,7 +213,7 @@ async function loadForm(page) {
       summary: summary.value,
       parent: base?.edit_id,
       expect_absent: !base,
-      protect: isFix ? isProtected : undefined,
+      protect: isModerator() ? isProtected : undefined,
     };
     sentTexts.push(text);
     saveDraft();
