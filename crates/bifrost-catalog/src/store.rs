@@ -82,7 +82,7 @@ pub enum Table {
     Authoring = 12,
     /// Role changes that are not yet applied to the catalog.
     Revalidation = 16,
-    /// Only release 0.4.0 wrote it, for the kept lists of its upgrade.
+    /// The steps of upgrades that are complete.
     Upgrade = 17,
 }
 

@@ -230,11 +230,16 @@ impl CatalogReader {
     /// Returns the counters and gauges.
     pub fn get_metrics(&self) -> StoreMetrics {
         let index_bytes = self.shared.database.get_index().get_disk_bytes();
+        let search_path = crate::search::get_index_path(&self.shared.database.log.directory);
+        let search_bytes = crate::disk_limit::sum_file_bytes(&search_path);
         let corrupt_winner_count = self.shared.database.corrupt_winners.keys.lock().len() as u64;
         let state = self.shared.state.lock();
         StoreMetrics {
             staged_bytes: state.staged_bytes as u64,
-            disk_bytes: state.metrics.disk_bytes + index_bytes,
+            disk_bytes: state.metrics.disk_bytes
+                + index_bytes
+                + crate::wal::FILE_BYTES as u64
+                + search_bytes,
             corrupt_winner_count,
             ..state.metrics.clone()
         }

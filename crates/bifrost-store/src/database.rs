@@ -79,10 +79,10 @@ impl Database {
             Some(winner) if winner.edit.key() != key => Err(report_wrong_frame()),
             winner => Ok(winner),
         });
-        if let Err(error @ StoreError::Corrupt(_)) = &winner
+        if let Err(error) = &winner
             && self.corrupt_winners.keys.lock().insert(key)
         {
-            tracing::warn!(%error, "a stored description is corrupt; fetching it again");
+            tracing::warn!(%error, "a stored description is unreadable; fetching it again");
         }
         winner
     }

@@ -83,14 +83,33 @@ pub(crate) fn measure_disk_usage(shared: &Shared) -> DiskUsage {
     }
 }
 
-/// Returns an error if a new search index would not fit within the limit.
-pub(crate) fn check_search_space(shared: &Shared) -> Result<(), SearchError> {
-    let Some(limit_bytes) = shared.options.disk_limit_bytes else {
-        return Ok(());
-    };
+/// Returns whether the search index takes space that the data which must be kept needs.
+pub(crate) fn is_search_space_exceeded(shared: &Shared) -> bool {
+    get_limit_state(shared).is_some_and(|limit| {
+        limit.is_reached
+            && compute_free_bytes(limit.bytes, measure_disk_usage(shared).get_required_bytes()) == 0
+    })
+}
+
+/// Returns whether the file system has no room for a further search index of `index_bytes`.
+pub(crate) fn is_file_system_full(shared: &Shared, index_bytes: u64) -> bool {
+    measure_available_bytes(shared) < index_bytes
+}
+
+fn measure_available_bytes(shared: &Shared) -> u64 {
+    rustix::fs::statvfs(&shared.database.log.directory).map_or(u64::MAX, |statistics| {
+        statistics.f_bavail.saturating_mul(statistics.f_frsize)
+    })
+}
+
+/// Returns an error if a new search index, of at least `min_bytes`, would not fit within the limit
+/// and half of the file system's free space. Merges need the other half.
+pub(crate) fn check_search_space(shared: &Shared, min_bytes: u64) -> Result<(), SearchError> {
+    let limit_bytes = shared.options.disk_limit_bytes.unwrap_or(u64::MAX);
     let catalog_bytes = measure_disk_usage(shared).get_required_bytes();
-    let required_bytes = catalog_bytes * SEARCH_INDEX_PERCENT / 100;
-    let available_bytes = compute_free_bytes(limit_bytes, catalog_bytes);
+    let required_bytes = min_bytes.max(catalog_bytes * SEARCH_INDEX_PERCENT / 100);
+    let available_bytes =
+        compute_free_bytes(limit_bytes, catalog_bytes).min(measure_available_bytes(shared) / 2);
     if required_bytes > available_bytes {
         return Err(SearchError::DiskLimit {
             required_bytes,

@@ -30,6 +30,9 @@ const MIN_SCAN_BUFFER_BYTES: u64 = 4 << 10;
 /// The size of one read of a long scan.
 const SCAN_BUFFER_BYTES: u64 = 256 << 10;
 
+/// The segments, and the offsets in each, that [`check_log_readable`] tries.
+const SAMPLE_COUNT: u64 = 8;
+
 /// A byte in the log. The derived order is the order of writing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Address {
@@ -53,6 +56,7 @@ pub(crate) struct Log {
 
 /// Reads the frames of one segment in order.
 pub(crate) struct Scanner {
+    directory: PathBuf,
     file: Arc<File>,
     checksum_seed: u32,
     address: Address,
@@ -160,7 +164,12 @@ impl Log {
     pub fn read_frame(&self, location: Location) -> Result<Frame, StoreError> {
         let mut bytes = vec![0; location.length as usize];
         let file = self.open_segment(location.address.segment)?;
-        (file.read_exact_at(&mut bytes, location.address.offset)).map_err(convert_read_error)?;
+        if let Err(error) = read_range(&file, &mut bytes, location.address.offset) {
+            if is_unreadable_sector(&error) {
+                check_log_readable(&self.directory)?;
+            }
+            return Err(convert_read_error(error));
+        }
         decode_frame(&bytes, self.checksum_seed, location.address)
     }
 
@@ -175,6 +184,7 @@ impl Log {
     pub fn scan_segment(&self, address: Address) -> Result<Scanner, StoreError> {
         let file = self.open_segment(address.segment)?;
         Ok(Scanner {
+            directory: self.directory.clone(),
             end_offset: file.metadata().map_err(convert_io_error)?.len(),
             file,
             checksum_seed: self.checksum_seed,
@@ -216,32 +226,59 @@ impl Log {
     }
 }
 
+fn read_range(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    #[cfg(test)]
+    tests::intercept_read(file, offset, buffer.len())?;
+    file.read_exact_at(buffer, offset)
+}
+
+/// Tells an outage of the disk, during which nothing may be skipped as corrupt, from an unreadable
+/// sector. Fails unless one of a few samples of the log is readable.
+fn check_log_readable(directory: &Path) -> Result<(), StoreError> {
+    for segment in list_segments(directory)?
+        .into_iter()
+        .take(SAMPLE_COUNT as usize)
+    {
+        let Ok(file) = File::open(get_segment_path(directory, segment)) else {
+            continue;
+        };
+        let length = file.metadata().map_or(0, |metadata| metadata.len());
+        // A cached page would prove nothing.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        if (0..SAMPLE_COUNT)
+            .any(|index| read_range(&file, &mut [0], length / SAMPLE_COUNT * index).is_ok())
+        {
+            return Ok(());
+        }
+    }
+    Err(StoreError::Io(format!(
+        "the log in {} is unreadable; check the disk",
+        directory.display()
+    )))
+}
+
 /// Fills `buffer` from `offset`, with zeros for unreadable blocks. Returns whether there were none.
 pub(crate) fn read_available_blocks(
     file: &File,
     buffer: &mut [u8],
     offset: u64,
 ) -> io::Result<bool> {
-    let read_range = |range: &mut [u8], offset| {
-        let result = file.read_exact_at(range, offset);
-        #[cfg(test)]
-        let result = result.and_then(|()| tests::intercept_read(file, offset, range.len()));
-        match result {
-            Err(error) if is_unreadable_sector(&error) => {
-                range.fill(0);
-                Ok(false)
-            }
-            result => result.map(|()| true),
+    let read_or_clear = |range: &mut [u8], offset| match read_range(file, range, offset) {
+        Err(error) if is_unreadable_sector(&error) => {
+            range.fill(0);
+            Ok(false)
         }
+        result => result.map(|()| true),
     };
-    if read_range(buffer, offset)? {
+    if read_or_clear(buffer, offset)? {
         return Ok(true);
     }
     let (mut start, mut is_complete) = (0, true);
     while start < buffer.len() {
         let block_offset = offset + start as u64;
         let end = (start + BLOCK_BYTES - block_offset as usize % BLOCK_BYTES).min(buffer.len());
-        is_complete &= read_range(&mut buffer[start..end], block_offset)?;
+        is_complete &= read_or_clear(&mut buffer[start..end], block_offset)?;
         start = end;
     }
     Ok(is_complete)
@@ -295,7 +332,11 @@ impl Scanner {
             self.buffer.resize(read_length as usize, 0);
             self.buffer_offset = offset;
             match read_available_blocks(&self.file, &mut self.buffer, offset) {
-                Ok(is_complete) => self.has_unreadable_sector |= !is_complete,
+                Ok(true) => {}
+                Ok(false) => {
+                    check_log_readable(&self.directory).inspect_err(|_| self.buffer.clear())?;
+                    self.has_unreadable_sector = true;
+                }
                 Err(error) => {
                     self.buffer.clear();
                     return Err(StoreError::Io(error.to_string()));

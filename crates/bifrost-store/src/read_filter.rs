@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bifrost_catalog::remaining::is_revoked;
@@ -23,6 +24,8 @@ pub(crate) struct ReadFilter {
     /// Set while a role change is being applied to the catalog.
     pub roles: RwLock<Option<Arc<RoleTable>>>,
     pub awaited_keys: Mutex<BTreeSet<VideoKey>>,
+    /// Whether commits are failing, so that no replacement can become durable.
+    pub is_commit_failing: AtomicBool,
 }
 
 impl Database {
@@ -47,7 +50,10 @@ impl Database {
         let deadline = Instant::now() + RESTORATION_TIMEOUT;
         loop {
             match self.get_visible_winner(key) {
-                Err(StoreError::Revoked) if Instant::now() < deadline => {
+                Err(StoreError::Revoked)
+                    if Instant::now() < deadline
+                        && !self.read_filter.is_commit_failing.load(Ordering::Relaxed) =>
+                {
                     std::thread::sleep(POLL_INTERVAL);
                 }
                 result => return result,

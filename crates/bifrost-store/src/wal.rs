@@ -18,7 +18,7 @@ use crate::log::{Address, read_available_blocks};
 
 const FILE_NAME: &str = "wal";
 /// Holds about 90 typical commits between two syncs of the main log.
-const FILE_BYTES: usize = 512 << 10;
+pub(crate) const FILE_BYTES: usize = 512 << 10;
 /// The unit of a write. Release 0.1.0 started entries at any multiple of it.
 const SECTOR_BYTES: usize = 512;
 /// The unit that a disk is assumed to write independently: its largest physical sector.

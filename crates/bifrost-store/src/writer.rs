@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -240,7 +241,9 @@ fn commit_until_durable(
     frames: &mut [Option<Frame>],
 ) -> Option<WriteSequence> {
     let started_at = Instant::now();
+    let is_commit_failing = &shared.database.read_filter.is_commit_failing;
     while let Err(error) = commit_frames(shared, writes, frames) {
+        is_commit_failing.store(true, Ordering::Relaxed);
         let mut state = shared.state.lock();
         if state.is_closing {
             return None;
@@ -253,6 +256,7 @@ fn commit_until_durable(
     }
     let mut state = shared.state.lock();
     state.metrics.write_error = None;
+    is_commit_failing.store(false, Ordering::Relaxed);
     state.metrics.commit_count += 1;
     state.metrics.commit_duration_us += started_at.elapsed().as_micros() as u64;
     Some(state.durable_sequence)

@@ -184,9 +184,13 @@ impl From<SearchError> for Problem {
                 })),
             SearchError::DiskLimit { .. } => {
                 Self::new(StatusCode::INSUFFICIENT_STORAGE, "disk_limit", error)
-                    .with_advice("raise it in config.toml and restart the peer")
+                    .with_advice("free space, or raise it in config.toml and restart the peer")
             }
             SearchError::Index(_) => Self::internal(error),
+            SearchError::Store(bifrost_protocol::store::StoreError::Corrupt(_)) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "repairing", error)
+                    .with_retry_after(Duration::from_secs(1))
+            }
             SearchError::Store(error) => error.into(),
         }
     }

@@ -14,7 +14,7 @@ use super::{ACCEPTANCE_PREFIX, MAX_OFFER_COUNT, Moderation, REJECTION_PREFIX};
 use crate::collections::push_bounded;
 use crate::decisions::{
     DECISION_PREFIX, is_decision_authorized, is_decision_revoked, make_review_key,
-    read_signed_decision,
+    read_signed_decision, visit_decisions,
 };
 use crate::message::Violation;
 use crate::message::moderation::{
@@ -31,6 +31,8 @@ const MAX_REJECTION_COUNT: usize = 8192;
 const MAX_DAY_COUNT: usize = 90;
 /// The prefixes of the stored index, by whether the decision is an acceptance.
 const INDEX_PREFIXES: [u8; 2] = [REJECTION_PREFIX, ACCEPTANCE_PREFIX];
+/// Exists in [`Table::Upgrade`] once the index has been completed from the stored decisions.
+const UPGRADE_KEY: &[u8] = b"decisions indexed";
 const DAY_MS: u64 = 86_400_000;
 /// What a peer learns within this time after its start is not new to its neighbors.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(2);
@@ -93,11 +95,30 @@ impl RejectionSet {
 }
 
 impl Moderation {
-    pub(super) fn load_rejections(&mut self, context: &Context) -> Result<(), StoreError> {
+    pub(super) fn load_rejections(&mut self, context: &mut Context) -> Result<(), StoreError> {
         for (prefix, entries) in INDEX_PREFIXES.into_iter().zip(&mut self.rejections.entries) {
             visit_metadata(&*context.reader, Table::Review, &[prefix], |(_, value)| {
                 entries.extend(decode::<(u64, EditId)>(&value).ok());
             })?;
+        }
+        self.index_earlier_decisions(context)
+    }
+
+    /// Adds, once, the decisions that an earlier release stored without replicating them.
+    fn index_earlier_decisions(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        if matches!(
+            context.reader.get_metadata(Table::Upgrade, UPGRADE_KEY),
+            Ok(Some(_))
+        ) {
+            return Ok(());
+        }
+        let mut ids = Vec::new();
+        visit_decisions(&*context.reader, |decision| ids.push(decision.edit))?;
+        for id in &ids {
+            self.index_rejection(context, id);
+        }
+        if !ids.is_empty() {
+            context.write_metadata(Table::Upgrade, UPGRADE_KEY, Some(Vec::new()));
         }
         Ok(())
     }

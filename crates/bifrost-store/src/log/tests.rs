@@ -1,5 +1,6 @@
-//! An unreadable sector in the log.
+//! Read errors in the log.
 
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
@@ -7,47 +8,67 @@ use bifrost_catalog::store::{Store, Table, Write};
 use parking_lot::Mutex;
 
 use super::*;
-use crate::StoreOptions;
+use crate::{OpenedStore, StoreOptions};
 
-const UNREADABLE_OFFSET: u64 = 5000;
-/// The file in which scans cannot read [`UNREADABLE_OFFSET`]. It stays open, so its inode is not reused.
-static DAMAGED_FILE: Mutex<Option<File>> = Mutex::new(None);
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// The files stay open, so their inodes are not reused.
+static UNREADABLE_RANGES: Mutex<Vec<(File, Range<u64>)>> = Mutex::new(Vec::new());
 
 pub(super) fn intercept_read(file: &File, offset: u64, length: usize) -> io::Result<()> {
-    if let Some(damaged_file) = &*DAMAGED_FILE.lock()
-        && damaged_file.metadata()?.ino() == file.metadata()?.ino()
-        && (offset..offset + length as u64).contains(&UNREADABLE_OFFSET)
-    {
-        return Err(rustix::io::Errno::IO.into());
+    let (ranges, inode) = (UNREADABLE_RANGES.lock(), file.metadata()?.ino());
+    match (ranges.iter()).rfind(|(other_file, _)| other_file.metadata().unwrap().ino() == inode) {
+        Some((_, range)) if offset < range.end && range.start < offset + length as u64 => {
+            Err(rustix::io::Errno::IO.into())
+        }
+        _ => Ok(()),
     }
-    Ok(())
+}
+
+/// Makes `range` the only unreadable part of the first segment.
+fn set_unreadable_range(directory: &Path, range: Range<u64>) {
+    (UNREADABLE_RANGES.lock()).push((File::open(get_segment_path(directory, 1)).unwrap(), range));
+}
+
+fn open_store(directory: &Path) -> OpenedStore {
+    let options = StoreOptions {
+        history_budget_bytes: 256 << 10,
+        ..StoreOptions::default()
+    };
+    crate::open(directory, Default::default(), options, |_| {}).unwrap()
+}
+
+fn commit_value(opened: &mut OpenedStore, key: u8) {
+    opened.store.write(Write::Metadata {
+        table: Table::Sync,
+        key: vec![key],
+        value: Some(vec![7; 1000]),
+    });
+    opened.handle.flush(TIMEOUT).unwrap();
 }
 
 #[test]
 fn unreadable_sector_stops_no_write_and_its_segment_is_kept() {
     let directory = tempfile::tempdir().unwrap();
-    let options = StoreOptions {
-        history_budget_bytes: 256 << 10,
-        ..StoreOptions::default()
-    };
-    let mut opened = crate::open(directory.path(), Default::default(), options, |_| {}).unwrap();
-    *DAMAGED_FILE.lock() = Some(File::open(get_segment_path(directory.path(), 1)).unwrap());
+    let mut opened = open_store(directory.path());
+    set_unreadable_range(directory.path(), 4096..8192);
     opened.store.write(Write::SetArchive(false));
-    let (table, value) = (Table::Sync, Some(vec![7; 1000]));
-    for number in 0..1000 {
-        // Only the value in the unreadable block is never overwritten.
-        let key = vec![u8::from(number == 5)];
-        opened.store.write(Write::Metadata {
-            table,
-            key,
-            value: value.clone(),
-        });
-        opened.handle.flush(Duration::from_secs(60)).unwrap();
-    }
+    // Only the value in the unreadable block is never overwritten.
+    (0..1000).for_each(|number| commit_value(&mut opened, u8::from(number == 5)));
     assert!(opened.reader.get_metrics().cleaned_segment_count > 0);
-    // This read is not intercepted, as if the error had been temporary.
-    assert_eq!(
-        opened.store.get_reader().get_metadata(table, &[1]),
-        Ok(value)
-    );
+    let read_value = || opened.reader.get_metadata(Table::Sync, &[1]);
+    assert!(matches!(read_value(), Err(StoreError::Corrupt(_))));
+    set_unreadable_range(directory.path(), 0..0);
+    assert_eq!(read_value(), Ok(Some(vec![7; 1000])));
+}
+
+#[test]
+fn outage_of_the_disk_fails_a_listing_instead_of_emptying_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path());
+    commit_value(&mut opened, 0);
+    set_unreadable_range(directory.path(), 0..u64::MAX);
+    assert!(matches!(
+        opened.reader.list_metadata(Table::Sync, &[], 1),
+        Err(StoreError::Io(_))
+    ));
 }

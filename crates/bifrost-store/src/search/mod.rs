@@ -71,7 +71,7 @@ pub enum SearchError {
         partial_winners: Vec<StoredEdit>,
     },
     #[error(
-        "the search index needs about {required_bytes} bytes, but disk_limit leaves {available_bytes}"
+        "the search index needs about {required_bytes} bytes, but disk_limit or the free space leaves {available_bytes}"
     )]
     DiskLimit {
         required_bytes: u64,
@@ -229,8 +229,6 @@ fn read_page(
             }
             Ok(_) if progress.is_none() => return Ok(None),
             Ok(_) => {}
-            // A corrupt record is left out. A corrupt index of the log is an error.
-            Err(StoreError::Corrupt(_)) => drop(shared.database.get_winner_entry(*key)?),
             Err(error) => return Err(error.into()),
         }
     }

@@ -12,7 +12,9 @@ use super::SearchError;
 use super::analyzer::TIER_COUNT;
 use super::disk::DiskIndex;
 use super::view::{MAX_RECENT_COUNT, View};
-use crate::disk_limit::check_search_space;
+use crate::disk_limit::{
+    check_search_space, is_file_system_full, is_search_space_exceeded, sum_file_bytes,
+};
 use crate::staging::Shared;
 
 /// How often recent winners are analyzed, so that a search has few left to do.
@@ -42,6 +44,8 @@ struct Updater<'a> {
     shared: &'a Arc<Shared>,
     path: PathBuf,
     disk: Option<DiskIndex>,
+    /// The size of the last index that was deleted for lack of space.
+    deleted_bytes: u64,
 }
 
 pub(crate) fn get_index_path(directory: &Path) -> PathBuf {
@@ -55,6 +59,7 @@ pub(super) fn run_updater(shared: &Arc<Shared>, mut delay: Duration) {
         shared,
         path,
         disk: None,
+        deleted_bytes: 0,
     };
     let search = &shared.search;
     loop {
@@ -90,6 +95,9 @@ impl Updater<'_> {
     }
 
     fn update_view(&mut self) -> Result<(), SearchError> {
+        if self.path.exists() && is_search_space_exceeded(self.shared) {
+            self.delete_disk_index()?;
+        }
         let search = &self.shared.search;
         if search.state.lock().view.is_none() {
             if self.path.exists() {
@@ -105,7 +113,21 @@ impl Updater<'_> {
         {
             return Ok(());
         }
-        self.update_disk_index()
+        let result = self.update_disk_index();
+        if result.is_err() && is_file_system_full(self.shared, sum_file_bytes(&self.path)) {
+            self.delete_disk_index()?;
+        }
+        result
+    }
+
+    fn delete_disk_index(&mut self) -> Result<(), SearchError> {
+        tracing::warn!("deleting the search index, because the catalog needs its space");
+        self.deleted_bytes = sum_file_bytes(&self.path);
+        self.disk = None;
+        let mut state = self.shared.search.state.lock();
+        (state.view, state.title_view) = (None, None);
+        drop(state);
+        Ok(fs::remove_dir_all(&self.path).map_err(TantivyError::from)?)
     }
 
     fn open_disk_index(&mut self) -> Result<&mut DiskIndex, SearchError> {
@@ -120,7 +142,7 @@ impl Updater<'_> {
         let (shared, title_path) = (self.shared, self.path.join(TITLE_INDEX_DIRECTORY_NAME));
         // An outdated or corrupt index has been replaced with an empty one.
         if (self.disk.as_ref()).is_none_or(|disk| disk.progress.position == 0) {
-            check_search_space(shared)?;
+            check_search_space(shared, self.deleted_bytes)?;
         }
         let disk = self.open_disk_index()?;
         let changes =

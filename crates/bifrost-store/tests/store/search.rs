@@ -435,3 +435,30 @@ fn invalid_index_is_not_rebuilt_beyond_the_disk_limit() {
         matches!(error, SearchError::DiskLimit { .. })
     });
 }
+
+#[test]
+fn index_is_deleted_once_the_catalog_needs_its_space() {
+    let (directory, _) = create_indexed_store();
+    let options = StoreOptions {
+        disk_limit_bytes: Some(1 << 20),
+        ..StoreOptions::default()
+    };
+    let opened = bifrost_store::open(directory.path(), COMMUNITY, options, |_| {}).unwrap();
+    wait_until("the search is refused", || {
+        matches!(
+            opened.reader.search("film", 0, 1, Duration::ZERO),
+            Err(SearchError::DiskLimit { .. })
+        )
+    });
+    assert!(!directory.path().join("search").exists());
+}
+
+#[test]
+fn corrupt_match_fails_the_search() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    write_bodies(&mut opened, [(1, make_body("Walrus", "sea", ""))]);
+    assert_eq!(search_titles(&opened, "walrus"), ["Walrus"]);
+    flip_bit(&crate::list_segments(directory.path())[0], 20, 0);
+    assert!(opened.reader.search("walrus", 0, 1, TIMEOUT).is_err());
+}

@@ -1,5 +1,6 @@
 //! The first start on stores that hold blocks and demotions of record format 1.
 
+use bifrost_protocol::message::moderation::ReviewDecision;
 use bifrost_protocol::store::{Store, Table, Write};
 use bifrost_record::{
     Authority, EditKind, Grant, LegacyBlock, Payload, Policy, Revocation, RevocationCommand,
@@ -156,9 +157,22 @@ fn pending_edit_of_a_demoted_key_stays_unpublished_and_reviewable() {
     let edit = sign_legacy_edit(&simulation);
     write_to_stores(
         &simulation,
-        &CURRENT_PEERS,
+        &ALL_PEERS,
         Write::Retain { edit: edit.clone() },
     );
+    let holding = Write::Metadata {
+        table: Table::Custody,
+        key: [&[0][..], &edit.id().0].concat(),
+        value: Some(Vec::new()),
+    };
+    write_to_stores(&simulation, &ALL_PEERS, holding);
+    let block = LegacyBlock {
+        issuer: simulation.get_peer_id(OWNER),
+        target: Target::GuestAllowance,
+        reason: String::new(),
+        timestamp_ms: 4,
+    };
+    store_record(&simulation, &ALL_PEERS, block);
     start_stale_peers_first(&mut simulation);
     for index in ALL_PEERS {
         assert_eq!(simulation.get_shown(index, edit.video()), None);
@@ -220,4 +234,33 @@ fn undo_of_an_upgrade_record_of_release_0_4_0_restores_the_edits() {
         simulation.wait_until_shown(seconds(120), &edit);
         wait_until_role(&mut simulation, seconds(5), AUTHOR, expected_role);
     }
+}
+
+#[test]
+fn rejection_of_release_0_3_0_reaches_the_members() {
+    let (mut simulation, _) = create_stopped_community();
+    let decision = ReviewDecision {
+        moderator: simulation.get_peer_id(OWNER),
+        edit: sign_legacy_edit(&simulation).id(),
+        accepted_as: None,
+        reason: String::new(),
+        timestamp_ms: START_UNIX_MS,
+    };
+    let key = [&[1][..], &decision.edit.0].concat();
+    let signed = (simulation.get_identity(OWNER)).sign(&simulation.get_community(), decision);
+    let value = Some(encode(&signed.unwrap().into_signed()));
+    write_to_stores(
+        &simulation,
+        &[OWNER],
+        Write::Metadata {
+            table: Table::Review,
+            key: key.clone(),
+            value: value.clone(),
+        },
+    );
+    start_stale_peers_first(&mut simulation);
+    assert_eq!(
+        simulation.get_store(2).get_metadata(Table::Review, &key),
+        Ok(value)
+    );
 }
