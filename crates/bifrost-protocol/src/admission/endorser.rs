@@ -319,14 +319,11 @@ impl Admission {
             context.metrics.add("endorsement_refusals", "rejected", 1);
             return Answer::Declined;
         }
-        let step_size = match context.list_flooding_invites().is_empty() {
-            true => 1,
-            false => DEFERRAL_COUNTER_STEP,
-        };
+        // The guest may have deferred a flood that this member has not seen, or that has ended.
         if !is_plausible_step(
             edit.rank(),
             winner.as_ref().map(VerifiedEdit::rank),
-            step_size,
+            DEFERRAL_COUNTER_STEP,
         ) {
             context.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bifrost_record::{
-    EditId, PeerId, Rate, RecordError, Role, Validity, VerifiedEdit, verify_edits,
+    EditId, PeerId, Rate, RecordError, Role, Validity, VerifiedEdit, encode, verify_edits,
 };
 
 use super::guest_limit::{GUEST_RATE, GuestLimit, LARGE_EDIT_COST};
@@ -18,7 +18,7 @@ use crate::message::Violation;
 use crate::message::admission::exceeds_attack_limit;
 use crate::message::custody::{BatchContent, BatchNumber, CustodyMessage};
 use crate::message::membership::RequestKind;
-use crate::packing::UnpackError;
+use crate::packing::{AddressedEdit, UnpackError};
 use crate::runtime::Timer;
 use crate::store::StoreReader;
 use crate::token_bucket::{TokenBucket, get_rate_bucket};
@@ -70,8 +70,16 @@ pub(super) fn read_edits(reader: &dyn StoreReader, ids: &[EditId]) -> Option<Vec
 
 impl Custody {
     /// Offers `edit` to the catalog, and returns whether it is in it.
-    fn accept_custody_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) -> bool {
+    fn accept_custody_edit(
+        &mut self,
+        context: &mut Context,
+        edit: &VerifiedEdit,
+        packed_bytes: Option<usize>,
+    ) -> bool {
         let acceptance = context.accept_edit(edit);
+        if matches!(acceptance, Acceptance::Won) {
+            context.meter_custody_edit(edit, packed_bytes);
+        }
         let signatures = &mut self.unpushed_signatures;
         if matches!(acceptance, Acceptance::Won) && signatures.len() < MAX_UNPUSHED_COUNT {
             signatures.push(edit.header.signature);
@@ -118,20 +126,18 @@ impl Custody {
                     Err(UnpackError::Unresolved) => None,
                     Err(UnpackError::Invalid(reason)) => return Err(Violation(reason)),
                 };
-                let is_small = !exceeds_attack_limit(&addressed);
-                return self.take_custody(context, link, batch, Ok(resolved), is_small);
+                return self.take_custody(context, link, batch, Ok(resolved), Some(&addressed));
             }
         };
         if edit_count == 1 {
-            return self.take_custody(context, link, batch, resolve(), false);
+            return self.take_custody(context, link, batch, resolve(), None);
         }
         self.update_custody_job_counts(context, link, 1);
         context.spawn_job(resolve, move |this: &mut Self, context, resolved| {
             this.update_custody_job_counts(context, link, -1);
             if matches!(resolved, Ok(None)) && this.is_pull_progressing(context, link) {
                 context.send(link, Channel::Control, CustodyMessage::Defer { batch });
-            } else if let Err(violation) = this.take_custody(context, link, batch, resolved, false)
-            {
+            } else if let Err(violation) = this.take_custody(context, link, batch, resolved, None) {
                 context.push_event(PeerEvent::ViolationDetected(link, violation));
             }
         });
@@ -269,8 +275,10 @@ impl Custody {
         link: LinkId,
         batch: BatchNumber,
         resolved: ResolvedBatch,
-        is_small: bool,
+        packed: Option<&AddressedEdit>,
     ) -> Result<(), Violation> {
+        let is_small = packed.is_some_and(|packed| !exceeds_attack_limit(packed));
+        let packed_bytes = packed.map(|packed| encode(packed).len());
         let Some(author) = context.links.get(&link).map(|state| state.peer) else {
             return Ok(());
         };
@@ -316,7 +324,7 @@ impl Custody {
         }
         // While syncing, the roles may be outdated; the review on becoming ready accepts these.
         let are_in_catalog: Vec<bool> = (edits.iter())
-            .map(|edit| context.is_ready() && self.accept_custody_edit(context, edit))
+            .map(|edit| context.is_ready() && self.accept_custody_edit(context, edit, packed_bytes))
             .collect();
         let holding = self.create_holding(context, payer, &edits[0]);
         // A repeated request is acknowledged again, but causes no write.

@@ -240,6 +240,7 @@ impl Context {
 
     /// Meters a winner from a pull. Its timestamp tells a flood from a catch-up.
     pub(crate) fn meter_pulled_edit(&mut self, edit: &VerifiedEdit, packed_bytes: usize) {
+        self.charge_recent_endorsement(edit);
         let timestamp_ms = edit.header.payload.timestamp_ms;
         let age = Duration::from_millis(self.unix_ms.abs_diff(timestamp_ms));
         if age < MAX_METERED_AGE {
@@ -247,6 +248,16 @@ impl Context {
             let whole_bytes = serialized_size(&**edit).unwrap_or(0);
             self.meter_edit(edit, packed_bytes.min(whole_bytes), age);
         }
+    }
+
+    /// Meters a winner from a custody request. A single edit has `packed_bytes`, and counts like the
+    /// push that it overtakes, whatever its timestamp.
+    pub(crate) fn meter_custody_edit(&mut self, edit: &VerifiedEdit, packed_bytes: Option<usize>) {
+        let Some(packed_bytes) = packed_bytes else {
+            return self.meter_pulled_edit(edit, usize::MAX);
+        };
+        self.charge_recent_endorsement(edit);
+        self.meter_edit(edit, packed_bytes, Duration::ZERO);
     }
 
     fn is_own_invite(&self, invite: Option<InviteId>) -> bool {
@@ -287,10 +298,20 @@ impl Context {
     }
 
     /// Returns what this peer's next edit adds to `edit_number`. During a flood by others, an
-    /// increment of 1 would lose to versions that have not arrived yet. Endorsers accept a larger one
-    /// only while they distrust an invite.
+    /// increment of 1 would lose to versions that have not arrived yet.
     pub(crate) fn get_counter_step(&self) -> u64 {
-        if self.list_deferred_invites().next().is_some() {
+        // The edits of a flooding invite must not outrank those of the authors that defer them.
+        let own_invite = self
+            .roles
+            .get_grant(&self.peer_id())
+            .and_then(|grant| grant.invite);
+        let own_load = (own_invite.filter(|invite| !self.is_community_invite(invite)))
+            .and_then(|invite| self.flows.rates.get(&(Flow::Invite(invite), false)))
+            .map_or(FlowLoad::Normal, |rate| rate.get_load(self.now));
+        if own_load == FlowLoad::Throttled {
+            return 1;
+        }
+        if own_load == FlowLoad::Normal && self.list_deferred_invites().next().is_some() {
             return DEFERRAL_COUNTER_STEP;
         }
         let is_flooded = self.flows.rates.iter().any(|((flow, _), rate)| {

@@ -1,11 +1,13 @@
 //! The detection of members that exceed the rate of their grant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bifrost_record::{PeerId, Rate, VerifiedEdit};
 
+use crate::collections::push_bounded;
 use crate::events::PeerEvent;
+use crate::message::broadcast::Tag;
 use crate::{Context, Instant};
 
 /// A moderator's peer blocks a signer whose backlog exceeds this multiple of its burst. An honest
@@ -15,12 +17,17 @@ const OVERRUN_FACTOR: u32 = 3;
 const MIN_OVERRUN_COUNT: u32 = 100;
 /// The number of tracked signers above which those without a backlog are dropped.
 const MIN_PRUNE_COUNT: usize = 16;
+/// The endorsements that are remembered as charged: more than the default burst.
+const MAX_CHARGED_ENDORSEMENT_COUNT: usize = 512;
+/// Limit on the age of an endorsement that is charged without a push.
+const MAX_CHARGED_AGE_MS: u64 = 20_000;
 
 /// For each signer, the time at which its rate has paid for all that it sent.
 #[derive(Default)]
 pub(crate) struct GrantRates {
     paid_until: BTreeMap<PeerId, Instant>,
     prune_count: usize,
+    charged_endorsements: VecDeque<Tag>,
 }
 
 /// Returns the time in which `rate` pays for `count` records.
@@ -36,7 +43,7 @@ impl Context {
         if signer == self.peer_id() {
             return true;
         }
-        self.push_event(PeerEvent::PushedEditCharged(edit.clone()));
+        self.charge_allowance(edit);
         let Some((rate, backlog)) = self.charge_rate(signer) else {
             return true;
         };
@@ -56,6 +63,35 @@ impl Context {
             self.push_event(PeerEvent::GrantRateExceeded(signer, reason));
         }
         backlog <= compute_cost(rate, rate.burst)
+    }
+
+    /// Counts another member's endorsement of `edit` against the guest allowance, unless it has
+    /// already arrived by another path.
+    fn charge_allowance(&mut self, edit: &VerifiedEdit) {
+        let Some(endorsement) = &edit.endorsement else {
+            return;
+        };
+        let tag = Tag::from_signature(&endorsement.signature);
+        if self.roles.get_provenance(edit).signer != self.peer_id()
+            && !self.grant_rates.charged_endorsements.contains(&tag)
+        {
+            push_bounded(
+                &mut self.grant_rates.charged_endorsements,
+                tag,
+                MAX_CHARGED_ENDORSEMENT_COUNT,
+            );
+            self.push_event(PeerEvent::PushedEditCharged(edit.clone()));
+        }
+    }
+
+    /// The same for a winner from a pull or from custody. An older endorsement is a catch-up or
+    /// comes from the other side of a partition, and many at once would look like an attack.
+    pub(crate) fn charge_recent_endorsement(&mut self, edit: &VerifiedEdit) {
+        let age_ms = (edit.endorsement.as_ref())
+            .map(|signed| self.unix_ms.abs_diff(signed.payload.timestamp_ms));
+        if self.is_ready() && age_ms.is_some_and(|age_ms| age_ms < MAX_CHARGED_AGE_MS) {
+            self.charge_allowance(edit);
+        }
     }
 
     /// Adds one record to the backlog of `signer`, and returns its rate and that backlog.

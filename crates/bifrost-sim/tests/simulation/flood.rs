@@ -1,5 +1,7 @@
 //! Members that edit faster than the stripes can carry.
 
+mod counters;
+mod metering;
 mod partitions;
 
 use std::collections::HashSet;

@@ -1,0 +1,69 @@
+//! Edits count towards rates by whichever path they arrive.
+
+use super::*;
+
+#[test]
+fn custodian_that_gets_no_push_names_the_flooding_invite() {
+    let mut config = describe_small_ring();
+    // The owner is then a neighbor, and a custodian, of every author.
+    config.lists_owner_in_tickets = true;
+    for (index, spec) in config.peers.iter_mut().enumerate().skip(3) {
+        spec.inbound = false;
+        spec.online = INVITED.contains(&index);
+    }
+    let mut simulation = start_with_config(config);
+    simulation.set_filter(|envelope, message| {
+        envelope.destination != 0 || !matches!(message, Message::Broadcast(_) | Message::Sync(_))
+    });
+    for number in 0..2000 {
+        submit_text(
+            &mut simulation,
+            INVITED.start + number % INVITED.len(),
+            number as u64,
+            1,
+        );
+        simulation.run_for(EDIT_INTERVAL * 5 / 4);
+    }
+    let retained_count = simulation.get_counter(0, "custody_edits", "retained");
+    assert!(retained_count > 1000, "{retained_count}");
+    assert_eq!(simulation.get_peer(0).list_flooding_invites().len(), 1);
+}
+
+#[test]
+fn endorsement_is_charged_once_whether_it_is_pushed_or_pulled() {
+    const OBSERVER: usize = 1;
+    let available_token_counts = [true, false].map(|is_pushed| {
+        let mut simulation =
+            start_with_config(SimulationConfig::with_roles(1, 1, 5, 10).with_catalog(100));
+        simulation.set_filter(move |envelope, message| {
+            envelope.destination != OBSERVER
+                || is_pushed
+                || matches!(message, Message::Sync(_) | Message::Membership(_))
+        });
+        for number in 0..100 {
+            submit_text(&mut simulation, 6 + number % 10, number as u64, 1);
+            let advertisement = bifrost_protocol::sync::SyncMessage::Advertise {
+                after_position: None,
+            };
+            simulation.inject_message(
+                0,
+                OBSERVER,
+                bifrost_protocol::Channel::Control,
+                advertisement,
+            );
+            simulation.run_for(Duration::from_millis(125));
+        }
+        simulation.call(OBSERVER, |peer| {
+            peer.get_allowance_status().available_tokens
+        })
+    });
+    let [pushed_count, pulled_count] = available_token_counts;
+    assert!(
+        (200..260).contains(&pushed_count),
+        "{available_token_counts:?}"
+    );
+    assert!(
+        pulled_count.abs_diff(pushed_count) < 15,
+        "{available_token_counts:?}"
+    );
+}
