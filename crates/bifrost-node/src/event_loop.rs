@@ -19,6 +19,7 @@ use crate::clock::SystemClock;
 use crate::data_directory::save_ticket;
 use crate::handle::Command;
 use crate::incompatible_peers::IncompatiblePeers;
+use crate::local_address::{ADDRESS_POLL_INTERVAL, resolve_wildcard};
 use crate::sentinel::SentinelRotator;
 use crate::worker_pool::WorkerPool;
 
@@ -65,7 +66,12 @@ impl EventLoop {
         let mut readiness_events = mio::Events::with_capacity(4);
         let mut has_packets = true;
         let mut trimmed_at = Instant::now();
+        let mut address_polled_at = Instant::now();
         loop {
+            if address_polled_at.elapsed() >= ADDRESS_POLL_INTERVAL {
+                address_polled_at = Instant::now();
+                (self.peer).set_local_address(resolve_wildcard(self.transport.get_local_address()));
+            }
             if has_packets {
                 has_packets = self.receive_packets();
             }

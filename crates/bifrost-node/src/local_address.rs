@@ -1,6 +1,10 @@
 //! The address under which other hosts can first try to reach this one.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+/// How often a peer with a wildcard socket looks for a change of the host's address.
+pub(crate) const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns `bound_address`, with a wildcard replaced by the address of a network interface:
 /// the first IPv4 one if there is any, and loopback if the host has no network.

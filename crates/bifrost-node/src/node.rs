@@ -20,7 +20,7 @@ use crate::event_loop::{EventLoop, SOCKET_TOKEN, WAKER_TOKEN};
 use crate::handle::{Command, CommandSender, MAX_PENDING_CALLS};
 use crate::local_address::resolve_wildcard;
 use crate::panic::AbortOnUnwind;
-use crate::port_mapping::{self, PortMapper};
+use crate::port_mapping::PortMapper;
 use crate::sentinel::SentinelRotator;
 use crate::worker_pool::WorkerPool;
 use crate::{Membership, NodeError, NodeHandle, load};
@@ -50,7 +50,7 @@ pub struct NodeConfig {
     /// Whether to ask the router to forward the port. That happens only with a wildcard
     /// `listen_address` in a private network, and without an advertised address.
     pub enable_port_mapping: bool,
-    /// The node fills in `local_address`.
+    /// The node fills in `local_address` and `upload_bytes_per_second`.
     pub protocol: bifrost_protocol::Config,
     pub store: StoreOptions,
 }
@@ -129,13 +129,14 @@ impl Node {
         let local_address = transport.get_local_address();
         let interface_address = resolve_wildcard(local_address);
         config.protocol.local_address = Some(interface_address);
+        config.protocol.upload_bytes_per_second = config.upload_bytes_per_second;
         if let Some(cap) = config.upload_bytes_per_second {
             let push_rate = &mut config.protocol.broadcast.push_bytes_per_second;
             *push_rate = (cap / 100 * PUSH_PERCENT_OF_UPLOAD_CAP).min(*push_rate);
         }
         let needs_port_mapping = config.enable_port_mapping
             && config.protocol.advertised_address.is_none()
-            && port_mapping::is_applicable(local_address, interface_address);
+            && local_address.ip().is_unspecified();
 
         let new_identity_path = config.data_directory.join(crate::NEW_IDENTITY_FILE_NAME);
         config.protocol.sync.is_new_identity = is_identity_new(&config.data_directory, peer_id);

@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::NodeHandle;
+use crate::local_address::{ADDRESS_POLL_INTERVAL, resolve_wildcard};
 use crate::panic::AbortOnUnwind;
 
 /// While there is no mapping, the router is asked again at this interval.
@@ -26,9 +27,16 @@ pub(crate) struct PortMapper {
 /// Returns whether a peer may contact the router: only if it listens on all interfaces of a host in
 /// a private IPv4 network. The router forwards to the interface of the default route, on which a
 /// peer with a specific listen address, loopback included, may not listen.
-pub(crate) fn is_applicable(bound_address: SocketAddr, interface_address: SocketAddr) -> bool {
+fn is_applicable(bound_address: SocketAddr, interface_address: SocketAddr) -> bool {
     bound_address.ip().is_unspecified()
         && matches!(interface_address.ip(), IpAddr::V4(ip) if ip.is_private())
+}
+
+/// The host may join its network after the peer has started.
+async fn wait_for_private_network(bound_address: SocketAddr) {
+    while !is_applicable(bound_address, resolve_wildcard(bound_address)) {
+        sleep(ADDRESS_POLL_INTERVAL).await;
+    }
 }
 
 impl PortMapper {
@@ -36,12 +44,16 @@ impl PortMapper {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let (stop_sender, stop_receiver) = oneshot::channel();
+        let (stop_sender, mut stop_receiver) = oneshot::channel();
         let thread = std::thread::Builder::new()
             .name("bifrost-portmap".to_owned())
             .spawn(move || {
                 let _guard = AbortOnUnwind;
                 runtime.block_on(async {
+                    tokio::select! {
+                        () = wait_for_private_network(node.get_local_address()) => {}
+                        _ = &mut stop_receiver => return,
+                    }
                     let client = portmapper::Client::default();
                     tokio::select! {
                         () = maintain_mapping(&client, &node) => {}
@@ -80,6 +92,7 @@ async fn maintain_mapping(client: &portmapper::Client, node: &NodeHandle) {
         tokio::select! {
             _ = retry_timer.tick() => {
                 if external_address.borrow().is_none() {
+                    wait_for_private_network(node.get_local_address()).await;
                     // Without a probe, the library tries only UPnP.
                     let protocols = client.probe().await;
                     tracing::debug!(?protocols, "probed the router for port mapping");

@@ -11,6 +11,8 @@ use crate::message::broadcast::STRIPE_COUNT;
 pub struct Config {
     /// The address that tickets list for this peer, until neighbors report the one that they see.
     pub local_address: Option<SocketAddr>,
+    /// The cap that the transport applies to all sent bytes.
+    pub upload_bytes_per_second: Option<u64>,
     /// An address that the operator declares to be this peer's; tickets list it first.
     pub advertised_address: Option<SocketAddr>,
     /// Whether to keep all history. `None` means: if this peer is a moderator.

@@ -40,6 +40,10 @@ const MIN_REFUSAL_PAUSE: Duration = Duration::from_millis(50);
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 /// The pause before the ids of a deferred batch are sent again.
 const DEFERRAL_PAUSE: Duration = Duration::from_millis(500);
+/// Repeated ids take at most one part in this many of the uplink, which the custodians' pulls need.
+const DEFERRAL_UPLINK_DIVISOR: u32 = 8;
+/// A whole batch is not queued behind more than this of earlier ones.
+const MAX_WHOLE_BATCH_BACKLOG: Duration = Duration::from_secs(1);
 /// After deferring for this long, a neighbor is replaced. It exceeds the download of the full
 /// catalog at 20 Mbit/s.
 const MAX_DEFERRAL_DURATION: Duration = Duration::from_secs(1800);
@@ -62,6 +66,8 @@ pub(super) struct Outbox {
     /// A moving average of the time that acknowledgements take beyond the round trip.
     processing_time: Duration,
     throttle: Throttle,
+    /// When the whole batches that were sent will have left the uplink.
+    drained_at: Instant,
 }
 
 struct Batch {
@@ -111,6 +117,13 @@ impl Batch {
             requests: Vec::new(),
             timeout_count: 0,
         }
+    }
+
+    /// Returns the time on the uplink of the ids in a full window of such batches to each custodian.
+    fn estimate_window_time(&self, context: &Context) -> Duration {
+        let request_count =
+            REQUIRED_ACKNOWLEDGEMENTS * MAX_REQUESTS_PER_LINK[Priority::Bulk as usize];
+        context.estimate_upload_time(request_count * size_of_val(&self.ids[..]))
     }
 
     fn list_live_requests(&self) -> impl Iterator<Item = &Request> {
@@ -349,7 +362,10 @@ impl Custody {
         let Some(request) = self.take_request(link, number) else {
             return;
         };
-        let is_bulk = self.outbox.batches[&number].priority == Priority::Bulk;
+        let batch = &self.outbox.batches[&number];
+        let is_bulk = batch.priority == Priority::Bulk;
+        let pause =
+            DEFERRAL_PAUSE.max(batch.estimate_window_time(context) * DEFERRAL_UPLINK_DIVISOR);
         let Some(state) = self
             .get_custody_link(context, request.link)
             .map(|state| &mut state.outbound)
@@ -357,7 +373,7 @@ impl Custody {
             return;
         };
         if is_bulk && now - *state.deferred_since.get_or_insert(now) < MAX_DEFERRAL_DURATION {
-            state.deferred_until = now + DEFERRAL_PAUSE;
+            state.deferred_until = now + pause;
         } else {
             state.refused_until = now + MAX_TIMEOUT;
         }
@@ -382,7 +398,6 @@ impl Custody {
             self.send_custody_request(context, link, Channel::Datagram, number, content);
         } else {
             request.is_abbreviated = false;
-            context.metrics.add("custody_requests", "resent_whole", 1);
             self.send_stored_batch(context, link, number);
         }
     }
@@ -493,7 +508,7 @@ impl Custody {
                     candidate.round_trip * 2
                         + MIN_PROCESSING_TIMEOUT.max(outbox.processing_time * 3)
                 }
-                Priority::Bulk => BULK_TIMEOUT,
+                Priority::Bulk => BULK_TIMEOUT + batch.estimate_window_time(context),
             };
             let attempt_count = batch.timeout_count / REQUIRED_ACKNOWLEDGEMENTS as u32;
             let timeout = Backoff::new(first_timeout, MAX_TIMEOUT).compute_delay(attempt_count);
@@ -584,24 +599,52 @@ impl Custody {
     }
 
     fn send_stored_batch(&mut self, context: &mut Context, link: LinkId, number: BatchNumber) {
-        let batch = &self.outbox.batches[&number];
-        let (ids, channel) = (batch.ids.clone(), select_channel(batch.priority));
+        let ids = self.outbox.batches[&number].ids.clone();
         let reader = context.reader.clone();
         context.spawn_job(
             move || super::custodian::read_edits(&*reader, &ids),
             move |this: &mut Self, context, edits| match edits {
-                Some(edits) => {
-                    this.send_custody_request(
-                        context,
-                        link,
-                        channel,
-                        number,
-                        copy_whole_edits(&edits),
-                    );
-                }
+                Some(edits) => this.send_whole_batch(context, link, number, &edits),
                 None => tracing::warn!(batch = number, "cannot read a queued edit from the store"),
             },
         );
+    }
+
+    /// The timeout of a bulk request starts once its copy has left. While earlier copies fill the
+    /// uplink, the request is deferred instead.
+    fn send_whole_batch(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        number: BatchNumber,
+        edits: &[VerifiedEdit],
+    ) {
+        let outbox = &mut self.outbox;
+        let Some(batch) = outbox.batches.get_mut(&number) else {
+            return;
+        };
+        let (channel, content) = (select_channel(batch.priority), copy_whole_edits(edits));
+        if batch.priority == Priority::Bulk {
+            if outbox.drained_at - context.now > MAX_WHOLE_BATCH_BACKLOG {
+                return self.handle_custody_deferral(context, link, number);
+            }
+            // The answers to pulls may take half of the uplink.
+            let upload_time =
+                2 * context.estimate_upload_time(bifrost_record::encode(&content).len());
+            outbox.drained_at = outbox.drained_at.max(context.now) + upload_time;
+            let deadline = outbox.drained_at + BULK_TIMEOUT;
+            for request in batch
+                .requests
+                .iter_mut()
+                .filter(|request| request.link == link)
+            {
+                request.deadline = request.deadline.max(Some(deadline));
+            }
+            context.pin_link(link, deadline - context.now);
+            self.schedule_dispatch(context);
+        }
+        context.metrics.add("custody_requests", "resent_whole", 1);
+        self.send_custody_request(context, link, channel, number, content);
     }
 
     fn send_custody_request(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use bifrost_record::PeerId;
+use bifrost_record::{PeerId, Role};
 use rand::Rng;
 use rand::prelude::IteratorRandom;
 
@@ -15,6 +15,8 @@ use crate::{Context, Instant};
 const MAX_UNVERIFIED_COUNT: usize = 96;
 /// Addresses at which this peer has had a neighbor. Unverified ones cannot displace them.
 const MAX_VERIFIED_COUNT: usize = 128;
+/// The unverified addresses that one key keeps besides its verified one.
+const MAX_FORMER_ADDRESS_COUNT: usize = 3;
 
 #[derive(Clone, Default)]
 pub(crate) struct Entry {
@@ -69,6 +71,31 @@ impl AddressBook {
         self.entries.insert(address, Entry::default());
     }
 
+    /// Makes the addresses of `peer` other than `address` unverified, and keeps those that failed least.
+    pub fn demote_other_addresses(
+        &mut self,
+        peer: PeerId,
+        address: SocketAddr,
+        rng: &mut impl Rng,
+    ) {
+        let mut others: Vec<_> = (self.entries)
+            .extract_if(.., |other, entry| {
+                *other != address && entry.peer == Some(peer)
+            })
+            .collect();
+        others.sort_by_key(|(_, entry)| (!entry.is_verified, entry.failure_count));
+        for (other, entry) in others.into_iter().take(MAX_FORMER_ADDRESS_COUNT) {
+            self.add_unverified(other, rng);
+            self.entries.insert(
+                other,
+                Entry {
+                    is_verified: false,
+                    ..entry
+                },
+            );
+        }
+    }
+
     /// Marks `address` as verified. A full book loses a random verified address: evicting those that
     /// fail would forget the other side of a long partition.
     pub fn add_verified(&mut self, address: SocketAddr, rng: &mut impl Rng) {
@@ -93,9 +120,12 @@ impl Context {
         Some(self.address_book.entries.range(addresses).next()?.0.port())
     }
 
-    /// Returns whether this peer has ever had an address or a neighbor.
+    /// Returns whether this peer has ever had an address or a neighbor. Only the founder can lack both:
+    /// any other key has joined by a ticket, even if that lists no usable address.
     pub(crate) fn has_known_peers(&self) -> bool {
-        self.status.has_had_neighbor || !self.address_book.is_empty()
+        self.status.has_had_neighbor
+            || !self.address_book.is_empty()
+            || self.roles.get_role(&self.peer_id()) != Role::Owner
     }
 }
 

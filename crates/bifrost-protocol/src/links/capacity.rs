@@ -64,6 +64,25 @@ impl Context {
         }
     }
 
+    /// Returns the lower of the measured uplink and the upload cap, if either is known.
+    pub(crate) fn get_upload_bytes_per_second(&self) -> Option<u64> {
+        let measured_rate = u64::from(self.get_capacity().uplink_kbps) * 125;
+        (self
+            .config
+            .upload_bytes_per_second
+            .into_iter()
+            .chain([measured_rate]))
+        .filter(|rate| *rate > 0)
+        .min()
+    }
+
+    /// Returns the time that `byte_count` bytes take to leave, or zero if the rate is unknown.
+    pub(crate) fn estimate_upload_time(&self, byte_count: usize) -> Duration {
+        (self.get_upload_bytes_per_second()).map_or(Duration::ZERO, |rate| {
+            Duration::from_secs_f64(byte_count as f64 / rate as f64)
+        })
+    }
+
     /// Returns how much longer than usual an answer on `link` may wait in either end's queue.
     pub(crate) fn get_reply_allowance(&self, link: &Link) -> Duration {
         let cost_ms = self.get_capacity().get_cost_ms() + link.get_capacity().get_cost_ms();

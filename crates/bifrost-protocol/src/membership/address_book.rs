@@ -35,8 +35,7 @@ impl Membership {
         round_trip: Duration,
     ) {
         // A key proves one address, so a neighbor that names many displaces only its own.
-        (context.address_book.entries)
-            .retain(|other, entry| *other == address || entry.peer != Some(peer));
+        (context.address_book).demote_other_addresses(peer, address, &mut context.rng);
         let is_book_small = context.address_book.count_verified() < MIN_VERIFIED_COUNT;
         let was_verified = context
             .address_book
@@ -91,12 +90,27 @@ impl Membership {
                 },
             );
         }
+        self.add_ticket_addresses(context);
+        context.status.reached_at = stored.accepts_inbound.then_some(context.now);
+    }
+
+    /// After a change, what neighbors observed is outdated, and a ticket address that equalled the
+    /// former one can be dialed.
+    pub(crate) fn set_local_address(&mut self, context: &mut Context, address: SocketAddr) {
+        if context.config.local_address.replace(address) != Some(address) {
+            tracing::info!(%address, "the host's address changed");
+            context.status.observed_address = None;
+            self.add_ticket_addresses(context);
+            context.advance_membership_timer(MembershipTimer::Selection, Duration::ZERO);
+        }
+    }
+
+    fn add_ticket_addresses(&mut self, context: &mut Context) {
         for address in context.ticket.addresses.clone() {
             if !self.is_own_address(context, address) {
                 context.address_book.add_verified(address, &mut context.rng);
             }
         }
-        context.status.reached_at = stored.accepts_inbound.then_some(context.now);
     }
 
     pub(crate) fn save_address_book(&mut self, context: &mut Context) {

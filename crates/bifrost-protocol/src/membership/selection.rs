@@ -211,8 +211,11 @@ impl Membership {
             };
             let has_slot =
                 usize::from(occupied_count) < context.config.overlay.max_inbound_link_count;
-            let is_available =
-                entry.backoff_until <= context.now && !context.is_connected(*address);
+            // A link to a neighbor's second address would replace the working one.
+            let link = entry.peer.and_then(|peer| context.find_link(&peer));
+            let is_available = entry.backoff_until <= context.now
+                && !context.is_connected(*address)
+                && link.is_none_or(|link| !context.links[&link].is_responsive);
             (is_available && (has_slot || is_isolated)).then(|| Candidate {
                 address: *address,
                 round_trip: entry.round_trip.unwrap_or_default(),

@@ -5,6 +5,7 @@ mod dispatch;
 mod events;
 
 use std::any::{Any, TypeId};
+use std::time::Duration;
 
 use crate::admission::Admission;
 use crate::authoring::Authoring;
@@ -22,6 +23,9 @@ use crate::sync::Synchronizer;
 use crate::transfers::Transfers;
 use crate::{Clock, Context, Input, Instant, JobResult, Output, PeerSetup};
 
+/// An idle peer wakes this often, so that any much longer time between two iterations is a pause.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(1);
+
 /// One member of the network.
 pub struct Peer {
     context: Context,
@@ -37,6 +41,8 @@ pub struct Peer {
     broadcast: Broadcast,
     membership: Membership,
     sync: Synchronizer,
+    /// The last call of [`Self::handle_timeouts`].
+    iterated_at: Instant,
 }
 
 impl Peer {
@@ -56,6 +62,7 @@ impl Peer {
             broadcast: Broadcast::new(&context.config.broadcast),
             membership: Membership::default(),
             sync: Synchronizer::default(),
+            iterated_at: context.now,
             context,
         };
         peer.start_components()?;
@@ -88,9 +95,12 @@ impl Peer {
         self.context.now = self.context.now.max(clock.now);
         self.context.unix_ms = clock.unix_ms;
         self.context.detect_clock_step(expected_ms);
-        if let Some(deadline) = self.get_next_deadline() {
+        let idle_duration = self.context.now - self.iterated_at;
+        self.sync
+            .check_timer_delay(&mut self.context, idle_duration);
+        self.sync.report_clock_step(&mut self.context);
+        if let Some(deadline) = self.context.timers.get_next_deadline() {
             let delay = self.context.now - deadline;
-            self.sync.check_timer_delay(&mut self.context, delay);
             self.context.record_scheduling_delay(delay);
         }
     }
@@ -127,6 +137,7 @@ impl Peer {
 
     /// Fires the timers that have expired.
     pub fn handle_timeouts(&mut self) {
+        self.iterated_at = self.context.now;
         self.route_events();
         while let Some(timer) = self.context.timers.pop_expired(self.context.now) {
             let context = &mut self.context;
@@ -161,7 +172,10 @@ impl Peer {
 
     /// Returns the time at which [`Self::handle_timeouts`] next has work.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.context.timers.get_next_deadline()
+        let deadlines = self.context.timers.get_next_deadline().into_iter();
+        deadlines
+            .chain([self.iterated_at + MAX_IDLE_DURATION])
+            .min()
     }
 
     /// Stages the state that is worth keeping before a clean stop. The driver then flushes the

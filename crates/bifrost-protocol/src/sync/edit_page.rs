@@ -5,7 +5,7 @@ use postcard::experimental::serialized_size;
 
 use super::revert_text::remove_text;
 use crate::message::prefix::Salt;
-use crate::message::sync::{EditPage, FetchItem, HeldVersion, RESPONSE_TARGET_BYTES, Served};
+use crate::message::sync::{EditPage, FetchItem, HeldVersion, Served};
 use crate::packing::{Ancestry, BatchWriter, DeltaBase, compute_check_byte};
 use crate::store::StoreReader;
 
@@ -68,8 +68,8 @@ impl<'a> EditPageWriter<'a> {
         self.add_answer(answer);
     }
 
-    pub fn is_full(&self) -> bool {
-        self.page_bytes + self.batch.count_bytes() >= RESPONSE_TARGET_BYTES
+    pub fn is_full(&self, target_bytes: usize) -> bool {
+        self.page_bytes + self.batch.count_bytes() >= target_bytes
     }
 
     pub fn into_frame(self, may_use_model: bool) -> Vec<u8> {

@@ -12,6 +12,8 @@ use crate::{Channel, Context, Instant, LinkId};
 
 /// A larger difference from the neighbors' clocks gives a warning.
 const MAX_CLOCK_OFFSET_MS: i64 = 120_000;
+/// A larger step of this peer's wall clock is reported to its neighbors.
+const MAX_CLOCK_STEP_MS: u64 = 10_000;
 /// The number of greetings in which a peer looks for two processes with one key.
 const PROCESS_HISTORY_LENGTH: usize = 64;
 /// How long a report of a second process gives a warning.
@@ -38,6 +40,8 @@ pub(super) struct GreetingState {
     processes: VecDeque<(PeerId, u32)>,
     duplicate_warning_ends_at: Instant,
     has_logged_clock_skew: bool,
+    /// The wall clock minus the monotonic clock, as the neighbors know it.
+    clock_origin_ms: i128,
 }
 
 impl Warning {
@@ -92,17 +96,31 @@ impl Synchronizer {
         context.send(link, Channel::Control, SyncMessage::Greeting(greeting));
     }
 
-    /// Only the first greeting on a link counts.
+    /// Greets all neighbors again after a step of the wall clock, because they extrapolate it.
+    pub(crate) fn report_clock_step(&mut self, context: &mut Context) {
+        let origin_ms = i128::from(context.unix_ms) - i128::from(context.now.0 / 1000);
+        if origin_ms.abs_diff(self.greetings.clock_origin_ms) > MAX_CLOCK_STEP_MS.into() {
+            self.greetings.clock_origin_ms = origin_ms;
+            for link in context.list_link_ids() {
+                self.send_greeting(context, link);
+            }
+        }
+    }
+
+    /// Of any greeting but the first on a link, only the clock counts.
     pub(super) fn handle_greeting(
         &mut self,
         context: &mut Context,
         link: LinkId,
         greeting: Greeting,
     ) {
-        let state = self.links.get_mut(&link);
-        let Some(state) = state.filter(|state| state.greeting.is_none()) else {
+        let Some(state) = self.links.get_mut(&link) else {
             return;
         };
+        if let Some((first, received_at)) = &mut state.greeting {
+            (first.unix_ms, *received_at) = (greeting.unix_ms, context.now);
+            return;
+        }
         state.greeting = Some((greeting, context.now));
         if let Some(state) = context.links.get_mut(&link) {
             state.has_replaced_disk = greeting.disk == DiskState::Replaced;

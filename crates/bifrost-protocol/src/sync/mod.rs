@@ -37,6 +37,7 @@ mod source_distance;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod upload_turn;
 mod verification;
 mod video_fetch;
 

@@ -36,7 +36,7 @@ const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 const DIVERGENCE_TIMEOUT_PER_WINNER: Duration = Duration::from_millis(20);
 /// A longer time between two evaluations means that the process was suspended.
 const MAX_POLL_GAP: Duration = Duration::from_secs(2);
-/// A timer that is this late means that the process was paused, and may have missed edits.
+/// This long between two iterations of the driver means that the process was paused, and may have missed edits.
 const MIN_PAUSE_DURATION: Duration = Duration::from_secs(5);
 /// How often a syncing peer evaluates the conditions that depend on time and on the overlay.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -123,7 +123,7 @@ impl Synchronizer {
         }
     }
 
-    /// Enters the `syncing` state again if the earliest timer is late by a pause.
+    /// Enters the `syncing` state again if `delay`, the time since the driver's last iteration, is a pause.
     pub(crate) fn check_timer_delay(&mut self, context: &mut Context, delay: Duration) {
         if delay < MIN_PAUSE_DURATION || !context.has_known_peers() {
             return;

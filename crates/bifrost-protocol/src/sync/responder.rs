@@ -28,6 +28,8 @@ pub(super) struct Responder {
     pub is_revalidating: bool,
     pub use_deltas: bool,
     pub is_processor_saturated: bool,
+    /// The size at which a page of winners ends.
+    pub target_bytes: usize,
     /// Winners that failed their checksum while the request was answered.
     pub corrupt_keys: Vec<VideoKey>,
 }
@@ -161,7 +163,7 @@ impl Responder {
                 },
                 _ => writer.add_answer(Served::Ambiguous),
             }
-            if writer.is_full() {
+            if writer.is_full(self.target_bytes) {
                 break;
             }
         }
@@ -175,7 +177,7 @@ impl Responder {
         let mut page = RangePage::default();
         let mut byte_count = 0;
         for (index, key) in keys.into_iter().enumerate() {
-            if byte_count >= RESPONSE_TARGET_BYTES || index == MAX_EDITS_PER_REQUEST {
+            if byte_count >= self.target_bytes || index == MAX_EDITS_PER_REQUEST {
                 page.next_key = Some(key);
                 break;
             }

@@ -8,7 +8,8 @@ use rand::RngExt;
 
 use super::Synchronizer;
 use super::responder::Responder;
-use crate::message::sync::{Request, SyncMessage};
+use super::upload_turn::UploadTurns;
+use crate::message::sync::{RESPONSE_TARGET_BYTES, Request, SyncMessage};
 use crate::message::{BusyResource, Violation};
 use crate::scheduler::FairQueue;
 use crate::scheduler::bulk::MAX_SMALL_ANSWER_BYTES;
@@ -23,6 +24,8 @@ const MAX_SERVING_JOBS: usize = 4;
 const MAX_UNREAD_BYTES_PER_LINK: usize = 2_500_000;
 /// Beyond this total, only links without unread responses are served.
 const MAX_UNREAD_BYTES: usize = 8 << 20;
+/// A response with edits takes about this long on the uplink at most, well within its timeout.
+const RESPONSE_TARGET_SECONDS: u64 = 2;
 
 /// The requests that wait for a job, and the responses that wait for a receipt.
 #[derive(Default)]
@@ -32,6 +35,7 @@ pub(super) struct ServeQueue {
     /// The token and the size of each response without a receipt.
     unread: BTreeMap<LinkId, Vec<([u8; 4], usize)>>,
     job_count: usize,
+    turns: UploadTurns,
 }
 
 impl Synchronizer {
@@ -89,6 +93,8 @@ impl Synchronizer {
     pub(super) fn handle_receipt(&mut self, context: &mut Context, link: LinkId, token: [u8; 4]) {
         if let Some(responses) = self.serving.unread.get_mut(&link) {
             responses.retain(|(other, _)| *other != token);
+            let upload_time = context.estimate_upload_time(self.serving.sum_unread_bytes());
+            self.serving.turns.limit_backlog(context.now, upload_time);
             self.start_serving_jobs(context);
         }
     }
@@ -96,6 +102,7 @@ impl Synchronizer {
     pub(super) fn drop_queued_requests(&mut self, link: LinkId) {
         self.serving.requests.remove_flows(|flow| flow.0 == link);
         self.serving.unread.remove(&link);
+        self.serving.turns.remove_link(link);
     }
 
     fn start_serving_jobs(&mut self, context: &mut Context) {
@@ -113,7 +120,19 @@ impl Synchronizer {
             use_deltas: context.config.sync.use_deltas,
             is_revalidating: context.is_revalidating(),
             is_processor_saturated: context.is_processor_saturated(),
+            target_bytes: context.get_upload_bytes_per_second().map_or(
+                RESPONSE_TARGET_BYTES,
+                |rate| {
+                    rate.saturating_mul(RESPONSE_TARGET_SECONDS)
+                        .min(RESPONSE_TARGET_BYTES as u64) as usize
+                },
+            ),
             corrupt_keys: Vec::new(),
+        };
+        let is_download = match &request {
+            Request::Edits { items, .. } => items.len() > 1,
+            Request::Range(_) => !is_single_video(&request),
+            _ => false,
         };
         let compute = move || (responder.answer_request(&request), responder);
         context.spawn_job(
@@ -125,7 +144,11 @@ impl Synchronizer {
                 }
                 // The page may hold an edit that was revoked while the job ran.
                 let is_current = responder.roles.get_epoch() == context.roles.get_epoch();
-                let payload = result.ok().filter(|_| is_current);
+                let payload = result.ok().filter(|payload| {
+                    is_current
+                        && (!is_download
+                            || this.serving.admit_download(context, link, payload.len()))
+                });
                 this.send_response(context, link, id, payload.map(Bytes::from));
                 for key in responder.corrupt_keys {
                     this.refetch_corrupt_winner(context, key);
@@ -162,6 +185,7 @@ impl Synchronizer {
         // The minimum size bounds the length of the list.
         (self.serving.unread.entry(link).or_default())
             .push((token, byte_count.max(MAX_SMALL_ANSWER_BYTES)));
+        (self.serving.turns).record_response(context.now, context.estimate_upload_time(byte_count));
         let token = Some(token);
         let response = SyncMessage::Response { id, payload, token };
         context.send_paced(link, &[response.into()], None);
@@ -173,6 +197,24 @@ fn is_single_video(request: &Request) -> bool {
 }
 
 impl ServeQueue {
+    /// A syncing neighbor needs no turn: it shows nothing meanwhile, and relays nothing either.
+    fn admit_download(&mut self, context: &Context, link: LinkId, byte_count: usize) -> bool {
+        byte_count <= MAX_SMALL_ANSWER_BYTES
+            || context.links.get(&link).is_none_or(|state| {
+                !state.is_ready()
+                    || self
+                        .turns
+                        .try_take_turn(context.now, link, state.is_trusted)
+            })
+    }
+
+    fn sum_unread_bytes(&self) -> usize {
+        self.unread
+            .keys()
+            .map(|link| self.count_unread_bytes(link))
+            .sum()
+    }
+
     fn count_unread_bytes(&self, link: &LinkId) -> usize {
         let responses = self.unread.get(link).into_iter().flatten();
         responses.map(|(_, byte_count)| byte_count).sum()
@@ -182,8 +224,7 @@ impl ServeQueue {
         if self.job_count >= MAX_SERVING_JOBS {
             return None;
         }
-        let unread_bytes = self.unread.keys().map(|link| self.count_unread_bytes(link));
-        let limit = match unread_bytes.sum() {
+        let limit = match self.sum_unread_bytes() {
             0..MAX_UNREAD_BYTES => MAX_UNREAD_BYTES_PER_LINK,
             _ => 0,
         };

@@ -4,8 +4,10 @@ mod anti_entropy;
 mod catch_up;
 mod collision;
 mod deltas;
+mod host_changes;
 mod readiness;
 mod recovery;
+mod slow_uplink;
 
 use std::ops::Range;
 use std::time::Duration;
