@@ -59,6 +59,10 @@ pub(crate) enum PeerEvent {
     // For `authoring`.
     /// Every edit of the video is revoked, and its absence is staged.
     WinnerRemoved(VideoId),
+    /// This peer had no record of signing the own edit.
+    OwnEditRecovered(VerifiedEdit),
+    /// A read has found a corrupt value in the table of `authoring`.
+    AuthoringTableDamaged,
 
     // For `authority`.
     /// This moderator's peer must revoke the endorsement of the winner.
@@ -83,7 +87,7 @@ pub(crate) enum PeerEvent {
     // For `custody`.
     /// This peer has signed the edit, which is yet to be published and saved.
     OwnEditSigned(VerifiedEdit),
-    /// This own edit is staged as history, or as retained.
+    /// This own edit, which the store lacked, is staged.
     OwnEditStored(VerifiedEdit),
     /// The store may have lost a part of the outbox or of the acknowledgements.
     OutboxDamaged,

@@ -5,6 +5,7 @@
 //! (`rebase`). `execution` fetches missing history and signs the result.
 
 mod ancestry;
+mod entry_recovery;
 mod examination;
 mod execution;
 mod notification;

@@ -92,7 +92,11 @@ impl OutcomeReader {
             reader,
             &self.roles,
             original,
-            Entry::read(reader, key, &id)?,
+            match Entry::read(reader, key, &id) {
+                // The peer replaces it with such an entry.
+                Err(StoreError::Corrupt(_)) => Some(Entry::new(key, *edit.rank())),
+                result => result?,
+            },
         )?;
         let reapplied_as = own.entry.reapplications.last().copied();
         let state = own.get_state(&self.roles);

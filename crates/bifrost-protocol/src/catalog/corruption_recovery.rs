@@ -52,6 +52,9 @@ impl Context {
         if tables.contains(&Table::OwnEdits) || tables.contains(&Table::Outbox) {
             self.push_event(PeerEvent::OutboxDamaged);
         }
+        if tables.contains(&Table::Authoring) {
+            self.push_event(PeerEvent::AuthoringTableDamaged);
+        }
         self.set_timer(Timer::CorruptionRecovery, RECOVERY_INTERVAL);
     }
 

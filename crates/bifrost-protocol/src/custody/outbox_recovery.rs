@@ -12,6 +12,7 @@ use bifrost_record::{EditId, PeerId, VerifiedEdit, VideoKey, encode};
 use super::acknowledgements::{needs_batch, read_custodians};
 use super::{Custody, CustodyTimer, MAX_BATCH_BYTES, MAX_BATCH_EDITS};
 use crate::Context;
+use crate::events::PeerEvent;
 use crate::runtime::{MetadataTable, Timer};
 use crate::store::{Principal, StoreError, StoreReader, Table};
 
@@ -177,6 +178,9 @@ impl Custody {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while let Some(edit) = edits.pop() {
             byte_count += encode(&*edit).len();
+            if !is_bulk {
+                context.push_event(PeerEvent::OwnEditRecovered(edit.clone()));
+            }
             batch.push(edit);
             if !is_bulk
                 || edits.is_empty()

@@ -77,6 +77,8 @@ impl Peer {
                     .record_allowance_size(context, &edit, packed_bytes)
             }
 
+            PeerEvent::OwnEditRecovered(edit) => self.authoring.recover_entry(context, &edit),
+            PeerEvent::AuthoringTableDamaged => self.authoring.recover_corrupt_entries(context),
             PeerEvent::WinnerRemoved(video) => {
                 self.authoring
                     .handle_absence_for_authoring(context, video.compute_key());

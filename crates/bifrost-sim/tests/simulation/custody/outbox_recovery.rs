@@ -1,5 +1,6 @@
 //! Own edits whose batch or acknowledgements a crash or corruption has lost.
 
+use bifrost_protocol::authoring::{EditFilter, Outcome};
 use bifrost_protocol::store::{Store, Table, Write};
 use bifrost_record::encode;
 
@@ -7,6 +8,13 @@ use super::*;
 
 const AUTHOR: usize = 1;
 const OTHER_PEERS: [usize; 4] = [0, 2, 3, 4];
+
+fn is_listed_as_included(simulation: &Simulation, edit: &VerifiedEdit) -> bool {
+    let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+    let report = reader.get_outcome(edit, Some(edit)).unwrap();
+    report.is_some_and(|report| report.outcome == Outcome::Included)
+        && (reader.list_edits(EditFilter::All, &[], 10).unwrap().edits).contains(edit)
+}
 
 #[test]
 fn edits_that_only_neighbors_had_at_a_crash_become_saved() {
@@ -31,6 +39,7 @@ fn edits_that_only_neighbors_had_at_a_crash_become_saved() {
             !simulation.get_peer(author).has_queued_edits()
         });
         assert!(edits.iter().all(|edit| is_saved(&simulation, author, edit)));
+        assert!(edit_count > 1 || is_listed_as_included(&simulation, &edits[0]));
     }
 }
 
@@ -82,6 +91,8 @@ fn peer_starts_and_saves_its_edits_whichever_metadata_value_is_corrupt() {
         simulation.wait_until_ready();
         let new_edit = submit_edit(&mut simulation, AUTHOR, 2);
         for edit in [saved_edit, queued_edit, new_edit] {
+            let reader = simulation.get_peer(AUTHOR).get_outcome_reader();
+            assert!(reader.get_outcome(&edit, Some(&edit)).unwrap().is_some());
             for index in wait_until_saved(&mut simulation, LONG_TIMEOUT, AUTHOR, &edit) {
                 assert!(simulation.get_store(index).has_durable_edit(&edit));
             }

@@ -1,0 +1,53 @@
+//! Creates the entries of own edits again after a crash, a disk loss or corruption has lost them.
+
+use bifrost_record::{Authority, VerifiedEdit};
+
+use super::Authoring;
+use super::table::{EditFilter, Entry, State, list_index};
+use crate::Context;
+use crate::store::{StoreError, StoreReader};
+
+/// Lists the listed own edits whose entry is corrupt or missing.
+fn list_damaged_edits(reader: &dyn StoreReader) -> Result<Vec<VerifiedEdit>, StoreError> {
+    let mut items = list_index(reader, EditFilter::All, &[], usize::MAX)?;
+    items.retain(|item| !matches!(Entry::read(reader, item.key, &item.id), Ok(Some(_))));
+    Ok((items.iter())
+        .filter_map(|item| reader.get_edit(&item.id).ok()?)
+        .collect())
+}
+
+impl Authoring {
+    /// Starts to follow the own `edit` if it has no intact entry. The examination then finds what
+    /// became of it, as after a restored backup.
+    pub(crate) fn recover_entry(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        if edit.original().is_some() || edit.header.payload.authority == Authority::Unnamed {
+            return;
+        }
+        match Entry::read(&*context.reader, edit.key(), &edit.id()) {
+            Ok(None) => {}
+            Err(StoreError::Corrupt(_)) => {
+                // This also deletes the corrupt value if it is that of a settled entry.
+                let entry = Entry::new(edit.key(), *edit.rank());
+                self.write_entry(context, &entry, Some(&State::Closed));
+            }
+            _ => return,
+        }
+        let parent = edit
+            .parent()
+            .and_then(|id| context.reader.get_edit(&id).ok()?);
+        self.track_own_edit(context, edit, parent.as_ref());
+    }
+
+    /// Replaces all corrupt entries.
+    pub(crate) fn recover_corrupt_entries(&mut self, context: &mut Context) {
+        let reader = context.reader.clone();
+        context.spawn_job(
+            move || list_damaged_edits(&*reader),
+            |this: &mut Self, context, edits| {
+                for edit in edits.unwrap_or_default() {
+                    this.recover_entry(context, &edit);
+                }
+            },
+        );
+    }
+}
