@@ -125,10 +125,36 @@ impl TransferLog {
         unix_seconds: u32,
     ) -> Vec<PeerId> {
         self.merge_runs(runs);
+        self.merge_increments(increments);
+        self.runs.retain_latest(MAX_RUN_COUNT);
+        self.sequence = self.runs.get_next_sequence().max(unix_seconds);
+        let is_obsolete = |log_id: &PeerId| {
+            parse_log_id(log_id).is_none_or(|(run_id, _)| !self.earlier_runs.contains_key(&run_id))
+        };
+        increments.keys().copied().filter(is_obsolete).collect()
+    }
+
+    /// Adds the stored `increments` of earlier runs, and raises each counter to the sum over all
+    /// runs. Returns the partners whose counters rose.
+    pub(crate) fn merge_increments(
+        &mut self,
+        increments: &BTreeMap<PeerId, Vec<Pair>>,
+    ) -> Vec<PeerId> {
         // A run whose sequence number was raised is stored under several log ids, in ascending order.
         let mut counters_by_run = BTreeMap::<u32, BTreeMap<_, _>>::new();
+        for (run_id, pairs) in std::mem::take(&mut self.earlier_runs) {
+            counters_by_run.insert(
+                run_id,
+                pairs
+                    .iter()
+                    .map(|pair| (pair.partner, pair.counters))
+                    .collect(),
+            );
+        }
         for (log_id, pairs) in increments {
-            if let Some((run_id, sequence)) = parse_log_id(log_id) {
+            if let Some((run_id, sequence)) = parse_log_id(log_id)
+                && run_id != self.run_id
+            {
                 let counters = counters_by_run.entry(run_id).or_default();
                 counters.extend(pairs.iter().map(|pair| (pair.partner, pair.counters)));
                 let byte_count =
@@ -142,9 +168,12 @@ impl TransferLog {
                 );
             }
         }
-        self.runs.retain_latest(MAX_RUN_COUNT);
-        let mut pair_count = 0;
-        for (run_id, _) in self.runs.iter_runs() {
+        let (mut pair_count, mut sums) = (0, self.current_run.clone());
+        for (&partner, &counters) in counters_by_run.values().flatten() {
+            let sum = sums.entry(partner).or_default();
+            *sum = sum.saturating_add(counters);
+        }
+        for (run_id, _) in self.runs.iter_runs().take(MAX_RUN_COUNT) {
             let counters = counters_by_run.remove(&run_id).unwrap_or_default();
             pair_count += counters.len();
             if pair_count <= MAX_RUN_PAIR_COUNT + self.entries.len() {
@@ -153,11 +182,7 @@ impl TransferLog {
                 self.earlier_runs.insert(run_id, pairs.collect());
             }
         }
-        self.sequence = self.runs.get_next_sequence().max(unix_seconds);
-        let is_obsolete = |log_id: &PeerId| {
-            parse_log_id(log_id).is_none_or(|(run_id, _)| !self.earlier_runs.contains_key(&run_id))
-        };
-        increments.keys().copied().filter(is_obsolete).collect()
+        self.raise_counters(sums, Counters::default())
     }
 
     /// Returns the runs to store for [`Self::load_runs`].

@@ -9,7 +9,7 @@ use crate::graph::{Direction, Graph};
 use crate::verdict::Evidence;
 use crate::{
     Assessment, CLIENT_TOTALS_ID, Counters, FAIR_BACKING_BYTES, FlowPath, Judgement, NeighborPoll,
-    ReportVersion, Transfer, TransferError, TransferLog, TransferReport, Votes,
+    Pair, ReportVersion, Transfer, TransferError, TransferLog, TransferReport, Votes,
 };
 
 /// The default limit on the heap size of a [`Reputation`]. It holds close to 3 million pairs among
@@ -180,6 +180,14 @@ impl Reputation {
     /// changed.
     pub fn recover_log(&mut self, report: &TransferReport) -> Vec<PeerId> {
         let changed_partners = self.log.recover(report);
+        self.rescale_flows(changed_partners.iter());
+        changed_partners
+    }
+
+    /// Raises the log to the stored `increments` of earlier runs, by log id, of which some were
+    /// unreadable at the start. Returns the partners that changed.
+    pub fn recover_increments(&mut self, increments: &BTreeMap<PeerId, Vec<Pair>>) -> Vec<PeerId> {
+        let changed_partners = self.log.merge_increments(increments);
         self.rescale_flows(changed_partners.iter());
         changed_partners
     }

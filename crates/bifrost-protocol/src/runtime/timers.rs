@@ -82,6 +82,8 @@ pub(crate) enum NamesTimer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum TransfersTimer {
+    /// Has the number of earlier attempts.
+    RereadLog(u32),
     Publish,
     Replicate,
     LookUp,

@@ -1,11 +1,12 @@
 //! The durable first-hand log, and the queries on the reputation.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bifrost_record::{PeerId, Role, decode};
 use bifrost_reputation::{
-    Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, RunList, Transfer, TransferError,
-    TransferLog, TransferReport,
+    CLIENT_TOTALS_ID, Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, RunList, Transfer,
+    TransferError, TransferLog, TransferReport,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -13,11 +14,17 @@ use serde::{Deserialize, Serialize};
 use super::Transfers;
 use super::storage::read_report;
 use crate::Context;
-use crate::store::{StoreError, Table};
+use crate::requests::Backoff;
+use crate::runtime::{Timer, TransfersTimer};
+use crate::store::{StoreError, StoreReader, Table};
 use crate::trust::{RUNS_KEY, TOTALS_KEY};
 
 /// Releases before 0.5.0 stored a log id here while all stored bytes belonged to that log.
 const UNPUBLISHED_KEY: &[u8] = b"unpublished";
+
+/// A log whose entries do not add up to its totals is read again, over about 6 hours.
+const REREAD_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::MAX);
+const MAX_REREAD_COUNT: u32 = 12;
 
 /// Bounds the time for which one batch delays edits.
 pub const MAX_TRANSFERS_PER_BATCH: usize = 10_000;
@@ -40,6 +47,48 @@ pub struct CreditedGuest {
     pub credit_bytes: u64,
     /// What this peer itself received from the guest.
     pub first_hand_bytes: u64,
+}
+
+/// The readable entries of [`Table::Transfers`].
+#[derive(Default)]
+struct StoredLog {
+    totals: Option<Counters>,
+    runs: RunList,
+    pairs: Vec<Pair>,
+    /// By log id.
+    increments: BTreeMap<PeerId, Vec<Pair>>,
+    unpublished_log_id: Option<PeerId>,
+}
+
+impl StoredLog {
+    fn read(reader: &dyn StoreReader) -> Result<Self, StoreError> {
+        let mut log = Self::default();
+        for (key, value) in reader.list_metadata(Table::Transfers, &[], usize::MAX)? {
+            let decode_pair = |partner| {
+                let (partner, counters) = (PeerId(partner), decode(&value).ok()?);
+                Some(Pair { partner, counters })
+            };
+            match key.as_chunks::<32>() {
+                ([], TOTALS_KEY) => log.totals = decode(&value).ok(),
+                ([], RUNS_KEY) => log.runs = decode(&value).unwrap_or_default(),
+                ([], UNPUBLISHED_KEY) => {
+                    log.unpublished_log_id = value[..].try_into().ok().map(PeerId)
+                }
+                (&[partner], []) => log.pairs.extend(decode_pair(partner)),
+                (&[log_id, partner], []) => {
+                    (log.increments.entry(PeerId(log_id)).or_default())
+                        .extend(decode_pair(partner));
+                }
+                _ => {}
+            }
+        }
+        Ok(log)
+    }
+}
+
+fn schedule_reread(context: &mut Context, attempt_count: u32) {
+    let timer = Timer::Transfers(TransfersTimer::RereadLog(attempt_count));
+    context.set_timer(timer, REREAD_BACKOFF.compute_delay(attempt_count));
 }
 
 impl Transfers {
@@ -92,27 +141,17 @@ impl Transfers {
     pub(super) fn load_transfer_log(&mut self, context: &mut Context) -> Result<(), StoreError> {
         // A corrupt entry is skipped. It takes its received and spent bytes with it, so nothing can
         // be spent twice, and the own report restores it.
-        let entries = context
-            .reader
-            .list_metadata(Table::Transfers, &[], usize::MAX)?;
-        let (mut totals, mut runs) = (Counters::default(), RunList::default());
-        let (mut pairs, mut increments) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut unpublished_log_id = None;
-        for (key, value) in entries {
-            let decode_pair = |partner| {
-                let (partner, counters) = (PeerId(partner), decode(&value).ok()?);
-                Some(Pair { partner, counters })
-            };
-            match key.as_chunks::<32>() {
-                ([], TOTALS_KEY) => totals = decode(&value).unwrap_or_default(),
-                ([], RUNS_KEY) => runs = decode(&value).unwrap_or_default(),
-                ([], UNPUBLISHED_KEY) => unpublished_log_id = value[..].try_into().ok().map(PeerId),
-                (&[partner], []) => pairs.extend(decode_pair(partner)),
-                (&[log_id, partner], []) => {
-                    (increments.entry(PeerId(log_id)).or_default()).extend(decode_pair(partner));
-                }
-                _ => {}
-            }
+        let StoredLog {
+            totals,
+            runs,
+            pairs,
+            mut increments,
+            unpublished_log_id,
+        } = StoredLog::read(&*context.reader)?;
+        let has_totals = context.reader.get_metadata(Table::Transfers, TOTALS_KEY) != Ok(None);
+        let partner_pairs = pairs.iter().filter(|pair| pair.partner != CLIENT_TOTALS_ID);
+        if has_totals && totals != Some(partner_pairs.map(|pair| pair.counters).sum()) {
+            schedule_reread(context, 0);
         }
         if let Some(log_id) = unpublished_log_id {
             for pair in &pairs {
@@ -124,7 +163,12 @@ impl Transfers {
         let owner = context.peer_id();
         self.recovery.may_have_lost_log =
             !pairs.is_empty() && read_report(&*context.reader, &owner).is_none();
-        let mut log = TransferLog::new(owner, context.rng.random(), pairs, totals);
+        let mut log = TransferLog::new(
+            owner,
+            context.rng.random(),
+            pairs,
+            totals.unwrap_or_default(),
+        );
         let unix_seconds = (context.unix_ms / 1000).try_into().unwrap_or(0);
         for log_id in log.load_runs(&runs, &increments, unix_seconds) {
             for pair in &increments[&log_id] {
@@ -140,6 +184,23 @@ impl Transfers {
         Ok(())
     }
 
+    /// Recovers the entries that a temporary read error hid at the start.
+    pub(super) fn reread_transfer_log(&mut self, context: &mut Context, attempt_count: u32) {
+        let reader = context.reader.clone();
+        context.spawn_job(
+            move || StoredLog::read(&*reader).unwrap_or_default(),
+            move |this: &mut Self, context, stored| {
+                let partners = context.reputation.recover_increments(&stored.increments);
+                if !partners.is_empty() {
+                    this.save_recovered_entries(context, partners);
+                }
+                if attempt_count + 1 < MAX_REREAD_COUNT {
+                    schedule_reread(context, attempt_count + 1);
+                }
+            },
+        );
+    }
+
     /// Raises the log to what this peer's own verified `report` states.
     pub(super) fn recover_transfer_log(&mut self, context: &mut Context, report: &TransferReport) {
         let old_version = context.reputation.get_log().get_version();
@@ -151,6 +212,10 @@ impl Transfers {
             partner_count = partners.len(),
             "recovered transfers from the own report"
         );
+        self.save_recovered_entries(context, partners);
+    }
+
+    fn save_recovered_entries(&mut self, context: &mut Context, partners: Vec<PeerId>) {
         context.save_log_entries(partners.iter().copied());
         self.follow_uploaders(context, partners);
         self.schedule_publication(context, true);

@@ -137,6 +137,9 @@ impl Component for Transfers {
 
     fn handle_timer(&mut self, context: &mut Context, timer: TransfersTimer) {
         match timer {
+            TransfersTimer::RereadLog(attempt_count) => {
+                self.reread_transfer_log(context, attempt_count)
+            }
             TransfersTimer::Publish => self.publish_own_report(context),
             TransfersTimer::Replicate => self.replicate_own_report(context),
             TransfersTimer::LookUp => self.run_due_lookups(context),

@@ -176,3 +176,40 @@ fn peer_gets_no_credit_for_an_outside_seeder_at_its_address() {
         "known issue: a peer gets the credit of an outside seeder at its address"
     );
 }
+
+#[test]
+fn entries_that_were_unreadable_at_the_start_are_added_when_they_are_readable() {
+    let (mut fixture, partner) = start_with_download(7000);
+    let reader = fixture.context.reader.clone();
+    let entries = reader
+        .list_metadata(Table::Transfers, &[], usize::MAX)
+        .unwrap();
+    for (key, _) in &entries {
+        fixture
+            .context
+            .write_metadata(Table::Transfers, key, Some(Vec::new()));
+    }
+    fixture.component = Transfers::default();
+    let Fixture { component, context } = &mut fixture;
+    component.start(context).unwrap();
+    for (key, value) in entries {
+        context.write_metadata(Table::Transfers, &key, Some(value));
+    }
+    let transfer = Transfer {
+        partner,
+        uploaded_bytes: 0,
+        downloaded_bytes: 1000,
+    };
+    component.record_transfers(context, &[transfer]).unwrap();
+    let end = context.now + Duration::from_secs(60);
+    while fixture.context.now < end {
+        if let Timer::Transfers(timer) = fixture.advance_to_next_timer().unwrap() {
+            fixture.component.handle_timer(&mut fixture.context, timer);
+        }
+        fixture.run_until_idle();
+    }
+    assert_eq!(
+        fixture.context.reputation.get_first_hand_bytes(&partner),
+        8000
+    );
+}
