@@ -506,7 +506,7 @@ paths:
       parameters: &verdict_list_parameters
         - *limit
         - { name: offset, in: query, schema: *count }
-        - &ask_neighbors { name: ask_neighbors, in: query, description: "Fetch missing reports and ask the neighbors for their votes, waiting up to 2 s. In a list, this covers the first 100 rows", schema: { type: boolean, default: false } }
+        - &ask_neighbors { name: ask_neighbors, in: query, description: "Fetch current reports and ask the neighbors for their votes, waiting up to 2 s. In a list, this covers the first 100 rows", schema: { type: boolean, default: false } }
       responses:
         "200":
           description: The totals and the partners
