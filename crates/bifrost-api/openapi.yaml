@@ -707,7 +707,13 @@ components:
             type: object
             additionalProperties: true
             required: [status, code, detail]
-            properties: { type: *string, title: *string, status: *count, code: *string, detail: *string }
+            properties:
+              type: *string
+              title: *string
+              status: *count
+              code: *string
+              detail: *string
+              is_outcome_unknown: { type: boolean, description: "The change was accepted, and may still take effect" }
   schemas:
     Id: { type: string, pattern: "^[0-9a-f]{64}$" }
     Role: { enum: [moderator, member, guest, blocked] }

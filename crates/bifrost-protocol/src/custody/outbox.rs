@@ -61,8 +61,8 @@ enum Priority {
 pub(super) struct Outbox {
     batches: BTreeMap<BatchNumber, Batch>,
     next_number: BatchNumber,
-    /// The lowest number that may be on disk without being in `batches`.
-    backlog_start: Option<BatchNumber>,
+    /// The lowest number that may be on disk without being in `batches`, by [`Priority`].
+    backlog_start: [Option<BatchNumber>; 2],
     /// A moving average of the time that acknowledgements take beyond the round trip.
     processing_time: Duration,
     throttle: Throttle,
@@ -158,14 +158,16 @@ impl Custody {
 
     pub(crate) fn has_queued_edits(&self) -> bool {
         let outbox = &self.outbox;
-        !outbox.batches.is_empty() || outbox.backlog_start.is_some() || self.recovery.is_running()
+        !outbox.batches.is_empty()
+            || outbox.backlog_start != [None; 2]
+            || self.recovery.is_running()
     }
 
     pub(super) fn start_outbox(&mut self, context: &mut Context) -> Result<(), StoreError> {
         let next_number = read_next_number(&*context.reader)?;
         self.outbox.next_number = next_number.unwrap_or(0);
         self.start_outbox_recovery(context, next_number.is_some());
-        self.outbox.backlog_start = Some(0);
+        self.outbox.backlog_start = [Some(0); 2];
         self.load_backlog(context);
         Ok(())
     }
@@ -184,7 +186,7 @@ impl Custody {
             Priority::Bulk => MAX_BACKLOG_BATCHES,
         };
         if outbox.batches.len() >= max_batch_count {
-            outbox.backlog_start.get_or_insert(number);
+            outbox.backlog_start[batch.priority as usize].get_or_insert(number);
             return;
         }
         self.activate_batch(context, number, batch);
@@ -412,10 +414,23 @@ impl Custody {
         });
     }
 
-    /// Loads batches from disk while there is room.
+    /// Loads batches from disk while there is room. An import that no custodian has space for must
+    /// not keep single edits from being loaded.
     fn load_backlog(&mut self, context: &mut Context) {
-        while let Some(first_number) = self.outbox.backlog_start
-            && self.outbox.batches.len() < MAX_BACKLOG_BATCHES
+        for priority in [Priority::Interactive, Priority::Bulk] {
+            self.load_batches(context, priority);
+        }
+    }
+
+    fn load_batches(&mut self, context: &mut Context, priority: Priority) {
+        while let Some(first_number) = self.outbox.backlog_start[priority as usize]
+            && (self
+                .outbox
+                .batches
+                .values()
+                .filter(|batch| batch.priority == priority))
+            .count()
+                < MAX_BACKLOG_BATCHES
         {
             let entries = (context.reader)
                 .list_metadata(Table::Outbox, &first_number.to_be_bytes(), 1)
@@ -424,12 +439,13 @@ impl Custody {
             let entry = entries.first().and_then(|(key, value)| {
                 Some((BatchNumber::from_be_bytes(*key.first_chunk()?), value))
             });
-            self.outbox.backlog_start = entry.map(|(number, _)| number + 1);
+            self.outbox.backlog_start[priority as usize] = entry.map(|(number, _)| number + 1);
             if let Some((number, value)) = entry
                 && !self.outbox.batches.contains_key(&number)
                 && let Ok(ids) = decode::<Vec<EditId>>(value)
+                && let mut batch = Batch::new(ids)
+                && batch.priority == priority
             {
-                let mut batch = Batch::new(ids);
                 (_, batch.custodians) = (batch.ids.iter())
                     .filter_map(|id| read_custodians(&*context.reader, id).ok()?)
                     .find(|(stored_number, _)| *stored_number == number)

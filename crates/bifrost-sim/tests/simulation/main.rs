@@ -8,6 +8,7 @@ mod custody;
 mod flood;
 mod hole_punching;
 mod hostile_neighbor;
+mod known_issues_storage;
 mod message_flood;
 mod moderation;
 mod names;

@@ -134,3 +134,32 @@ fn writes_resume_without_an_index_rebuild_once_file_descriptors_are_available() 
         },
     );
 }
+
+#[test]
+fn read_of_a_revoked_winner_does_not_wait_while_commits_fail() {
+    run_in_child(
+        "full_disk::read_of_a_revoked_winner_does_not_wait_while_commits_fail",
+        |directory| {
+            let mut opened = open_store(directory, u64::MAX);
+            let mut model = Model::new(4, 50);
+            model.commit_writes(&mut opened, 100);
+            limit_file_size(Some(0));
+            model.stage_writes(&mut opened, 10);
+            wait_until("a write has failed", || {
+                opened.reader.get_metrics().write_error_count > 0
+            });
+            let roles = bifrost_record::RoleTable::default();
+            opened.store.set_read_filter(Some(roles.into()));
+            let (reader, staged_reader) = (opened.reader.clone(), opened.store.get_reader());
+            let listing = std::thread::spawn(move || reader.list_winners(None, 1));
+            // A read that waits asks for its winner again and again.
+            let mut request_count = 0;
+            wait_until("the listing has ended", || {
+                request_count += staged_reader.take_awaited_winners().len();
+                assert!(request_count <= 16);
+                listing.is_finished()
+            });
+            assert!(listing.join().unwrap().is_err());
+        },
+    );
+}

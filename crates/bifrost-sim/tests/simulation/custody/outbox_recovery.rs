@@ -99,3 +99,20 @@ fn peer_starts_and_saves_its_edits_whichever_metadata_value_is_corrupt() {
         }
     }
 }
+
+#[test]
+fn queued_import_does_not_delay_a_later_edit_after_a_restart() {
+    let mut simulation = start_simulation(SimulationConfig::with_members(5, 4));
+    simulation.set_filter(|_, message| matches!(message, Message::Membership(_)));
+    import_batches(&mut simulation, 65);
+    let edit = submit_edit(&mut simulation, 0, 100_000);
+    simulation.stop(0);
+    simulation.set_filter(|_, message| {
+        !matches!(
+            message,
+            Message::Custody(CustodyMessage::Request { batch: ..65, .. })
+        )
+    });
+    simulation.start(0);
+    wait_until_saved(&mut simulation, LONG_TIMEOUT, 0, &edit);
+}
