@@ -6,6 +6,6 @@
 
 **Cause.** Each extractor reads only its own parameters.
 
-**Fix.** A write with a parameter that no write takes gets 400.
+**Fix.** A write with a parameter that the API does not know gets 400.
 
 **Test.** `write_with_an_unknown_query_parameter_is_refused`.

@@ -4,8 +4,10 @@ use axum::extract::Request;
 
 use crate::problem::{ApiResult, Problem};
 
-/// The parameters that any call besides `GET` takes.
-const KNOWN_NAMES: [&str; 10] = [
+/// The parameters of all writes, and those of reads that a client may add to every call.
+const KNOWN_NAMES: [&str; 14] = [
+    "ask_neighbors",
+    "cursor",
     "dry-run",
     "dry_run",
     "dryRun",
@@ -14,7 +16,9 @@ const KNOWN_NAMES: [&str; 10] = [
     "limit",
     "literal_quotes",
     "local",
+    "offset",
     "overwrite",
+    "q",
     "timeout_ms",
 ];
 

@@ -107,7 +107,7 @@ fn errors_name_their_line_and_later_rows_are_read() {
 
 #[test]
 fn ambiguous_files_are_refused_with_the_cause() {
-    let long_cell = "x".repeat(2 * MAX_ROW_BYTES);
+    let long_cell = "x".repeat(MAX_SKIPPED_ROW_BYTES + MAX_ROW_BYTES);
     let cases = [
         (format!("{ID},a\n"), "line 1: there is no header row"),
         (
