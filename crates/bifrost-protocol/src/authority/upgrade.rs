@@ -21,7 +21,7 @@ pub(super) struct UpgradeState {
     is_job_running: bool,
 }
 
-/// Lists the parts under `target` of the withheld edits in the catalog.
+/// Lists the parts under `target` of the withheld edits in the catalog, except those that it keeps.
 fn list_withheld_ids(
     reader: &dyn StoreReader,
     roles: &RoleTable,
@@ -42,6 +42,12 @@ fn list_withheld_ids(
             }
             ControlFlow::Continue(())
         })?;
+    }
+    // An edit stays withheld until the targets of its other parts have their lists too.
+    for status in roles.list_revocations() {
+        if status.revocation.target == target && status.is_complete && status.until_ms.is_some() {
+            ids.retain(|id| !roles.is_listed(&status.revocation.kept_pages, *id));
+        }
     }
     Ok(ids)
 }
