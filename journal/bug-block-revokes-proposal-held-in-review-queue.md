@@ -6,6 +6,8 @@
 
 **Cause:** The lists of a revocation came only from stored versions, and the queue is a separate table.
 
-**Fix:** They also cover the queue.
+**Fix:** They also cover the queue. An earlier dated edit that reached the queue within the period of a rollback may have waited for long,
+so that rollback is refused as ambiguous. My first version trusted the date.
 
-**Test:** `block_keeps_a_proposal_that_only_the_review_queue_holds`.
+**Test:** `block_keeps_a_proposal_that_only_the_review_queue_holds`,
+`earlier_dated_proposal_that_reached_the_queue_in_the_period_is_ambiguous`.

@@ -6,8 +6,9 @@
 
 **Cause:** The interval was the period, and the revoked list can name only stored edits.
 
-**Fix:** Partly. If the target got its grant or appointment within the period, none of the records under it can be older, so the interval
-starts at 0 and keeps the stored earlier records.
+**Fix:** Partly. No record under a grant from within the period can be older than the period, so the rollback of a key also revokes those
+grants' records from time 0. My first version started the key's own interval at 0. A model that tested it showed that this deleted what the
+key had written earlier as a guest.
 
 For an older member no rule is right. Take two runs: in one the member signs an edit two days before the period, and is cut off until after
 the rollback; in the other it signs the same bytes within the period, with a clock that is two days slow. Every other peer gets the same
@@ -15,4 +16,4 @@ messages at the same times, but the first edit must stay and the second must go.
 repeating the rollback after the edit has arrived revokes it.
 
 **Test:** `rollback_covers_an_unreceived_backdated_edit_under_a_grant_from_the_period`,
-`rollback_covers_an_unreceived_backdated_edit_of_an_older_member`.
+`rollback_keeps_an_unreceived_edit_that_a_new_member_wrote_as_a_guest`, `rollback_covers_an_unreceived_backdated_edit_of_an_older_member`.

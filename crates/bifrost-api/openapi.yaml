@@ -471,7 +471,7 @@ paths:
                   removed_count: { type: integer, description: The descriptions of which this peer holds no other version }
                   role_record_count: { type: integer, description: "A moderator's grants, revocations and reinstatements that lose their force" }
                   needs_confirmation: *boolean
-                  reverts: { type: array, items: { type: object, properties: { winner: *version, restored: *optional_version, history_incomplete: *boolean } } }
+                  reverts: { type: array, items: { type: object, properties: { winner: *optional_version, restored: *optional_version, history_incomplete: *boolean } } }
                   inherited_count: { type: integer, description: The descriptions in which a later edit kept revoked text }
                   inherited: { type: array, items: { type: object, properties: { remaining: *version, revoked: *version } } }
         default: *problem

@@ -77,7 +77,18 @@ pub fn list_changed_videos(
     Ok(changes.iter().map(|change| change.winner.key).collect())
 }
 
-/// Lists the earliest stored copy of each edit of `key`.
+/// When an edit reached this peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrival {
+    /// 0 if it is unknown.
+    pub unix_ms: u64,
+    /// Whether the edit can be much older, as when it was stored after a higher one or as a restoration.
+    pub is_upper_bound: bool,
+    /// Whether the edit was accepted as a version of its video.
+    pub is_in_catalog: bool,
+}
+
+/// Lists the earliest stored copy of each edit of `key`, the highest first.
 /// Old versions can be stored late, so an edit counts as arrived once a higher valid one has.
 /// A revoked one counts for its ancestors, and for the edits of no later generation that were stored
 /// in its place: a lower edit can also have been signed after the revocation.
@@ -85,7 +96,7 @@ pub fn list_first_copies(
     reader: &dyn StoreReader,
     key: VideoKey,
     roles: &RoleTable,
-) -> Result<Vec<VersionSummary>, StoreError> {
+) -> Result<Vec<(VersionSummary, Arrival)>, StoreError> {
     let mut versions = Vec::new();
     reader.visit_versions(key, &mut |version| {
         versions.push(version);
@@ -100,9 +111,15 @@ pub fn list_first_copies(
     });
     let mut superseded_at_ms = u64::MAX;
     let (mut child_arrivals, mut revoked_arrivals) = (BTreeMap::new(), BTreeMap::new());
-    for version in versions
+    let generation = reader.get_winner_version(key)?.generation;
+    let mut versions = Vec::from_iter(
+        versions
+            .into_iter()
+            .map(|version| (version, Arrival::default())),
+    );
+    for (version, arrival) in versions
         .iter_mut()
-        .filter(|version| version.kind != VersionKind::Retained)
+        .filter(|(version, _)| version.kind != VersionKind::Retained)
     {
         let header = &version.header.payload;
         let replaced_arrivals = revoked_arrivals.iter().filter(|((generation, end_ms), _)| {
@@ -111,7 +128,12 @@ pub fn list_first_copies(
         let arrived_at_ms = (replaced_arrivals.map(|(_, arrived_at_ms)| *arrived_at_ms))
             .chain(child_arrivals.get(&version.rank.id).copied())
             .fold(version.stored_at_ms.min(superseded_at_ms), u64::min);
-        version.stored_at_ms = arrived_at_ms;
+        *arrival = Arrival {
+            unix_ms: arrived_at_ms,
+            is_in_catalog: true,
+            is_upper_bound: arrived_at_ms < version.stored_at_ms
+                || version.is_winner() && header.generation < generation,
+        };
         if arrived_at_ms == superseded_at_ms || !is_revoked(roles, version.get_headers()) {
             superseded_at_ms = arrived_at_ms;
             continue;

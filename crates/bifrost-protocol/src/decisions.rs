@@ -21,7 +21,7 @@ pub(crate) fn make_review_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
     [&[prefix], suffix].concat()
 }
 
-/// Lists each key that the owner has rolled back, with the dates of its revoked rejections.
+/// Lists each key that the owner has rolled back, with the dates of its revoked decisions.
 pub(crate) fn list_rolled_back_periods(
     roles: &RoleTable,
 ) -> impl Iterator<Item = (PeerId, Range<u64>)> {
@@ -79,19 +79,18 @@ pub(crate) fn is_decision_authorized(roles: &RoleTable, decision: &ReviewDecisio
             })
 }
 
-/// An acceptance is never revoked itself: a rollback covers the fix or endorsement that it published.
+/// Returns whether the owner has rolled back `decision`, so that its edit awaits review again.
 pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) -> bool {
-    decision.accepted_as.is_none()
-        && list_owner_revocations(roles).any(|(key, status)| {
-            key == decision.moderator
-                && get_period(&status).is_some_and(|period_ms| {
-                    period_ms.contains(&decision.timestamp_ms)
-                        || roles.is_listed(
-                            &status.revocation.revoked_pages,
-                            compute_listed_id(decision).into(),
-                        )
-                })
-        })
+    list_owner_revocations(roles).any(|(key, status)| {
+        key == decision.moderator
+            && get_period(&status).is_some_and(|period_ms| {
+                period_ms.contains(&decision.timestamp_ms)
+                    || roles.is_listed(
+                        &status.revocation.revoked_pages,
+                        compute_listed_id(decision).into(),
+                    )
+            })
+    })
 }
 
 /// Calls `visit` with each stored decision, revoked ones included.
@@ -106,14 +105,14 @@ pub(crate) fn visit_decisions(
     })
 }
 
-/// Calls `visit` with each edit in the review queue.
+/// Calls `visit` with each edit in the review queue, and the Unix time of its arrival.
 pub(crate) fn visit_queued_edits(
     reader: &dyn StoreReader,
-    mut visit: impl FnMut(Edit),
+    mut visit: impl FnMut(Edit, u64),
 ) -> Result<(), StoreError> {
     visit_metadata(reader, Table::Review, &[QUEUE_PREFIX], |(_, value)| {
-        if let Ok((edit, _)) = postcard::take_from_bytes(&value) {
-            visit(edit);
+        if let Ok((edit, _author_class, received_at_ms)) = decode::<(Edit, u32, u64)>(&value) {
+            visit(edit, received_at_ms);
         }
     })
 }

@@ -117,13 +117,8 @@ pub(crate) enum PeerEvent {
     AddressContacted(SocketAddr),
 
     // For `moderation`.
-    /// Asks to offer the retained edit to the moderators.
+    /// Asks to offer the stored edit to the moderators.
     ReviewNeeded(VerifiedEdit),
-    /// A role change has revoked the stored edit, which belongs in review.
-    UnjudgedEditFound {
-        edit: VerifiedEdit,
-        is_retained: bool,
-    },
 
     // For `routing`.
     /// Asks for routes to the target, after the given number of failed searches.

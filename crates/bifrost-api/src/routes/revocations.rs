@@ -9,7 +9,9 @@ use axum::{Json, Router};
 use bifrost_protocol::Peer;
 use bifrost_protocol::authority::CommandError;
 use bifrost_protocol::authority::{MAX_UNCONFIRMED_VIDEO_COUNT, RollbackRequest};
-use bifrost_record::{RecordId, RevocationCommand, RevocationStatus, RoleTable, UNBOUNDED_MS};
+use bifrost_record::{
+    RecordId, RevocationCommand, RevocationStatus, RoleTable, Target, UNBOUNDED_MS,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -82,8 +84,18 @@ pub(super) fn describe_rollback(revocations: &[RevocationStatus<'_>]) -> Value {
     let Some(first) = revocations.first() else {
         return json!({});
     };
+    // The rollback of a key also revokes the backdated records under its grants from the period.
+    let is_implied = |status: &&RevocationStatus<'_>| {
+        let revocation = status.revocation;
+        matches!(
+            (first.revocation.target, revocation.target),
+            (Target::Key(_), Target::Grant(_))
+        ) && revocation.until_ms != UNBOUNDED_MS
+            && matches!(revocation.command, RevocationCommand::Rollback { since_ms, .. } if revocation.from_ms < since_ms)
+    };
     let targets = revocations
         .iter()
+        .filter(|status| !is_implied(status))
         .map(|status| TargetText(status.revocation.target));
     let mut document = json!({
         "rollback_id": first.id,

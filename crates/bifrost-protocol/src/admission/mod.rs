@@ -77,7 +77,10 @@ impl Component for Admission {
 
     fn handle_timer(&mut self, context: &mut Context, timer: AdmissionTimer) {
         match timer {
-            AdmissionTimer::SendRequests => self.send_endorsement_requests(context),
+            AdmissionTimer::SendRequests => {
+                self.endorse_delayed_edits(context);
+                self.send_endorsement_requests(context);
+            }
             AdmissionTimer::PreparePayment => self.prepare_payment(context),
         }
     }

@@ -124,10 +124,10 @@ fn compute_completion(
     let (target, from_ms) = (preliminary.target, preliminary.from_ms);
     let keys = list_target_videos(reader, roles, target)?;
     let is_kept = |id| roles.is_listed(&preliminary.kept_pages, id);
-    let mut records = map_target_parts(source, target, &keys, |part, stored_at_ms| {
+    let mut records = map_target_parts(source, target, &keys, |part, arrival| {
         let (id, is_later) = (part.compute_id().into(), part.timestamp_ms >= from_ms);
-        // An edit that has been refused since can be retained for review, without an arrival time.
-        (!is_later || stored_at_ms > 0 || is_kept(id)).then_some((id, is_later))
+        // An edit that has been refused since can be retained or queued for review.
+        (!is_later || arrival.is_in_catalog || is_kept(id)).then_some((id, is_later))
     })?;
     records.sort_unstable();
     let mut final_scope = RevocationScope::new(target, 0..UNBOUNDED_MS);

@@ -33,7 +33,8 @@ pub(super) fn list_citation_entries(
     }
     let read_video = |key| {
         let versions = list_first_copies(reader, key, &source.roles)?;
-        Ok(select_citations(&source.roles, &roles, &versions))
+        let versions = Vec::from_iter(versions.into_iter().map(|(version, _)| version));
+        Ok(select_citations(&roles, &versions))
     };
     let (keys, mut entries) = (list_affected_videos(reader, principals)?, Vec::new());
     read_in_parallel(reader, &keys, read_video, |_, video_entries| {
@@ -44,19 +45,20 @@ pub(super) fn list_citation_entries(
 }
 
 /// `versions` are those of one video, the highest first. `roles` has the rollback.
-fn select_citations(
-    current_roles: &RoleTable,
-    roles: &RoleTable,
-    versions: &[VersionSummary],
-) -> BTreeSet<IdPrefix128> {
+fn select_citations(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<IdPrefix128> {
     let parents = BTreeMap::from_iter(
         (versions.iter()).map(|version| (version.rank.id, version.header.payload.parent)),
     );
     // `protected_id` is the highest remaining version so far, if that is protected.
     let (mut entries, mut protected_id) = (BTreeSet::new(), None);
+    // The versions that have no gap in their ancestry down to a remaining one, or to the first.
+    let mut complete_ids = BTreeSet::new();
     for version in versions.iter().rev() {
+        let parent = version.header.payload.parent;
+        let is_complete = parent.is_none_or(|id| complete_ids.contains(&id));
+        complete_ids.extend(is_complete.then_some(version.rank.id));
         let headers = version.get_headers();
-        if is_revoked(current_roles, headers) || !roles.is_valid_without_cited_fixes(headers) {
+        if !roles.is_valid_without_cited_fixes(headers) {
             continue;
         }
         let revoked_fixes = headers
@@ -69,7 +71,12 @@ fn select_citations(
                 std::iter::successors(Some(version.rank.id), |id| *parents.get(id)?);
             headers.header.is_fix() && ancestors.any(|id| Some(id) == protected_id)
         };
-        if parts.is_empty() || protected_id.is_none() || is_decision() {
+        // Without an anchor, an edit ranks below every protected fix. With one, a gap can hide such a fix.
+        if parts.is_empty()
+            || version.rank.anchor.is_none()
+            || is_complete && (protected_id.is_none() || is_decision())
+        {
+            complete_ids.insert(version.rank.id);
             entries.extend(parts.iter().map(|part| part.compute_citation_entry()));
             protected_id = headers.is_protected().then_some(version.rank.id);
         }

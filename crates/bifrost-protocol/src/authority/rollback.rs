@@ -169,6 +169,8 @@ impl AuthorityComponent {
                 requested_at_ms: context.unix_ms,
                 absence: context.find_absence(request.since_ms)?,
                 clock_steps: context.list_clock_steps(request.since_ms)?,
+                is_archive: context.is_archive()
+                    && context.catalog.get_store().get_disk_limit().is_none(),
             })
         });
         let period = match period {
@@ -217,10 +219,7 @@ impl AuthorityComponent {
     ) -> CommandResult<(Listing, Vec<VerifiedAuthority>)> {
         let listing = listing?;
         check_timestamps(request, &listing)?;
-        // After an absence, this peer must fetch the target's earlier edits, which a block would
-        // cover. Stored edits fare the same with and without one.
-        let is_blocking = request.is_blocking && listing.period.absence.is_none();
-        let records = self.sign_rollback(context, request, &listing, is_blocking, 0)?;
+        let records = self.sign_rollback(context, request, &listing, None)?;
         Ok((listing, records))
     }
 
@@ -247,25 +246,34 @@ impl AuthorityComponent {
         );
     }
 
+    /// Without `video_count`, the records are a draft.
     fn sign_rollback(
         &self,
         context: &Context,
         request: &RollbackRequest,
         listing: &Listing,
-        is_blocking: bool,
-        video_count: usize,
+        video_count: Option<usize>,
     ) -> CommandResult<Vec<VerifiedAuthority>> {
         let mut signer = self.create_record_signer(context, &request.reason);
         let command = RevocationCommand::Rollback {
             since_ms: request.since_ms,
-            video_count: video_count as u64,
+            video_count: video_count.unwrap_or(0) as u64,
         };
         for list in &listing.lists {
-            let mut scope = list.to_scope(request.since_ms..context.unix_ms, is_blocking);
+            let period_ms = request.since_ms..context.unix_ms;
+            let mut scope = match video_count {
+                Some(_) => list.to_scope(period_ms, request.is_blocking),
+                None => list.to_draft_scope(period_ms),
+            };
             if !list_moderator_principals(&context.roles, &[list.target]).is_empty() {
                 scope.kept_ids.extend(&listing.citation_entries);
             }
             signer.sign_revocation(scope, command)?;
+        }
+        for list in listing.lists.iter().filter(|_| !request.is_blocking) {
+            for scope in list.list_grant_scopes(&context.roles, request.since_ms..context.unix_ms) {
+                signer.sign_revocation(scope, command)?;
+            }
         }
         Ok(signer.records)
     }
@@ -279,8 +287,7 @@ impl AuthorityComponent {
     ) -> CommandResult<RecordId> {
         check_timestamps(request, listing)?;
         self.check_rollback(context, request)?;
-        let records =
-            self.sign_rollback(context, request, listing, request.is_blocking, video_count)?;
+        let records = self.sign_rollback(context, request, listing, Some(video_count))?;
         let id = records[0].id();
         self.publish_authority_records(context, records);
         Ok(id)
@@ -330,16 +337,19 @@ fn check_rollback_target(
 
 fn check_timestamps(request: &RollbackRequest, listing: &Listing) -> CommandResult<()> {
     let Listing { period, lists, .. } = listing;
-    let count: usize = lists.iter().map(PeriodRecords::count_unconfirmed).sum();
-    let clock_count: usize = lists
-        .iter()
-        .map(PeriodRecords::count_before_clock_step)
-        .sum();
-    let count = count + clock_count;
+    let sum_counts =
+        |count_records: fn(&PeriodRecords) -> usize| lists.iter().map(count_records).sum::<usize>();
+    let absence_count = sum_counts(PeriodRecords::count_unconfirmed);
+    let clock_count = sum_counts(PeriodRecords::count_before_clock_step);
+    let count = absence_count + clock_count + sum_counts(PeriodRecords::count_possibly_evicted);
     let (cause, safe_period) = match period.absence {
         _ if count == 0 || request.trusts_timestamps => return Ok(()),
         _ if clock_count > 0 => (
             "had stored edits under a clock that was ahead",
+            "all".to_owned(),
+        ),
+        _ if absence_count < count => (
+            "may have evicted or not yet been offered records that existed",
             "all".to_owned(),
         ),
         None | Some(Absence { start_ms: 0, .. }) => {

@@ -4,6 +4,7 @@
 //! period if either its date or its arrival is.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bifrost_record::{
     Authority, IdPrefix128, RoleTable, SignedPart, Target, UNBOUNDED_MS, VideoKey,
@@ -29,6 +30,8 @@ pub(super) struct Period {
     pub absence: Option<Absence>,
     /// The steps that can have put an arrival time in the period.
     pub clock_steps: Vec<ClockStep>,
+    /// Whether this peer keeps all history.
+    pub is_archive: bool,
 }
 
 /// The stored records of one target, each with its date.
@@ -36,9 +39,12 @@ pub(super) struct PeriodRecords {
     pub target: Target,
     /// In the order of their ids. An endorsement also has its [`SignedPart::compute_change_entry`].
     records: Vec<(IdPrefix128, Position, u64, Option<IdPrefix128>)>,
-    /// Whether the target got all its authorities within the period, so that any earlier date on a
-    /// record under them is false.
-    is_authorized_in_period: bool,
+    /// Whether a record arrived before the period, although its grant is dated later.
+    has_misdated_grant: bool,
+    /// Whether a record that arrived in the period is dated well before it.
+    is_backdating: bool,
+    /// Whether that, and not an eviction, explains the records at [`Position::Fetched`].
+    are_fetched_backdated: bool,
 }
 
 /// When a record was published. Among its stored copies, the lowest value applies.
@@ -50,6 +56,9 @@ enum Position {
     /// It is dated before the period, and one of [`Period::clock_steps`] can explain its arrival time.
     BeforeClockStep,
     InPeriod,
+    /// It is dated before the period, and was stored in it out of order. This peer may have evicted an
+    /// earlier copy.
+    Fetched,
     /// It is dated in the period or later, and its arrival is unknown.
     DatedInPeriod,
     /// It is dated before the period, and its arrival is unknown.
@@ -65,11 +74,22 @@ impl Period {
         list: &mut PeriodRecords,
     ) -> Result<(), StoreError> {
         let roles = &*source.roles;
-        list.is_authorized_in_period =
-            find_first_authority_ms(roles, list.target) >= Some(self.since_ms);
-        let records = map_target_parts(source, list.target, keys, |part, stored_at_ms| {
+        let has_misdated_grant = AtomicBool::new(list.has_misdated_grant);
+        let records = map_target_parts(source, list.target, keys, |part, arrival| {
             let authorized_at_ms = get_authority_timestamp(roles, &part);
-            let position = self.find_position(part.timestamp_ms, stored_at_ms, authorized_at_ms);
+            let position =
+                match self.find_position(part.timestamp_ms, arrival.unix_ms, authorized_at_ms) {
+                    Position::InPeriod
+                        if arrival.is_upper_bound
+                            && part.timestamp_ms.max(authorized_at_ms) < self.since_ms =>
+                    {
+                        Position::Fetched
+                    }
+                    position => position,
+                };
+            if position == Position::BeforePeriod && authorized_at_ms >= self.since_ms {
+                has_misdated_grant.store(true, Ordering::Relaxed);
+            }
             Some((
                 part.compute_id().into(),
                 position,
@@ -77,9 +97,15 @@ impl Period {
                 part.compute_change_entry(),
             ))
         })?;
+        list.has_misdated_grant = has_misdated_grant.into_inner();
         list.records.extend(records);
         list.records.sort();
         list.records.dedup_by_key(|(id, ..)| *id);
+        list.is_backdating = list.records.iter().any(|(_, position, timestamp_ms, _)| {
+            *position == Position::InPeriod
+                && timestamp_ms.saturating_add(MAX_ARRIVAL_DELAY_MS) < self.since_ms
+        });
+        list.are_fetched_backdated = list.is_backdating && self.is_archive;
         Ok(())
     }
 
@@ -130,30 +156,14 @@ fn get_authority_timestamp(roles: &RoleTable, part: &SignedPart<'_>) -> u64 {
     timestamp_ms.unwrap_or(0)
 }
 
-/// Returns the date of the first grant or appointment that `target` covers. `None` for a key that
-/// has had none, or that has been a moderator.
-fn find_first_authority_ms(roles: &RoleTable, target: Target) -> Option<u64> {
-    let invite = match target {
-        Target::Grant(id) | Target::Appointment(id) => {
-            return roles.find_record(id)?.get_timestamp_ms();
-        }
-        Target::Key(key) if roles.was_ever_moderator(&key) => return None,
-        Target::Invite(invite) => Some(invite),
-        _ => None,
-    };
-    (roles.list_target_keys(target).iter())
-        .flat_map(|key| roles.list_all_grants(key))
-        .filter(|(_, grant)| invite.is_none() || grant.invite == invite)
-        .map(|(_, grant)| grant.timestamp_ms)
-        .min()
-}
-
 impl PeriodRecords {
     pub fn new(target: Target) -> Self {
         Self {
             target,
             records: Vec::new(),
-            is_authorized_in_period: false,
+            has_misdated_grant: false,
+            is_backdating: false,
+            are_fetched_backdated: false,
         }
     }
 
@@ -167,6 +177,14 @@ impl PeriodRecords {
         self.count_records(Position::BeforeClockStep)
     }
 
+    /// Counts the records for which a possible eviction has the same effect.
+    pub fn count_possibly_evicted(&self) -> usize {
+        match self.are_fetched_backdated {
+            true => 0,
+            false => self.count_records(Position::Fetched),
+        }
+    }
+
     fn count_records(&self, position: Position) -> usize {
         (self.records.iter())
             .filter(|record| record.1 == position)
@@ -174,16 +192,43 @@ impl PeriodRecords {
     }
 
     /// Returns the scope that covers the records of the period, whose dates are `period_ms`. With
-    /// `is_blocking`, if the target backdates, or if it is no older than the period, it also covers
-    /// the earlier dated records that this peer lacks.
+    /// `is_blocking`, or if the target backdates, it also covers the earlier dated records that this
+    /// peer lacks.
     pub fn to_scope(&self, period_ms: Range<u64>, is_blocking: bool) -> RevocationScope {
-        let is_backdating = self.records.iter().any(|(_, position, timestamp_ms, _)| {
-            *position == Position::InPeriod
-                && timestamp_ms.saturating_add(MAX_ARRIVAL_DELAY_MS) < period_ms.start
-        });
+        self.build_scope(period_ms, is_blocking, is_blocking || self.is_backdating)
+    }
+
+    /// Returns a scope that covers the same stored records as [`Self::to_scope`], but none of the
+    /// possibly older ones that this peer has yet to fetch.
+    pub fn to_draft_scope(&self, period_ms: Range<u64>) -> RevocationScope {
+        self.build_scope(period_ms, false, self.are_fetched_backdated)
+    }
+
+    /// Lists a scope for each grant that the target key got within the period. It starts at time 0,
+    /// because any earlier date on a record under that grant is false.
+    pub fn list_grant_scopes(
+        &self,
+        roles: &RoleTable,
+        period_ms: Range<u64>,
+    ) -> Vec<RevocationScope> {
+        match self.target {
+            Target::Key(key) if period_ms.start > 0 && !self.has_misdated_grant => (roles
+                .list_all_grants(&key))
+            .filter(|(_, grant)| period_ms.contains(&grant.timestamp_ms))
+            .map(|(id, _)| RevocationScope::new(Target::Grant(id.into()), 0..period_ms.end))
+            .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn build_scope(
+        &self,
+        period_ms: Range<u64>,
+        is_blocking: bool,
+        covers_earlier_dates: bool,
+    ) -> RevocationScope {
         // Honest members sign for the allowance, so their dates need no kept list.
-        let has_kept_list = (is_blocking || is_backdating || self.is_authorized_in_period)
-            && self.target != Target::GuestAllowance;
+        let has_kept_list = covers_earlier_dates && self.target != Target::GuestAllowance;
         let from_ms = if has_kept_list { 0 } else { period_ms.start };
         let until_ms = if is_blocking {
             UNBOUNDED_MS
@@ -194,6 +239,7 @@ impl PeriodRecords {
         for &(id, position, timestamp_ms, change_entry) in &self.records {
             // `period_ms` ends at the signing, which is later than `Period::requested_at_ms`.
             let is_in_period = matches!(position, Position::InPeriod | Position::DatedInPeriod)
+                || position == Position::Fetched && self.are_fetched_backdated
                 || period_ms.contains(&timestamp_ms);
             scope
                 .revoked_ids
@@ -221,6 +267,7 @@ mod tests {
             end_ms: 120,
         }),
         clock_steps: Vec::new(),
+        is_archive: true,
     };
 
     #[test]

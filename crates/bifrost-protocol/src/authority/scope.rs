@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bifrost_catalog::principal_scan::{list_affected_videos, list_first_copies, read_in_parallel};
+use bifrost_catalog::principal_scan::{
+    Arrival, list_affected_videos, list_first_copies, read_in_parallel,
+};
 use bifrost_record::{
     Authority, CommunityId, IdPrefix128, PartKind, RoleTable, SignedPart, SigningContext, Target,
     VideoKey,
@@ -68,24 +70,26 @@ pub(super) fn list_target_videos(
 }
 
 /// Converts each role record and review decision, and each header and endorsement in the review
-/// queue or of the videos `keys`, that is signed by or under `target`. `convert` also gets the Unix
-/// time of its arrival, or 0 if that is unknown. A part can occur more than once.
+/// queue or of the videos `keys`, that is signed by or under `target`. `convert` also gets its arrival.
+/// A part can occur more than once.
 pub(super) fn map_target_parts<T: Send + Sync>(
     source: &RecordSource,
     target: Target,
     keys: &[VideoKey],
-    convert: impl Fn(SignedPart<'_>, u64) -> Option<T> + Sync,
+    convert: impl Fn(SignedPart<'_>, Arrival) -> Option<T> + Sync,
 ) -> Result<Vec<T>, StoreError> {
     let (reader, roles) = (&*source.reader, &*source.roles);
-    let convert_if_targeted = |part: SignedPart<'_>, stored_at_ms| {
-        (roles.is_under_target(&part, target)).then(|| convert(part, stored_at_ms))?
+    let convert_if_targeted = |part: SignedPart<'_>, arrival| {
+        (roles.is_under_target(&part, target)).then(|| convert(part, arrival))?
     };
     let convert_video = |key| {
         let versions = list_first_copies(reader, key, roles)?;
-        Ok(Vec::from_iter(versions.iter().flat_map(|version| {
-            (version.get_headers().list_parts())
-                .filter_map(|part| convert_if_targeted(part, version.stored_at_ms))
-        })))
+        Ok(Vec::from_iter(versions.iter().flat_map(
+            |(version, arrival)| {
+                (version.get_headers().list_parts())
+                    .filter_map(|part| convert_if_targeted(part, *arrival))
+            },
+        )))
     };
     let mut moderators = roles.list_target_keys(target);
     moderators.retain(|key| roles.was_ever_moderator(key));
@@ -93,11 +97,16 @@ pub(super) fn map_target_parts<T: Send + Sync>(
     let mut values: Vec<_> = (moderators.iter())
         .flat_map(|key| roles.list_moderator_records(*key))
         .chain(roles.list_suspended_records())
-        .filter_map(|record| convert_if_targeted(record.get_part(record.id())?, 0))
+        .filter_map(|record| convert_if_targeted(record.get_part(record.id())?, Arrival::default()))
         .collect();
-    visit_queued_edits(reader, |edit| {
+    visit_queued_edits(reader, |edit, unix_ms| {
+        let arrival = Arrival {
+            unix_ms,
+            is_upper_bound: true,
+            is_in_catalog: false,
+        };
         let parts = edit.to_headers(&source.community).list_parts();
-        values.extend(parts.filter_map(|part| convert_if_targeted(part, 0)));
+        values.extend(parts.filter_map(|part| convert_if_targeted(part, arrival)));
     })?;
     if !moderators.is_empty() {
         // A decision names no appointment, so it counts as signed under each one.
@@ -110,7 +119,7 @@ pub(super) fn map_target_parts<T: Send + Sync>(
                 let (id, signer) = (compute_listed_id(&decision), decision.moderator);
                 let context = SigningContext::new(authority, decision.timestamp_ms);
                 let part = SignedPart::from_id(id, signer, context, PartKind::RoleRecord);
-                values.extend(convert_if_targeted(part, 0));
+                values.extend(convert_if_targeted(part, Arrival::default()));
             }
         })?;
     }

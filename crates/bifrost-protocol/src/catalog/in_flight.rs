@@ -9,18 +9,18 @@ use std::ops::ControlFlow;
 use bifrost_record::{EditId, RoleTable, Validity, VerifiedEdit, VideoKey};
 
 use crate::Context;
-use crate::store::{StoreError, StoreReader, VersionKind, VersionSummary};
+use crate::store::{StoreError, StoreReader, VersionSummary};
 use bifrost_catalog::remaining::{is_revoked, read_version};
 
 /// Limit on the edits of one video that a peer offers after one role change; the lowest go first.
 const MAX_OFFERED_COUNT: usize = 200;
 
-/// Lists the revoked edits of `key` that belong in review, each with whether it is retained.
+/// Lists the revoked edits of `key` that belong in review.
 pub(crate) fn list_unjudged_edits(
     reader: &dyn StoreReader,
     roles: &RoleTable,
     key: VideoKey,
-) -> Result<Vec<(VerifiedEdit, bool)>, StoreError> {
+) -> Result<Vec<VerifiedEdit>, StoreError> {
     let versions = read_versions(reader, key, usize::MAX)?;
     let is_candidate = |version: &&VersionSummary| {
         roles.check_headers(version.get_headers()) == Validity::Revoked
@@ -33,15 +33,9 @@ pub(crate) fn list_unjudged_edits(
         return Ok(Vec::new());
     }
     let applied_ids = list_applied_changes(roles, &versions);
-    let retained = (versions.iter()).filter(|version| version.kind == VersionKind::Retained);
-    let retained_ids = BTreeSet::from_iter(retained.map(|version| version.rank.id));
-    let read_edit = |version: &VersionSummary| {
-        let is_retained = retained_ids.contains(&version.rank.id);
-        Some((read_version(reader, version).ok()?, is_retained))
-    };
     Ok((candidates.into_values())
         .filter(|version| !applied_ids.contains(&get_change_id(version)))
-        .filter_map(read_edit)
+        .filter_map(|version| read_version(reader, version).ok())
         .take(MAX_OFFERED_COUNT)
         .collect())
 }
@@ -102,6 +96,7 @@ fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> BTree
             }
         }
         ids.insert(get_change_id(version));
+        ids.extend(header.parent.filter(|id| !by_id.contains_key(id)));
     }
     ids
 }

@@ -79,6 +79,16 @@ pub(super) fn is_outranked_and_pending(context: &Context, edit: &VerifiedEdit) -
         })
 }
 
+/// Offers the held `edit` to the catalog, for neighbors to pull. A push would count against the rate of
+/// its signer, although an undo releases any number of its edits at once.
+fn release_edit(context: &mut Context, edit: &VerifiedEdit) -> Acceptance {
+    let acceptance = context.accept_edit(edit);
+    if acceptance == Acceptance::Won {
+        context.push_event(PeerEvent::AdvertisementNeeded);
+    }
+    acceptance
+}
+
 fn make_key(prefix: u8, suffix: &[u8]) -> Vec<u8> {
     [&[prefix], suffix].concat()
 }
@@ -187,7 +197,7 @@ impl Custody {
             let winner = context.reader.get_winner(edit.key()).ok().flatten();
             let is_outranked = winner.is_some_and(|winner| winner.rank() >= edit.rank());
             let is_settled = match context.roles.check_edit(edit) {
-                Validity::Valid if is_in_catalog(&context.publish_edit(edit)) => {
+                Validity::Valid if is_in_catalog(&release_edit(context, edit)) => {
                     accepted_ids.push(edit.id());
                     if let Some(Holding {
                         payer: Some(payer), ..

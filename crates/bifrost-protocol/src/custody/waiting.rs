@@ -32,6 +32,8 @@ const MAX_REQUEST_COUNT: u8 = 3;
 const MAX_NEW_EDIT_AGE_MS: u64 = 10_000;
 /// Limit on the edits in the schedule. The others stay on disk, and compete again at the next start.
 const MAX_SCHEDULED_COUNT: usize = 1024;
+/// The further edits of a trusted author compete like those of an untrusted one.
+const MAX_TRUSTED_COUNT_PER_AUTHOR: usize = 64;
 /// Limit on the edits that one neighbor gets after losing its disk.
 const MAX_REPLACED_COUNT: usize = 64;
 /// The interval between two checks of an edit is its time in the schedule, within these bounds.
@@ -59,10 +61,14 @@ struct Entry {
 
 impl WaitingSchedule {
     /// When the schedule is full, `entry` replaces a random one of an untrusted author.
-    fn insert_entry(&mut self, id: EditId, entry: Entry, rng: &mut impl Rng) {
+    fn insert_entry(&mut self, id: EditId, mut entry: Entry, rng: &mut impl Rng) {
         if self.entries.contains_key(&id) {
             return;
         }
+        let is_same_share =
+            |other: &&Entry| other.has_trusted_author && other.author == entry.author;
+        entry.has_trusted_author = entry.has_trusted_author
+            && self.entries.values().filter(is_same_share).count() < MAX_TRUSTED_COUNT_PER_AUTHOR;
         if self.entries.len() >= MAX_SCHEDULED_COUNT {
             let untrusted = (self.entries.iter()).filter(|(_, entry)| !entry.has_trusted_author);
             let Some((&victim, _)) = untrusted.choose(rng) else {
@@ -403,5 +409,23 @@ mod tests {
         assert_eq!(schedule.entries.len(), MAX_SCHEDULED_COUNT);
         assert_eq!(schedule.take_due_ids(Instant(3000))[0], make_id(1500));
         assert_ne!(schedule.take_due_ids(Instant(3000))[0], make_id(1500));
+    }
+
+    #[test]
+    fn one_trusted_author_leaves_room_for_a_guest() {
+        let mut rng = rand_chacha::ChaCha12Rng::seed_from_u64(1);
+        let mut schedule = WaitingSchedule::default();
+        let make_id = |number: u64| RecordId(blake3::hash(&number.to_be_bytes()).into());
+        for number in 0..=1500 {
+            let entry = Entry {
+                author: PeerId([u8::from(number == 1500); 32]),
+                has_trusted_author: number < 1500,
+                scheduled_at: Instant(number),
+                due_at: Instant(number),
+                renewal_link: None,
+            };
+            schedule.insert_entry(make_id(number), entry, &mut rng);
+        }
+        assert!(schedule.entries.contains_key(&make_id(1500)));
     }
 }

@@ -236,9 +236,8 @@ impl Moderation {
                     },
                 },
             )?;
-            if decision.accepted_as.is_none() || context.roles.check_edit(edit) == Validity::Revoked
-            {
-                // A rejection may be a mistake, and a revoked edit can be the parent of the next one.
+            if decision.accepted_as != Some(edit.id()) {
+                // The decision may be reversed, and the edit can be the parent of the next one.
                 context.write(Write::Retain { edit: edit.clone() });
             }
         }
@@ -255,6 +254,7 @@ impl Moderation {
         self.remove_submission(context, &id);
         if let Some(edit) = edit {
             self.report_own_decision(context, edit);
+            self.schedule_refill(context);
             if decision.accepted_as.is_none() {
                 self.schedule_enforcement(context, edit.key());
             }

@@ -12,10 +12,13 @@ use crate::store::Table;
 /// Limit on the edits that one block ever admits at one peer.
 const MAX_ADMITTED_COUNT: usize = 200;
 
-/// Returns whether `edit` is reviewable, unless it is revoked and the winner has its change anyway.
+/// Returns whether `edit` is reviewable, unless it is revoked or outranked, and the winner builds on its
+/// change anyway.
 pub(super) fn needs_review(context: &Context, edit: &VerifiedEdit) -> bool {
-    context.roles.is_reviewable(edit)
-        && (context.roles.check_edit(edit) != Validity::Revoked || !context.is_change_applied(edit))
+    let can_be_applied = context.roles.check_edit(edit) == Validity::Revoked
+        || (context.reader.get_winner_version(edit.key()))
+            .is_ok_and(|version| version.rank >= Some(edit.rank().truncate_ids()));
+    context.roles.is_reviewable(edit) && !(can_be_applied && context.is_change_applied(edit))
 }
 
 /// Returns whether the author of `edit` is not blocked, or [`try_admit_edit`] admits it.

@@ -129,7 +129,7 @@ impl Component for Moderation {
             }
             PeerEvent::PeerReachable(ref peer) => self.send_moderation_backlog(context, peer),
             PeerEvent::WinnerStaged(ref edit, _) => {
-                self.remove_from_review_queue(context, &edit.get_change_id());
+                self.handle_winner_for_review(context, edit);
                 if enforcement::is_rejected_winner(context, edit) {
                     self.schedule_enforcement(context, edit.key());
                 }

@@ -22,7 +22,7 @@ use crate::{Context, Instant};
 /// Limit on the edits in the queue: about 4 MB on disk.
 const MAX_QUEUE_LENGTH: usize = 2000;
 /// Limit on one author's edits in the queue, by [`AuthorClass`].
-const MAX_COUNT_PER_AUTHOR: [usize; 3] = [20, 100, 200];
+pub(super) const MAX_COUNT_PER_AUTHOR: [usize; 3] = [20, 100, 200];
 /// During an attack, a request for a guest's edit counts this many times: nearly all are spam.
 const ATTACK_REQUEST_COST: f64 = 10.0;
 /// The time before new edits are offered to the other moderators, by whether a member wrote them.
@@ -71,6 +71,8 @@ pub struct ReviewPage {
 pub(super) struct ReviewQueue {
     /// By change id, so that an edit and its reapplications are reviewed once.
     entries: BTreeMap<IdPrefix64, Entry>,
+    /// At least the videos of `entries`, each with whether its winner can build on one of them.
+    videos: BTreeMap<VideoId, bool>,
     /// The submitted edits that did not belong in the queue. Their holders keep offering them, which
     /// must not use up the rate of requests.
     refused_ids: BTreeSet<IdPrefix64>,
@@ -84,7 +86,6 @@ struct Entry {
     video: VideoId,
     /// Whether it is listed although its author is blocked.
     is_in_flight: bool,
-    is_revoked: bool,
     is_proposal: bool,
     author_class: AuthorClass,
     received_at_ms: u64,
@@ -315,9 +316,29 @@ impl Moderation {
         self.prune_review_queue(context, |_| true);
     }
 
-    /// Removes the revoked edits whose authors have reapplied them.
-    pub(super) fn prune_revoked_entries(&mut self, context: &mut Context) {
-        self.prune_review_queue(context, |entry| entry.is_revoked);
+    /// Removes the change of the new `winner`, which can also build on other queued edits.
+    pub(super) fn handle_winner_for_review(
+        &mut self,
+        context: &mut Context,
+        winner: &VerifiedEdit,
+    ) {
+        self.remove_from_review_queue(context, &winner.get_change_id());
+        if let Some(has_changed) = self.queue.videos.get_mut(&winner.video())
+            && !std::mem::replace(has_changed, true)
+        {
+            self.restart_offer_rounds(context, SHARING_DELAYS[1]);
+        }
+    }
+
+    /// Removes the edits that have been endorsed or reapplied without this peer showing that version.
+    pub(super) fn prune_applied_entries(&mut self, context: &mut Context) {
+        let queued_videos =
+            BTreeSet::from_iter(self.queue.entries.values().map(|entry| entry.video));
+        self.queue
+            .videos
+            .retain(|video, _| queued_videos.contains(video));
+        let videos = self.queue.videos.clone();
+        self.prune_review_queue(context, |entry| videos[&entry.video]);
     }
 
     fn prune_review_queue(&mut self, context: &mut Context, is_selected: impl Fn(&Entry) -> bool) {
@@ -387,13 +408,20 @@ impl Moderation {
         author_class: AuthorClass,
         received_at_ms: u64,
     ) {
+        let winner_rank = context
+            .reader
+            .get_winner_version(edit.key())
+            .ok()
+            .and_then(|version| version.rank);
+        let to_prefix = |id: EditId| shorten_id(&id);
+        *self.queue.videos.entry(edit.video()).or_default() |=
+            winner_rank.map(|rank| to_prefix(rank.id)) != edit.parent().map(to_prefix);
         let entry = Entry {
             id: edit.id(),
             change_id: edit.get_change_id(),
             author: edit.author(),
             video: edit.video(),
             is_in_flight: in_flight::is_admitted(context, edit),
-            is_revoked: context.roles.check_edit(edit) == Validity::Revoked,
             is_proposal: edit.is_protected(),
             author_class,
             received_at_ms,

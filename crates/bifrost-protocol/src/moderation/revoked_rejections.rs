@@ -1,4 +1,4 @@
-//! Returns to review the edits whose rejection the owner has rolled back, and reverses that after an undo.
+//! Returns to review the edits whose decision the owner has rolled back, and reverses that after an undo.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -20,27 +20,27 @@ impl Moderation {
         if periods == self.applied_periods {
             return;
         }
-        let mut rejections = Vec::new();
+        let mut decisions = Vec::new();
         let changed_keys = BTreeSet::from_iter(
             (periods.iter().chain(&self.applied_periods))
                 .filter(|period| periods.contains(period) != self.applied_periods.contains(period))
                 .map(|(key, _)| *key),
         );
         let result = visit_decisions(&*context.reader, |decision| {
-            if decision.accepted_as.is_none() && changed_keys.contains(&decision.moderator) {
-                rejections.push(decision);
+            if changed_keys.contains(&decision.moderator) {
+                decisions.push(decision);
             }
         });
         if result.is_ok() {
             self.applied_periods = periods;
         }
-        for rejection in rejections {
-            let is_revoked = is_decision_revoked(&context.roles, &rejection);
+        for decision in decisions {
+            let is_revoked = is_decision_revoked(&context.roles, &decision);
             if !is_revoked {
-                self.remove_from_review_queue(context, &rejection.edit);
-                self.remove_submission(context, &rejection.edit);
+                self.remove_from_review_queue(context, &decision.edit);
+                self.remove_submission(context, &decision.edit);
             }
-            if let Ok(Some(edit)) = read_decided_edit(&*context.reader, &rejection.edit) {
+            if let Ok(Some(edit)) = read_decided_edit(&*context.reader, &decision.edit) {
                 if is_revoked {
                     self.submit_for_review(context, &edit);
                 }

@@ -27,6 +27,8 @@ use crate::{Context, Instant};
 
 /// Limit on the edits that are offered at a time. Further ones take turns with them.
 const MAX_SUBMISSION_COUNT: usize = 256;
+/// The edits of one guest that a queue holds. Offering more at once wastes the moderator's requests.
+const MIN_QUEUE_SHARE: usize = super::review::MAX_COUNT_PER_AUTHOR[0];
 /// The stored offers that one round loads.
 const PAGE_LENGTH: usize = MAX_SUBMISSION_COUNT / 2;
 /// How long the revoked edit of another author is offered.
@@ -55,6 +57,10 @@ pub(super) struct SubmissionState {
     burst_ends_at: Instant,
     /// Whether an offer was dropped from `submissions` since the last pass over the stored ones began.
     has_overflowed: bool,
+    /// Whether a queue can have refused some of `submissions` for lack of room.
+    has_exceeded_share: bool,
+    /// Whether the current rounds follow a decision.
+    is_refilling: bool,
     /// The first key of the next page; `None` between passes.
     next_key: Option<Vec<u8>>,
 }
@@ -120,16 +126,6 @@ fn is_offered(context: &mut Context, edit: &VerifiedEdit) -> bool {
 impl Moderation {
     /// Offers `edit`, which this peer stores, for review until it is decided or outranked.
     pub(crate) fn submit_for_review(&mut self, context: &mut Context, edit: &VerifiedEdit) {
-        self.submit_stored_edit(context, edit, edit.author() == context.peer_id());
-    }
-
-    /// Like [`Self::submit_for_review`]. With `is_durable`, the offer outlasts a restart and a full list.
-    pub(crate) fn submit_stored_edit(
-        &mut self,
-        context: &mut Context,
-        edit: &VerifiedEdit,
-        is_durable: bool,
-    ) {
         if is_decided(context, edit) || !is_offered(context, edit) {
             return;
         }
@@ -137,6 +133,9 @@ impl Moderation {
             return self.add_to_review_queue(context, edit);
         }
         let key = make_review_key(PROPOSAL_PREFIX, &edit.id().0);
+        // Custody submits the waiting edits of other authors again after a restart.
+        let is_durable = edit.author() == context.peer_id()
+            || context.roles.check_edit(edit) == Validity::Revoked;
         if is_durable && context.reader.get_metadata(Table::Review, &key) == Ok(None) {
             context.write_metadata(Table::Review, &key, Some(encode(&context.unix_ms)));
         }
@@ -265,16 +264,24 @@ impl Moderation {
             );
             let submissions = &mut self.submissions.submissions;
             submissions.retain(|submission| submission.change_id != *change_id);
-            if self.submissions.has_backlog() && !context.is_attack_reported() {
-                self.restart_offer_rounds(context, ROUND_BACKOFF.first_delay);
-            }
+        }
+    }
+
+    /// Soon fills the room that a decision on an offered edit has made in a moderator's queue.
+    pub(super) fn schedule_refill(&mut self, context: &mut Context) {
+        let state = &mut self.submissions;
+        state.has_exceeded_share = state.submissions.len() >= MIN_QUEUE_SHARE
+            || state.has_exceeded_share && !state.submissions.is_empty();
+        if (state.has_exceeded_share || state.has_backlog()) && !context.is_attack_reported() {
+            state.is_refilling = true;
+            self.restart_offer_rounds(context, ROUND_BACKOFF.first_delay);
         }
     }
 
     pub(super) fn run_offer_round(&mut self, context: &mut Context) {
         let is_throttled = context.is_attack_reported();
         self.rotate_submissions(context);
-        self.prune_revoked_entries(context);
+        self.prune_applied_entries(context);
         let submissions = self.submissions.submissions.iter();
         let ended = submissions.filter(|submission| submission.has_ended(context));
         for change_id in Vec::from_iter(ended.map(|submission| submission.change_id)) {
@@ -293,6 +300,7 @@ impl Moderation {
         if context.now < state.burst_ends_at && state.failure_count == 0 && !is_throttled {
             state.round_count = state.round_count.min(MAX_BURST_ROUND_COUNT);
         }
+        state.is_refilling &= state.round_count <= MAX_BURST_ROUND_COUNT;
         let interval = ROUND_BACKOFF.compute_delay(state.round_count);
         let failure_count = state.failure_count;
         state.round_count = state.round_count.saturating_add(1);
@@ -311,6 +319,12 @@ impl Moderation {
             .any(|submission| submission.was_requested && submission.has_member_author);
         let item_count = if is_burst {
             MAX_SUBMISSION_COUNT
+        } else if state.is_refilling
+            && !submissions
+                .clone()
+                .any(|submission| submission.has_member_author)
+        {
+            MIN_QUEUE_SHARE
         } else {
             MAX_OFFER_COUNT
         };

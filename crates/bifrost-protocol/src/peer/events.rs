@@ -135,9 +135,6 @@ impl Peer {
             }
 
             PeerEvent::ReviewNeeded(edit) => self.moderation.submit_for_review(context, &edit),
-            PeerEvent::UnjudgedEditFound { edit, is_retained } => self
-                .moderation
-                .submit_stored_edit(context, &edit, is_retained),
 
             PeerEvent::SearchNeeded(target, failure_count) => {
                 self.routing.start_search(context, target, failure_count)

@@ -66,7 +66,7 @@ enum Action {
 }
 
 /// The action for one video, and the result of [`list_unjudged_edits`].
-type Findings = (Action, Vec<(VerifiedEdit, bool)>);
+type Findings = (Action, Vec<VerifiedEdit>);
 
 impl Component for Restoration {
     type Source = ();
@@ -190,8 +190,8 @@ impl Restoration {
                 }
             }
         }
-        for (edit, is_retained) in unjudged_edits {
-            context.push_event(PeerEvent::UnjudgedEditFound { edit, is_retained });
+        for edit in unjudged_edits {
+            context.push_event(PeerEvent::ReviewNeeded(edit));
         }
         if has_restored {
             self.has_restored = true;

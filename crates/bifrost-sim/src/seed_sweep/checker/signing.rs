@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bifrost_protocol::moderation::ReviewDecision;
+use bifrost_protocol::store::{StoreReader, Table};
 use bifrost_record::{
-    Basis, EditId, EndorsementKind, PeerId, RecordId, Revocation, RevocationCommand, Target,
-    VerifiedEdit,
+    Basis, EditId, EndorsementKind, PeerId, RecordId, Revocation, RevocationCommand, Signed,
+    Target, VerifiedEdit, decode,
 };
 
 use super::CheckResult;
@@ -12,6 +14,9 @@ use super::changes::Difference;
 use super::ledger::{Ledger, Update};
 use crate::Simulation;
 use crate::seed_sweep::oracle::{EditCopy, Oracle, Part};
+
+/// The first byte of the keys of decisions in [`Table::Review`].
+const DECISION_PREFIX: u8 = 1;
 
 #[derive(Default)]
 pub(super) struct SigningChecker {
@@ -54,7 +59,9 @@ impl SigningChecker {
             }
         }
         for (id, revocation) in &update.new_revocations {
-            if !self.crafted_ids.contains(id) {
+            if revocation.command == RevocationCommand::Rejection {
+                check_revoked_endorsement(simulation, ledger, *id, revocation)?;
+            } else if !self.crafted_ids.contains(id) {
                 let clock_ms = (simulation.find_index(&revocation.issuer))
                     .map_or(u64::MAX, |index| {
                         simulation.scheduler.get_node(index).read_clock().unix_ms
@@ -184,6 +191,40 @@ impl SigningChecker {
         }
         Ok(())
     }
+}
+
+/// Requires that the revocation `id` covers only endorsements of edits whose rejection a peer stores.
+fn check_revoked_endorsement(
+    simulation: &Simulation,
+    ledger: &Ledger,
+    id: RecordId,
+    revocation: &Revocation,
+) -> CheckResult {
+    let disk = ledger.get_disk(revocation.issuer);
+    let is_covered = |part: &Part| disk.oracle.is_covered_by(part, id) == Some(true);
+    let is_rejected = |change_id: EditId| {
+        let key = [&[DECISION_PREFIX], &change_id.0[..]].concat();
+        (0..simulation.count_peers())
+            .filter_map(|index| {
+                simulation
+                    .get_store(index)
+                    .get_metadata(Table::Review, &key)
+                    .ok()?
+            })
+            .filter_map(|value| decode::<Signed<ReviewDecision>>(&value).ok())
+            .any(|signed| signed.payload.accepted_as.is_none())
+    };
+    for copy in disk.copies.values().flatten() {
+        let (header, endorsement) = &copy.headers[0];
+        require!(
+            !is_covered(header)
+                && (!endorsement.iter().any(is_covered) || is_rejected(copy.edit.get_change_id())),
+            RevocationMatchesCommand,
+            "{revocation:?} covers {}, which no moderator rejected",
+            ledger.format_edit(&copy.edit)
+        );
+    }
+    Ok(())
 }
 
 fn find_reapplication_problem(

@@ -239,3 +239,44 @@ fn unblock_of_a_member_does_not_return_its_former_appointment() {
     wait_until_role(&mut simulation, seconds(5), 2, Role::Member);
     set_role(&mut simulation, 0, 2, Role::Moderator);
 }
+
+#[test]
+fn undo_sends_to_review_what_a_later_block_revoked_for_lack_of_it() {
+    let mut simulation = start_community(SimulationConfig::with_roles(13, 2, 4, 0));
+    simulation.stop(1);
+    let edit = submit_edit(&mut simulation, 2, 0, "Honest");
+    simulation.run_for(seconds(5));
+    let id = roll_back_key(&mut simulation, 2, false);
+    simulation.run_for(seconds(5));
+    simulation.start(1);
+    simulation.run_for(seconds(30));
+    set_role(&mut simulation, 1, 2, Role::Blocked);
+    set_role(&mut simulation, 1, 2, Role::Member);
+    simulation.run_for(seconds(30));
+    wait_until_queued(&mut simulation, seconds(0), &[0, 1], &[]);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    wait_until_queued(&mut simulation, seconds(120), &[0, 1], &[&edit]);
+}
+
+#[test]
+fn edits_that_an_undo_reinstates_do_not_count_against_the_rate_of_their_author() {
+    let mut config = SimulationConfig::with_members(14, 5);
+    config.policy.member_rate.burst = 10;
+    let mut simulation = start_community(config);
+    simulation.partition(&[vec![0, 1, 3, 4], vec![2]]);
+    for number in 0..250 {
+        submit_edit(&mut simulation, 2, number, "Honest");
+        simulation.run_for(Duration::from_millis(120));
+    }
+    let id = roll_back_key(&mut simulation, 2, false);
+    simulation.run_for(seconds(5));
+    simulation.stop(0);
+    simulation.heal();
+    simulation.run_for(seconds(180));
+    simulation.start(0);
+    simulation.run_for(seconds(30));
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    simulation.run_for(seconds(60));
+    wait_until_role(&mut simulation, seconds(0), 2, Role::Member);
+    wait_until_titles(&mut simulation, &["Honest"; 250]);
+}

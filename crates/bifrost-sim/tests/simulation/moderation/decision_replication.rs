@@ -154,3 +154,22 @@ fn guests_agree_on_versions_after_a_rollback_without_any_member() {
         get_version(4) == get_version(5)
     });
 }
+
+#[test]
+fn rollback_of_a_moderator_returns_the_proposal_that_it_accepted_to_review() {
+    let mut simulation = start_community(SimulationConfig::with_roles(7, 2, 5, 0).with_catalog(1));
+    set_title(&mut simulation, 0, "Protected");
+    let proposal = set_title(&mut simulation, 2, "Proposed");
+    wait_until_queued(&mut simulation, seconds(60), &[0, MODERATOR], &[&proposal]);
+    decide_review(&mut simulation, MODERATOR, &proposal, true).unwrap();
+    simulation.stop(2);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(MODERATOR)), false);
+    let id = start_rollback(&mut simulation, &request).unwrap();
+    wait_until_queued(&mut simulation, seconds(60), &[0], &[&proposal]);
+    simulation.start(2);
+    simulation.run_for(seconds(30));
+    assert_eq!(get_outcome(&simulation, &proposal), Outcome::Waiting);
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    wait_until_titles(&mut simulation, &["Proposed"]);
+    wait_until_queued(&mut simulation, seconds(10), &[0, MODERATOR], &[]);
+}

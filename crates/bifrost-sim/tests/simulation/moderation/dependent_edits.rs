@@ -1,12 +1,13 @@
 //! Edits that a revocation invalidates, although its issuer has not judged them.
 
 use bifrost_protocol::authoring::Outcome;
+use bifrost_protocol::store::VersionKind;
 
 use super::decisions::decide_review;
 use super::merging::{add_tag, change_body, get_body, get_outcome, set_title};
 use super::review::{list_queue, wait_until_queued};
 use super::revocations::{get_target, roll_back_key, wait_until_titles};
-use super::rollback::{get_preview, make_rollback};
+use super::rollback::{get_preview, make_rollback, start_rollback_at};
 use super::*;
 
 const MODERATOR: usize = 1;
@@ -171,4 +172,73 @@ fn demotion_sends_the_edits_under_a_fix_or_a_grant_in_flight_to_review() {
     accept_edits(&mut simulation, &[&granted_edit, &fix, &citing_edit]);
     assert_eq!(get_title(&simulation, 4, 1), "Under the grant");
     assert!(get_body(&simulation, 4).has_equal_text(&citing_edit.body));
+}
+
+#[test]
+fn rollback_restores_a_protected_fix_that_the_owner_has_missed() {
+    for protects_first in [false, true] {
+        let mut simulation = start_with_one_video(7);
+        set_role(&mut simulation, 0, 2, Role::Moderator);
+        simulation.stop(0);
+        simulation.configure(0, |config, _| config.archive = Some(false));
+        set_title(&mut simulation, 2, "Protected");
+        if protects_first {
+            set_title(&mut simulation, MODERATOR, "Protected spam");
+        }
+        let fix = submit_fix(&mut simulation, MODERATOR, 0, "Unprotected", false);
+        simulation.wait_until_shown(seconds(5), &fix);
+        set_title(&mut simulation, 3, "Spam");
+        simulation.start(0);
+        simulation.run_for(seconds(20));
+        roll_back_key(&mut simulation, MODERATOR, true);
+        wait_until_titles(&mut simulation, &["Protected"]);
+    }
+}
+
+#[test]
+fn edit_that_a_rolled_back_moderator_had_revoked_may_cite_its_fix() {
+    let mut simulation = start_with_one_video(8);
+    let fix = submit_fix(&mut simulation, MODERATOR, 0, "Spam", false);
+    simulation.wait_until_shown(seconds(5), &fix);
+    set_title(&mut simulation, 2, "Corrected");
+    simulation.stop(2);
+    let request = make_rollback(get_target(&simulation, 2), false);
+    start_rollback_at(&mut simulation, MODERATOR, &request).unwrap();
+    wait_until_titles(&mut simulation, &["Spam"]);
+    roll_back_key(&mut simulation, MODERATOR, false);
+    wait_until_titles(&mut simulation, &["Corrected"]);
+}
+
+#[test]
+fn peer_that_has_only_shown_an_edit_in_flight_offers_it_after_a_restart() {
+    let mut simulation = start_with_one_video(9);
+    simulation.stop(MODERATOR);
+    simulation.partition(&[vec![0, 7], vec![2, 3, 4, 5, 6, GUEST]]);
+    simulation.run_for(seconds(30));
+    // The disk store does not list a version of the catalog as retained, even at a custodian.
+    simulation.set_filter(|_, message| message.get_kind() != "custody");
+    let edit = add_tag(&mut simulation, 2, "noir");
+    simulation.stop(2);
+    set_role_at_owner(&mut simulation, 2, Role::Blocked);
+    simulation.run_for(seconds(5));
+    simulation.stop(0);
+    simulation.heal();
+    wait_until_role(&mut simulation, seconds(120), 2, Role::Blocked);
+    simulation.run_for(seconds(10));
+    for index in 3..=GUEST {
+        let mut is_retained = false;
+        let result = simulation
+            .get_store(index)
+            .visit_versions(edit.key(), &mut |version| {
+                is_retained |= version.kind == VersionKind::Retained;
+                std::ops::ControlFlow::Continue(())
+            });
+        result.unwrap();
+        simulation.stop(index);
+        if !is_retained {
+            simulation.start(index);
+        }
+    }
+    simulation.start(0);
+    wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
 }

@@ -105,3 +105,62 @@ pub(super) fn roll_back_unreceived_edit(is_granted_in_period: bool) -> String {
 fn rollback_covers_an_unreceived_backdated_edit_under_a_grant_from_the_period() {
     assert_eq!(roll_back_unreceived_edit(true), "Video 0");
 }
+
+#[test]
+fn old_version_that_a_moderator_without_an_archive_fetches_is_not_in_the_period() {
+    for is_blocking in [false, true] {
+        let mut config = SimulationConfig::with_members(4, 6).with_catalog(1);
+        config.peer_config.archive = Some(false);
+        let mut simulation = start_community(config);
+        // The simulated store evicts nothing. A gap that is too short for an absence has that effect.
+        simulation.stop(0);
+        submit_chain(&mut simulation, 0, &[(2, "Earlier")]);
+        simulation.run_for(seconds(2));
+        let mut request = RollbackRequest {
+            is_blocking,
+            ..begin_period(&simulation, 2)
+        };
+        submit_chain(&mut simulation, 0, &[(2, "Spam")]);
+        simulation.start(0);
+        simulation.run_for(seconds(60));
+        let result = start_rollback(&mut simulation, &request);
+        assert!(
+            matches!(result, Err(CommandError::Conflict(_))),
+            "{result:?}"
+        );
+        request.trusts_timestamps = true;
+        start_rollback(&mut simulation, &request).unwrap();
+        wait_until_titles(&mut simulation, &["Earlier"]);
+    }
+}
+
+#[test]
+fn rollback_keeps_an_unreceived_edit_that_a_new_member_wrote_as_a_guest() {
+    let mut simulation = start_community(SimulationConfig::with_roles(5, 1, 4, 1).with_catalog(1));
+    simulation.partition(&[vec![0], (1..6).collect()]);
+    submit_edit(&mut simulation, 5, 0, "Earlier");
+    simulation.run_for(seconds(30));
+    let request = begin_period(&simulation, 5);
+    let key = simulation.get_peer_id(5);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.heal();
+    wait_until_role(&mut simulation, seconds(120), 5, Role::Member);
+    simulation.run_for(seconds(30));
+    wait_until_titles(&mut simulation, &["Earlier"]);
+}
+
+#[test]
+fn earlier_dated_proposal_that_reached_the_queue_in_the_period_is_ambiguous() {
+    let mut simulation = start_community(SimulationConfig::with_members(6, 5).with_catalog(1));
+    submit_chain(&mut simulation, 0, &[(0, "Protected")]);
+    let request = begin_period(&simulation, 2);
+    simulation.set_clock_offset(2, -HOUR_MS);
+    submit_edit(&mut simulation, 2, 0, "Spam");
+    simulation.run_for(seconds(30));
+    let result = start_rollback(&mut simulation, &request);
+    assert!(
+        matches!(result, Err(CommandError::Conflict(_))),
+        "{result:?}"
+    );
+}
