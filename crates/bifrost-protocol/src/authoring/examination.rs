@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use bifrost_record::{
     Authority, EditId, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
-    is_change_included, remove_undone_changes,
+    is_change_included, is_change_redundant, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::rebase::{Plan, Rebase};
 use super::reverts::{MissingText, RevertFinder};
-use super::table::{Entry, MergeRecord, State, read_examined_rank};
+use super::table::{Entry, MergeRecord, State, make_fetched_parent_write, read_examined_rank};
 use crate::errors::ConflictCause;
 use crate::message::admission::RETRY_PERIOD;
 use crate::store::{StoreError, StoreReader, Write};
@@ -50,7 +50,7 @@ pub(super) struct Examination {
     /// The winner that was examined before.
     pub previous_id: Option<EditId>,
     pub merge_writes: Vec<Write>,
-    /// The own edits that outrank the winner, and lack an endorsement.
+    /// The own edits that only an endorsement or a review can publish.
     pub pending_attempts: Vec<VerifiedEdit>,
     /// The time after which a state changes even if nothing else does.
     pub repeat_delay: Option<Duration>,
@@ -147,6 +147,8 @@ impl Examiner<'_> {
                 None => !entry.state.is_settled() || !merge_writes.is_empty(),
             };
             examination.merge_writes.extend(merge_writes);
+            let fetched_parent = own.edit.parent().and_then(|id| self.fetched.bases.get(&id));
+            (examination.merge_writes).extend(fetched_parent.map(make_fetched_parent_write));
             if needs_write {
                 let stored_state = own.stored_entry.as_ref().map(|entry| entry.state.clone());
                 examination.updates.push((entry, stored_state));
@@ -180,6 +182,12 @@ impl Examiner<'_> {
         examination: &mut Examination,
     ) -> State {
         let attempt = own.get_last_attempt();
+        if state == State::Waiting
+            && own.entry.state != state
+            && self.roles.check_edit(attempt) == Validity::Proposal
+        {
+            examination.pending_attempts.push(attempt.clone());
+        }
         if state != State::Waiting
             || own.get_accepting_id().is_some()
             || self.roles.check_edit(attempt) != Validity::Pending
@@ -379,7 +387,12 @@ impl Examiner<'_> {
         }
         let attempt = own.get_last_attempt();
         if let (Some(id), Descent::NotFound) = (accepting_id, descent) {
-            return self.resolve_lost_acceptance(own, id, transition.winner);
+            return match find_shared_reapplication(own, &mut transition.ancestry) {
+                Some(witness) => {
+                    self.resolve_reapplied_state(own, witness, later_edits, transition)
+                }
+                None => self.resolve_lost_acceptance(own, id, transition.winner),
+            };
         } else if attempt.rank() > transition.winner.rank()
             && self.roles.check_edit(attempt) >= Validity::Pending
         {
@@ -600,6 +613,19 @@ impl Examiner<'_> {
                 _ => own.is_included_in(transition.winner),
             }
     }
+}
+
+/// Returns the oldest reapplication below the winner that has the change of `own`. One that repeats
+/// an accepting fix together with later fixes names only the last of them.
+fn find_shared_reapplication(own: &OwnEdit, ancestry: &mut Ancestry<'_>) -> Option<Rank> {
+    let versions = ancestry.list_ancestors(Some(own.entry.rank));
+    (versions.iter().rev().filter(|node| node.original.is_some()))
+        .take(MAX_LOST_ANCESTOR_COUNT)
+        .map(|node| node.rank)
+        .find(|rank| {
+            (ancestry.read_body(&rank.id))
+                .is_some_and(|body| own.compare_text(&body, is_change_redundant))
+        })
 }
 
 /// Returns whether `winner` has text that `own` replaced, and that `previous` had not restored.

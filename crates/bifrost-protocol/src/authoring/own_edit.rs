@@ -7,7 +7,7 @@ use bifrost_record::{
     is_change_redundant, merge_bodies,
 };
 
-use super::table::{Entry, MergeRecord, State};
+use super::table::{Entry, MergeRecord, State, read_fetched_parent};
 use crate::decisions::read_review_decision;
 use crate::message::moderation::ReviewDecision;
 use crate::store::{StoreError, StoreReader, Write};
@@ -80,7 +80,8 @@ impl OwnEdit {
             is_merge_outdated: entry.state != State::Closed
                 && merge_record.has_revoked_successor(reader, roles),
             merge_record,
-            parent: edit.parent().and_then(read_edit),
+            parent: (edit.parent().and_then(read_edit))
+                .or_else(|| read_fetched_parent(reader, &edit)),
             edit,
             last_reapplication,
             decision,

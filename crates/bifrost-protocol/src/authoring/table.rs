@@ -7,8 +7,9 @@
 //! | `2`, video key, whether it is settled, edit id | an [`Entry`] |
 //! | `3`, [`EditFilter`], inverted timestamp, edit id | the video key |
 //! | `4`, video key, edit id | a [`MergeRecord`] |
+//! | `5`, edit id | a fetched parent of an own edit |
 
-use bifrost_record::{EditId, Field, Rank, RecordId, VideoKey, decode, encode};
+use bifrost_record::{Edit, EditId, Field, Rank, RecordId, VerifiedEdit, VideoKey, decode, encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ const VIDEO_PREFIX: u8 = 1;
 const ENTRY_PREFIX: u8 = 2;
 const INDEX_PREFIX: u8 = 3;
 const MERGE_RECORD_PREFIX: u8 = 4;
+const PARENT_PREFIX: u8 = 5;
 
 /// Selects own edits. The numbers are part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -272,6 +274,25 @@ pub(super) fn read_examined_rank(
 
 pub(super) fn make_examined_rank_write(key: VideoKey, rank: Option<Rank>) -> Write {
     make_write(make_video_key(VIDEO_PREFIX, key), Some(encode(&rank)))
+}
+
+pub(super) fn read_fetched_parent(
+    reader: &dyn StoreReader,
+    child: &VerifiedEdit,
+) -> Option<VerifiedEdit> {
+    let parent: Edit = read_value(reader, &make_parent_key(&child.parent()?)).ok()??;
+    parent
+        .restore_from_storage(child.get_headers().community)
+        .ok()
+}
+
+/// As a stored version, `parent` would count as having arrived now in the period of a rollback.
+pub(super) fn make_fetched_parent_write(parent: &VerifiedEdit) -> Write {
+    make_write(make_parent_key(&parent.id()), Some(encode(&**parent)))
+}
+
+fn make_parent_key(id: &EditId) -> Vec<u8> {
+    [&[PARENT_PREFIX], &id.0[..]].concat()
 }
 
 /// Lists the first `limit` items of an index from `cursor`, which is empty at the start.

@@ -13,6 +13,7 @@ mod import_plan;
 mod outbox;
 mod outbox_recovery;
 mod quota;
+mod recall;
 mod retained;
 mod selection;
 mod signing_debt;
@@ -55,6 +56,7 @@ pub(crate) struct Custody {
     recovery: outbox_recovery::OutboxRecovery,
     member_absence: selection::MemberAbsence,
     custodian: custodian::CustodianState,
+    recall: recall::RecallState,
     review: retained::ReviewState,
     waiting: waiting::WaitingSchedule,
     /// Winners that came with a custody request, until the next `PushCheck`.
@@ -68,6 +70,7 @@ struct LinkState {
     outbound: selection::CandidateState,
     inbound: custodian::RequesterState,
     archive: archive::ArchiveState,
+    recall: recall::RecallLinkState,
     /// The neighbor's key, which is needed after the link has closed.
     peer: Option<PeerId>,
     /// Whether the neighbor, which lost its disk, has been sent the waiting edits.
@@ -119,6 +122,10 @@ impl Component for Custody {
                 request_count,
             } => self.handle_renewal(context, link, *edit, age_ms, request_count)?,
             CustodyMessage::Renewed { id } => self.handle_renewal_confirmation(context, link, id),
+            CustodyMessage::Recall => self.handle_recall_request(context, link),
+            CustodyMessage::Recalled { edits } => {
+                self.handle_recalled_edits(context, link, edits)?
+            }
             CustodyMessage::Offer { ids } => self.handle_archive_offer(context, link, ids)?,
             CustodyMessage::Missing { indexes } => {
                 self.handle_archive_reply(context, link, &indexes)
@@ -149,6 +156,7 @@ impl Component for Custody {
                 self.check_member_absence(context);
                 self.schedule_dispatch(context);
                 self.start_archive_offers(context, link);
+                self.send_recall_request(context, link);
                 self.replace_lost_copies(context, link);
                 if let Some(neighbor) = context.links.get(&link) {
                     self.links.entry(link).or_default().peer = Some(neighbor.peer);
@@ -166,6 +174,7 @@ impl Component for Custody {
                 self.schedule_retained_review(context);
                 for link in context.links.keys().copied().collect::<Vec<_>>() {
                     self.start_archive_offers(context, link);
+                    self.send_recall_request(context, link);
                 }
             }
             PeerEvent::RolesChanged => {

@@ -180,8 +180,8 @@ fn author_without_its_own_ancestors_does_not_replace_a_revert() {
     ] {
         let mut simulation = start_partition(9);
         simulation.stop(AUTHOR);
-        set_title(&mut simulation, 6, "Wrong");
-        set_title(&mut simulation, 7, "Video 0");
+        let versions = [(6, "Wrong"), (7, "Video 0")]
+            .map(|(index, title)| set_title(&mut simulation, index, title));
         submit_fix(&mut simulation, 1, 0, "Video 0", false);
         extend_branch(&mut simulation, 3, 5);
         simulation.run_for(seconds(120));
@@ -191,6 +191,13 @@ fn author_without_its_own_ancestors_does_not_replace_a_revert() {
             body.title = title.to_owned();
             body.tags.push("noir".to_owned());
         });
+        // The author then has no reason to fetch the history of the winner.
+        for version in &versions {
+            (simulation.call(AUTHOR, |peer| {
+                peer.submit_foreign_edit(Edit::clone(version))
+            }))
+            .unwrap();
+        }
         simulation.stop(3);
         heal_partition(&mut simulation);
         assert_eq!(get_title(&simulation, 0, 0), "Video 0");
@@ -251,4 +258,22 @@ fn resolving_consecutive_edits_in_any_order_gives_the_final_text() {
         }
         assert_eq!(get_title(&simulation, 0, 0), final_title);
     }
+}
+
+#[test]
+fn author_that_lost_its_disk_reapplies_its_losing_edit() {
+    let mut config = SimulationConfig::with_roles(12, 2, 8, 0).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    extend_branch(&mut simulation, 6, 2);
+    simulation.run_for(seconds(30));
+    simulation.wipe(AUTHOR);
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_body(&simulation, 0).tags, edit.body.tags);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
 }

@@ -135,3 +135,21 @@ fn reapplied_change_that_is_replaced_during_an_absence_is_no_conflict() {
     simulation.run_for(seconds(60));
     assert_listed_outcome(&simulation, &edit, Outcome::Changed);
 }
+
+#[test]
+fn accepted_change_that_a_shared_reapplication_showed_is_no_conflict() {
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 2, 8, 0).with_catalog(1));
+    set_title(&mut simulation, 1, "Protected");
+    simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
+    let proposal = set_title(&mut simulation, AUTHOR, "Proposed");
+    accept_queued_edits(&mut simulation);
+    add_tag(&mut simulation, 0, "noir");
+    simulation.stop(AUTHOR);
+    extend_branch(&mut simulation, 1, 1);
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 1, 0), "Proposed");
+    set_title(&mut simulation, 1, "Replaced");
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(60));
+    assert_listed_outcome(&simulation, &proposal, Outcome::Changed);
+}
