@@ -52,8 +52,11 @@ fn unreadable_sector_stops_no_write_and_its_segment_is_kept() {
     let mut opened = open_store(directory.path());
     set_unreadable_range(directory.path(), 4096..8192);
     opened.store.write(Write::SetArchive(false));
-    // Only the value in the unreadable block is never overwritten.
-    (0..1000).for_each(|number| commit_value(&mut opened, u8::from(number == 5)));
+    // The first segment has the most garbage: its only live value is in the unreadable block.
+    (0..20).for_each(|number| commit_value(&mut opened, u8::from(number == 5)));
+    for key in (2..200).flat_map(|key| [key, 0, 0, 0]) {
+        commit_value(&mut opened, key);
+    }
     assert!(opened.reader.get_metrics().cleaned_segment_count > 0);
     let read_value = || opened.reader.get_metadata(Table::Sync, &[1]);
     assert!(matches!(read_value(), Err(StoreError::Corrupt(_))));

@@ -289,7 +289,7 @@ fn edit_that_two_targets_withhold_is_listed_once_for_each() {
     store_record(&simulation, &ALL_PEERS, block);
     let (community, context) = (
         simulation.get_community(),
-        SigningContext::new(Authority::Unnamed, START_UNIX_MS),
+        SigningContext::new(Authority::Unnamed, 0),
     );
     let edits = [(AUTHOR, GUEST), (GUEST, AUTHOR)].map(|(author, endorser)| {
         let (video, body) = (make_video(author as u64), make_body("Format 1"));
