@@ -70,6 +70,9 @@ pub(crate) struct Stripe {
     retired_generation: u32,
     /// While there is no route, `retired_generation` expires, so that no value is exhausted for good.
     retired_until: Instant,
+    /// The last generation that this peer has dropped as dead. Unlike `retired_generation`, this one
+    /// value never expires, so a neighbor that missed the retirement cannot revive it.
+    pub dead_generation: u32,
     /// What the neighbors were told, or are about to be.
     pub advertised: StripeRoute,
     pub failure_report: Option<FailureReport>,

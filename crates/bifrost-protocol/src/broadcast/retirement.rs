@@ -132,12 +132,40 @@ impl Broadcast {
         for link in links {
             context.send(link, Channel::Datagram, BroadcastMessage::RoutesRequest);
         }
+        self.repeat_retirements(context);
+    }
+
+    /// Tells each trusted neighbor that still offers a dead generation to drop it.
+    fn repeat_retirements(&mut self, context: &mut Context) {
+        for index in 0..STRIPE_COUNT {
+            let stripe = context.stripes[index];
+            if stripe.dead_generation == 0 || stripe.route.generation > stripe.dead_generation {
+                continue;
+            }
+            let links: Vec<_> = (context.list_neighbor_routes())
+                .filter(|(_, link, routes)| {
+                    link.is_trusted && routes.offers[index].generation == stripe.dead_generation
+                })
+                .map(|(link, ..)| link)
+                .collect();
+            if links.is_empty() {
+                continue;
+            }
+            // A later tree with a lower generation would never replace the dead one there.
+            context.stripes[index].retire_up_to(stripe.dead_generation, context.now);
+            let parent = (stripe.parent).filter(|link| context.links.contains_key(link));
+            self.set_route(context, index, parent, StripeRoute::default());
+            for link in links {
+                self.repeat_route(context, link, index);
+            }
+        }
     }
 
     /// Drops the current generation of a stripe, and tells the neighbors to do the same.
     pub(super) fn retire_stripe(&mut self, context: &mut Context, index: usize) {
         let stripe = &mut context.stripes[index];
         if !stripe.is_untrusted {
+            stripe.dead_generation = stripe.route.generation;
             stripe.retire_up_to(stripe.route.generation, context.now);
         }
         let parent = stripe
