@@ -7,6 +7,7 @@ use bifrost_record::{CommunityId, EditDraft, EditKind, Identity, Validity, Verif
 use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
 use super::{Custody, MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Context;
+use crate::catalog::lost_generations::choose_generation;
 use crate::events::PeerEvent;
 use crate::store::StoreReader;
 
@@ -23,6 +24,7 @@ struct RowSigner {
     reader: Arc<dyn StoreReader>,
     context: bifrost_record::SigningContext,
     options: ImportOptions,
+    recovery_epoch: u64,
 }
 
 impl RowSigner {
@@ -47,7 +49,9 @@ impl RowSigner {
     fn sign_row(&self, row: &ImportRow) -> SignedRow {
         let (winner, body) = plan_row(&*self.reader, self.identity.peer_id(), row, self.options)?;
         let version = self.reader.get_winner_version(row.video.compute_key());
-        let generation = version.map_or(0, |version| version.generation);
+        let generation = version.map_or(0, |version| {
+            choose_generation(&version, self.recovery_epoch)
+        });
         EditDraft::new(
             row.video,
             winner.as_ref(),
@@ -91,6 +95,7 @@ impl Custody {
             community: context.community,
             reader: context.reader.clone(),
             context: context.get_signing_context(),
+            recovery_epoch: context.read_recovery_epoch(),
             options,
         };
         context.spawn_job(
