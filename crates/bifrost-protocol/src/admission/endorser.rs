@@ -12,7 +12,7 @@ use super::delegation::MAX_HOP_COUNT;
 use super::payment::NOTICE_INTERVAL;
 use super::{Admission, GUEST_QUOTA};
 use crate::collections::push_bounded;
-use crate::decisions::is_plausible_step;
+use crate::decisions::{MAX_COUNTER_STEP, is_plausible_step};
 use crate::message::admission::{
     AdmissionMessage, AllowanceUsage, Answer, EndorsementMessage, MAX_ATTACK_EDIT_BYTES, Wait,
     exceeds_attack_limit,
@@ -319,12 +319,22 @@ impl Admission {
             context.metrics.add("endorsement_refusals", "rejected", 1);
             return Answer::Declined;
         }
-        // The guest may have deferred a flood that this member has not seen, or that has ended.
-        if !is_plausible_step(
-            edit.rank(),
-            winner.as_ref().map(VerifiedEdit::rank),
-            DEFERRAL_COUNTER_STEP,
-        ) {
+        let is_plausible = |step_size| {
+            is_plausible_step(
+                edit.rank(),
+                winner.as_ref().map(VerifiedEdit::rank),
+                step_size,
+            )
+        };
+        // The guest may have deferred a flood that this member has not seen, or that has ended. Its
+        // step is then at least half of `DEFERRAL_COUNTER_STEP`, even after concurrent edits.
+        let is_from_deferral = !context.list_flooding_invites().is_empty()
+            || !is_plausible(DEFERRAL_COUNTER_STEP / 2 / MAX_COUNTER_STEP);
+        if !is_plausible(if is_from_deferral {
+            DEFERRAL_COUNTER_STEP
+        } else {
+            1
+        }) {
             context.metrics.add("endorsement_refusals", "counter", 1);
             return Answer::Declined;
         }

@@ -191,7 +191,12 @@ impl Custody {
             move |_: &mut Self, context, results| {
                 for result in results {
                     match result {
-                        Ok(edit) => drop(context.accept_edit(&edit)),
+                        Ok(edit) => {
+                            if let crate::Acceptance::Superseded { .. } = context.accept_edit(&edit)
+                            {
+                                context.record_missed_edit(&edit)
+                            }
+                        }
                         Err(error) => {
                             return context
                                 .push_event(PeerEvent::ViolationDetected(link, error.into()));

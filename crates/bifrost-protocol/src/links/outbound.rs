@@ -37,6 +37,8 @@ impl Context {
             entry
                 .probed_at
                 .is_some_and(|time| entry.nonce.is_none() || self.now - time >= PROBE_TIMEOUT)
+                // A retry does not make the address untried again.
+                || entry.failure_count > 1
                 || self.is_connected(*address)
         };
         self.dials.is_empty()

@@ -189,6 +189,7 @@ impl Synchronizer {
             };
             if matches!(context.accept_edit(&edit), Acceptance::Superseded { .. }) {
                 context.metrics.add("archived_versions", "backfilled", 1);
+                context.record_missed_edit(&edit);
             }
             match edit.parent() {
                 Some(parent) => this.fetch_ancestor(

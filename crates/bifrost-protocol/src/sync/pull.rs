@@ -384,7 +384,9 @@ impl Synchronizer {
                 Acceptance::Won => {
                     pull.justified_bytes += JUSTIFIED_BYTES_PER_WINNER + edit.body.synopsis.len();
                     let bytes_per_edit = pull.bytes_per_edit;
-                    if !pull.is_catch_up {
+                    if pull.is_catch_up {
+                        context.record_missed_edit(&edit);
+                    } else {
                         self.await_broadcast(
                             context,
                             Tag::from_signature(&edit.header.signature),

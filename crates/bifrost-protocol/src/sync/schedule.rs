@@ -22,8 +22,8 @@ const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_PULL_INTERVAL: Duration = Duration::from_secs(240);
 /// Limit on the pulls that run without a stall: one more than readiness needs.
 const MAX_ACTIVE_PULLS: usize = REQUIRED_PARTNER_COUNT + 1;
-/// Limit on the confirmed pulls, and on the provisional ones. Pulls from untrusted neighbors do not
-/// count against those from trusted ones.
+/// Limit on the confirmed pulls, and on the provisional ones. Both limits count only the pulls
+/// of at least the same tier; see [`Synchronizer::get_partner_tier`].
 pub(super) const MAX_PULLS: usize = 12;
 /// A pull that has waited this long for a response makes room for another.
 const STALL_DURATION: Duration = Duration::from_secs(1);
@@ -214,11 +214,12 @@ impl Synchronizer {
             let is_active = |pull: &&Pull| {
                 pull.step_count == 0 || context.now - pull.progress_at < stall_duration
             };
-            let is_trusted = |link| self.rank_partner(context, link).1;
-            let has_slot = [false, true].map(|is_for_trusted| {
+            // A neighbor cannot occupy the slots of one in a higher tier.
+            let has_slot = [0, 1, 2].map(|tier| {
                 let pulls = (self.pulls.iter())
                     .filter(|(id, pull)| {
-                        pull.provisional.is_none() && (!is_for_trusted || is_trusted(id.link))
+                        pull.provisional.is_none()
+                            && self.get_partner_tier(context, id.link) >= tier
                     })
                     .map(|(_, pull)| pull);
                 pulls.clone().filter(is_active).count() < MAX_ACTIVE_PULLS
@@ -226,7 +227,7 @@ impl Synchronizer {
             });
             let timer = Timer::Sync(SyncTimer::Schedule);
             let due = (candidates.into_iter()).filter(|(link, _, time)| {
-                *time <= context.now && has_slot[usize::from(is_trusted(*link))]
+                *time <= context.now && has_slot[self.get_partner_tier(context, *link)]
             });
             let best = due.max_by_key(|(link, _, time)| {
                 (
@@ -234,12 +235,14 @@ impl Synchronizer {
                         flood_pull_time.map(|_| self.rank_flood_partner(context, *link, *time)),
                     ),
                     self.rank_partner(context, *link),
+                    // Otherwise neighbors that time out would be due again before any other had a turn.
+                    Reverse(self.links[link].schedule.failure_count),
                     Reverse((self.get_link_cost_ms(context, *link), *link)),
                 )
             });
             let Some((link, scope, _)) = best else {
                 let delay = match has_slot {
-                    [true, true] => earliest - context.now,
+                    [true, ..] => earliest - context.now,
                     _ => STALL_DURATION / 2,
                 };
                 return context.advance_timer(timer, delay);
@@ -263,6 +266,13 @@ impl Synchronizer {
             .links
             .get(&link)
             .map_or((false, false), |state| (state.is_ready(), state.is_trusted))
+    }
+
+    /// Returns 0 for an untrusted neighbor, 1 for a trusted one that dialed this peer, as any number
+    /// of a leaked invite's keys can, and 2 for a trusted one that this peer chose.
+    pub(super) fn get_partner_tier(&self, context: &Context, link: LinkId) -> usize {
+        let state = context.links.get(&link).filter(|state| state.is_trusted);
+        state.map_or(0, |state| 2 - usize::from(state.is_inbound))
     }
 
     pub(super) fn get_link_cost_ms(&self, context: &Context, link: LinkId) -> u16 {
@@ -402,6 +412,7 @@ impl Synchronizer {
     pub(super) fn run_anti_entropy(&mut self, context: &mut Context) {
         self.set_anti_entropy_timer(context);
         self.measure_load(context);
+        context.detect_missed_floods();
         let candidates = self.links.iter().filter(|(link, state)| {
             !state.schedule.is_pull_due
                 && context.links.get(link).is_some_and(|link| link.is_ready())

@@ -46,7 +46,14 @@ impl Synchronizer {
         {
             return true;
         }
-        let remaining = lease.get_expiry(self.get_timeout_factor(context)) - context.now;
+        // Silent neighbors raise the factor, and could then pass the lease among themselves.
+        let is_outranked =
+            self.get_partner_tier(context, id.link) > self.get_partner_tier(context, holder.link);
+        let factor = match is_outranked && !context.was_recently_congested() {
+            true => 1,
+            false => self.get_timeout_factor(context),
+        };
+        let remaining = lease.get_expiry(factor) - context.now;
         if remaining.is_zero() {
             return !self.defer_takeover(context);
         }

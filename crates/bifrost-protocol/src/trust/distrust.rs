@@ -12,7 +12,7 @@ use crate::{Context, Instant};
 
 const STORE_KEY: &[u8] = b"flooding_invites";
 /// The time for which an invite's keys stay untrusted after their flood.
-const DISTRUST_DURATION: Duration = Duration::from_secs(300);
+pub(super) const DISTRUST_DURATION: Duration = Duration::from_secs(300);
 /// Smaller extensions of that time are skipped, which bounds the writes.
 const MIN_EXTENSION: Duration = Duration::from_secs(30);
 

@@ -106,7 +106,11 @@ impl FlowRate {
     }
 
     pub fn is_spreading(&self, now: Instant) -> bool {
-        (self.throttled_until).is_some_and(|time| now < time + SPREAD_DURATION)
+        self.was_throttled_within(now, SPREAD_DURATION)
+    }
+
+    pub fn was_throttled_within(&self, now: Instant, duration: Duration) -> bool {
+        (self.throttled_until).is_some_and(|time| now < time + duration)
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {

@@ -13,18 +13,20 @@ use bifrost_record::{InviteId, PeerId, Provenance, VerifiedEdit};
 use postcard::experimental::serialized_size;
 
 use super::deferral::{Deferrals, SAMPLING_INTERVAL, is_in_flood_sample};
+use super::distrust::DISTRUST_DURATION;
 use super::flow_rate::{
     BUSY_EDITS_PER_SECOND, FlowLoad, FlowRate, MAX_METERED_AGE, Mean, Sample, Window,
 };
+use super::missed_edits::MissedEdits;
 use crate::{Context, Instant, LinkId};
 
 /// What a push costs beyond its packed edit.
 const PACKET_OVERHEAD_BYTES: usize = 60;
 /// The edits of a signer above this rate form a flow of their own. So mass edits by fewer than 14
 /// members do not affect the others of their invite.
-const MAX_SIGNER_BYTES_PER_SECOND: f64 = 1500.0;
+pub(super) const MAX_SIGNER_BYTES_PER_SECOND: f64 = 1500.0;
 /// The least that an edit counts towards its signer's rate.
-const MIN_SIGNER_EDIT_BYTES: f64 = 1000.0;
+pub(super) const MIN_SIGNER_EDIT_BYTES: f64 = 1000.0;
 /// A flow above this rate is throttled. At 20 copies, it fills a relay's default push rate. A burst
 /// of 3,000 typical edits a minute is about half of it.
 const MAX_FLOW_BYTES_PER_SECOND: f64 = 24_000.0;
@@ -63,6 +65,7 @@ pub(crate) struct FlowMeter {
     rates: BTreeMap<(Flow, bool), FlowRate>,
     prune_count: usize,
     deferrals: Deferrals,
+    pub(super) missed: MissedEdits,
 }
 
 impl Flow {
@@ -158,7 +161,9 @@ impl Context {
             let mean = rate
                 .get_mean(window, now)
                 .scale(if is_delayed { 2.0 } else { 1.0 });
-            let is_flooding = self.is_over_limit(flow, is_excess, window, mean);
+            let is_flooding = self.is_over_limit(flow, is_excess, mean, |invite| {
+                self.sum_other_edit_rates(invite, window)
+            });
             if window == Window::Short {
                 let rate = self.flows.rates.entry((flow, is_excess)).or_default();
                 if is_flooding || is_deferred {
@@ -180,12 +185,19 @@ impl Context {
         load
     }
 
-    fn is_over_limit(&self, flow: Flow, is_excess: bool, window: Window, mean: Mean) -> bool {
+    fn is_over_limit(
+        &self,
+        flow: Flow,
+        is_excess: bool,
+        mean: Mean,
+        sum_other_rates: impl FnOnce(InviteId) -> f64,
+    ) -> bool {
         mean.bytes_per_second > self.compute_byte_rate_limit(flow)
             || !is_excess
                 && mean.edits_per_second > BUSY_EDITS_PER_SECOND
                 && flow.get_invite().is_some_and(|invite| {
-                    mean.edits_per_second > self.compute_edit_rate_limit(invite, window)
+                    mean.edits_per_second
+                        > self.compute_edit_rate_limit(invite, sum_other_rates(invite))
                 })
     }
 
@@ -217,17 +229,31 @@ impl Context {
     }
 
     /// Returns the edits per second above which the keys of a busy `invite` flood.
-    fn compute_edit_rate_limit(&self, invite: InviteId, window: Window) -> f64 {
+    fn compute_edit_rate_limit(&self, invite: InviteId, other_rate: f64) -> f64 {
         let other_count = self.count_other_members(&invite);
         if other_count < MIN_COMPARED_MEMBER_COUNT {
             return f64::MAX;
         }
-        let other_rate: f64 = (self.flows.rates.iter())
-            .filter(|((flow, _), _)| flow.get_invite() != Some(invite))
-            .map(|(_, rate)| rate.get_mean(window, self.now).edits_per_second)
-            .sum();
         let size_ratio = f64::from(self.roles.count_invite_uses(&invite)) / other_count as f64;
         FLOOD_ACTIVITY_RATIO * size_ratio * other_rate
+    }
+
+    fn sum_other_edit_rates(&self, invite: InviteId, window: Window) -> f64 {
+        (self.flows.rates.iter())
+            .filter(|((flow, _), _)| flow.get_invite() != Some(invite))
+            .map(|(_, rate)| rate.get_mean(window, self.now).edits_per_second)
+            .sum()
+    }
+
+    /// Returns the invite that floods if `flow` has `mean`, and all other flows `other_rate` edits per second.
+    pub(super) fn find_flooding_invite(
+        &self,
+        flow: Flow,
+        mean: Mean,
+        other_rate: f64,
+    ) -> Option<InviteId> {
+        (self.find_responsible_invite(flow, Window::Short, mean))
+            .filter(|_| self.is_over_limit(flow, false, mean, |_| other_rate))
     }
 
     fn count_other_members(&self, invite: &InviteId) -> usize {
@@ -305,13 +331,14 @@ impl Context {
             .roles
             .get_grant(&self.peer_id())
             .and_then(|grant| grant.invite);
-        let own_load = (own_invite.filter(|invite| !self.is_community_invite(invite)))
-            .and_then(|invite| self.flows.rates.get(&(Flow::Invite(invite), false)))
-            .map_or(FlowLoad::Normal, |rate| rate.get_load(self.now));
-        if own_load == FlowLoad::Throttled {
+        let own_rate = (own_invite.filter(|invite| !self.is_community_invite(invite)))
+            .and_then(|invite| self.flows.rates.get(&(Flow::Invite(invite), false)));
+        if own_rate.is_some_and(|rate| rate.was_throttled_within(self.now, DISTRUST_DURATION)) {
             return 1;
         }
-        if own_load == FlowLoad::Normal && self.list_deferred_invites().next().is_some() {
+        let is_own_invite_busy =
+            own_rate.is_some_and(|rate| rate.get_load(self.now) == FlowLoad::Busy);
+        if !is_own_invite_busy && self.list_deferred_invites().next().is_some() {
             return DEFERRAL_COUNTER_STEP;
         }
         let is_flooded = self.flows.rates.iter().any(|((flow, _), rate)| {

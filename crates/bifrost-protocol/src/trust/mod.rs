@@ -9,6 +9,7 @@ pub(crate) mod flow_rate;
 pub(crate) mod flows;
 mod grant_rate;
 mod members;
+mod missed_edits;
 pub(crate) mod refusals;
 pub(crate) mod suspects;
 

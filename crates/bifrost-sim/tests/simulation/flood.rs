@@ -1,6 +1,7 @@
 //! Members that edit faster than the stripes can carry.
 
 mod counters;
+mod known_issues_floods;
 mod metering;
 mod partitions;
 

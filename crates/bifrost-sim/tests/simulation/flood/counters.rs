@@ -18,3 +18,26 @@ fn edit_of_a_deferring_guest_is_endorsed_by_a_member_that_missed_the_flood() {
     simulation.heal();
     simulation.wait_until_shown(Duration::from_secs(200), &edit);
 }
+
+#[test]
+fn member_of_a_flooding_invite_skips_no_edit_numbers_for_another_flood() {
+    let member = INVITED.end - 1;
+    let mut simulation = start_with_config(describe_small_ring());
+    simulation.configure(member, |config, _| config.broadcast.throttle_floods = true);
+    simulation.start(member);
+    simulation.wait_until_ready();
+    run_flood(&mut simulation, 30);
+    for number in 1000..1400 {
+        submit_text(&mut simulation, 1, number, 1);
+        simulation.run_for(Duration::from_millis(10));
+    }
+    let edit_numbers = [(2, 2998), (member, 2999)].map(|(author, number)| {
+        submit_text(&mut simulation, author, number, 1)
+            .rank()
+            .edit_number
+    });
+    assert!(
+        edit_numbers[0] > 1 << 16 && edit_numbers[1] <= 2,
+        "{edit_numbers:?}"
+    );
+}

@@ -67,3 +67,25 @@ fn endorsement_is_charged_once_whether_it_is_pushed_or_pulled() {
         "{available_token_counts:?}"
     );
 }
+
+#[test]
+fn moderator_that_was_paused_during_a_flood_of_few_videos_names_the_invite() {
+    let mut simulation = start_with_config(describe_small_ring());
+    simulation.partition(&[vec![0], INVITED.collect()]);
+    simulation.pause(0);
+    for number in 0..1200 {
+        submit_text(
+            &mut simulation,
+            SMALL_RING.start + number % SMALL_RING.len(),
+            number as u64 % 20,
+            1,
+        );
+        simulation.run_for(Duration::from_secs(1) / 30);
+    }
+    simulation.resume(0);
+    simulation.wait_until(
+        Duration::from_secs(60),
+        "the moderator to name the invite",
+        |simulation| simulation.get_peer(0).list_flooding_invites().len() == 1,
+    );
+}

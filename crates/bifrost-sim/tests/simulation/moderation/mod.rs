@@ -17,6 +17,7 @@ mod merging_attacks;
 mod merging_faults;
 mod outcomes;
 mod provenance;
+mod removed_descriptions;
 mod replication;
 mod restoration;
 mod review;

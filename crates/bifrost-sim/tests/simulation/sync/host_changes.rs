@@ -68,3 +68,12 @@ fn clock_warning_follows_a_step_of_the_neighbors_clock() {
         );
     }
 }
+
+#[test]
+fn ticket_lists_the_current_address_of_the_host() {
+    let mut simulation = start_community(SimulationConfig::with_members(5, 1));
+    simulation.change_address(0);
+    let address = simulation.get_address(0);
+    simulation.call(0, |peer| peer.set_local_address(address));
+    assert_eq!(simulation.get_peer(0).list_ticket_addresses(), [address]);
+}

@@ -5,8 +5,11 @@ mod catch_up;
 mod collision;
 mod deltas;
 mod host_changes;
+mod known_issues_readiness;
 mod readiness;
 mod recovery;
+mod rootless_stripes;
+mod silent_neighbors;
 mod slow_uplink;
 
 use std::ops::Range;

@@ -1,0 +1,56 @@
+//! A peer that lost its disk cannot pull the generation of a description that a rollback removed.
+
+use bifrost_record::Target;
+
+use super::rollback::{make_rollback, start_rollback};
+use super::*;
+
+const WIPED_MEMBER: usize = 1;
+const VANDAL: usize = 2;
+const ABSENT_MEMBER: usize = 3;
+
+/// Returns whether the version at [`WIPED_MEMBER`] is above the spam's when it shows an edit by `author`.
+fn is_next_version_higher(author: usize) -> bool {
+    let mut config = SimulationConfig::with_members(1, 6).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    simulation.stop(ABSENT_MEMBER);
+    submit_edit(&mut simulation, VANDAL, 7, "Spam");
+    let spam = submit_edit(&mut simulation, VANDAL, 7, "More spam");
+    simulation.wait_until_shown(seconds(5), &spam);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(VANDAL)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(30));
+    simulation.wipe(WIPED_MEMBER);
+    simulation.start(WIPED_MEMBER);
+    simulation.start(ABSENT_MEMBER);
+    simulation.run_for(seconds(60));
+    simulation.stop(WIPED_MEMBER);
+    simulation.start(WIPED_MEMBER);
+    simulation.wait_until_ready();
+    let edit = submit_edit(&mut simulation, author, 7, "Tide pools");
+    simulation.wait_until(seconds(5), "the edit", |simulation| {
+        simulation.is_showing(WIPED_MEMBER, &edit)
+    });
+    simulation
+        .get_shown(WIPED_MEMBER, edit.video())
+        .unwrap()
+        .version()
+        > spam.version()
+}
+
+#[test]
+fn own_description_after_a_disk_loss_has_a_higher_version_than_the_removed_one() {
+    assert!(is_next_version_higher(WIPED_MEMBER));
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a wiped peer lacks the generation of a removed description"
+)]
+fn description_by_an_author_that_missed_the_rollback_has_a_higher_version_than_the_removed_one() {
+    assert!(
+        is_next_version_higher(ABSENT_MEMBER),
+        "known issue: a wiped peer lacks the generation of a removed description"
+    );
+}
