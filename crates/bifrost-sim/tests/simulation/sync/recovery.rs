@@ -24,8 +24,16 @@ fn fetch_video(simulation: &mut Simulation, index: usize, video_number: u64) -> 
             shared_result.set(is_current).unwrap()
         });
     });
-    let duration = simulation.wait_until(seconds(30), "the fetch", |_| result.get().is_some());
-    (result.get() == Some(&true), duration)
+    // `wait_until` would round the duration up to the end of a scheduler window of 10 ms.
+    let start = simulation.get_time();
+    while result.get().is_none() {
+        assert!(
+            simulation.get_time() - start < seconds(30),
+            "the fetch timed out"
+        );
+        simulation.run_for(Duration::from_millis(1));
+    }
+    (result.get() == Some(&true), simulation.get_time() - start)
 }
 
 #[test]
@@ -137,7 +145,7 @@ fn video_is_read_in_one_round_trip_and_edited_while_syncing() {
     round_trips.sort_unstable();
     let (is_current, duration) = fetch_video(&mut simulation, READER, 0);
     assert!(
-        is_current && duration < round_trips[3] + Duration::from_millis(10),
+        is_current && duration < round_trips[3] + Duration::from_millis(3),
         "{duration:?}"
     );
     let mut delete_video = |number| {
