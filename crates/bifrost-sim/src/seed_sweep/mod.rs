@@ -28,6 +28,8 @@ pub struct Coverage {
     pub shown_restoration_count: u64,
     pub reapplication_count: u64,
     pub revocation_count: u64,
+    /// How often a user had to end `syncing`, because too few members had kept their disks.
+    pub override_count: u64,
     pub packet_count: u64,
     pub simulated_seconds: u64,
     /// The longest time from the start of a quiet phase until convergence.
@@ -45,6 +47,7 @@ impl Coverage {
             shown_restoration_count: self.shown_restoration_count + other.shown_restoration_count,
             reapplication_count: self.reapplication_count + other.reapplication_count,
             revocation_count: self.revocation_count + other.revocation_count,
+            override_count: self.override_count + other.override_count,
             packet_count: self.packet_count + other.packet_count,
             simulated_seconds: self.simulated_seconds + other.simulated_seconds,
             max_convergence_ms: self.max_convergence_ms.max(other.max_convergence_ms),

@@ -81,7 +81,10 @@ pub(super) struct Scenario {
     pub word_count: u64,
     pub last_invite: Option<Invite>,
     pub last_rejected_id: Option<EditId>,
-    snapshots: BTreeMap<usize, Snapshot>,
+    /// Each with the disk marker of its time.
+    snapshots: BTreeMap<usize, (Snapshot, Option<u64>)>,
+    /// Whether a restore copies files, which changes the disk marker, or a block device.
+    is_restore_detectable: bool,
 }
 
 /// The phases.
@@ -100,8 +103,10 @@ impl Scenario {
         config.catalog = (0..[0, 3, 3, 300][rng.random_range(0..4)])
             .map(|number| (make_video(number), make_unique_body(&format!("v{number}"))))
             .collect();
-        // Without a marker, a peer cannot detect the loss of its disk.
-        config.peer_config.sync.disk_marker = rng.random_bool(0.6).then_some(0);
+        config.peer_config.sync.disk_marker = Some(0);
+        let is_restore_detectable = rng.random_bool(0.6);
+        // Otherwise a community with an empty catalog starts as if all peers had lost their disks.
+        config.peer_config.sync.is_new_identity = !is_restore_detectable;
         config.leaks_member_invite = true;
         config.timing.fsync = draw_duration(&mut rng, 1..=200);
         config.timing.job = draw_duration(&mut rng, 0..=50);
@@ -126,6 +131,7 @@ impl Scenario {
             last_invite: None,
             last_rejected_id: None,
             snapshots: BTreeMap::new(),
+            is_restore_detectable,
             simulation,
             rng,
             fault_kinds,
@@ -300,12 +306,14 @@ impl Scenario {
         self.run_command(index, text, |peer| peer.assume_current());
     }
 
-    fn replace_disk(&mut self, index: usize, snapshot: &Snapshot) {
+    /// Without `kept_marker`, the disk gets a new marker.
+    fn replace_disk(&mut self, index: usize, snapshot: &Snapshot, kept_marker: Option<u64>) {
         self.log(format_args!("replace the disk of peer {index}"));
         self.simulation.restore(index, snapshot);
         let marker = self.rng.random();
         self.simulation.configure(index, |config, _| {
-            config.sync.disk_marker = config.sync.disk_marker.and(Some(marker));
+            config.sync.disk_marker = kept_marker.or(Some(marker));
+            config.sync.is_new_identity = false;
         });
         self.checker.record_disk_loss(&self.simulation, index);
     }
@@ -355,14 +363,16 @@ impl Scenario {
                     self.simulation.kill(victim);
                 }
             }
-            (FaultKind::Wipe, _) => self.replace_disk(index, &Snapshot::default()),
-            (FaultKind::Restore, 0 | 1) => drop(
+            (FaultKind::Wipe, _) => self.replace_disk(index, &Snapshot::default(), None),
+            (FaultKind::Restore, 0 | 1) => {
+                let marker = simulation.scheduler.get_node(index).config.sync.disk_marker;
                 self.snapshots
-                    .insert(index, simulation.take_snapshot(index)),
-            ),
+                    .insert(index, (simulation.take_snapshot(index), marker));
+            }
             (FaultKind::Restore, _) => {
-                if let Some((&index, snapshot)) = self.snapshots.iter().choose(rng) {
-                    self.replace_disk(index, &snapshot.clone());
+                if let Some((&index, (snapshot, marker))) = self.snapshots.iter().choose(rng) {
+                    let kept_marker = marker.filter(|_| !self.is_restore_detectable);
+                    self.replace_disk(index, &snapshot.clone(), kept_marker);
                 }
             }
             (FaultKind::Pause, _) => {
@@ -466,4 +476,22 @@ impl Scenario {
 
 fn draw_duration(rng: &mut ChaCha8Rng, range_ms: std::ops::RangeInclusive<u64>) -> Duration {
     Duration::from_millis(rng.random_range(range_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use bifrost_protocol::message::sync::DiskState;
+
+    use super::*;
+
+    #[test]
+    fn wiped_peer_detects_its_disk_loss_with_every_seed() {
+        for seed in 0..20 {
+            let mut scenario = Scenario::new(seed, &[]);
+            scenario.inject_fault(FaultKind::Wipe, 0).unwrap();
+            scenario.activate_peer(0);
+            let progress = scenario.simulation.get_peer(0).get_sync_progress();
+            assert_eq!(progress.disk, DiskState::Replaced, "seed {seed}");
+        }
+    }
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bifrost_protocol::authoring::{Change, EditRequest};
+use bifrost_protocol::authority::RollbackRequest;
 use bifrost_protocol::store::{Store, Write};
-use bifrost_record::VerifiedEdit;
+use bifrost_record::{AuthorityRecord, Target, VerifiedEdit};
 use bifrost_sim::seed_sweep::{Checker, Coverage, Promise, run_seed};
 use bifrost_sim::{Simulation, SimulationConfig, make_body, make_video};
 use rayon::prelude::*;
@@ -163,4 +164,48 @@ fn checker_reports_a_lost_change_that_its_author_does_not_list() {
     (simulation.call(1, |peer| peer.dismiss_conflict(&loser.id()))).unwrap();
     let violation = checker.check_final_state(&simulation).unwrap_err();
     assert_eq!(violation.promise, Promise::NoSilentLoss);
+}
+
+fn list_owner_records(simulation: &Simulation) -> Vec<AuthorityRecord> {
+    let records = simulation.get_peer(0).get_roles().get_records().values();
+    records
+        .map(|record| AuthorityRecord::clone(record))
+        .collect()
+}
+
+#[test]
+fn checker_accepts_a_restoration_for_a_revocation_that_ends_between_two_checks() {
+    let (mut simulation, mut checker) = start_community();
+    let edit = submit_edit(&mut simulation, &mut checker);
+    checker.check_observations(&mut simulation).unwrap();
+    simulation.partition(&[vec![0, 1, 3], vec![2]]);
+    let request = RollbackRequest {
+        targets: vec![Target::Key(edit.author())],
+        since_ms: 0,
+        reason: String::new(),
+        is_blocking: false,
+        trusts_timestamps: true,
+        is_confirmed: true,
+    };
+    checker.record_rollback(&simulation, 0, request.since_ms);
+    simulation.call(0, |peer| {
+        peer.start_rollback(request, |result| assert!(result.is_ok()))
+    });
+    simulation.run_for(3 * SETTLING_TIME);
+    checker.check_observations(&mut simulation).unwrap();
+    let rollback_records = list_owner_records(&simulation);
+    let status = simulation.get_peer(0).get_roles().list_revocations().next();
+    let id = status.unwrap().id;
+    (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
+    for (records, is_shown) in [
+        (rollback_records, false),
+        (list_owner_records(&simulation), true),
+    ] {
+        for record in records {
+            let _ = simulation.call(2, |peer| peer.submit_authority_record(record));
+        }
+        simulation.run_for(SETTLING_TIME);
+        assert_eq!(simulation.get_shown(2, edit.video()).is_some(), is_shown);
+    }
+    checker.check_observations(&mut simulation).unwrap();
 }

@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use bifrost_protocol::store::{StoreReader, Table};
 use bifrost_record::{
-    CommunityId, EditId, PeerId, RecordId, Revocation, VerifiedEdit, VideoId, decode,
+    AuthorityRecord, CommunityId, EditId, PeerId, RecordId, Revocation, VerifiedEdit, VideoId,
+    decode,
 };
 
 use crate::Simulation;
@@ -44,7 +45,7 @@ pub struct Update {
     pub new_revocations: Vec<(RecordId, Revocation)>,
     /// The peers whose role records changed.
     pub role_changes: Vec<usize>,
-    /// Each is a peer, and the roles that it had if the owner's new records arrived last.
+    /// Each is a peer, and the roles that it had after one write of a role record.
     pub interim_oracles: Vec<(usize, Rc<Oracle>)>,
     /// Each is a peer, a video, its previous version and its new generation.
     pub generation_changes: Vec<(usize, VideoId, Version, u64)>,
@@ -127,37 +128,54 @@ impl Ledger {
     }
 
     fn read_role_records(&mut self, store: &MemoryStore, index: usize, update: &mut Update) {
-        let entries = store.list_metadata(Table::Authority, &[], usize::MAX);
-        let mut ids = Vec::new();
-        for (key, value) in entries.expect("a simulated table is readable") {
+        let mut interim_ids =
+            BTreeSet::from_iter(self.disks[index].role_record_ids.iter().copied());
+        for (key, value) in store.take_authority_writes() {
             let Ok(id) = key.try_into().map(RecordId) else {
                 continue;
             };
-            ids.push(id);
-            self.role_records.entry(id).or_insert_with(|| {
-                let record = decode::<bifrost_record::AuthorityRecord>(&value);
-                let record = record.expect("the value is a role record");
-                tracing::info!("peer {index} first stores {id:?}: {record:?}");
-                let revocation = record.as_revocation().cloned();
-                (update.new_revocations).extend(revocation.map(|revocation| (id, revocation)));
-                record
-            });
+            if let Some(value) = value {
+                self.intern_role_record(index, id, &value, update);
+                interim_ids.insert(id);
+            } else {
+                interim_ids.remove(&id);
+            }
+            let oracle = self.intern_oracle(interim_ids.iter().copied().collect());
+            update.interim_oracles.push((index, oracle));
+        }
+        let entries = store.list_metadata(Table::Authority, &[], usize::MAX);
+        let mut ids = Vec::new();
+        for (key, value) in entries.expect("a simulated table is readable") {
+            if let Ok(id) = key.try_into().map(RecordId) {
+                self.intern_role_record(index, id, &value, update);
+                ids.push(id);
+            }
         }
         if ids == self.disks[index].role_record_ids {
             return;
         }
-        let mut interim_ids = ids.clone();
-        interim_ids.retain(|id| {
-            self.role_records[id].get_signer() != Some(self.keys[0])
-                || self.disks[index].role_record_ids.contains(id)
-        });
-        (update.interim_oracles).push((index, self.intern_oracle(interim_ids)));
         let oracle = self.intern_oracle(ids.clone());
         let disk = &mut self.disks[index];
         disk.oracle = oracle;
         (disk.role_record_ids, disk.has_unchecked_roles) = (ids, true);
         disk.unchecked_videos.extend(disk.copies.keys());
         update.role_changes.push(index);
+    }
+
+    fn intern_role_record(
+        &mut self,
+        index: usize,
+        id: RecordId,
+        value: &[u8],
+        update: &mut Update,
+    ) {
+        self.role_records.entry(id).or_insert_with(|| {
+            let record = decode::<AuthorityRecord>(value).expect("the value is a role record");
+            tracing::info!("peer {index} first stores {id:?}: {record:?}");
+            let revocation = record.as_revocation().cloned();
+            (update.new_revocations).extend(revocation.map(|revocation| (id, revocation)));
+            record
+        });
     }
 
     fn intern_oracle(&mut self, ids: Vec<RecordId>) -> Rc<Oracle> {

@@ -15,6 +15,7 @@ mod changes;
 mod convergence;
 mod custody;
 mod ledger;
+mod revocation_scope;
 mod signing;
 mod versions;
 
@@ -160,6 +161,7 @@ impl Checker {
 
     /// The user of peer `index` ended its `syncing` state.
     pub(super) fn record_override(&mut self, index: usize) {
+        self.coverage.override_count += 1;
         self.versions.record_override(index);
     }
 
@@ -201,6 +203,9 @@ impl Checker {
         }
         self.signing
             .check_update(simulation, &self.ledger, &update)?;
+        for (id, revocation) in &update.new_revocations {
+            revocation_scope::check_spared_parts(simulation, &self.ledger, *id, revocation)?;
+        }
         self.versions.check_update(&self.ledger, &update)?;
         for Observation { peer, kind, time } in simulation.take_observations() {
             let _span =

@@ -1,0 +1,14 @@
+# The seed sweep wiped peers that had no disk marker
+
+**Found by.** A model that traced the failing seeds of the sweep.
+
+**Symptom.** Seven seeds failed `NoRegressionAfterDiskLoss`. In three, a wiped owner was ready at once, with an empty catalog.
+
+**Cause.** The scenario, not the product. To model the restore of a block device, which a peer cannot detect, it ran 40% of the seeds
+without a disk marker. That also hid every wipe, although the daemon always detects an empty store.
+
+**Fix.** Every peer has a marker, and a wipe always changes it. In those 40% of the seeds, a restore brings back the marker of its snapshot.
+The check is unchanged. My first version also made those peers start as if they had lost their disks whenever the catalog was empty, so they
+stayed `syncing` for the whole run. They now start with new keys.
+
+**Test.** `wiped_peer_detects_its_disk_loss_with_every_seed`.
