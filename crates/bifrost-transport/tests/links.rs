@@ -1,5 +1,7 @@
 //! Transports on loopback sockets, driven from one thread.
 
+mod skip;
+
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
@@ -540,8 +542,7 @@ fn upload_cap_holds_and_bulk_does_not_displace_datagrams() {
 fn probes_need_no_link_and_work_over_ipv6() {
     for ip in ["127.0.0.1", "::1"] {
         let address = SocketAddr::new(ip.parse().unwrap(), 0);
-        if UdpSocket::bind(address).is_err() {
-            eprintln!("skipped {ip}: this machine does not have the address");
+        if !skip::check_address(address) {
             continue;
         }
         let [mut host, mut other] =

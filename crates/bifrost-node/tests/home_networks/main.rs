@@ -7,8 +7,10 @@
 mod common;
 mod namespaces;
 mod router_services;
+#[path = "../../../bifrost-transport/tests/skip/mod.rs"]
+mod skip;
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::mpsc::Receiver;
 
 use bifrost_node::NodeConfig;
@@ -143,8 +145,8 @@ fn check_port_mapping(serve: fn(Router)) {
 #[test]
 fn dual_stack_socket_replies_from_the_ipv4_address_that_was_dialed() {
     run_isolated(|| {
-        if UdpSocket::bind("[::]:0").is_err() {
-            return eprintln!("skipped: this kernel has no IPv6");
+        if !skip::check_address("[::]:0".parse().unwrap()) {
+            return;
         }
         run_script("ip address add 203.0.113.99/24 dev internet");
         let secondary_address = "203.0.113.99:7000".parse().unwrap();

@@ -7,6 +7,8 @@ use std::process::Command;
 
 use nix::sched::{CloneFlags, setns, unshare};
 
+use crate::skip::{SKIP_PREFIX, check_programs, get_search_path, print_uncaptured, report_skip};
+
 const INNER_RUN_VARIABLE: &str = "BIFROST_TEST_IN_NAMESPACE";
 
 /// Runs `test` in a process whose network is one bridge, with the address 203.0.113.1.
@@ -20,21 +22,23 @@ pub fn run_isolated(test: impl FnOnce()) {
         );
         return test();
     }
+    if !check_programs(&["unshare", "ip", "nft"]) {
+        return;
+    }
     let create_command = || {
         let mut command = Command::new("unshare");
-        let search_path = std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin";
         command
             .args(["--user", "--map-root-user", "--net"])
-            .env("PATH", search_path);
+            .env("PATH", get_search_path());
         command
     };
     let feature_check = "ip link add left type veth peer name right && ip link add internet type bridge && \
         nft 'add table t; add chain t c { type nat hook postrouting priority 0; masquerade; }'";
     let output = create_command().args(["sh", "-c", feature_check]).output();
     if !output.as_ref().is_ok_and(|output| output.status.success()) {
-        return eprintln!(
-            "skipped: this test needs user namespaces, iproute2 and nftables: {output:?}"
-        );
+        return report_skip(&format!(
+            "the kernel refuses user namespaces, veth, bridges or NAT: {output:?}"
+        ));
     }
     let output = create_command()
         .arg(std::env::current_exe().unwrap())
@@ -51,6 +55,7 @@ pub fn run_isolated(test: impl FnOnce()) {
         output.status.success() && report.contains("1 passed"),
         "{report}"
     );
+    (report.lines().filter(|line| line.starts_with(SKIP_PREFIX))).for_each(print_uncaptured);
     print!("{report}");
 }
 

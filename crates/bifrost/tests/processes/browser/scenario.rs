@@ -41,9 +41,10 @@ impl Scenario {
     /// Starts one peer per entry of `roles`, with the sample catalog. Peer 0 is the owner. Returns
     /// `None` if Chromium is not installed.
     fn start(roles: &[(Role, usize)]) -> Result<Option<Self>> {
-        let Some(browser) = Browser::launch()? else {
+        if !crate::skip::check_programs(&["chromium", "chromedriver"]) {
             return Ok(None);
-        };
+        }
+        let browser = Browser::launch()?.expect("chromium and chromedriver are in PATH");
         let seeds = (SAMPLE_DESCRIPTIONS.lines())
             .map(|line| serde_json::from_str(&line.replace("\"video_id\"", "\"video\"")))
             .collect::<Result<Vec<Seed>, _>>()?;

@@ -74,11 +74,10 @@ fn start_driver(program: &Path, temporary_directory: &Path) -> Result<(Child, St
 }
 
 impl Browser {
-    /// Returns `None`, with a message, unless `chromium` and `chromedriver` are in `PATH`.
+    /// Returns `None` unless `chromium` and `chromedriver` are in `PATH`.
     pub fn launch() -> Result<Option<Self>> {
         let Some((chromium, driver)) = find_program("chromium").zip(find_program("chromedriver"))
         else {
-            eprintln!("skipped: install the packages chromium and chromium-driver");
             return Ok(None);
         };
         let profile_directory = tempfile::tempdir()?;

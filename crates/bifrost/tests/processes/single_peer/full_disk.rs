@@ -4,6 +4,8 @@ use std::process::{Command, Output};
 
 use tempfile::TempDir;
 
+use crate::skip::{check_programs, report_skip};
+
 const MOUNT_SCRIPT: &str = "mount -t tmpfs -o size=4m none disk";
 
 /// Imports the samples, then restarts on a full disk after SIGKILL and after SIGTERM.
@@ -45,10 +47,22 @@ fn run_in_namespace(script: &str) -> Output {
         .unwrap()
 }
 
+/// Returns whether [`MOUNT_SCRIPT`] works here, and otherwise reports a skip.
+fn can_mount_tmpfs() -> bool {
+    if !check_programs(&["unshare", "mount"]) {
+        return false;
+    }
+    let is_mounted = run_in_namespace(MOUNT_SCRIPT).status.success();
+    if !is_mounted {
+        report_skip("the kernel refuses a tmpfs in a user namespace");
+    }
+    is_mounted
+}
+
 #[test]
 fn peer_restarts_and_serves_reads_on_a_full_disk() {
-    if !run_in_namespace(MOUNT_SCRIPT).status.success() {
-        return eprintln!("skipped: cannot mount a tmpfs in a user namespace");
+    if !can_mount_tmpfs() {
+        return;
     }
     let output = run_in_namespace(&format!("{MOUNT_SCRIPT}{RESTART_SCRIPT}"));
     let log = String::from_utf8_lossy(&output.stderr);
@@ -70,8 +84,8 @@ cat /dev/zero >>disk/padding || true
 for number in $(seq 1000); do import_row "$(printf %040d "$number")" || break; done
 "$BIFROST" show film.torrent | grep Tide
 "#;
-    if !run_in_namespace(MOUNT_SCRIPT).status.success() {
-        return eprintln!("skipped: cannot mount a tmpfs in a user namespace");
+    if !can_mount_tmpfs() {
+        return;
     }
     let output = run_in_namespace(&format!("{MOUNT_SCRIPT}{SCRIPT}"));
     assert!(

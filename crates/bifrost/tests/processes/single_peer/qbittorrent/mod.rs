@@ -40,17 +40,9 @@ fn find_free_port(host: &str) -> u16 {
 }
 
 fn run_with_qbittorrent(test: fn()) {
-    if Command::new("qbittorrent-nox")
-        .arg("--version")
-        .output()
-        .is_ok()
-    {
-        return namespaces::run_isolated(test);
+    if crate::skip::check_programs(&["qbittorrent-nox"]) {
+        namespaces::run_isolated(test);
     }
-    // Unlike `eprintln!`, this is not captured by the test harness.
-    std::io::stderr()
-        .write_all(b"skipped: qbittorrent-nox is not installed\n")
-        .unwrap();
 }
 
 /// Returns the file's content, a torrent without trackers, and its infohash.
