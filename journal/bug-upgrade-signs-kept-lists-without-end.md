@@ -10,4 +10,4 @@ of that target.
 
 **Fix.** A list leaves out what the target's earlier lists keep.
 
-**Test.** `edit_that_two_targets_withhold_is_listed_once_for_each`.
+**Test.** `edit_under_two_targets_is_listed_once_for_each`.

@@ -23,6 +23,17 @@ fn stop_node(node: TestNode) -> TempDir {
     node.directory
 }
 
+/// Returns the log of `node`, and the offset of the signature of `edit` in it.
+fn find_signature(node: &TestNode, edit: &bifrost_record::VerifiedEdit) -> (fs::File, u64) {
+    let path = node.directory.path().join("store/log-00000001");
+    let offset = (fs::read(&path).unwrap().windows(32))
+        .position(|window| window == edit.header.signature.0[0]);
+    (
+        fs::File::options().write(true).open(path).unwrap(),
+        offset.unwrap() as u64,
+    )
+}
+
 fn get_disk_state(node: &TestNode) -> DiskState {
     node.call(|peer| peer.get_sync_progress().disk)
 }
@@ -103,17 +114,11 @@ fn winner_is_written_again_after_a_temporary_read_error() {
         )
     };
     let position = get_position();
-    let path = node.directory.path().join("store/log-00000001");
-    let signature = edit.header.signature.0[0];
-    let offset = fs::read(&path)
-        .unwrap()
-        .windows(32)
-        .position(|window| window == signature)
-        .unwrap() as u64;
-    let file = fs::File::options().write(true).open(path).unwrap();
+    let (file, offset) = find_signature(&node, &edit);
     file.write_all_at(&[0; 32], offset).unwrap();
     assert_eq!(get_position(), None);
-    file.write_all_at(&signature, offset).unwrap();
+    file.write_all_at(&edit.header.signature.0[0], offset)
+        .unwrap();
     wait_until("the winner has a new position", || {
         get_position() > position
     });
@@ -136,4 +141,25 @@ fn node_with_one_neighbor_detects_that_most_peers_have_another_wire_format() {
         }
         node.find_neighbor(&owner).is_some() && block_on(node.handle.is_upgrade_needed()).unwrap()
     });
+}
+
+#[test]
+fn corrupt_retained_edit_is_fetched_again() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
+    let [edit, _] = [1, 1].map(|video_number| {
+        let edit = owner.submit_edit(video_number);
+        wait_until("both nodes have the edit", || {
+            owner.has_edit(&edit) && guest.has_edit(&edit)
+        });
+        edit
+    });
+    let (file, offset) = find_signature(&owner, &edit);
+    file.write_all_at(&[0; 32], offset).unwrap();
+    let reader = owner.handle.get_reader();
+    assert!(reader.get_edit(&edit.id()).is_err());
+    wait_until("the edit is in the history again", || {
+        reader.list_versions(&edit.video(), 9).unwrap().len() == 2
+    });
+    assert!(owner.has_edit(&edit));
 }

@@ -105,6 +105,8 @@ pub enum Request {
         /// The guests that have relayed the request.
         relay_count: u8,
     },
+    /// Like `Version`, for a requester whose corrupt store has only the first half of the id.
+    VersionByPrefix(bifrost_record::IdPrefix128),
 }
 
 /// Where a listing of changes begins, in the order in which the server received its winners.
@@ -243,7 +245,7 @@ impl Request {
             Self::Changes {
                 deferred_invites, ..
             } => deferred_invites.len() <= MAX_DEFERRED_INVITE_COUNT,
-            Self::Version(_) => true,
+            Self::Version(_) | Self::VersionByPrefix(_) => true,
         }
     }
 
@@ -254,7 +256,7 @@ impl Request {
             Self::References { .. } => "references",
             Self::Edits { .. } => "edits",
             Self::Range(_) => "range",
-            Self::Version(_) => "version",
+            Self::Version(_) | Self::VersionByPrefix(_) => "version",
             Self::Versions(_) => "versions",
             Self::Changes { .. } => "changes",
             Self::Remaining(_) => "remaining",

@@ -143,7 +143,9 @@ async fn accept_edit(
         }
         peer.accept_reviewed_edit(&id, input, &body.reason)
     });
-    Ok(Json(decision.await?.into()))
+    let decision = (decision.await)
+        .map_err(|problem| problem.with_affected_record(json!({ "edit_id": id })))?;
+    Ok(Json(decision.into()))
 }
 
 async fn reject_edit(
@@ -154,5 +156,7 @@ async fn reject_edit(
     let decision = run_command(&state, move |peer| {
         peer.decide_review(&id, false, &body.reason)
     });
-    Ok(Json(decision.await?.into()))
+    let decision = (decision.await)
+        .map_err(|problem| problem.with_affected_record(json!({ "edit_id": id })))?;
+    Ok(Json(decision.into()))
 }

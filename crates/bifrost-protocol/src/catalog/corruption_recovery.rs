@@ -1,4 +1,4 @@
-//! Replaces winners whose stored record is corrupt.
+//! Replaces winners and retained edits whose stored record is corrupt.
 //!
 //! The store keeps a winner's version apart from its record. So a corrupt winner is replaced only
 //! by the same version or a higher one, whatever the neighbors answer. Until then, reads of that
@@ -7,17 +7,20 @@
 use std::time::Duration;
 
 use bifrost_catalog::remaining::is_revoked;
-use bifrost_record::{RoleChange, VerifiedEdit};
+use bifrost_record::{IdPrefix128, RecordId, RoleChange, Validity, VerifiedEdit};
 use rand::seq::SliceRandom;
 
 use crate::catalog::Replacement;
 use crate::events::PeerEvent;
 use crate::runtime::Timer;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, Write};
 use crate::{Acceptance, Context};
 
 /// How often the store is asked for corruption that any reader found, a user's included.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Limit on the retained edits that are requested in one such interval.
+const MAX_REFETCHED_EDIT_COUNT: usize = 8;
 
 impl Context {
     pub(crate) fn schedule_corruption_recovery(&mut self) {
@@ -48,6 +51,15 @@ impl Context {
         if !change.keys.is_empty() && !self.is_revalidating() {
             self.revalidate_catalog(&change);
         }
+        // The first id varies, because some edits may never be repaired.
+        let first_id =
+            IdPrefix128::from(RecordId(blake3::hash(&self.unix_ms.to_le_bytes()).into()));
+        for prefix in self
+            .reader
+            .list_corrupt_edits(first_id, MAX_REFETCHED_EDIT_COUNT)
+        {
+            self.push_event(PeerEvent::CorruptEditFound(prefix));
+        }
         let tables = self.reader.take_corrupt_tables();
         if tables.contains(&Table::OwnEdits) || tables.contains(&Table::Outbox) {
             self.push_event(PeerEvent::OutboxDamaged);
@@ -56,6 +68,24 @@ impl Context {
             self.push_event(PeerEvent::AuthoringTableDamaged);
         }
         self.set_timer(Timer::CorruptionRecovery, RECOVERY_INTERVAL);
+    }
+
+    /// Stages a new copy of the retained `edit`, and returns it to the history if it belongs there.
+    pub(crate) fn replace_corrupt_edit(&mut self, edit: VerifiedEdit) {
+        if !self.catalog.is_accepting_writes() {
+            return;
+        }
+        let winner = self.reader.get_winner_version(edit.key());
+        if self.roles.check_edit(&edit) == Validity::Valid
+            && winner.is_ok_and(|winner| winner.rank > Some(edit.rank().truncate_ids()))
+        {
+            self.write(Write::History {
+                edit: edit.clone(),
+                unix_ms: self.unix_ms,
+            });
+        }
+        self.metrics.add("custody_edits", "repaired", 1);
+        self.write(Write::Retain { edit });
     }
 
     /// Offers the valid `edit` in place of a winner whose read failed with `error`. A lower rank

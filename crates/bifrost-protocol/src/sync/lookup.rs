@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use bifrost_record::{Edit, EditId, VerifiedEdit, VideoKey, decode};
+use bifrost_record::{Edit, EditId, IdPrefix128, VerifiedEdit, VideoKey, decode};
+use rand::seq::IndexedRandom;
 
 use super::Synchronizer;
 use super::requests::RequestError;
@@ -110,6 +111,32 @@ impl Synchronizer {
                 },
             );
         }
+    }
+
+    /// Asks a random neighbor for the retained edit `prefix`. The store reports it until it is repaired.
+    pub(crate) fn refetch_corrupt_edit(&mut self, context: &mut Context, prefix: IdPrefix128) {
+        let Some(&link) = self.list_lookup_sources(context).choose(&mut context.rng) else {
+            return;
+        };
+        // The other half of the lookups is left for users.
+        if self.lookups.count >= MAX_LOOKUP_COUNT / 2 {
+            return;
+        }
+        self.lookups.count += 1;
+        self.send_sync_request(
+            context,
+            link,
+            Request::VersionByPrefix(prefix),
+            move |this: &mut Self, context, response| {
+                this.lookups.count -= 1;
+                let edit = response.map(|payload| Ok(decode(&payload)?));
+                if let Some(Some(edit)) =
+                    this.verify_lookup(context, link, edit, |edit| prefix == edit.id().into())
+                {
+                    context.replace_corrupt_edit(edit);
+                }
+            },
+        );
     }
 
     /// Lists the usable neighbors, the best source of old versions first. Any neighbor can claim

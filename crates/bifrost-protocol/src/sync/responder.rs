@@ -59,6 +59,7 @@ impl Responder {
                 RESPONSE_TARGET_BYTES,
             )?,
             Request::Version(id) => encode(&self.reader.get_edit(id)?.as_deref()),
+            Request::VersionByPrefix(prefix) => encode(&self.reader.find_edit(*prefix).as_deref()),
             Request::Remaining(request) => {
                 compute_remaining_response(request, &*self.reader, &self.roles)?
             }

@@ -266,23 +266,12 @@ fn rejection_of_release_0_3_0_reaches_the_members() {
 }
 
 #[test]
-fn edit_that_two_targets_withhold_is_listed_once_for_each() {
-    let (mut simulation, _) = create_stopped_community();
-    let (owner, endorser) = (simulation.get_peer_id(OWNER), simulation.get_peer_id(GUEST));
-    let grant = Grant {
-        issuer: owner,
-        authority: Authority::Unnamed,
-        member: endorser,
-        invite: None,
-        rate: Policy::default().member_rate,
-        reason: String::new(),
-        timestamp_ms: 1,
-    };
-    store_record(&simulation, &ALL_PEERS, grant);
-    store_block(&simulation);
+fn edit_under_two_targets_is_listed_once_for_each() {
+    let (mut simulation, grant) = create_stopped_community();
+    store_withdrawal(&simulation, &ALL_PEERS, &grant);
     let block = LegacyBlock {
-        issuer: owner,
-        target: Target::Key(endorser),
+        issuer: simulation.get_peer_id(OWNER),
+        target: Target::Key(simulation.get_peer_id(GUEST)),
         reason: String::new(),
         timestamp_ms: 2,
     };
@@ -291,41 +280,37 @@ fn edit_that_two_targets_withhold_is_listed_once_for_each() {
         simulation.get_community(),
         SigningContext::new(Authority::Unnamed, 0),
     );
-    let edits = [(AUTHOR, GUEST), (GUEST, AUTHOR)].map(|(author, endorser)| {
-        let (video, body) = (make_video(author as u64), make_body("Format 1"));
-        let edit = (simulation.get_identity(author))
-            .sign_edit(&community, video, None, EditKind::Ordinary, body, context)
-            .unwrap();
-        let edit = (simulation.get_identity(endorser))
-            .endorse_edit(
-                &community,
-                &edit,
-                bifrost_record::EndorsementKind::Allowance,
-                context,
-            )
-            .unwrap();
-        write_to_stores(
-            &simulation,
-            &[OWNER],
-            Write::Winner {
-                edit: edit.clone(),
-                unix_ms: START_UNIX_MS,
-            },
-        );
-        edit
-    });
+    let (video, body) = (make_video(1), make_body("Format 1"));
+    let edit = (simulation.get_identity(GUEST))
+        .sign_edit(&community, video, None, EditKind::Ordinary, body, context)
+        .unwrap();
+    let edit = (simulation.get_identity(AUTHOR))
+        .endorse_edit(
+            &community,
+            &edit,
+            bifrost_record::EndorsementKind::Allowance,
+            context,
+        )
+        .unwrap();
+    write_to_stores(
+        &simulation,
+        &[OWNER],
+        Write::Winner {
+            edit: edit.clone(),
+            unix_ms: START_UNIX_MS,
+        },
+    );
     simulation.start(OWNER);
+    simulation.call(OWNER, |peer| peer.assume_current());
     simulation.run_for(seconds(1));
-    assert!(
+    assert_eq!(
         simulation
             .get_peer(OWNER)
             .get_roles()
             .list_revocations()
-            .count()
-            <= 2
+            .count(),
+        2
     );
     (1..ALL_PEERS.len()).for_each(|index| simulation.start(index));
-    for edit in &edits {
-        simulation.wait_until_shown(seconds(120), edit);
-    }
+    simulation.wait_until_shown(seconds(120), &edit);
 }
