@@ -645,9 +645,6 @@ fn is_retry_age(previous_age: u64, age: u64) -> bool {
 fn recover_reapplications(edits: &mut [OwnEdit], ancestry: &mut Ancestry<'_>) {
     let mut inherited_ids = BTreeMap::new();
     for own in edits.iter_mut().rev() {
-        if own.edit.is_protected() && !own.edit.is_fix() {
-            continue;
-        }
         let (id, entry) = (own.edit.id(), &own.entry);
         let reapplication =
             match ancestry.find_ancestor(&entry.rank, |node| node.original == Some(id)) {

@@ -116,7 +116,7 @@ impl<'a> Rebase<'a> {
         }
         let merge = merge_bodies(&base, &body, current);
         let attempt_count = own.entry.reapplications.len();
-        let kind = match edit.is_protected() {
+        let kind = match edit.is_protected() && edit.is_fix() {
             true => EditKind::ReappliedFix,
             false => EditKind::Ordinary,
         };
@@ -130,7 +130,7 @@ impl<'a> Rebase<'a> {
             && let Some(fields) = self.find_own_overlap(own, &base, &body, later_edits)
         {
             return Ok(State::Conflict(ConflictCause::Overlap(fields)));
-        } else if edit.is_protected() && !self.winner.is_protected() {
+        } else if kind == EditKind::ReappliedFix && !self.winner.is_protected() {
             return Ok(State::Conflict(ConflictCause::Protection));
         } else if own.decision.is_some() && needs_review {
             // Moderators decide on each change only once.

@@ -3,13 +3,15 @@
 //! A three-way merge cannot distinguish reverted text from unchanged text. So the result of a merge
 //! is also compared with each concurrent change that the winner no longer has.
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use bifrost_record::{
     Body, EditId, Field, VerifiedEdit, is_change_included, merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
+
+const TEXT_FIELDS: [Field; 2] = [Field::Title, Field::Synopsis];
 
 /// Computes the [`Revert`] of each ancestor of one winner at most once.
 pub(super) struct RevertFinder<'a> {
@@ -32,6 +34,9 @@ struct Revert {
     before: Body,
     /// `before` without the reverted part.
     after: Body,
+    /// For each of [`TEXT_FIELDS`], the words whose addition or removal the winner has reversed. They
+    /// also show a revert that restored a passage only approximately.
+    words: [BTreeSet<String>; 2],
 }
 
 impl Revert {
@@ -41,14 +46,25 @@ impl Revert {
             true => remove_undone_changes(parent, version, winner),
             false => winner.clone(),
         };
-        (!after.has_equal_text(version)).then(|| Self {
+        let words = TEXT_FIELDS.map(|field| {
+            &list_changed_words(field, parent, version)
+                & &list_changed_words(field, version, winner)
+        });
+        let has_words = words.iter().any(|words| !words.is_empty());
+        (has_words || !after.has_equal_text(version)).then(|| Self {
             before: version.clone(),
             after,
+            words,
         })
     }
 
     /// Returns whether the change from `current` to `merged` overlaps this revert in `field`.
     fn is_overlapped(&self, field: Field, current: &Body, merged: &Body) -> bool {
+        if (TEXT_FIELDS.iter().zip(&self.words)).any(|(other, words)| {
+            *other == field && !words.is_disjoint(&list_changed_words(field, current, merged))
+        }) {
+            return true;
+        }
         let [before, after, current, merged] =
             [&self.before, &self.after, current, merged].map(|body| extract_field(body, field));
         // An insertion overlaps neither a set of tags nor the revert of a whole deletion.
@@ -116,6 +132,22 @@ fn list_overlapped_fields<'a>(
     fields
 }
 
+/// Lists the words that occur in the text `field` of only one of the bodies.
+fn list_changed_words(field: Field, first: &Body, second: &Body) -> BTreeSet<String> {
+    let [first, second] = [first, second].map(|body| {
+        let text = if field == Field::Title {
+            &body.title
+        } else {
+            &body.synopsis
+        };
+        BTreeSet::from_iter(text.split_whitespace())
+    });
+    first
+        .symmetric_difference(&second)
+        .map(|word| word.to_string())
+        .collect()
+}
+
 /// Returns a body that has only `field` of `body`.
 pub(super) fn extract_field(body: &Body, field: Field) -> Body {
     let mut result = Body::default();
@@ -152,6 +184,7 @@ mod tests {
             (["a b c", "a X c", "a b c", "a X c"], Some(Synopsis)),
             (["a b c", "a b c X", "a b c", "a b c Y"], Some(Synopsis)),
             (["a b c", "X b Z", "a b Z", "Y b Z"], Some(Synopsis)),
+            (["a b c d", "W X Y Z", "e b f g", "e V f g"], Some(Synopsis)),
             (["a b c", "X b c", "a b c", "a b Y"], None),
             (["a b c", "X b c", "X b c", "Y b c"], None),
             (["a", "a #x", "a", "a #x"], Some(Tags)),

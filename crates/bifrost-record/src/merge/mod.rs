@@ -4,6 +4,7 @@
 //! description is passed as [`Body::absent`].
 
 mod diff;
+mod moves;
 #[cfg(test)]
 mod prose_tests;
 #[cfg(test)]
@@ -16,7 +17,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::{Body, MAX_SYNOPSIS_BYTES, MAX_TAG_COUNT, MAX_TITLE_BYTES, VerifiedEdit};
-use text::{TextRelation, is_text_included, merge_text, remove_undone_text};
+use text::{is_text_included, merge_text, remove_undone_text};
 
 /// A part of a description in which two changes can conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,16 +103,24 @@ pub fn merge_edit(
 
 /// Returns whether the whole change is in `current`, possibly beside others.
 pub fn is_change_included(base: &Body, own: &Body, current: &Body) -> bool {
-    contains_change(base, own, current, TextRelation::Successor)
+    contains_change(base, own, current, is_text_included)
 }
 
-/// Like [`is_change_included`], for a text whose authors may not have seen the change. Words that
-/// they wrote inside it, or in the stead of deleted words, compete with it.
+/// Like [`is_change_included`], for a text whose authors may not have seen the change. They must
+/// have made the same change, so that a merge has no conflict and no effect.
 pub fn is_change_redundant(base: &Body, own: &Body, other: &Body) -> bool {
-    contains_change(base, own, other, TextRelation::Concurrent)
+    contains_change(base, own, other, |base, own, other| {
+        let merge = merge_text(base, own, other);
+        !merge.has_conflict && merge.text == other
+    })
 }
 
-fn contains_change(base: &Body, own: &Body, current: &Body, relation: TextRelation) -> bool {
+fn contains_change(
+    base: &Body,
+    own: &Body,
+    current: &Body,
+    has_text_change: fn(&str, &str, &str) -> bool,
+) -> bool {
     let is_tag_included = |tag| {
         let is_expected = contains_tag(&own.tags, tag);
         is_expected == contains_tag(&base.tags, tag)
@@ -120,8 +129,8 @@ fn contains_change(base: &Body, own: &Body, current: &Body, relation: TextRelati
     own.has_equal_text(base)
         || own.deleted == current.deleted
             && (base.tags.iter().chain(&own.tags)).all(|tag| is_tag_included(tag))
-            && is_text_included(&base.title, &own.title, &current.title, relation)
-            && is_text_included(&base.synopsis, &own.synopsis, &current.synopsis, relation)
+            && has_text_change(&base.title, &own.title, &current.title)
+            && has_text_change(&base.synopsis, &own.synopsis, &current.synopsis)
 }
 
 /// Returns `own` without the parts of the change that `successor`, which builds on it, undid.

@@ -146,6 +146,12 @@ fn merge_of_sentence_edits_has_each_change_once_or_conflicts() {
         parts.retain(|part| part.sides != 0 || !part.base.is_empty());
         let are_separate = (parts.split(|part| part.sides == 0))
             .all(|run| run.iter().all(|part| part.sides == run[0].sides));
+        // If both sides remove a sentence, a similar new one may be a move of it.
+        let has_shared_removal = parts.iter().any(|part| {
+            part.sides == 3
+                && !part.base.is_empty()
+                && (part.changed.is_empty() || SENTENCES.contains(&&*part.changed))
+        });
         // No text shows whether an insertion preceded or followed a sentence that was deleted.
         let has_ambiguous_order = parts.split(|part| part.sides == 0).any(|run| {
             run.iter().any(|part| part.base.is_empty())
@@ -158,7 +164,10 @@ fn merge_of_sentence_edits_has_each_change_once_or_conflicts() {
                 "seed {seed}: {texts:#?}"
             ),
             Some(text) => assert_eq!(text, *expected, "seed {seed}: {texts:#?}"),
-            None => assert!(!are_separate, "seed {seed} conflicts: {texts:#?}"),
+            None => assert!(
+                !are_separate || has_shared_removal,
+                "seed {seed} conflicts: {texts:#?}"
+            ),
         }
     }
 }
@@ -245,6 +254,32 @@ fn successor_that_adds_or_rewrites_a_sentence_undoes_nothing() {
 fn change_conflicts_with_a_different_change_of_its_words() {
     for texts in [
         ["a dul film", "a film", "a dull film"],
+        ["It is lost.", "It is restored.", "It is not restored."],
+        [
+            "It rains. The dog barks.",
+            "It rains.",
+            "It rains, and the dog barks.",
+        ],
+        [
+            "It rains, and the dog barks.",
+            "It rains.",
+            "It rains. The dog barks.",
+        ],
+        [
+            "By Al Orr, Jo Day, Ed Kim, Mo Ito.",
+            "By Al Orr, Jo Day, Ed Kim.",
+            "By Mo Ito, Al Orr, Jo Day, Ed Kim.",
+        ],
+        [
+            "By Al Orr, Jo Day, Ed Kim, Mo Ito.",
+            "By Al Orr, Mo Ito, Jo Day, Ed Kim.",
+            "By Mo Ito, Al Orr, Jo Day, Ed Kim.",
+        ],
+        [
+            "The ferry sank near Oslo in 1950.",
+            "The ferry sank near Oslo.",
+            "In 1950 the ferry sank near Oslo.",
+        ],
         ["Go.", "Go. It is good.", "Go. It is not good."],
         [
             "One. Two. Three. Four.",
@@ -261,5 +296,17 @@ fn change_conflicts_with_a_different_change_of_its_words() {
         assert!(!is_change_redundant(&base, &own, &other), "{texts:?}");
         let merge = merge_bodies(&base, &own, &other);
         assert_eq!((merge.body, merge.conflicts), (own, vec![Field::Synopsis]));
+    }
+}
+
+#[test]
+fn successor_that_moves_added_text_undoes_nothing() {
+    let [own, successor] = [
+        "One. Two. Moved. Three. Four.",
+        "One. Two. Three. Four. Moved.",
+    ]
+    .map(make_body);
+    for base in ["Moved. One. Two. Three. Four.", "One. Two. Three. Four."].map(make_body) {
+        assert_eq!(remove_undone_changes(&base, &own, &successor), own);
     }
 }

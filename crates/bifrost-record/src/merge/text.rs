@@ -6,22 +6,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::text_diff::{Hunk, TextDiff, find_touching_items, is_sentence_end, is_word, list_words};
+use super::moves::list_contested_moves;
+use super::text_diff::{Hunk, TextDiff, find_touching_items, list_words};
 
 /// The result of [`merge_text`].
 pub(super) struct TextMerge {
     /// Has the whole passage of `own` wherever the changes overlap.
     pub text: String,
     pub has_conflict: bool,
-}
-
-/// How the text that may include a change relates to that change.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum TextRelation {
-    /// Its authors saw the change, so words that they put into it are later additions.
-    Successor,
-    /// Such words are a competing change.
-    Concurrent,
 }
 
 /// Applies the change from `base` to `own` on top of `other`.
@@ -33,19 +25,15 @@ pub(super) fn merge_text(base: &str, own: &str, other: &str) -> TextMerge {
         };
     }
     let (own_diff, other_diff) = (TextDiff::new(base, own), TextDiff::new(base, other));
-    let moves = join_ranges(
-        iter_contested_moves(&own_diff, &other_diff)
-            .chain(iter_contested_moves(&other_diff, &own_diff)),
-    );
     let regions = join_ranges(
         (list_regions(&own_diff, &other_diff).into_iter())
-            .chain(list_shared_sentences(&own_diff, &other_diff))
-            .chain(moves.iter().cloned()),
+            .chain(list_shared_sentences(&own_diff, &other_diff)),
     );
+    let moves = list_contested_moves([&own_diff, &other_diff], &regions);
     let mut has_conflict = false;
     let text = replace_regions(&own_diff.before, &regions, |region| {
         let is_subset = |diff: &TextDiff, superset: &TextDiff| {
-            find_touching_items(&moves, region, |range| range).is_empty()
+            moves.iter().all(|other| other.destination != *region)
                 && (diff.find_hunks(region).iter()).all(|hunk| superset.has_equal_hunk(diff, hunk))
         };
         let [own, other] = [&own_diff, &other_diff].map(|diff| diff.apply_region(region).concat());
@@ -64,7 +52,12 @@ pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> Stri
         return own.to_owned();
     }
     let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, successor));
-    replace_regions(&undo.before, &list_regions(&undo, &later), |region| {
+    let regions = list_regions(&undo, &later);
+    let moves = list_contested_moves([&undo, &later], &regions);
+    replace_regions(&undo.before, &regions, |region| {
+        if moves.iter().any(|other| other.source == *region) {
+            return undo.before[region.clone()].concat();
+        }
         let base_tokens = undo.apply_region(region);
         if base_tokens == later.apply_region(region) {
             return base_tokens.concat();
@@ -89,20 +82,13 @@ pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> Stri
 }
 
 /// Returns whether `current` has all words that `own` added to `base`, and none that it removed.
-pub(super) fn is_text_included(
-    base: &str,
-    own: &str,
-    current: &str,
-    relation: TextRelation,
-) -> bool {
+pub(super) fn is_text_included(base: &str, own: &str, current: &str) -> bool {
     let merge = merge_text(base, own, current);
     if !merge.has_conflict {
         return merge.text == current;
     }
     let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, current));
     (list_regions(&undo, &later).iter()).all(|region| is_region_included(&undo, &later, region))
-        && (relation == TextRelation::Successor
-            || !has_competing_words(&undo, &later) && !keeps_removed_word(base, own, current))
 }
 
 /// Returns whether the diff `later` keeps each change in `region` that the diff `undo` reverses.
@@ -141,56 +127,6 @@ fn is_replaced(change: &Hunk, later: &TextDiff) -> bool {
         let overlap =
             hunk.before.start.max(change.before.start)..hunk.before.end.min(change.before.end);
         !list_words(&later.before[overlap]).is_empty()
-    })
-}
-
-/// Returns whether `later` alters a change that `undo` reverses: it replaces or splits the added
-/// words, has words in the stead of deleted ones, or has the deleted ones elsewhere.
-fn has_competing_words(undo: &TextDiff, later: &TextDiff) -> bool {
-    let has_words = |range| {
-        (undo.before.get(range))
-            .is_some_and(|tokens: &[&str]| tokens.iter().any(|token| is_word(token)))
-    };
-    let is_altered = |change: &Hunk| {
-        let Range { start, end } = change.before;
-        is_replaced(change, later)
-            || later
-                .find_hunks(&change.before)
-                .iter()
-                .any(|hunk| match has_words(start..end) {
-                    true => has_words(start..hunk.before.start) && has_words(hunk.before.end..end),
-                    false => !list_words(&later.after[hunk.after.clone()]).is_empty(),
-                })
-    };
-    undo.hunks.iter().any(is_altered)
-        || (undo.insertions.keys()).any(|words| later.insertions.contains_key(words))
-}
-
-/// Returns whether `other` leaves a word of `base` unchanged that `own` removed.
-fn keeps_removed_word(base: &str, own: &str, other: &str) -> bool {
-    let (own_diff, other_diff) = (TextDiff::new(base, own), TextDiff::new(base, other));
-    let mut indexes = own_diff.hunks.iter().flat_map(|hunk| hunk.before.clone());
-    indexes.any(|index| {
-        let mut hunks = other_diff.find_hunks(&(index..index)).iter();
-        is_word(own_diff.before[index]) && !hunks.any(|hunk| hunk.before.contains(&index))
-    })
-}
-
-/// Iterates over the destinations of the text that `moving` moved and `deleting` removed.
-fn iter_contested_moves<'a>(
-    moving: &'a TextDiff,
-    deleting: &'a TextDiff,
-) -> impl Iterator<Item = Range<usize>> + 'a {
-    moving.insertions.iter().filter_map(|(words, destination)| {
-        let (source, deleted) = (moving.deletions.get(words)?, deleting.deletions.get(words)?);
-        let span = source.start.min(destination.start)..source.end.max(destination.end);
-        // One word in another sentence is a coincidence.
-        let is_move = words.len() > 1
-            || !moving.before[span]
-                .iter()
-                .any(|token| is_sentence_end(token));
-        (is_move && source.start < deleted.end && deleted.start < source.end)
-            .then(|| destination.clone())
     })
 }
 

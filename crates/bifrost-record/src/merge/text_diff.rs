@@ -26,10 +26,6 @@ pub(super) struct TextDiff<'a> {
     pub passages: Vec<Range<usize>>,
     /// The ranges of `before` between unchanged sentences, in ascending order, with their new sentences.
     pub sections: Vec<(Range<usize>, Phrases<'a>)>,
-    /// The sentences, and the runs of words, that were deleted whole.
-    pub deletions: Phrases<'a>,
-    /// The same for insertions.
-    pub insertions: Phrases<'a>,
 }
 
 /// Sequences of words, each with a range of [`TextDiff::before`] that has its change.
@@ -49,11 +45,11 @@ struct Sentence<'a> {
     sorted_terms: Vec<&'a str>,
 }
 
-pub(super) fn is_word(token: &str) -> bool {
+fn is_word(token: &str) -> bool {
     token.ends_with('\n') || !token.trim().is_empty()
 }
 
-fn is_term(token: &str) -> bool {
+pub(super) fn is_term(token: &str) -> bool {
     token.chars().any(char::is_alphanumeric)
 }
 
@@ -132,8 +128,6 @@ impl<'a> TextDiff<'a> {
             hunks: Vec::new(),
             passages: Vec::new(),
             sections: Vec::new(),
-            deletions: Phrases::new(),
-            insertions: Phrases::new(),
         };
         let (old, new) = (split_sentences(&diff.before), split_sentences(&diff.after));
         let [old_texts, new_texts] =
@@ -193,23 +187,16 @@ impl<'a> TextDiff<'a> {
                 ),
             };
             self.add_hunks((before.clone(), after), budget);
-            let make_phrase = |tokens: &[&'a str], sentence: &Sentence| {
-                (list_words(&tokens[sentence.range.clone()]), before.clone())
-            };
             let (old, new) = (&old[removed], &new[added]);
-            let new_phrases = new
-                .iter()
-                .map(|sentence| make_phrase(&self.after, sentence));
-            new_sentences.extend(new_phrases.clone());
-            if is_match {
-                continue;
-            }
-            self.insertions.extend(new_phrases);
-            (self.deletions).extend(
-                old.iter()
-                    .map(|sentence| make_phrase(&self.before, sentence)),
-            );
-            if let (Some(first), Some(last), false) = (old.first(), old.last(), new.is_empty()) {
+            new_sentences.extend(new.iter().map(|sentence| {
+                (
+                    list_words(&self.after[sentence.range.clone()]),
+                    before.clone(),
+                )
+            }));
+            if let (Some(first), Some(last), false) =
+                (old.first(), old.last(), is_match || new.is_empty())
+            {
                 // A passage that adds no sentence does not compete with an insertion after it.
                 let omits_final_mark =
                     new.len() <= old.len() && is_sentence_end(self.before[last.range.end - 1]);
@@ -254,12 +241,6 @@ impl<'a> TextDiff<'a> {
                 }));
                 continue;
             }
-            let (old_words, new_words) = (list_words(old), list_words(new));
-            match (old_words.is_empty(), new_words.is_empty()) {
-                (false, true) => self.deletions.insert(old_words, before.clone()),
-                (true, false) => self.insertions.insert(new_words, before.clone()),
-                _ => None,
-            };
             self.hunks.push(Hunk { before, after });
         }
     }
