@@ -101,7 +101,11 @@ impl Synchronizer {
             items,
             has_backlog: queued_count >= MIN_BACKLOG_COUNT,
             accepts_model: !pull.verification.is_saturated() && !context.is_processor_saturated(),
-            deferred_invites: pull.omitted_invites.clone(),
+            // Of the deferred edits, a change stream lists only the sample, which must be fetched.
+            deferred_invites: match pull.scope {
+                Scope::Catalog => pull.omitted_invites.clone(),
+                _ => Vec::new(),
+            },
         };
         let (community, reader) = (context.community, context.reader.clone());
         self.send_transfer_request(

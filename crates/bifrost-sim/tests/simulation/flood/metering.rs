@@ -89,3 +89,32 @@ fn moderator_that_was_paused_during_a_flood_of_few_videos_names_the_invite() {
         |simulation| simulation.get_peer(0).list_flooding_invites().len() == 1,
     );
 }
+
+#[test]
+fn sample_keeps_a_flood_deferred_at_peers_that_are_not_its_custodians() {
+    let mut simulation = start_with_config(describe_small_ring());
+    let observers = 4..ONLINE_HONEST_COUNT;
+    let filtered_peers = observers.clone();
+    simulation.set_filter(move |envelope, message| {
+        !filtered_peers.contains(&envelope.destination) || !matches!(message, Message::Custody(_))
+    });
+    let [early_count, late_count] = [0..1000, 1000..3000].map(|numbers| {
+        for number in numbers {
+            submit_text(
+                &mut simulation,
+                SMALL_RING.start + number % SMALL_RING.len(),
+                number as u64,
+                1,
+            );
+            simulation.run_for(Duration::from_secs(1) / 30);
+        }
+        observers
+            .clone()
+            .map(|index| simulation.get_counter(index, "pulled_edits", "won"))
+            .sum::<u64>()
+    });
+    assert!(
+        late_count - early_count < 500,
+        "{early_count} and then {late_count}"
+    );
+}
