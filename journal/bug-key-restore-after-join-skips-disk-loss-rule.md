@@ -6,6 +6,6 @@
 
 **Cause.** Neither `identity.new` nor the store named its key.
 
-**Fix.** Both do. A store of another key counts as a lost disk, and that key's outbox, edit list, invites and transfer log are dropped.
+**Fix.** Both do. A store of another key counts as a lost disk, and that key's outbox, edit list, invites and transfer log are set aside.
 
 **Test.** `key_that_replaces_another_one_counts_as_a_disk_loss`.

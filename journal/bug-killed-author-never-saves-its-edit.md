@@ -8,7 +8,6 @@
 
 **Fix.** Each own edit that enters the store without a batch gets one, and an entry in the list unless over 64 arrive together. A stored
 flag makes a start resume the check. The first attempt checked every staged own winner: that missed edits that return as history, and took
-restorations for arrivals. Cost: a peer that lost its disk asks again for the custody of all its edits, which can count twice against its
-totals.
+restorations for arrivals. Cost: a peer that lost its disk asks again for the custody of all its edits.
 
 **Test.** `edits_that_only_neighbors_had_at_a_crash_become_saved`.

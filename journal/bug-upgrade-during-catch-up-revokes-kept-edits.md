@@ -6,7 +6,7 @@
 
 **Cause.** Only the first moderator signed a list, and all that it lacked was revoked.
 
-**Fix.** The lists revoke nothing and add up: each moderator lists what no list has yet. An edit that no moderator has stays where it is,
-and reaches no newcomer, as in release 0.3.0. Cost: a moderator's peer reads the edits of such keys after each start.
+**Fix.** The lists revoke nothing and add up: each moderator lists what no list has yet. Cost: a moderator's peer reads the edits of such
+keys after each start.
 
 **Test.** `edit_that_the_first_moderator_lacks_is_kept_and_reaches_all_peers`.

@@ -204,6 +204,11 @@ pub trait StoreReader: Send + Sync {
         false
     }
 
+    /// Returns whether a durable [`Write::Retain`] is known to have the edit `id`.
+    fn is_retained(&self, _id: &EditId) -> bool {
+        false
+    }
+
     /// Lists up to `limit` of the retained edits that are known to be corrupt, in cyclic order from `first_id`.
     fn list_corrupt_edits(&self, _first_id: IdPrefix128, _limit: usize) -> Vec<IdPrefix128> {
         Vec::new()

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use bifrost_node::{IDENTITY_FILE_NAME, NEW_IDENTITY_FILE_NAME};
 use bifrost_protocol::message::sync::DiskState;
+use bifrost_protocol::store::Table;
 use bifrost_transport::{Config, Transport};
 use common::{TestNode, block_on, wait_until};
 use tempfile::TempDir;
@@ -162,4 +163,54 @@ fn corrupt_retained_edit_is_fetched_again() {
         reader.list_versions(&edit.video(), 9).unwrap().len() == 2
     });
     assert!(owner.has_edit(&edit));
+}
+
+#[test]
+fn start_with_another_key_loses_no_state_of_the_first_key() {
+    let other_directory = stop_node(TestNode::create(None, LOOPBACK, |_| {}));
+    let node = TestNode::create(None, LOOPBACK, |_| {});
+    node.submit_edit(1);
+    let mut directory = stop_node(node);
+    let keys = [&other_directory, &directory]
+        .map(|directory| fs::read(directory.path().join(IDENTITY_FILE_NAME)).unwrap());
+    for (expected_count, key) in keys.into_iter().enumerate() {
+        fs::write(directory.path().join(IDENTITY_FILE_NAME), key).unwrap();
+        let node = start_node(directory);
+        let page = node.call(|peer| {
+            peer.get_outcome_reader()
+                .list_edits(Default::default(), &[], 9)
+        });
+        assert_eq!(page.unwrap().edits.len(), expected_count);
+        directory = stop_node(node);
+    }
+}
+
+#[test]
+fn custodian_charges_an_author_that_lost_its_disk_only_once() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let custodian = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
+    let id = owner.submit_edit(1).id();
+    let read_totals = |owner: &TestNode| {
+        let list_entries = || {
+            (custodian
+                .handle
+                .get_reader()
+                .list_metadata(Table::Custody, &[], usize::MAX))
+            .unwrap()
+        };
+        wait_until("the edit is acknowledged, and no longer listed", || {
+            let status = owner.call(move |peer| peer.get_custody_status(&id));
+            !status.unwrap().acknowledged_by.is_empty()
+                && list_entries().iter().all(|(key, _)| key[0] > 1)
+        });
+        list_entries()
+    };
+    let expected = read_totals(&owner);
+    let address = owner.handle.get_local_address();
+    let directory = stop_node(owner);
+    fs::remove_dir_all(directory.path().join("store")).unwrap();
+    assert_eq!(
+        read_totals(&TestNode::start(directory, address, |_| {})),
+        expected
+    );
 }

@@ -32,8 +32,12 @@ impl Appender {
     ///
     /// Unless there was a power loss this writes nothing, so it works on a full disk.
     pub fn open(log: &Log, last_segment: u64, segment_bytes: u64) -> io::Result<Self> {
-        let wal = WriteAheadLog::open(&log.directory, log.checksum_seed)?;
+        let mut wal = WriteAheadLog::open(&log.directory, log.checksum_seed)?;
         let mut entries = wal.read_entries()?;
+        if wal.has_unreadable_sector {
+            // After a power loss, that sector may have had the only copy of a commit.
+            crate::disk_marker::record_data_loss(&log.directory)?;
+        }
         // No address is used twice, even if the file of the last segment is lost.
         let segments = entries.iter().map(|(address, _)| address.segment);
         let segment = segments.fold(last_segment, u64::max);

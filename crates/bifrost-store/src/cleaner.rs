@@ -15,6 +15,7 @@ use crate::index::{HistoryEntry, Key};
 use crate::log::{Address, Location, Scanned, Scanner};
 use crate::pack::{PACKS_PER_COMMIT, Pack, pack_history};
 use crate::principals::{list_copy_keys, list_pack_keys};
+use crate::recovery::get_unreadable_path;
 use crate::staging::{Shared, list_ids};
 use crate::totals::{RETAINED_EPOCH, SegmentUsage};
 use crate::transaction::Transaction;
@@ -140,7 +141,9 @@ impl Cleaner {
                 apply_decision(batch, &shared.database, location, decision)
             })
         })?;
-        if is_finished && self.scanner.has_unreadable_sector {
+        let unreadable_path =
+            get_unreadable_path(&shared.database.log.directory, self.victim.segment);
+        if is_finished && (self.scanner.has_unreadable_sector || unreadable_path.exists()) {
             // The error may be temporary, and the sector may hold the only copy of a record.
             engine.totals.mark_segment_live(self.victim.segment);
         } else if is_finished {

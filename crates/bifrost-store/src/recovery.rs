@@ -1,8 +1,9 @@
 //! Opening a store: replaying the log since the last checkpoint, or rebuilding the index.
 
 use std::cell::Cell;
+use std::fs::{self, File};
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bifrost_catalog::store::{CatalogChecksum, StoreError};
 use bifrost_record::{CommunityId, VideoKey};
@@ -10,7 +11,7 @@ use bifrost_record::{CommunityId, VideoKey};
 use crate::StoreOptions;
 use crate::appender::Appender;
 use crate::database::Database;
-use crate::directory::Format;
+use crate::directory::{Format, list_numbered_entries};
 use crate::disk_marker::{has_discarded_frames, record_data_loss};
 use crate::engine::{Checkpoint, Engine};
 use crate::error::convert_io_error;
@@ -24,6 +25,9 @@ use crate::transaction::Transaction;
 const TRANSACTION_SIZE: usize = 256;
 const ALL_WINNER_KEYS: RangeInclusive<Key<'static>> =
     Key::Winner(VideoKey(0))..=Key::Winner(VideoKey(u128::MAX));
+
+/// A file with this prefix and a segment's number exists while the index lacks unreadable frames of it.
+const UNREADABLE_PREFIX: &str = "unreadable-";
 
 /// What replaying and rebuilding need.
 pub(crate) struct Recovery<'a> {
@@ -71,6 +75,7 @@ pub(crate) fn recover_store(
         let index = previous_index.insert(Index::open(directory, checkpoint.index_generation)?);
         check_segments(&checkpoint, &segments)
             .inspect_err(|_| recovery.has_lost_frames.set(true))?;
+        recovery.check_unreadable_segments()?;
         let indexed_end = index.get_entry::<Address>(Key::LogEnd)?;
         if indexed_end.is_some_and(|end| end < checkpoint.totals.log_end) {
             return Err(StoreError::Corrupt(
@@ -112,6 +117,10 @@ pub(crate) fn recover_store(
     ))
 }
 
+pub(crate) fn get_unreadable_path(directory: &Path, segment: u64) -> PathBuf {
+    directory.join(format!("{UNREADABLE_PREFIX}{segment}"))
+}
+
 fn compute_checksum(index: &Index) -> Result<CatalogChecksum, StoreError> {
     let entries = index.scan_entries::<WinnerEntry>(ALL_WINNER_KEYS);
     entries
@@ -144,6 +153,7 @@ impl Recovery<'_> {
             // A crash must not leave an old checkpoint beside an incomplete index of its generation.
             Checkpoint::delete_file(self.log)?;
         }
+        let readable_segments = self.list_recovered_segments()?;
         let index = Index::create(&self.log.directory, checkpoint.index_generation)?;
         self.apply_log(&index, &mut checkpoint, Mode::Rebuild)?;
         if let Some(previous) = previous {
@@ -154,6 +164,9 @@ impl Recovery<'_> {
         }
         index.seal_checkpoint(checkpoint.totals.log_end);
         checkpoint.write_file(self.log, &index)?;
+        for segment in readable_segments {
+            fs::remove_file(self.get_unreadable_path(segment)).map_err(convert_io_error)?;
+        }
         Ok((index, checkpoint))
     }
 
@@ -191,6 +204,9 @@ impl Recovery<'_> {
                 if mode == Mode::Rebuild {
                     index.flush_if_large()?;
                 }
+            }
+            if mode == Mode::Rebuild && scanner.has_unreadable_sector {
+                File::create(self.get_unreadable_path(segment)).map_err(convert_io_error)?;
             }
         }
         let log_end = &mut checkpoint.totals.log_end;
@@ -231,6 +247,33 @@ impl Recovery<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Fails if frames that an earlier rebuild could not read have become readable.
+    fn check_unreadable_segments(&self) -> Result<(), StoreError> {
+        match self.list_recovered_segments()?.first() {
+            Some(segment) => {
+                Err(self.report_lost_frames(format!("log segment {segment} is readable again")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Lists the segments that had an unreadable sector at a rebuild, and have none now.
+    fn list_recovered_segments(&self) -> Result<Vec<u64>, StoreError> {
+        let mut segments = list_numbered_entries(&self.log.directory, UNREADABLE_PREFIX)
+            .map_err(convert_io_error)?;
+        let is_readable = |segment| {
+            let mut scanner = self.log.scan_segment(Address { segment, offset: 0 })?;
+            while scanner.read_next()?.is_some() {}
+            Ok::<_, StoreError>(!scanner.has_unreadable_sector)
+        };
+        segments.retain(|segment| is_readable(*segment) == Ok(true));
+        Ok(segments)
+    }
+
+    fn get_unreadable_path(&self, segment: u64) -> PathBuf {
+        get_unreadable_path(&self.log.directory, segment)
     }
 
     fn report_lost_frames(&self, message: String) -> StoreError {

@@ -118,6 +118,11 @@ impl StoreReader for Shared {
         !self.state.lock().winners.contains_key(&key)
     }
 
+    fn is_retained(&self, id: &EditId) -> bool {
+        let key = crate::index::Key::Retained(IdPrefix128::from(*id).0);
+        self.database.get_index().get_entry(key) == Ok(Some(()))
+    }
+
     fn list_corrupt_edits(&self, first_id: IdPrefix128, limit: usize) -> Vec<IdPrefix128> {
         let ids = {
             let ids = self.database.corrupt_edits.lock();

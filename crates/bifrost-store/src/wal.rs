@@ -36,6 +36,8 @@ pub(crate) struct WriteAheadLog {
     next_offset: usize,
     /// The space taken by entries that are the only durable copy of their payload.
     used_bytes: usize,
+    /// Whether the last [`Self::read_entries`] may have missed an entry.
+    pub has_unreadable_sector: bool,
 }
 
 impl WriteAheadLog {
@@ -57,14 +59,20 @@ impl WriteAheadLog {
             checksum_seed,
             next_offset: 0,
             used_bytes: 0,
+            has_unreadable_sector: false,
         })
     }
 
-    /// Lists the address and payload of every valid entry.
-    pub fn read_entries(&self) -> io::Result<Vec<(Address, Vec<u8>)>> {
+    /// Lists the address and payload of every valid entry. It fails if the disk yields none.
+    pub fn read_entries(&mut self) -> io::Result<Vec<(Address, Vec<u8>)>> {
         let mut storage = Vec::new();
         let content = allocate_aligned(&mut storage, FILE_BYTES);
-        read_available_blocks(&self.file, content, 0)?;
+        self.has_unreadable_sector = !read_available_blocks(&self.file, content, 0)?;
+        if self.has_unreadable_sector && content.iter().all(|byte| *byte == 0) {
+            return Err(io::Error::other(
+                "the file wal is unreadable; check the disk",
+            ));
+        }
         let offsets = (0..FILE_BYTES).step_by(SECTOR_BYTES);
         let entries = offsets.filter_map(|offset| self.parse_entry(&content[offset..]));
         Ok(entries

@@ -19,6 +19,7 @@ mod signer;
 #[cfg(test)]
 mod tests;
 mod upgrade;
+mod upgrade_relay;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -128,6 +129,7 @@ impl Component for AuthorityComponent {
             AuthorityTimer::RequestTimeout => self.expire_authority_requests(context),
             AuthorityTimer::StartPull => self.start_role_pulls(context),
             AuthorityTimer::PeriodicSummary => self.send_periodic_summary(context),
+            AuthorityTimer::Relay => self.relay_withheld_winners(context),
             AuthorityTimer::Redeem => self.retry_redemption(context),
         }
     }
@@ -141,6 +143,7 @@ impl Component for AuthorityComponent {
             }
             PeerEvent::Ready => {
                 self.upgrade_next_target(context);
+                self.schedule_relay(context);
                 self.resume_blocks(context);
             }
             PeerEvent::RolesChanged => self.upgrade_next_target(context),

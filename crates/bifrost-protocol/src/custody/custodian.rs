@@ -298,7 +298,12 @@ impl Custody {
         // A request is repeated if its acknowledgement was lost.
         let byte_count: u64 = match self.is_batch_listed(context, &list_ids(&edits)) {
             true => 0,
-            false => edits.iter().map(compute_charged_bytes).sum(),
+            // An author that lost its disk asks again, with other batches.
+            false => (edits
+                .iter()
+                .filter(|edit| !context.reader.is_retained(&edit.id())))
+            .map(compute_charged_bytes)
+            .sum(),
         };
         // Before the rate, so that a guest beyond its total takes none of the guests' shared rate.
         if byte_count > 0 && !self.has_custody_space(context, &payer, byte_count) {

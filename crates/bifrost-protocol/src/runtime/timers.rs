@@ -101,6 +101,8 @@ pub(crate) enum AuthorityTimer {
     StartPull,
     PeriodicSummary,
     Redeem,
+    /// Passes on the withheld winners that no kept list has.
+    Relay,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

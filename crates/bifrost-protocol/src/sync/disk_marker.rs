@@ -11,7 +11,7 @@ use super::Synchronizer;
 use crate::events::PeerEvent;
 use crate::message::prefix::Prefix;
 use crate::message::sync::DiskState;
-use crate::store::{StoreError, Table};
+use crate::store::{StoreError, Table, visit_metadata};
 use crate::{Context, Instant};
 
 const MARKER_KEY: &[u8] = b"disk_marker";
@@ -30,6 +30,28 @@ const EXTENDED_SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// a partition all of them can lack a version, and most have it by then. See `journal/disk-loss.md`.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(4);
 
+/// Moves `table` into [`Table::Upgrade`] under `previous_id`, and moves this peer's own entries back.
+fn swap_identity_table(
+    context: &mut Context,
+    table: Table,
+    previous_id: &[u8],
+) -> Result<(), StoreError> {
+    let make_prefix = |peer_id: &[u8]| [PEER_ID_KEY, peer_id, &[table as u8]].concat();
+    let (reader, own_prefix) = (context.reader.clone(), make_prefix(&context.peer_id().0));
+    visit_metadata(&*reader, table, &[], |(key, value)| {
+        context.write_metadata(table, &key, None);
+        context.write_metadata(
+            Table::Upgrade,
+            &[make_prefix(previous_id), key].concat(),
+            Some(value),
+        );
+    })?;
+    visit_metadata(&*reader, Table::Upgrade, &own_prefix, |(key, value)| {
+        context.write_metadata(Table::Upgrade, &key, None);
+        context.write_metadata(table, &key[own_prefix.len()..], Some(value));
+    })
+}
+
 impl Synchronizer {
     /// Takes over a store on which another key has run: it keeps the catalog and all edits, but
     /// counts as a replaced disk. This precedes the start of all components.
@@ -40,14 +62,12 @@ impl Synchronizer {
         let peer_id = context.peer_id().0;
         match context.reader.get_metadata(Table::Sync, PEER_ID_KEY) {
             Ok(Some(stored_id)) if stored_id == peer_id => return Ok(()),
-            Ok(Some(_)) => {
+            Ok(Some(stored_id)) => {
                 tracing::warn!(
-                    "another key has used this store; its outbox, edit list, invites and transfer log are dropped"
+                    "another key has used this store; its outbox, edit list, invites and transfer log are kept until it returns"
                 );
                 for table in IDENTITY_TABLES {
-                    for (key, _) in context.reader.list_metadata(table, &[], usize::MAX)? {
-                        context.write_metadata(table, &key, None);
-                    }
+                    swap_identity_table(context, table, &stored_id)?;
                 }
                 let is_new = context.config.sync.is_new_identity;
                 self.write_disk_marker(context, if is_new { !marker } else { marker ^ 1 });

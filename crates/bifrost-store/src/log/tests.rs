@@ -75,3 +75,31 @@ fn outage_of_the_disk_fails_a_listing_instead_of_emptying_it() {
         Err(StoreError::Io(_))
     ));
 }
+
+#[test]
+fn frames_that_a_rebuild_could_not_read_return_at_the_next_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path());
+    (0..12).for_each(|key| commit_value(&mut opened, key));
+    drop(opened);
+    fs::remove_file(directory.path().join("checkpoint")).unwrap();
+    for (range, is_expected) in [(4096..8192, false), (0..0, true), (0..0, true)] {
+        set_unreadable_range(directory.path(), range);
+        let value = (open_store(directory.path()).reader).get_metadata(Table::Sync, &[5]);
+        assert_eq!(value.unwrap().is_some(), is_expected);
+    }
+}
+
+#[test]
+fn unreadable_write_ahead_log_fails_the_start_or_counts_as_a_loss() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    commit_value(&mut open_store(path), 0);
+    let marker = crate::read_disk_marker(path);
+    for (range, is_expected_to_open) in [(0..u64::MAX, false), (4096..8192, true)] {
+        (UNREADABLE_RANGES.lock()).push((File::open(path.join("wal")).unwrap(), range));
+        let result = crate::open(path, Default::default(), Default::default(), |_| {});
+        assert_eq!(result.is_ok(), is_expected_to_open);
+        assert_eq!(crate::read_disk_marker(path) != marker, is_expected_to_open);
+    }
+}

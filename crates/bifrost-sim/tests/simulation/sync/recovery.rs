@@ -277,3 +277,17 @@ fn archive_fetches_gaps_behind_any_number_of_newer_versions() {
         (edits.iter()).all(|edit| simulation.get_store(0).has_durable_edit(edit))
     });
 }
+
+#[test]
+fn unchanged_video_is_current_after_a_restart_on_a_full_disk() {
+    // The larger count exceeds the budget of staged writes.
+    for changed_count in [1, 6000] {
+        let mut simulation = start_with_disk_markers(5);
+        simulation.stop(4);
+        edit_on_active_peers(&simulation, 1..1 + changed_count);
+        simulation.set_disk_full(4, true);
+        simulation.start(4);
+        simulation.run_for(seconds(60));
+        assert!(fetch_video(&mut simulation, 4, 0).0);
+    }
+}

@@ -314,3 +314,36 @@ fn edit_under_two_targets_is_listed_once_for_each() {
     (1..ALL_PEERS.len()).for_each(|index| simulation.start(index));
     simulation.wait_until_shown(seconds(120), &edit);
 }
+
+#[test]
+fn edit_that_no_moderator_has_reaches_all_peers() {
+    let (mut simulation, _) = create_stopped_community();
+    let grant = Grant {
+        issuer: simulation.get_peer_id(OWNER),
+        authority: Authority::Unnamed,
+        member: simulation.get_peer_id(GUEST),
+        invite: None,
+        rate: Policy::default().member_rate,
+        reason: String::new(),
+        timestamp_ms: 1,
+    };
+    store_record(&simulation, &ALL_PEERS, grant);
+    store_block(&simulation);
+    let edit = store_winner(&simulation, &[GUEST]);
+    start_stale_peers_first(&mut simulation);
+    simulation.wait_until_shown(seconds(5), &edit);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withheld edit that only guests show does not converge")]
+fn edit_that_only_a_guest_has_converges() {
+    let (mut simulation, _) = create_stopped_community();
+    store_block(&simulation);
+    store_winner(&simulation, &[GUEST]);
+    start_stale_peers_first(&mut simulation);
+    simulation.run_for(seconds(600));
+    assert!(
+        simulation.is_converged(),
+        "known issue: a withheld edit that only guests show does not converge"
+    );
+}
