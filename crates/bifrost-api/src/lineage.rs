@@ -1,6 +1,6 @@
 //! Relates the versions of a history to the winner, one page at a time.
 
-use bifrost_record::{Body, EditId, VerifiedEdit, is_change_included};
+use bifrost_record::{Body, EditId, VerifiedEdit, is_change_included, is_change_redundant};
 use serde::{Deserialize, Serialize};
 
 /// Limit on the reapplied edits, and on the parents, that a cursor carries to the next page.
@@ -112,11 +112,13 @@ impl Lineage {
             }
             let get_edit = |id| find_version(id).cloned().or_else(|| read_edit(id));
             let parent = version.parent().map(get_edit);
-            let is_included = |other: &VerifiedEdit| match &parent {
-                Some(Some(parent)) => is_change_included(&parent.body, &version.body, &other.body),
-                Some(None) => false,
-                None => is_change_included(&Body::absent(), &version.body, &other.body),
-            };
+            let compare_text =
+                |other: &VerifiedEdit, has_change: fn(&Body, &Body, &Body) -> bool| match &parent {
+                    Some(Some(parent)) => has_change(&parent.body, &version.body, &other.body),
+                    Some(None) => false,
+                    None => has_change(&Body::absent(), &version.body, &other.body),
+                };
+            let is_included = |other: &VerifiedEdit| compare_text(other, is_change_included);
             let is_merged = match self
                 .reapplied_ids
                 .iter()
@@ -153,7 +155,7 @@ impl Lineage {
                 }
                 None => version.original().is_some(),
             };
-            match is_merged || is_included(winner) {
+            match is_merged || compare_text(winner, is_change_redundant) {
                 true => Relation::Concurrent,
                 false => Relation::Conflict,
             }

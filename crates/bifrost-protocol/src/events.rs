@@ -61,6 +61,8 @@ pub(crate) enum PeerEvent {
     WinnerRemoved(VideoId),
     /// This peer had no record of signing the own edit.
     OwnEditRecovered(VerifiedEdit),
+    /// The same for too many winners to give each an entry.
+    OwnWinnersRecovered,
     /// A read has found a corrupt value in the table of `authoring`.
     AuthoringTableDamaged,
 

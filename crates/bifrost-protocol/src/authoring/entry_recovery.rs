@@ -38,6 +38,11 @@ impl Authoring {
         self.track_own_edit(context, edit, parent.as_ref());
     }
 
+    /// Follows the own winners without an entry like imported ones, which get one if they lose.
+    pub(crate) fn track_recovered_winners(&mut self, context: &mut Context) {
+        self.start_tracking(context, context.reader.get_last_position(), true);
+    }
+
     /// Replaces all corrupt entries.
     pub(crate) fn recover_corrupt_entries(&mut self, context: &mut Context) {
         let reader = context.reader.clone();

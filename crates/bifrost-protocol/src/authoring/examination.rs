@@ -5,14 +5,14 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bifrost_record::{
-    Authority, EditId, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
-    is_change_included, is_change_redundant, remove_undone_changes,
+    Authority, Body, EditId, Field, PeerId, Rank, RoleTable, Validity, VerifiedEdit, VideoKey,
+    is_change_included, is_change_redundant, merge_bodies, remove_undone_changes,
 };
 
 use super::ancestry::{Ancestry, Descent, FetchedHistory, MAX_ANCESTOR_COUNT, Node};
 use super::own_edit::{OwnEdit, check_own_headers};
 use super::rebase::{Plan, Rebase};
-use super::reverts::{MissingText, RevertFinder};
+use super::reverts::{MissingText, RevertFinder, TEXT_FIELDS, extract_field};
 use super::table::{Entry, MergeRecord, State, make_fetched_parent_write, read_examined_rank};
 use crate::errors::ConflictCause;
 use crate::message::admission::RETRY_PERIOD;
@@ -500,6 +500,10 @@ impl Examiner<'_> {
                     return Err(ExaminationError::MissingAncestors { child, min_rank });
                 }
             }
+            let fields = self.list_dependent_fields(own, fork_rank, ancestry, current);
+            if !fields.is_empty() {
+                return Ok(Some(ConflictCause::Overlap(fields)));
+            }
             let known_ids = self.list_lost_ancestors(own, ancestry, |_| true);
             let mut versions = ancestry.list_ancestors(fork_rank);
             versions.retain(|node| {
@@ -515,6 +519,38 @@ impl Examiner<'_> {
                 Err(_) => Ok(Some(ConflictCause::MissingHistory)),
             }
         })
+    }
+
+    /// Lists the fields in which `own` changes the words of an ancestor since `fork_rank` that
+    /// `current` lacks. A merge could apply that change to similar words of another author.
+    fn list_dependent_fields(
+        &self,
+        own: &OwnEdit,
+        fork_rank: Option<Rank>,
+        ancestry: &Ancestry<'_>,
+        current: &Body,
+    ) -> Vec<Field> {
+        let lost_ancestors =
+            (self.iter_ancestors(own)).take_while(|edit| Some(*edit.rank()) > fork_rank);
+        let mut bodies = Vec::from_iter(lost_ancestors.map(|edit| edit.body.clone()));
+        bodies.push((fork_rank.and_then(|rank| ancestry.read_body(&rank.id))).unwrap_or_default());
+        let mut fields = TEXT_FIELDS.to_vec();
+        fields.retain(|field| {
+            let [base, changed, current] =
+                [&bodies[0], &own.edit.body, current].map(|body| extract_field(body, *field));
+            base != changed
+                && base != current
+                && bodies.windows(2).any(|pair| {
+                    let [after, before] =
+                        [&pair[0], &pair[1]].map(|body| extract_field(body, *field));
+                    let without_ancestor = merge_bodies(&after, &before, &base).body;
+                    !merge_bodies(&base, &changed, &without_ancestor)
+                        .conflicts
+                        .is_empty()
+                        && !is_change_included(&without_ancestor, &base, &current)
+                })
+        });
+        fields
     }
 
     /// Iterates over the nearest stored ancestors of `own`, its parent first.

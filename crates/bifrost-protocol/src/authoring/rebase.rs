@@ -1,10 +1,10 @@
 //! Merges the changes of own edits that lost into the winner's text.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bifrost_record::{
-    Body, EditId, EditKind, Field, RoleTable, Target, VerifiedEdit, is_change_redundant,
+    Body, EditId, EditKind, Field, RoleTable, Target, Validity, VerifiedEdit, is_change_redundant,
     merge_bodies, remove_undone_changes,
 };
 
@@ -43,7 +43,7 @@ pub(super) struct Rebase<'a> {
     reader: &'a dyn StoreReader,
     roles: &'a RoleTable,
     winner: &'a VerifiedEdit,
-    /// Those whose own headers are valid, in ascending rank.
+    /// Those whose own headers are valid or revoked, in ascending rank.
     recent_versions: OnceCell<Vec<VerifiedEdit>>,
     plan: Option<Plan>,
     /// The last edit of the chain of own edits that `plan` started.
@@ -184,37 +184,75 @@ impl<'a> Rebase<'a> {
         lost_ids: &[EditId],
     ) -> (Body, Vec<EditId>) {
         let (edit, versions) = (&own.edit, self.list_recent_versions());
-        let mut descendant_ids: BTreeSet<_> = own.entry.reapplications.iter().copied().collect();
-        descendant_ids.insert(edit.id());
         // A guest's own successor counts although it has no endorsement.
         let own_successors = (later_edits.iter())
             .filter(|later| later.edit.parent() == Some(edit.id()))
             .filter(|later| later.check_admission(self.roles).is_none());
         let candidates = (own_successors.map(|later| &later.edit)).chain(versions);
-        let descendants = candidates.filter(|version| {
-            (version.parent()).is_some_and(|id| descendant_ids.contains(&id))
-                && !lost_ids.contains(&version.get_change_id())
-                && descendant_ids.insert(version.id())
-        });
-        // Each branch of successors can have undone another part.
-        let successors = Vec::from_iter(descendants.chain(successor));
-        let mut tips = successors.clone();
-        let parent_ids = BTreeSet::from_iter(tips.iter().filter_map(|version| version.parent()));
-        tips.retain(|version| !parent_ids.contains(&version.id()));
-        tips.sort_by_key(|version| std::cmp::Reverse(*version.rank()));
-        let body = (tips.iter().take(MAX_BRANCH_COUNT)).fold(edit.body.clone(), |body, tip| {
-            remove_undone_changes(base, &body, &tip.body)
-        });
-        let is_undoing = |version: &&VerifiedEdit| {
-            body != edit.body && remove_undone_changes(base, &edit.body, &version.body) != edit.body
-        };
-        let undoing_ids = Vec::from_iter(
-            successors
-                .into_iter()
-                .filter(is_undoing)
-                .map(VerifiedEdit::id),
+        // The text that each descendant would have without its revoked ancestors, if that differs.
+        let mut descendants = BTreeMap::<EditId, Option<(&Body, Body)>>::from_iter(
+            (own.get_complete_reapplications().iter().chain([&edit.id()])).map(|id| (*id, None)),
         );
-        (body, undoing_ids)
+        let mut successors =
+            Vec::from_iter(successor.map(|version| (version, version.body.clone())));
+        for version in candidates {
+            let Some(parent_id) = version.parent() else {
+                continue;
+            };
+            let Some(inherited) = descendants.get(&parent_id) else {
+                continue;
+            };
+            if lost_ids.contains(&version.get_change_id())
+                || descendants.contains_key(&version.id())
+            {
+                continue;
+            }
+            let is_revoked = check_own_headers(self.roles, version) == Validity::Revoked;
+            let body = match (inherited, is_revoked) {
+                (None, false) => version.body.clone(),
+                (None, true) => match self.reader.get_edit(&parent_id) {
+                    Ok(Some(parent)) => parent.body.clone(),
+                    _ => continue,
+                },
+                (Some((_, body)), true) => body.clone(),
+                (Some((parent, body)), false) => {
+                    let merge = merge_bodies(parent, &version.body, body);
+                    if merge.conflicts.is_empty() {
+                        merge.body
+                    } else {
+                        body.clone()
+                    }
+                }
+            };
+            descendants.insert(
+                version.id(),
+                (body != version.body).then(|| (&version.body, body.clone())),
+            );
+            successors.extend((!is_revoked).then_some((version, body)));
+        }
+        // Each branch of successors can have undone another part.
+        let parent_ids = BTreeSet::from_iter(
+            successors
+                .iter()
+                .filter_map(|(version, _)| version.parent()),
+        );
+        let mut tips = Vec::from_iter(
+            successors
+                .iter()
+                .filter(|(version, _)| !parent_ids.contains(&version.id())),
+        );
+        tips.sort_by_key(|(version, _)| std::cmp::Reverse(*version.rank()));
+        let body = (tips.iter().take(MAX_BRANCH_COUNT))
+            .fold(edit.body.clone(), |body, (_, tip)| {
+                remove_undone_changes(base, &body, tip)
+            });
+        successors.retain(|(_, other)| {
+            body != edit.body && remove_undone_changes(base, &edit.body, other) != edit.body
+        });
+        (
+            body,
+            Vec::from_iter(successors.iter().map(|(version, _)| version.id())),
+        )
     }
 
     /// Returns the fields in which the author of `own` has overridden the change from `base` to
@@ -236,6 +274,7 @@ impl<'a> Rebase<'a> {
                 (other.author(), other.parent(), other.original())
                     == (edit.author(), edit.parent(), None)
                     && other.rank() > edit.rank()
+                    && check_own_headers(self.roles, other) != Validity::Revoked
             });
         let overlaps = (siblings.take(MAX_SIBLING_COUNT))
             .map(|sibling| merge_bodies(base, &sibling.body, body).conflicts);
@@ -248,7 +287,10 @@ impl<'a> Rebase<'a> {
         self.recent_versions.get_or_init(|| {
             let versions = (self.reader).list_versions(self.winner.key(), RECENT_VERSION_COUNT);
             let mut versions = versions.unwrap_or_default();
-            versions.retain(|version| check_own_headers(self.roles, version).is_valid_if_stored());
+            versions.retain(|version| {
+                let validity = check_own_headers(self.roles, version);
+                validity.is_valid_if_stored() || validity == Validity::Revoked
+            });
             versions.sort_by_key(|version| *version.rank());
             versions
         })

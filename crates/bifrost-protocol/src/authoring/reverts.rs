@@ -11,7 +11,7 @@ use bifrost_record::{
 
 use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
 
-const TEXT_FIELDS: [Field; 2] = [Field::Title, Field::Synopsis];
+pub(super) const TEXT_FIELDS: [Field; 2] = [Field::Title, Field::Synopsis];
 
 /// Computes the [`Revert`] of each ancestor of one winner at most once.
 pub(super) struct RevertFinder<'a> {

@@ -170,6 +170,9 @@ impl Custody {
         edits.retain(|edit| needs_batch(&*context.reader, &edit.id()) != Ok(false));
         let is_bulk =
             edits.len() > MAX_SINGLE_BATCH_COUNT && context.roles.is_member(&context.peer_id());
+        if is_bulk {
+            context.push_event(PeerEvent::OwnWinnersRecovered);
+        }
         // Custodians take no batch that is much larger than its author's burst.
         let max_edit_count = (context.roles.get_grant(&context.peer_id()))
             .map_or(MAX_BATCH_EDITS, |grant| {
@@ -178,7 +181,8 @@ impl Custody {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while let Some(edit) = edits.pop() {
             byte_count += encode(&*edit).len();
-            if !is_bulk {
+            let winner = context.reader.get_winner(edit.key()).ok().flatten();
+            if !is_bulk || winner.is_none_or(|winner| winner.id() != edit.id()) {
                 context.push_event(PeerEvent::OwnEditRecovered(edit.clone()));
             }
             batch.push(edit);

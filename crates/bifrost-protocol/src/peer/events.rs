@@ -78,6 +78,7 @@ impl Peer {
             }
 
             PeerEvent::OwnEditRecovered(edit) => self.authoring.recover_entry(context, &edit),
+            PeerEvent::OwnWinnersRecovered => self.authoring.track_recovered_winners(context),
             PeerEvent::AuthoringTableDamaged => self.authoring.recover_corrupt_entries(context),
             PeerEvent::WinnerRemoved(video) => {
                 self.authoring

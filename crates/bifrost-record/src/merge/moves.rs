@@ -1,4 +1,4 @@
-//! Finds text that two diffs both remove, and that one of them adds elsewhere.
+//! Finds text that one diff moves, and that another changes at its old position.
 //!
 //! A diff shows a move, and also the joining or splitting of sentences, as a deletion and an
 //! insertion. That deletion is not the same change as a plain deletion of the same words.
@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::text_diff::{TextDiff, is_sentence_end, is_term};
+
+/// Limit on the possible destinations of one text.
+const MAX_DESTINATION_COUNT: usize = 4;
 
 /// The words with a letter or a digit, in lower case, each with its count.
 type TermCounts = BTreeMap<String, usize>;
@@ -52,26 +55,32 @@ pub(super) fn list_contested_moves(
     diffs: [&TextDiff; 2],
     regions: &[Range<usize>],
 ) -> Vec<ContestedMove> {
-    let tokens = &diffs[0].before;
+    let [first, second] = diffs;
+    let mut moves = list_moves(first, second, regions);
+    moves.extend(list_moves(second, first, regions));
+    moves
+}
+
+fn list_moves(moving: &TextDiff, other: &TextDiff, regions: &[Range<usize>]) -> Vec<ContestedMove> {
+    let tokens = &moving.before;
     let subtract = |first: &TermCounts, second: &TermCounts| {
         combine_counts(first, second, usize::saturating_sub)
     };
     let (mut removals, mut additions) = (Vec::new(), Vec::new());
     for region in regions {
         let base = count_terms(&tokens[region.clone()]);
-        let [first, second] = diffs.map(|diff| count_terms(&diff.apply_region(region)));
-        let removed = combine_counts(
-            &subtract(&base, &first),
-            &subtract(&base, &second),
-            usize::min,
-        );
+        let [moved, others] = [moving, other].map(|diff| count_terms(&diff.apply_region(region)));
+        let added = subtract(&subtract(&moved, &base), &subtract(&others, &base));
+        additions.extend((!added.is_empty()).then_some((region, added)));
+        if other.find_hunks(region).is_empty() {
+            continue;
+        }
+        let removed = subtract(&base, &moved);
         let mut start = region.start;
         for part in tokens[region.clone()].split_inclusive(|token| is_sentence_end(token)) {
             let indexes = (start..start + part.len()).filter(|index| {
-                (diffs
-                    .iter()
-                    .flat_map(|diff| diff.find_hunks(&(*index..*index))))
-                .any(|hunk| hunk.before.contains(index))
+                (moving.find_hunks(&(*index..*index)).iter())
+                    .any(|hunk| hunk.before.contains(index))
             });
             let changed_tokens = Vec::from_iter(indexes.map(|index| tokens[index]));
             start += part.len();
@@ -79,10 +88,6 @@ pub(super) fn list_contested_moves(
             let ends_sentence = part.last().is_some_and(|token| is_sentence_end(token));
             let is_phrase = terms.len() > 1 || ends_sentence && terms == count_terms(part);
             removals.extend((!terms.is_empty()).then_some((region, terms, is_phrase)));
-        }
-        let [first, second] = [first, second].map(|counts| subtract(&counts, &base));
-        for terms in [subtract(&first, &second), subtract(&second, &first)] {
-            additions.extend((!terms.is_empty()).then_some((region, terms)));
         }
     }
     let mut moves = Vec::new();
@@ -94,11 +99,15 @@ pub(super) fn list_contested_moves(
             compute_weight(&combine_counts(&removed, added, usize::min)) >= min_weight
                 && (is_phrase || !tokens[span].iter().any(|token| is_sentence_end(token)))
         });
-        // Each side can have moved it.
-        moves.extend(matches.take(2).map(|(destination, _)| ContestedMove {
-            source: source.clone(),
-            destination: Range::clone(destination),
-        }));
+
+        moves.extend(
+            matches
+                .take(MAX_DESTINATION_COUNT)
+                .map(|(destination, _)| ContestedMove {
+                    source: source.clone(),
+                    destination: Range::clone(destination),
+                }),
+        );
     }
     moves
 }

@@ -310,3 +310,30 @@ fn successor_that_moves_added_text_undoes_nothing() {
         assert_eq!(remove_undone_changes(&base, &own, &successor), own);
     }
 }
+
+#[test]
+fn correction_of_a_split_joined_or_moved_sentence_repeats_no_words() {
+    let [joined, split] = [
+        "The rain falls all day and the dog barks.",
+        "The rain falls all day. The dog barks.",
+    ];
+    for [base, other] in [
+        [joined, split],
+        [split, joined],
+        ["The dog barks. One. Two.", "One. Two. The dog barks."],
+    ] {
+        let own = make_body(&base.replace("barks", "howls"));
+        let merge = merge_bodies(&make_body(base), &own, &make_body(other));
+        assert_eq!((merge.body, merge.conflicts), (own, vec![Field::Synopsis]));
+    }
+    let [base, own, current] = [
+        "The rain falls all day.",
+        "The rain falls all day. The dog barks",
+        "The rain falls all day; The dog barks",
+    ]
+    .map(make_body);
+    assert_eq!(
+        merge_bodies(&own, &base, &current).conflicts,
+        [Field::Synopsis]
+    );
+}

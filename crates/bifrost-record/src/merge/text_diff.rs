@@ -75,6 +75,19 @@ pub(super) fn find_touching_items<'a, T>(
     &items[..items.partition_point(|item| get_range(item).start <= range.end)]
 }
 
+fn count_bytes(tokens: &[&str]) -> usize {
+    tokens.iter().map(|token| token.len()).sum()
+}
+
+/// Returns the difference of two sorted multisets.
+fn subtract_terms<'a>(terms: &[&'a str], others: &[&str]) -> Vec<&'a str> {
+    let mut others = others.iter().peekable();
+    Vec::from_iter(terms.iter().copied().filter(|term| {
+        while others.next_if(|other| *other < term).is_some() {}
+        others.next_if(|other| *other == term).is_none()
+    }))
+}
+
 fn split_sentences<'a>(tokens: &[&'a str]) -> Vec<Sentence<'a>> {
     let (mut sentences, mut offset) = (Vec::new(), 0);
     for part in tokens.split_inclusive(|token| is_sentence_end(token)) {
@@ -97,22 +110,24 @@ fn split_sentences<'a>(tokens: &[&'a str]) -> Vec<Sentence<'a>> {
 }
 
 impl Sentence<'_> {
+    /// Returns whether the terms of this sentence that `part` lacks make up half of `neighbor`.
+    fn is_split_into(&self, part: &Self, neighbor: &Self) -> bool {
+        let remainder = subtract_terms(&self.sorted_terms, &part.sorted_terms);
+        2 * count_bytes(&subtract_terms(&neighbor.sorted_terms, &remainder))
+            <= count_bytes(&neighbor.sorted_terms)
+    }
+
     /// Returns the bytes of the shared terms, or 0 if `other` is a rewrite and not a correction.
     fn compute_similarity(&self, other: &Self) -> u16 {
-        let (mut shared_count, mut shared_bytes) = (0, 0);
-        let mut other_terms = other.sorted_terms.iter().peekable();
-        for term in &self.sorted_terms {
-            while other_terms.next_if(|other| *other < term).is_some() {}
-            if other_terms.next_if_eq(&term).is_some() {
-                shared_count += 1;
-                shared_bytes += term.len();
-            }
-        }
+        let own_terms = subtract_terms(&self.sorted_terms, &other.sorted_terms);
+        let shared_count = self.sorted_terms.len() - own_terms.len();
+        let shared_bytes = count_bytes(&self.sorted_terms) - count_bytes(&own_terms);
         let [count, other_count] = [self, other].map(|sentence| sentence.sorted_terms.len());
-        let terms = self.sorted_terms.iter().chain(&other.sorted_terms);
+
         let is_similar = shared_count == count.min(other_count)
             || shared_count + 1 == count.max(other_count)
-            || 4 * shared_bytes >= terms.map(|term| term.len()).sum();
+            || 4 * shared_bytes
+                >= count_bytes(&self.sorted_terms) + count_bytes(&other.sorted_terms);
         match is_similar {
             true => shared_bytes.try_into().unwrap_or(u16::MAX),
             false => 0,
@@ -166,7 +181,7 @@ impl<'a> TextDiff<'a> {
                     .map_or(token_count, |next| next.range.start)
         };
         let section = get_outer_range(old, &removed, self.before.len());
-        let matches = match removed.len() * added.len() {
+        let mut matches = match removed.len() * added.len() {
             1..=MAX_SENTENCE_PAIR_COUNT => {
                 find_certain_matches(removed.len(), added.len(), |left, right| {
                     old[removed.start + left].compute_similarity(&new[added.start + right])
@@ -174,6 +189,20 @@ impl<'a> TextDiff<'a> {
             }
             _ => Vec::new(),
         };
+        let sides = [&old[removed.clone()], &new[added.clone()]];
+        let is_matched =
+            |side: usize, index| matches.iter().any(|pair| [pair.0, pair.1][side] == index);
+        matches = Vec::from_iter(matches.iter().copied().filter(|&(left, right)| {
+            let is_split = |side: usize, index: usize, whole: &Sentence| {
+                [index.wrapping_sub(1), index + 1].into_iter().any(|other| {
+                    !is_matched(side, other)
+                        && (sides[side].get(other)).is_some_and(|neighbor| {
+                            whole.is_split_into(&sides[side][index], neighbor)
+                        })
+                })
+            };
+            !is_split(0, left, &sides[1][right]) && !is_split(1, right, &sides[0][left])
+        }));
         let mut new_sentences = Phrases::new();
         for ((removed, added), is_match) in split_at_matches((removed, added), &matches) {
             let (before, after) = match is_match {

@@ -277,3 +277,70 @@ fn author_that_lost_its_disk_reapplies_its_losing_edit() {
     assert_eq!(get_body(&simulation, 0).tags, edit.body.tags);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
 }
+
+#[test]
+fn correction_of_a_conflicting_sentence_is_not_applied_to_a_similar_one() {
+    let mut simulation = start_with_guest(13);
+    set_title(&mut simulation, 1, "Trains.");
+    isolate_peer(&mut simulation, AUTHOR);
+    let edits = [1950, 1951].map(|year| {
+        set_title(
+            &mut simulation,
+            AUTHOR,
+            &format!("Trains. The bridge was opened in {year}."),
+        )
+    });
+    let winner = set_title(&mut simulation, 1, "Trains. The tunnel was opened in 1950.");
+    extend_branch(&mut simulation, 1, 2);
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 0, 0), winner.body.title);
+    assert_eq!(
+        edits.map(|edit| get_outcome(&simulation, &edit)),
+        [Outcome::Conflict; 2]
+    );
+}
+
+#[test]
+fn rollback_of_a_revert_restores_only_what_no_valid_edit_removed() {
+    for has_honest_removal in [false, true] {
+        let mut simulation = start_partition(14);
+        change_body(&mut simulation, AUTHOR, |body| {
+            body.title = "Corrected".to_owned();
+            body.tags.push("noir".to_owned());
+        });
+        change_body(&mut simulation, 3, |body| body.tags.truncate(2));
+        if has_honest_removal {
+            set_title(&mut simulation, 4, "Video 0");
+            simulation.stop(4);
+        }
+        extend_branch(&mut simulation, 6, 4);
+        heal_partition(&mut simulation);
+        extend_branch(&mut simulation, 6, 1);
+        roll_back_peer(&mut simulation, 3);
+        let body = get_body(&simulation, 0);
+        assert_eq!(
+            (body.title == "Video 0", body.tags.len()),
+            (has_honest_removal, 3)
+        );
+    }
+}
+
+#[test]
+fn author_of_many_descriptions_follows_them_after_a_disk_loss() {
+    let mut config = SimulationConfig::with_roles(15, 2, 8, 0).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    for number in 1..=80 {
+        submit_edit(&mut simulation, AUTHOR, number, "Title");
+        simulation.run_for(seconds(1));
+    }
+    simulation.partition(&[(0..9).collect(), vec![9]]);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    extend_branch(&mut simulation, 9, 2);
+    simulation.run_for(seconds(60));
+    simulation.wipe(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    heal_partition(&mut simulation);
+    assert_eq!(get_body(&simulation, 0).tags, edit.body.tags);
+}
