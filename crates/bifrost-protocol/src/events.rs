@@ -63,6 +63,8 @@ pub(crate) enum PeerEvent {
     OwnEditRecovered(VerifiedEdit),
     /// The same for too many winners to give each an entry.
     OwnWinnersRecovered,
+    /// A neighbor has returned this own edit after a disk loss.
+    OwnEditRecalled(VerifiedEdit),
     /// A read has found a corrupt value in the table of `authoring`.
     AuthoringTableDamaged,
 

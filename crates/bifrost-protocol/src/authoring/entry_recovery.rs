@@ -3,7 +3,7 @@
 use bifrost_record::{Authority, VerifiedEdit};
 
 use super::Authoring;
-use super::table::{EditFilter, Entry, State, list_index};
+use super::table::{EditFilter, Entry, MergeRecord, State, list_index};
 use crate::Context;
 use crate::store::{StoreError, StoreReader};
 
@@ -36,6 +36,16 @@ impl Authoring {
             .parent()
             .and_then(|id| context.reader.get_edit(&id).ok()?);
         self.track_own_edit(context, edit, parent.as_ref());
+    }
+
+    /// Like [`Self::recover_entry`], but if `edit` has lost, only its user can publish it again.
+    pub(crate) fn track_recalled_edit(&mut self, context: &mut Context, edit: &VerifiedEdit) {
+        let record = MergeRecord {
+            is_recalled: true,
+            ..MergeRecord::default()
+        };
+        context.write(record.to_write(edit.key(), &edit.id()));
+        self.recover_entry(context, edit);
     }
 
     /// Follows the own winners without an entry like imported ones, which get one if they lose.

@@ -137,6 +137,8 @@ impl<'a> Rebase<'a> {
             return Ok(State::Conflict(ConflictCause::Unauthorized));
         } else if own.entry.state == State::Conflict(ConflictCause::Attack) {
             return Ok(own.entry.state.clone());
+        } else if own.merge_record.is_recalled {
+            return Ok(State::Conflict(ConflictCause::MissingHistory));
         } else if attempt_count >= MAX_REAPPLICATION_COUNT {
             return Ok(State::Conflict(ConflictCause::Contention));
         } else if !is_included && let Some(cause) = check_reverts(current, &merge.body)? {

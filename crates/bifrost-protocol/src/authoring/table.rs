@@ -81,6 +81,8 @@ pub(super) struct MergeRecord {
     pub undoing_ids: Vec<EditId>,
     /// The number of initial [`Entry::reapplications`] that lack a part for a revoked successor.
     pub incomplete_count: usize,
+    /// Whether a disk loss took its successors, and any dismissal.
+    pub is_recalled: bool,
 }
 
 /// One entry of an index, which lists the newest edit first.

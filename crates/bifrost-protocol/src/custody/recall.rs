@@ -1,6 +1,6 @@
 //! Returns an author's edits to it after a disk loss.
 //!
-//! Catch-up brings only winners, so without this the author would never reapply an edit that lost.
+//! Catch-up brings only winners, so without this the author would never learn of an edit that lost.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -169,7 +169,7 @@ impl Custody {
                         && !matches!(context.reader.get_edit(&edit.id()), Ok(Some(_)))
                     {
                         context.write(Write::Retain { edit: edit.clone() });
-                        context.push_event(PeerEvent::OwnEditRecovered(edit));
+                        context.push_event(PeerEvent::OwnEditRecalled(edit));
                     }
                 }
             },

@@ -79,6 +79,7 @@ impl Peer {
 
             PeerEvent::OwnEditRecovered(edit) => self.authoring.recover_entry(context, &edit),
             PeerEvent::OwnWinnersRecovered => self.authoring.track_recovered_winners(context),
+            PeerEvent::OwnEditRecalled(edit) => self.authoring.track_recalled_edit(context, &edit),
             PeerEvent::AuthoringTableDamaged => self.authoring.recover_corrupt_entries(context),
             PeerEvent::WinnerRemoved(video) => {
                 self.authoring

@@ -261,7 +261,7 @@ fn resolving_consecutive_edits_in_any_order_gives_the_final_text() {
 }
 
 #[test]
-fn author_that_lost_its_disk_reapplies_its_losing_edit() {
+fn author_that_lost_its_disk_lists_its_losing_edit() {
     let mut config = SimulationConfig::with_roles(12, 2, 8, 0).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
     let mut simulation = start_community(config);
@@ -274,8 +274,12 @@ fn author_that_lost_its_disk_reapplies_its_losing_edit() {
     simulation.run_for(seconds(300));
     simulation.start(AUTHOR);
     simulation.run_for(seconds(120));
-    assert_eq!(get_body(&simulation, 0).tags, edit.body.tags);
-    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    assert_eq!(
+        list_own_ids(&simulation, AUTHOR, EditFilter::Conflict),
+        [edit.id()]
+    );
+    // The peer no longer knows whether a successor undid the change.
+    assert_eq!(count_reapplications(&simulation), 0);
 }
 
 #[test]
