@@ -14,8 +14,8 @@ can sign the same text anyway. Unblocks of format 2 have no number, and keep the
 The first design signed a new grant at the unblock. I dropped it before writing it: a guest has no grant, the new grant would undo a
 concurrent demotion, and a rollback of the unblocking moderator would revoke the member's later edits.
 
-Cost: an edit that a key signs after the unblock, but before its peer learns of it, stays revoked. A packed edit of a member that was once
-blocked names its grant in full, which takes 18 bytes more.
+Cost: an edit that a key signs after the unblock, but before its peer learns of it, stays revoked and goes to review, as the future-dated
+spam does. A packed edit of a member that was once blocked names its grant in full, which takes 18 bytes more.
 
 **Test:** `unblock_reinstates_no_future_dated_edit_of_a_moderator_a_member_or_a_guest`,
-`undo_after_an_unblock_reinstates_a_future_dated_edit`.
+`undo_after_an_unblock_reinstates_a_future_dated_edit`, `edit_after_an_unblock_that_its_author_has_not_received_goes_to_review`.

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use bifrost_record::{
-    Edit, EditId, PeerId, Rank, RecordId, RevocationCommand, RevocationStatus, RoleTable, Signed,
-    Target, VerifiedEdit, decode, encode,
+    Edit, EditId, IdPrefix128, PeerId, Rank, RecordId, RevocationCommand, RevocationStatus,
+    RoleTable, Signed, Target, VerifiedEdit, decode, encode,
 };
 
 use crate::Context;
@@ -79,8 +79,32 @@ pub(crate) fn is_decision_authorized(roles: &RoleTable, decision: &ReviewDecisio
             })
 }
 
-/// Returns whether the owner has rolled back `decision`, so that its edit awaits review again.
+/// Returns the entry which shows that the kept list of a removal names decisions. Those of release
+/// 0.4.0 name none.
+pub(crate) fn compute_decision_marker() -> IdPrefix128 {
+    RecordId(blake3::derive_key("bifrost listed decision", &[])).into()
+}
+
+/// Lists the former moderators whose rejections stay only if [`is_decision_authorized`] holds.
+pub(crate) fn list_removed_moderators(roles: &RoleTable) -> impl Iterator<Item = PeerId> {
+    let removals = list_owner_revocations(roles).filter(|(key, status)| {
+        matches!(status.revocation.target, Target::Appointment(_))
+            && status.until_ms.is_some()
+            && !roles.is_moderator(key)
+            && roles.is_listed(&status.revocation.kept_pages, compute_decision_marker())
+    });
+    removals.map(|(key, _)| key)
+}
+
+/// Returns whether the owner has revoked `decision`, so that its edit awaits review again. A removal
+/// sends the fix of an acceptance to review instead.
 pub(crate) fn is_decision_revoked(roles: &RoleTable, decision: &ReviewDecision) -> bool {
+    if decision.accepted_as.is_none()
+        && !is_decision_authorized(roles, decision)
+        && list_removed_moderators(roles).any(|key| key == decision.moderator)
+    {
+        return true;
+    }
     list_owner_revocations(roles).any(|(key, status)| {
         key == decision.moderator
             && get_period(&status).is_some_and(|period_ms| {

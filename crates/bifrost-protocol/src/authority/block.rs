@@ -7,13 +7,15 @@
 
 use bifrost_catalog::principal_scan::list_changed_videos;
 use bifrost_record::{
-    MAX_IDS_PER_PAGE, RecordId, Revocation, Role, RoleTable, Target, UNBOUNDED_MS, VideoKey,
+    IdPrefix128, MAX_IDS_PER_PAGE, RecordId, Revocation, RevocationCommand, Role, RoleTable,
+    SignedPart, Target, UNBOUNDED_MS, VideoKey,
 };
 
 use super::scope::{RecordSource, list_target_principals, list_target_videos, map_target_parts};
 use super::{AuthorityComponent, CommandResult, RevocationScope, RoleCommand};
 use crate::Context;
 use crate::catalog::arrivals::ArrivalLog;
+use crate::decisions::{compute_decision_marker, read_review_decision};
 use crate::errors::CommandError;
 use crate::store::{StoreError, StoreReader};
 
@@ -49,15 +51,41 @@ fn compute_open_scope(
 ) -> Result<RevocationScope, StoreError> {
     let mut scope = RevocationScope::new(target, from_ms..UNBOUNDED_MS);
     scope.kept_ids = map_target_parts(source, target, keys, |part, _| {
-        (part.timestamp_ms >= from_ms).then(|| part.compute_id().into())
+        (part.timestamp_ms >= from_ms && !is_rejected_under_block(source, target, &part))
+            .then(|| part.compute_id().into())
     })?;
-    // A repeated block revokes nothing that an earlier one has kept, also if this peer lacks it.
     if from_ms == 0 {
-        scope.kept_ids.extend(source.roles.list_kept_ids(target));
+        scope
+            .kept_ids
+            .extend(list_extra_entries(&source.roles, target));
     }
     // Sorting here, in a job, makes the sort at signing linear.
     scope.kept_ids.sort_unstable();
     Ok(scope)
+}
+
+/// Lists the entries of a final kept list that come from no stored record. A repeated block revokes
+/// nothing that an earlier one has kept, also if this peer lacks it.
+fn list_extra_entries(roles: &RoleTable, target: Target) -> impl Iterator<Item = IdPrefix128> {
+    let marker = matches!(target, Target::Appointment(_)).then(compute_decision_marker);
+    roles.list_kept_ids(target).chain(marker)
+}
+
+/// Returns whether a complete block of `target` has sent the edit `part` to review, where it was rejected.
+fn is_rejected_under_block(source: &RecordSource, target: Target, part: &SignedPart<'_>) -> bool {
+    let roles = &*source.roles;
+    (roles
+        .list_blocks(target)
+        .filter_map(|id| roles.get_revocation(&id)))
+    .any(|status| {
+        status.revocation.from_ms == 0
+            && !matches!(
+                status.revocation.command,
+                RevocationCommand::Rollback { .. }
+            )
+            && !roles.is_listed(&status.revocation.kept_pages, part.compute_id().into())
+    }) && read_review_decision(&*source.reader, roles, &part.compute_id())
+        .is_ok_and(|decision| decision.is_some_and(|decision| decision.accepted_as.is_none()))
 }
 
 /// Returns whether the kept list of `target` fills a page.
@@ -125,6 +153,9 @@ fn compute_completion(
     let keys = list_target_videos(reader, roles, target)?;
     let is_kept = |id| roles.is_listed(&preliminary.kept_pages, id);
     let mut records = map_target_parts(source, target, &keys, |part, arrival| {
+        if is_rejected_under_block(source, target, &part) {
+            return None;
+        }
         let (id, is_later) = (part.compute_id().into(), part.timestamp_ms >= from_ms);
         // An edit that has been refused since can be retained or queued for review.
         (!is_later || arrival.is_in_catalog || is_kept(id)).then_some((id, is_later))
@@ -136,7 +167,9 @@ fn compute_completion(
         final_scope.kept_ids.push(id);
         later_scope.kept_ids.extend(is_later.then_some(id));
     }
-    final_scope.kept_ids.extend(roles.list_kept_ids(target));
+    final_scope
+        .kept_ids
+        .extend(list_extra_entries(roles, target));
     let is_correct = later_scope.kept_ids.iter().copied().all(is_kept);
     Ok(Completion {
         final_scope,

@@ -4,16 +4,20 @@
 
 use std::time::Duration;
 
-use bifrost_record::{EndorsementKind, VerifiedEdit, VideoKey};
+use bifrost_record::{
+    EndorsementKind, RevocationCommand, RoleTable, VerifiedEdit, VideoKey, decode, encode,
+};
 
-use super::decision::read_decided_edit;
-use super::{Moderation, ModerationTimer};
+use super::{ENFORCEMENT_PREFIX, Moderation, ModerationTimer};
 use crate::Context;
+use crate::decisions::make_review_key;
 use crate::events::PeerEvent;
 use crate::runtime::Timer;
+use crate::store::{StoreError, Table, visit_metadata};
 
 /// The time in which an acceptance that has replaced the rejection arrives after the edit.
 const ENFORCEMENT_DELAY: Duration = Duration::from_secs(3);
+const TIMER: Timer = Timer::Moderation(ModerationTimer::EnforceRejections);
 
 /// Returns whether this peer is a moderator, and `winner` was endorsed despite a rejection.
 pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bool {
@@ -26,43 +30,57 @@ pub(super) fn is_rejected_winner(context: &Context, winner: &VerifiedEdit) -> bo
 
 impl Moderation {
     pub(super) fn schedule_enforcement(&mut self, context: &mut Context, key: VideoKey) {
-        if context.roles.is_moderator(&context.peer_id()) {
-            self.rejected_winners.insert(key);
-            let timer = Timer::Moderation(ModerationTimer::EnforceRejections);
-            context.advance_timer(timer, ENFORCEMENT_DELAY);
+        if context.roles.is_moderator(&context.peer_id()) && self.rejected_winners.insert(key) {
+            context.write_metadata(
+                Table::Review,
+                &make_enforcement_key(key),
+                Some(encode(&key)),
+            );
+            context.advance_timer(TIMER, ENFORCEMENT_DELAY);
         }
     }
 
     /// Schedules the videos that a stop of this peer has left unchecked.
-    pub(super) fn find_rejected_winners(&mut self, context: &mut Context) {
-        let (ids, reader) = (self.rejections.list_rejected_ids(), context.reader.clone());
-        if ids.is_empty() || !context.roles.is_moderator(&context.peer_id()) {
-            return;
-        }
-        let find_video = move |id| {
-            let key = read_decided_edit(&*reader, &id).ok()??.key();
-            (reader.get_winner(key).ok()??.get_change_id() == id).then_some(key)
-        };
-        context.spawn_job(
-            move || Vec::from_iter(ids.into_iter().filter_map(find_video)),
-            |this: &mut Self, context, keys| {
-                for key in keys {
-                    this.schedule_enforcement(context, key);
+    pub(super) fn load_enforcements(&mut self, context: &mut Context) -> Result<(), StoreError> {
+        visit_metadata(
+            &*context.reader.clone(),
+            Table::Review,
+            &[ENFORCEMENT_PREFIX],
+            |(_, value)| {
+                if let Ok(key) = decode(&value) {
+                    self.schedule_enforcement(context, key);
                 }
             },
-        );
+        )
     }
 
     pub(super) fn enforce_rejections(&mut self, context: &mut Context) {
+        if !context.is_ready() || !context.catalog.is_accepting_writes() {
+            return context.advance_timer(TIMER, ENFORCEMENT_DELAY);
+        }
         for key in std::mem::take(&mut self.rejected_winners) {
-            if !context.is_ready() || !context.catalog.is_accepting_writes() {
-                self.schedule_enforcement(context, key);
-            } else if let Ok(Some(winner)) = context.reader.get_winner(key)
+            context.write_metadata(Table::Review, &make_enforcement_key(key), None);
+            if let Ok(Some(winner)) = context.reader.get_winner(key)
                 && is_rejected_winner(context, &winner)
                 && context.roles.check_edit(&winner).is_valid_if_stored()
+                && !was_enforced(&context.roles, &winner)
             {
                 context.push_event(PeerEvent::RejectedEditShown(winner));
             }
         }
     }
+}
+
+/// Returns whether the endorsement of the valid `edit` was revoked before, which a moderator has undone.
+fn was_enforced(roles: &RoleTable, edit: &VerifiedEdit) -> bool {
+    (edit.get_headers().get_endorsement_part()).is_some_and(|part| {
+        roles.list_revocations().any(|status| {
+            status.revocation.command == RevocationCommand::Rejection
+                && roles.is_listed(&status.revocation.revoked_pages, part.compute_id().into())
+        })
+    })
+}
+
+fn make_enforcement_key(key: VideoKey) -> Vec<u8> {
+    make_review_key(ENFORCEMENT_PREFIX, &key.0.to_be_bytes())
 }

@@ -15,6 +15,7 @@
 //! | `9`, revocation id, edit id | empty: the block has admitted that edit to review |
 //! | `10`, edit id | the date of a replicated acceptance, and the id |
 //! | `11`, Unix time | the step by which the clock was set back from that time |
+//! | `12`, video key | the key: its winner may be a rejected edit |
 
 mod decision;
 mod decision_polling;
@@ -47,6 +48,7 @@ const REJECTION_PREFIX: u8 = 7;
 const REAPPLICATION_PREFIX: u8 = 8;
 const IN_FLIGHT_PREFIX: u8 = 9;
 const ACCEPTANCE_PREFIX: u8 = 10;
+const ENFORCEMENT_PREFIX: u8 = 12;
 /// Limit on the ids in one message, which then fits a datagram.
 const MAX_OFFER_COUNT: usize = 64;
 
@@ -73,6 +75,7 @@ impl Component for Moderation {
         self.load_rejections(context)?;
         self.load_review_queue(context)?;
         self.apply_revocations_to_review(context);
+        self.load_enforcements(context)?;
         self.load_own_rejections(context)?;
         self.load_submissions(context)
     }
@@ -119,10 +122,7 @@ impl Component for Moderation {
         match *event {
             PeerEvent::LinkOpened(link) => self.offer_rejections(context, link),
             PeerEvent::LinkClosed(link) => self.remove_rejection_link(link),
-            PeerEvent::Ready => {
-                self.restart_polling(context);
-                self.find_rejected_winners(context);
-            }
+            PeerEvent::Ready => self.restart_polling(context),
             PeerEvent::RolesChanged => {
                 self.apply_revocations_to_review(context);
                 self.offer_rejections_to_all(context);

@@ -61,10 +61,6 @@ fn is_admissible(context: &Context, decision: &ReviewDecision) -> bool {
 }
 
 impl RejectionSet {
-    pub fn list_rejected_ids(&self) -> Vec<EditId> {
-        self.entries[0].iter().map(|(_, id)| *id).collect()
-    }
-
     fn is_empty(&self) -> bool {
         self.entries.iter().all(BTreeSet::is_empty)
     }

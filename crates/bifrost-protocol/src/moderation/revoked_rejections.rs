@@ -1,4 +1,4 @@
-//! Returns to review the edits whose decision the owner has rolled back, and reverses that after an undo.
+//! Returns to review the edits whose decision the owner has revoked, and reverses that after an undo.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -8,15 +8,19 @@ use bifrost_record::PeerId;
 use super::Moderation;
 use super::decision::read_decided_edit;
 use crate::Context;
-use crate::decisions::{is_decision_revoked, list_rolled_back_periods, visit_decisions};
+use crate::decisions::{
+    is_decision_revoked, list_removed_moderators, list_rolled_back_periods, visit_decisions,
+};
 
-/// The result of [`list_rolled_back_periods`] that the queue and the offers reflect.
+/// The result of [`list_rolled_back_periods`] that the queue and the offers reflect, and an empty
+/// period for each of [`list_removed_moderators`].
 pub(super) type AppliedPeriods = Vec<(PeerId, Range<u64>)>;
 
 impl Moderation {
     /// Reads the stored decisions only if the owner has changed the periods.
     pub(super) fn apply_rolled_back_periods(&mut self, context: &mut Context) {
-        let periods = Vec::from_iter(list_rolled_back_periods(&context.roles));
+        let removals = list_removed_moderators(&context.roles).map(|key| (key, 0..0));
+        let periods = Vec::from_iter(list_rolled_back_periods(&context.roles).chain(removals));
         if periods == self.applied_periods {
             return;
         }

@@ -129,6 +129,11 @@ impl RoleTable {
                     RevocationCommand::Rollback { .. }
                 )
             })
+            // A record that is dated after an unblock may have been signed after it.
+            .map(|status| super::RevocationStatus {
+                unblock_number: 0,
+                ..status
+            })
             .any(|status| self.get_coverage(&status, part, *id) == Coverage::Covered)
             || (suspended_grant.and_then(|grant| grant.get_part(grant.id())))
                 .is_some_and(|part| self.is_rolled_back(&part))

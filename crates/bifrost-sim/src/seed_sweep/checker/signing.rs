@@ -77,7 +77,7 @@ impl SigningChecker {
                 let end_ms = revocation
                     .timestamp_ms
                     .min(clock_ms.max(ordered_at_ms.unwrap_or(0)));
-                self.check_revocation(ledger, *id, revocation, end_ms)?;
+                self.check_revocation(simulation, ledger, *id, revocation, end_ms)?;
             }
         }
         self.commanding_key = None;
@@ -149,6 +149,7 @@ impl SigningChecker {
 
     fn check_revocation(
         &mut self,
+        simulation: &Simulation,
         ledger: &Ledger,
         id: RecordId,
         revocation: &Revocation,
@@ -181,7 +182,12 @@ impl SigningChecker {
                 _ if revocation.target == Target::GuestAllowance => {
                     !is_covered || part.date_ms >= revocation.from_ms
                 }
-                _ => !is_covered,
+                // A repeated block does not keep what was revoked before, and then rejected.
+                _ => {
+                    !is_covered
+                        || disk.previous_oracle.is_part_revoked(part)
+                            && is_rejected(simulation, part.id)
+                }
             };
             require!(
                 is_expected,
@@ -193,7 +199,21 @@ impl SigningChecker {
     }
 }
 
-/// Requires that the revocation `id` covers only endorsements of edits whose rejection a peer stores.
+/// Returns whether any peer stores a rejection of the edit `change_id`.
+fn is_rejected(simulation: &Simulation, change_id: EditId) -> bool {
+    let key = [&[DECISION_PREFIX], &change_id.0[..]].concat();
+    (0..simulation.count_peers())
+        .filter_map(|index| {
+            simulation
+                .get_store(index)
+                .get_metadata(Table::Review, &key)
+                .ok()?
+        })
+        .filter_map(|value| decode::<Signed<ReviewDecision>>(&value).ok())
+        .any(|signed| signed.payload.accepted_as.is_none())
+}
+
+/// Requires that the revocation `id` covers only endorsements of rejected edits.
 fn check_revoked_endorsement(
     simulation: &Simulation,
     ledger: &Ledger,
@@ -202,23 +222,12 @@ fn check_revoked_endorsement(
 ) -> CheckResult {
     let disk = ledger.get_disk(revocation.issuer);
     let is_covered = |part: &Part| disk.oracle.is_covered_by(part, id) == Some(true);
-    let is_rejected = |change_id: EditId| {
-        let key = [&[DECISION_PREFIX], &change_id.0[..]].concat();
-        (0..simulation.count_peers())
-            .filter_map(|index| {
-                simulation
-                    .get_store(index)
-                    .get_metadata(Table::Review, &key)
-                    .ok()?
-            })
-            .filter_map(|value| decode::<Signed<ReviewDecision>>(&value).ok())
-            .any(|signed| signed.payload.accepted_as.is_none())
-    };
     for copy in disk.copies.values().flatten() {
         let (header, endorsement) = &copy.headers[0];
         require!(
             !is_covered(header)
-                && (!endorsement.iter().any(is_covered) || is_rejected(copy.edit.get_change_id())),
+                && (!endorsement.iter().any(is_covered)
+                    || is_rejected(simulation, copy.edit.get_change_id())),
             RevocationMatchesCommand,
             "{revocation:?} covers {}, which no moderator rejected",
             ledger.format_edit(&copy.edit)

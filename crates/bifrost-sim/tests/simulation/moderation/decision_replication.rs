@@ -83,8 +83,8 @@ fn absent_members_obey_the_rejection_of_a_removed_moderator() {
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
 }
 
-#[test]
-fn rejected_edit_that_a_partitioned_member_endorsed_is_removed() {
+/// Returns a rejected edit that a partitioned member has endorsed, once it is removed again.
+fn endorse_rejected_edit() -> (Simulation, VerifiedEdit) {
     let mut simulation = start_community(SimulationConfig::with_roles(3, 2, 7, 1).with_catalog(1));
     set_allowance_blocked(&mut simulation, true);
     let edit = set_title(&mut simulation, GUEST, "Rejected");
@@ -98,8 +98,27 @@ fn rejected_edit_that_a_partitioned_member_endorsed_is_removed() {
     simulation.run_for(seconds(120));
     wait_until_titles(&mut simulation, &["Video 0"]);
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Rejected);
+    (simulation, edit)
+}
+
+#[test]
+fn rejected_edit_that_a_partitioned_member_endorsed_is_removed() {
+    let (mut simulation, edit) = endorse_rejected_edit();
     decide_review(&mut simulation, MODERATOR, &edit, true).unwrap();
     wait_until_titles(&mut simulation, &["Rejected"]);
+}
+
+#[test]
+fn undone_removal_of_a_rejected_edit_is_not_repeated() {
+    let (mut simulation, _) = endorse_rejected_edit();
+    let roles = simulation.get_peer(0).get_roles().clone();
+    for status in roles.list_revocations() {
+        if status.revocation.command == bifrost_record::RevocationCommand::Rejection {
+            (simulation.call(0, |peer| peer.undo_revocation(&status.id, ""))).unwrap();
+        }
+    }
+    simulation.run_for(seconds(60));
+    assert_eq!(get_title(&simulation, 2, 0), "Rejected");
 }
 
 #[test]
@@ -172,4 +191,37 @@ fn rollback_of_a_moderator_returns_the_proposal_that_it_accepted_to_review() {
     (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
     wait_until_titles(&mut simulation, &["Proposed"]);
     wait_until_queued(&mut simulation, seconds(10), &[0, MODERATOR], &[]);
+}
+
+#[test]
+fn repeated_block_does_not_keep_a_rejected_edit_that_the_first_one_revoked() {
+    let mut simulation = start_community(SimulationConfig::with_roles(8, 2, 4, 0).with_catalog(1));
+    let key = simulation.get_peer_id(5);
+    simulation.partition(&[vec![0, 1, 2, 3, 4], vec![5]]);
+    (simulation.call(MODERATOR, |peer| peer.set_role(key, Role::Blocked))).unwrap();
+    let spam = set_title(&mut simulation, 5, "Spam");
+    simulation.heal();
+    wait_until_queued(&mut simulation, seconds(120), &[0], &[&spam]);
+    decide_review(&mut simulation, 0, &spam, false).unwrap();
+    set_role(&mut simulation, 0, 5, Role::Blocked);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(MODERATOR)), false);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 2, 0), "Video 0");
+}
+
+#[test]
+fn rejection_that_a_removal_does_not_keep_is_revoked_where_it_is_stored() {
+    let mut simulation = start_community(SimulationConfig::with_roles(9, 2, 5, 0).with_catalog(1));
+    set_title(&mut simulation, 0, "Protected");
+    simulation.partition(&[vec![0], (1..7).collect()]);
+    let key = simulation.get_peer_id(MODERATOR);
+    (simulation.call(0, |peer| peer.set_role(key, Role::Member))).unwrap();
+    let proposal = add_tag(&mut simulation, 2, "noir");
+    wait_until_queued(&mut simulation, seconds(60), &[MODERATOR], &[&proposal]);
+    decide_review(&mut simulation, MODERATOR, &proposal, false).unwrap();
+    simulation.run_for(seconds(60));
+    simulation.heal();
+    wait_until_queued(&mut simulation, seconds(300), &[0], &[&proposal]);
+    assert_eq!(get_outcome(&simulation, &proposal), Outcome::Waiting);
 }

@@ -53,3 +53,17 @@ fn undo_after_an_unblock_reinstates_a_future_dated_edit() {
     (simulation.call(0, |peer| peer.undo_revocation(&id, ""))).unwrap();
     wait_until_titles(&mut simulation, &["Spam"]);
 }
+
+#[test]
+fn edit_after_an_unblock_that_its_author_has_not_received_goes_to_review() {
+    let mut simulation = start_community(SimulationConfig::with_members(3, 6).with_catalog(1));
+    let target = get_target(&simulation, 2);
+    simulation.partition(&[vec![0], (1..6).collect()]);
+    roll_back_key(&mut simulation, 2, true);
+    (simulation.call(0, |peer| peer.unblock_target(target, ""))).unwrap();
+    simulation.run_for(seconds(30));
+    let edit = submit_edit(&mut simulation, 2, 0, "Honest");
+    simulation.run_for(seconds(5));
+    simulation.heal();
+    super::review::wait_until_queued(&mut simulation, seconds(300), &[0], &[&edit]);
+}
