@@ -7,8 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::time::Instant;
 
 use bifrost_node::{IDENTITY_FILE_NAME, NEW_IDENTITY_FILE_NAME};
+use bifrost_protocol::custody::ImportRow;
 use bifrost_protocol::message::sync::DiskState;
 use bifrost_protocol::store::Table;
+use bifrost_record::{Authority, AuthorityRecord, Revocation, RevocationCommand, Target, VideoId};
 use bifrost_transport::{Config, Transport};
 use common::{TestNode, block_on, wait_until};
 use tempfile::TempDir;
@@ -213,4 +215,66 @@ fn custodian_charges_an_author_that_lost_its_disk_only_once() {
         read_totals(&TestNode::start(directory, address, |_| {})),
         expected
     );
+}
+
+#[test]
+fn corrupt_row_does_not_keep_the_other_rows_of_its_batch_from_custody() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let videos = [1, 2, 3].map(|byte| VideoId::V1([byte; 20]));
+    let rows = videos.map(|video| ImportRow {
+        base: None,
+        video,
+        title: "Title".to_owned(),
+        tags: None,
+        synopsis: None,
+    });
+    owner.call(|peer| peer.import_rows(rows.into(), 0, Default::default(), |_, _| {}));
+    let reader = owner.handle.get_reader();
+    wait_until("the rows are durable", || {
+        reader.get_summary().video_count == 3
+    });
+    let edits = videos.map(|video| reader.get_winner(&video).unwrap().unwrap().edit);
+    let (file, offset) = find_signature(&owner, &edits[0]);
+    file.write_all_at(&[0; 32], offset).unwrap();
+    let _custodian = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
+    let id = edits[1].id();
+    wait_until("an intact row is acknowledged", || {
+        !(owner.call(move |peer| peer.get_custody_status(&id)))
+            .unwrap()
+            .acknowledged_by
+            .is_empty()
+    });
+}
+
+#[test]
+fn corrupt_winner_that_is_revoked_is_removed() {
+    let owner = TestNode::create(None, LOOPBACK, |_| {});
+    let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
+    let edit = owner.submit_edit(1);
+    wait_until("the guest has the edit", || guest.has_edit(&edit));
+    let (file, offset) = find_signature(&guest, &edit);
+    file.write_all_at(&[0; 32], offset).unwrap();
+    let membership = bifrost_node::load(owner.directory.path()).unwrap();
+    let revocation = Revocation {
+        issuer: edit.author(),
+        authority: Authority::Charter,
+        target: Target::Key(edit.author()),
+        from_ms: 0,
+        until_ms: edit.rank().timestamp_ms + 1,
+        kept_pages: Vec::new(),
+        revoked_pages: Vec::new(),
+        command: RevocationCommand::Block,
+        reason: String::new(),
+        timestamp_ms: edit.rank().timestamp_ms + 1,
+    };
+    let signed = membership
+        .identity
+        .sign(&membership.ticket.charter.community_id(), revocation);
+    let record = AuthorityRecord::Revocation(signed.unwrap().into_signed());
+    owner
+        .call(|peer| peer.submit_authority_record(record))
+        .unwrap();
+    wait_until("the video has no winner", || {
+        guest.handle.get_reader().try_get_winner(&edit.video()) == Ok(None)
+    });
 }

@@ -32,6 +32,8 @@ const MIN_OVERLAPPED_BYTES: usize = 512 << 10;
 pub(crate) struct Engine {
     pub appender: Appender,
     pub totals: Totals,
+    /// The format, if its upgrade has failed. That must precede the first commit.
+    pub outdated_format: Option<crate::directory::Format>,
     /// Whether the history budget applies. `None` until the protocol has had its chance to write
     /// `SetArchive`, which is before its first edit.
     pub is_history_limited: Option<bool>,
@@ -79,6 +81,7 @@ impl Engine {
         Self {
             appender,
             totals,
+            outdated_format: None,
             is_history_limited: None,
             max_history_bytes: u64::MAX,
             replay_bytes,
@@ -108,6 +111,12 @@ impl Engine {
         options: &StoreOptions,
         fill_batch: impl FnOnce(&mut Batch) -> Result<(), StoreError>,
     ) -> Result<Vec<Replacement>, StoreError> {
+        if let Some(format) = self.outdated_format {
+            crate::migration::migrate_store(database, format)?;
+            crate::disk_marker::finish_format_replacement(&database.log.directory)
+                .map_err(convert_io_error)?;
+            self.outdated_format = None;
+        }
         let index = database.get_index();
         let epoch_bytes = options.get_epoch_bytes().min(self.max_history_bytes / 8);
         let totals = self.totals.clone();

@@ -116,7 +116,13 @@ pub fn open(
     let shared = Arc::new(recovery::recover_store(directory, format, options)?);
     shared.database.codec.set_dictionary(&dictionary);
     if format.is_outdated() {
-        migration::migrate_store(&shared.database, format)?;
+        match migration::migrate_store(&shared.database, format) {
+            // On a full disk, such a store can be read as it is.
+            Err(_) if format.has_principals() => {
+                shared.engine.lock().outdated_format = Some(format)
+            }
+            result => result?,
+        }
     }
     if let Err(error) = disk_marker::finish_format_replacement(directory) {
         tracing::warn!(%error, "the upgrade file is not updated; the next start retries");

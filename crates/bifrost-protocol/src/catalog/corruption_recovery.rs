@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use crate::catalog::Replacement;
 use crate::events::PeerEvent;
 use crate::runtime::Timer;
-use crate::store::{StoreError, Table, Write};
+use crate::store::{StoreError, Table, WinnerVersion, Write};
 use crate::{Acceptance, Context};
 
 /// How often the store is asked for corruption that any reader found, a user's included.
@@ -45,7 +45,17 @@ impl Context {
                     self.stage_version(&winner, winner.generation());
                 }
                 Ok(_) => {}
-                Err(_) => self.push_event(PeerEvent::CorruptWinnerFound(key)),
+                Err(_) => {
+                    self.push_event(PeerEvent::CorruptWinnerFound(key));
+                    // If it is revoked, the neighbors have it only as history.
+                    if let Ok(WinnerVersion {
+                        rank: Some(rank), ..
+                    }) = self.reader.get_winner_version(key)
+                        && self.roles.get_epoch() > 0
+                    {
+                        self.push_event(PeerEvent::CorruptEditFound(rank.id.into()));
+                    }
+                }
             }
         }
         if !change.keys.is_empty() && !self.is_revalidating() {
@@ -71,11 +81,28 @@ impl Context {
     }
 
     /// Stages a new copy of the retained `edit`, and returns it to the history if it belongs there.
-    pub(crate) fn replace_corrupt_edit(&mut self, edit: VerifiedEdit) {
+    /// If it is a corrupt winner that is revoked, the copy of a trusted source lets the revalidation replace it.
+    pub(crate) fn replace_corrupt_edit(&mut self, edit: VerifiedEdit, is_source_trusted: bool) {
         if !self.catalog.is_accepting_writes() {
             return;
         }
         let winner = self.reader.get_winner_version(edit.key());
+        if let Ok(version) = winner
+            && version.rank == Some(edit.rank().truncate_ids())
+            && is_source_trusted
+            && self.roles.check_edit(&edit) == Validity::Revoked
+            && self.reader.get_winner(edit.key()).is_err()
+        {
+            self.stage_version(&edit, version.generation);
+            self.revalidate_catalog(&RoleChange {
+                keys: [edit.author()].into(),
+                may_invalidate: true,
+                ..RoleChange::default()
+            });
+        }
+        if !self.reader.is_retained(&edit.id()) {
+            return;
+        }
         if self.roles.check_edit(&edit) == Validity::Valid
             && winner.is_ok_and(|winner| winner.rank > Some(edit.rank().truncate_ids()))
         {

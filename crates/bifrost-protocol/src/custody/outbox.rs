@@ -175,7 +175,29 @@ impl Custody {
     /// Makes `edits`, which are staged as retained, one batch, and asks custodians for it.
     pub(super) fn enqueue_batch(&mut self, context: &mut Context, edits: &[VerifiedEdit]) {
         self.save_signing_debt(context);
-        let ids = list_ids(edits);
+        self.enqueue_ids(context, list_ids(edits));
+    }
+
+    /// Separates the unreadable edits of a batch from the others, which can then be saved.
+    fn split_unreadable_batch(&mut self, context: &mut Context, number: BatchNumber) {
+        tracing::warn!(batch = number, "cannot read a queued edit from the store");
+        let ids = self
+            .outbox
+            .batches
+            .get(&number)
+            .into_iter()
+            .flat_map(|batch| &batch.ids);
+        let (readable_ids, unreadable_ids): (Vec<_>, Vec<_>) =
+            ids.partition(|id| matches!(context.reader.get_edit(id), Ok(Some(_))));
+        if !readable_ids.is_empty() && !unreadable_ids.is_empty() {
+            self.outbox.batches.remove(&number);
+            context.write_metadata(Table::Outbox, &number.to_be_bytes(), None);
+            self.enqueue_ids(context, unreadable_ids);
+            self.enqueue_ids(context, readable_ids);
+        }
+    }
+
+    fn enqueue_ids(&mut self, context: &mut Context, ids: Vec<EditId>) {
         let number = write_batch(context, self.outbox.next_number, &ids);
         self.outbox.next_number = number + 1;
         self.update_scan_flag(context);
@@ -621,7 +643,7 @@ impl Custody {
             move || super::custodian::read_edits(&*reader, &ids),
             move |this: &mut Self, context, edits| match edits {
                 Some(edits) => this.send_whole_batch(context, link, number, &edits),
-                None => tracing::warn!(batch = number, "cannot read a queued edit from the store"),
+                None => this.split_unreadable_batch(context, number),
             },
         );
     }

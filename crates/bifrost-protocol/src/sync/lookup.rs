@@ -133,7 +133,8 @@ impl Synchronizer {
                 if let Some(Some(edit)) =
                     this.verify_lookup(context, link, edit, |edit| prefix == edit.id().into())
                 {
-                    context.replace_corrupt_edit(edit);
+                    let is_trusted = context.links.get(&link).is_some_and(|link| link.is_trusted);
+                    context.replace_corrupt_edit(edit, is_trusted);
                 }
             },
         );

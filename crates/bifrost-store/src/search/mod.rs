@@ -213,6 +213,14 @@ fn read_page(
     } = find_matches(shared, query, result_count + 1, deadline)?;
     let served_pages = &shared.search.served_pages;
     let keys = served_pages.lock().continue_ranking(text, offset, keys);
+    // A winner that was unreadable when it was indexed matches nothing.
+    let corrupt_count = shared.database.corrupt_winners.keys.lock().len();
+    if progress.is_none() && corrupt_count > 0 {
+        return Err(StoreError::Corrupt(format!(
+            "{corrupt_count} descriptions await their repair"
+        ))
+        .into());
+    }
     let has_next_page = keys.len() > result_count && result_count < MAX_SEARCH_RESULT_COUNT;
     let served_keys = &keys[..result_count.min(keys.len())];
     let keys = served_keys.get(offset..).unwrap_or_default();

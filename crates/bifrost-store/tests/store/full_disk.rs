@@ -163,3 +163,29 @@ fn read_of_a_revoked_winner_does_not_wait_while_commits_fail() {
         },
     );
 }
+
+#[test]
+fn store_of_format_4_opens_on_a_full_disk_and_is_upgraded_before_its_first_commit() {
+    run_in_child(
+        "full_disk::store_of_format_4_opens_on_a_full_disk_and_is_upgraded_before_its_first_commit",
+        |directory| {
+            let mut model = Model::new(5, 50);
+            model.commit_writes(&mut open_store(directory, u64::MAX), 100);
+            let path = directory.join("format");
+            let mut bytes = std::fs::read(&path).unwrap();
+            bytes.truncate(bytes.len() / 2 - 4);
+            bytes[0] = 4;
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            std::fs::write(&path, bytes.repeat(2)).unwrap();
+            let marker = bifrost_store::read_disk_marker(directory);
+
+            limit_file_size(Some(0));
+            let mut opened = open_store(directory, u64::MAX);
+            model.assert_durable_reads(&opened);
+            limit_file_size(None);
+            model.commit_writes(&mut opened, 1);
+            assert_eq!(std::fs::read(&path).unwrap()[0], 5);
+            assert_eq!(bifrost_store::read_disk_marker(directory), marker);
+        },
+    );
+}

@@ -379,16 +379,13 @@ fn create_indexed_store() -> (tempfile::TempDir, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     drop(open_store(directory.path(), u64::MAX));
     let backup = copy_store(directory.path());
-    assert_eq!(
-        search_titles(&create_large_store(directory.path()), "shelf7").len(),
-        90
-    );
-    let lock_file = std::fs::File::open(directory.path().join("search/.tantivy-writer.lock"));
-    // The indexing thread outlives the store.
-    lock_file.unwrap().lock().unwrap();
-    wait_until("the index of titles is deleted", || {
+    let opened = create_large_store(directory.path());
+    assert_eq!(search_titles(&opened, "shelf7").len(), 90);
+    // A search can succeed before the last commit.
+    wait_until("the build is complete", || {
         !directory.path().join("search/titles").exists()
     });
+    drop(opened);
     (directory, backup)
 }
 
@@ -459,6 +456,15 @@ fn corrupt_match_fails_the_search() {
     let mut opened = open_store(directory.path(), u64::MAX);
     write_bodies(&mut opened, [(1, make_body("Walrus", "sea", ""))]);
     assert_eq!(search_titles(&opened, "walrus"), ["Walrus"]);
+    flip_bit(&crate::list_segments(directory.path())[0], 20, 0);
+    assert!(opened.reader.search("walrus", 0, 1, TIMEOUT).is_err());
+}
+
+#[test]
+fn winner_that_was_corrupt_when_it_was_indexed_fails_the_search() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_store(directory.path(), u64::MAX);
+    write_bodies(&mut opened, [(1, make_body("Walrus", "sea", ""))]);
     flip_bit(&crate::list_segments(directory.path())[0], 20, 0);
     assert!(opened.reader.search("walrus", 0, 1, TIMEOUT).is_err());
 }
