@@ -330,6 +330,16 @@ impl Examiner<'_> {
         if is_unsignable && transition.common_ancestor == Some(*transition.winner.rank()) {
             return Ok(state.clone());
         }
+        // The outcome of a recovered edit needs its parent, even if the winner descends from it.
+        if let Some(id) = own.edit.parent().filter(|_| own.parent.is_none())
+            && own
+                .stored_entry
+                .as_ref()
+                .is_some_and(|entry| entry.state == State::Waiting)
+            && !self.fetched.is_exhausted
+        {
+            return Err(ExaminationError::MissingBase(id));
+        }
         let make_applied = |witness| State::Applied {
             witness,
             is_concurrent: false,
@@ -489,8 +499,8 @@ impl Examiner<'_> {
             reverts,
             ..
         } = transition;
-        rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
-            let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
+        let fork_rank = ancestry.find_common_ancestor(own.entry.rank);
+        let state = rebase.add_edit(own, successor, later_edits, lost_ids, |current, merged| {
             if fork_rank.is_none() {
                 // The fork is below the higher of the gaps in the two histories.
                 let gaps = [own.edit.id(), winner.id()].map(|id| ancestry.find_gap(&id));
@@ -518,7 +528,49 @@ impl Examiner<'_> {
                 }
                 Err(_) => Ok(Some(ConflictCause::MissingHistory)),
             }
+        })?;
+        Ok(match state {
+            State::Conflict(ConflictCause::Overlap(_))
+                if self.undoes_only_lost_text(own, fork_rank, ancestry, winner) =>
+            {
+                State::Applied {
+                    witness: *winner.rank(),
+                    is_concurrent: true,
+                }
+            }
+            state => state,
         })
+    }
+
+    /// Returns whether `own` only restores the text of the fork, over lost ancestors that no version
+    /// since has reapplied. Whatever the winner has at that position is then another author's change.
+    fn undoes_only_lost_text(
+        &self,
+        own: &OwnEdit,
+        fork_rank: Option<Rank>,
+        ancestry: &mut Ancestry<'_>,
+        winner: &VerifiedEdit,
+    ) -> bool {
+        let Some((base, fork)) = own
+            .get_base()
+            .zip(fork_rank.and_then(|rank| ancestry.read_body(&rank.id)))
+        else {
+            return false;
+        };
+        let is_void = |field| {
+            let [base, own, fork, winner] = [&*base, &own.edit.body, &fork, &winner.body]
+                .map(|body| extract_field(body, field));
+            is_change_redundant(&base, &own, &winner)
+                || own == fork && !is_change_included(&fork, &base, &winner)
+        };
+        let lost_ids = self.list_lost_ancestors(own, ancestry, |_| true);
+        own.is_text_change()
+            && !winner.body.deleted
+            && [Field::Title, Field::Tags, Field::Synopsis]
+                .into_iter()
+                .all(is_void)
+            && (ancestry.list_ancestors(fork_rank).iter())
+                .all(|node| node.original.is_none_or(|id| !lost_ids.contains(&id)))
     }
 
     /// Lists the fields in which `own` changes the words of an ancestor since `fork_rank` that

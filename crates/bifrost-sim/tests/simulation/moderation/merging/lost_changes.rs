@@ -348,3 +348,31 @@ fn author_of_many_descriptions_follows_them_after_a_disk_loss() {
     heal_partition(&mut simulation);
     assert_eq!(get_body(&simulation, 0).tags, edit.body.tags);
 }
+
+#[test]
+fn removal_of_an_own_lost_sentence_does_not_conflict_with_another_addition() {
+    let mut simulation = start_with_guest(16);
+    set_title(&mut simulation, 1, "Trains.");
+    isolate_peer(&mut simulation, AUTHOR);
+    for title in ["Trains. The bridge.", "Trains."] {
+        set_title(&mut simulation, AUTHOR, title);
+    }
+    let winner = set_title(&mut simulation, 1, "Trains. The tunnel.");
+    extend_branch(&mut simulation, 1, 2);
+    heal_partition(&mut simulation);
+    assert_eq!(get_title(&simulation, 0, 0), winner.body.title);
+    assert_eq!(list_own_ids(&simulation, AUTHOR, EditFilter::Conflict), []);
+}
+
+#[test]
+fn edit_without_its_parent_is_included_after_a_disk_loss() {
+    let mut config = SimulationConfig::with_roles(17, 2, 8, 0).with_catalog(1);
+    config.peer_config.sync.disk_marker = Some(1);
+    let mut simulation = start_community(config);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    extend_branch(&mut simulation, 6, 1);
+    simulation.wipe(AUTHOR);
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(120));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
+}
