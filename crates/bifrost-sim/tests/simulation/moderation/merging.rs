@@ -1,5 +1,6 @@
 //! The reapplication of edits that lose to concurrent ones, and their outcomes.
 
+mod known_issues_merging;
 mod lost_changes;
 mod status;
 mod waiting;
