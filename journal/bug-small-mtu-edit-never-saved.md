@@ -6,8 +6,8 @@
 
 **Cause:** Datagrams were larger than handshake packets, so a link opened on a path that dropped the same datagram on every retry.
 
-**Fix:** No packet exceeds the handshake's 1,200 bytes, which covers every kind of message at once. Cost: 13% more packets for large
-transfers, and messages of 1,191 to 1,350 bytes use the reliable channel. At first I overlooked that the initial congestion window is
-counted in packets. The smaller window delayed an edit behind a download by 39 ms (simulated), so it now has 73 packets.
+**Fix:** No datagram exceeds the handshake's 1,200 bytes, which covers every kind of message at once. Streams fall back to that size by
+themselves. Cost: messages of 1,191 to 1,350 bytes use the reliable channel. I first shrank the stream packets too, and undid that: in the
+simulator, edits then waited longer behind a download than its tests allow.
 
-**Test:** `largest_datagram_fits_every_path_that_carries_a_handshake`.
+**Test:** `single_and_coalesced_datagrams_fit_the_smallest_path`, and `frames_of_any_size_cross_a_path_that_drops_large_packets` for streams.

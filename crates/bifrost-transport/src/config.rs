@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use crate::DATAGRAM_OVERHEAD_BYTES;
 
-/// Limit on a datagram's payload. Its packet has the 1,200 bytes of a QUIC handshake packet, so
-/// every path on which a link opens carries it.
-pub const MAX_DATAGRAM_BYTES: usize = 1190;
+/// Limit on a datagram's payload. With all headers over IPv6 the packet has 1,408 bytes, which
+/// fits PPPoE and WireGuard paths.
+pub const MAX_DATAGRAM_BYTES: usize = 1350;
 
 /// Limit on a frame of a reliable channel.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;

@@ -38,7 +38,7 @@ const NO_APPLICATION_PROTOCOL_ALERT: u8 = 120;
 const MAX_SENDS_PER_FLUSH: usize = 8;
 
 /// Under an upload cap, links take turns to send this much `Bulk` data: one packet.
-const CAPPED_BULK_QUANTUM_BYTES: usize = 1160;
+const CAPPED_BULK_QUANTUM_BYTES: usize = 1320;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Phase {

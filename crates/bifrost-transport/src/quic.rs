@@ -36,7 +36,7 @@ const INITIAL_RTT: Duration = Duration::from_millis(100);
 
 /// Paced over one round trip. A 20 Mbit/s path with a 120 ms round trip is full after two
 /// doublings, against five with the standard 10 packets.
-const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 73 * MAX_PACKET_BYTES as u64;
+const INITIAL_CONGESTION_WINDOW_BYTES: u64 = 64 * MAX_PACKET_BYTES as u64;
 
 /// Allows 35 MB/s per link at a 120 ms round trip. quinn holds none of it, since streams are
 /// read out of order.

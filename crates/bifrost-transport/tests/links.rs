@@ -591,19 +591,28 @@ fn only_a_reply_takes_its_source_address_from_a_received_probe() {
 }
 
 #[test]
-fn largest_datagram_fits_every_path_that_carries_a_handshake() {
-    const QUIC_MIN_PACKET_BYTES: usize = 1200;
+fn frames_of_any_size_cross_a_path_that_drops_large_packets() {
     let (mut sender, mut receiver) = (Host::start(1), Host::start(2));
     let (relay, link) = Relay::connect_hosts(&mut sender, &mut receiver);
-    sender.send(link, Channel::Datagram, &[7; MAX_DATAGRAM_BYTES]);
-    relay.socket.set_nonblocking(false).unwrap();
-    relay.socket.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
-    let packet_bytes = std::iter::repeat_with(|| relay.socket.recv(&mut [0; 1500]).unwrap())
-        .find(|packet_bytes| *packet_bytes > MAX_DATAGRAM_BYTES);
-    assert!(
-        packet_bytes <= Some(QUIC_MIN_PACKET_BYTES),
-        "{packet_bytes:?}"
-    );
+    for (index, frame_bytes) in [MAX_DATAGRAM_BYTES + 1, 1300, 3000, 300_000]
+        .into_iter()
+        .enumerate()
+    {
+        sender.send(link, Channel::Control, &vec![7; frame_bytes]);
+        wait_until(&mut sender, &mut receiver, |_, receiver| {
+            let mut buffer = [0; 1500];
+            while let Ok((length, source)) = relay.socket.recv_from(&mut buffer) {
+                if length <= 1200 {
+                    let destination = relay.addresses[usize::from(source == relay.addresses[0])];
+                    relay
+                        .socket
+                        .send_to(&buffer[..length], destination)
+                        .unwrap();
+                }
+            }
+            receiver.list_messages(Channel::Control).len() > index
+        });
+    }
 }
 
 #[test]

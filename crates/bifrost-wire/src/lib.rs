@@ -33,7 +33,7 @@ use self::transfers::TransfersMessage;
 /// The version of the wire format. The transport's handshake requires equal versions.
 pub const WIRE_FORMAT_VERSION: u8 = 5;
 /// Limit on a datagram's payload.
-pub const MAX_DATAGRAM_BYTES: usize = 1190;
+pub const MAX_DATAGRAM_BYTES: usize = 1350;
 /// Limit on a payload on a reliable channel.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
 

@@ -10,10 +10,11 @@ use bifrost_record::encode;
 
 use super::{Broadcast, BroadcastTimer};
 use crate::links::Link;
+use crate::links::MAX_SENT_DATAGRAM_BYTES;
 use crate::message::Message;
 use crate::message::broadcast::{BroadcastMessage, Tag};
 use crate::runtime::Timer;
-use crate::{Context, LinkId, MAX_DATAGRAM_BYTES};
+use crate::{Context, LinkId};
 
 const MAX_UNACKNOWLEDGED_COUNT: usize = 1024;
 /// Each first copy pays for one more, so that undetected congestion at most doubles the traffic.
@@ -96,7 +97,7 @@ impl Broadcast {
             tag,
         )));
         // A larger edit travels on a reliable stream.
-        let is_datagram = bytes.len() + request.len() <= MAX_DATAGRAM_BYTES;
+        let is_datagram = bytes.len() + request.len() <= MAX_SENT_DATAGRAM_BYTES;
         // A queued edit has not left, so its acknowledgement is not due.
         let can_track =
             self.queue.is_empty() && self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT;

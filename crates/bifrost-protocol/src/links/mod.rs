@@ -28,7 +28,11 @@ use self::uplink::TrainReceiver;
 use crate::message::Message;
 use crate::message::membership::{Status, compute_address_digest};
 use crate::trust::suspects::LinkSuspicion;
-use crate::{Channel, Context, Instant, LinkId, MAX_DATAGRAM_BYTES, Output};
+use crate::{Channel, Context, Instant, LinkId, Output};
+
+/// Limit on the payload of a sent datagram. Its packet has the 1,200 bytes that QUIC requires of a
+/// path. Unlike a stream, a datagram has no fallback where a larger one is always dropped.
+pub(crate) const MAX_SENT_DATAGRAM_BYTES: usize = 1190;
 
 /// An open connection to a neighbor.
 pub(crate) struct Link {
@@ -150,7 +154,7 @@ impl Context {
             return;
         };
         self.metrics.add("sent_message_bytes", kind, bytes.len());
-        if channel != Channel::Datagram || bytes.len() > MAX_DATAGRAM_BYTES {
+        if channel != Channel::Datagram || bytes.len() > MAX_SENT_DATAGRAM_BYTES {
             self.record_bulk_frame(bytes.len());
             let channel = if channel == Channel::Bulk {
                 channel
@@ -164,7 +168,7 @@ impl Context {
             });
             return;
         }
-        if buffered_bytes + bytes.len() > MAX_DATAGRAM_BYTES {
+        if buffered_bytes + bytes.len() > MAX_SENT_DATAGRAM_BYTES {
             self.flush_datagram(link);
         }
         if let Some(state) = self.links.get_mut(&link) {
@@ -249,5 +253,33 @@ impl Context {
     pub(crate) fn is_usable_partner(&self, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|state| state.is_usable())
             && self.are_roles_reconciled(link)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Fixture, MEMBER, OWNER};
+
+    #[test]
+    fn single_and_coalesced_datagrams_fit_the_smallest_path() {
+        /// QUIC's minimum packet size, less the counter and the tag of a datagram.
+        const PATH_PAYLOAD_BYTES: usize = 1200 - 10;
+        let mut fixture = Fixture::new(OWNER, ());
+        let link = fixture.add_link(MEMBER);
+        let context = &mut fixture.context;
+        for size_bytes in 1..1500 {
+            context.send_encoded(link, Channel::Datagram, "custody", &vec![0; size_bytes]);
+        }
+        context.flush_datagram(link);
+        let sizes = context.outputs.iter().filter_map(|output| match output {
+            Output::Send {
+                channel: Channel::Datagram,
+                payload,
+                ..
+            } => Some(payload.len()),
+            _ => None,
+        });
+        assert_eq!(sizes.max(), Some(PATH_PAYLOAD_BYTES));
     }
 }

@@ -18,8 +18,7 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(8);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time that one fragment takes, and the lateness of a timer that costs no throughput.
 const FRAGMENT_DURATION: Duration = Duration::from_millis(5);
-/// Fills two packets.
-const MIN_FRAGMENT_BYTES: usize = 2300;
+const MIN_FRAGMENT_BYTES: usize = 2600;
 /// The headers of the packet that even the smallest frame takes.
 const FRAME_OVERHEAD_BYTES: usize = 60;
 

@@ -8,14 +8,14 @@ use bifrost_protocol::Instant;
 use bytes::Bytes;
 
 /// Stream bytes in one packet.
-const MAX_SEGMENT_BYTES: usize = 1170;
+const MAX_SEGMENT_BYTES: usize = 1330;
 /// The length prefix of a frame.
 const FRAME_PREFIX_BYTES: usize = 4;
 /// The congestion window at the start and its lower limit, in packets.
-const INITIAL_WINDOW: f64 = 73.0;
+const INITIAL_WINDOW: f64 = 64.0;
 const MIN_WINDOW: f64 = 2.0;
 /// The window's upper limit, in packets: the stream receive window of 4 MiB.
-const MAX_WINDOW: f64 = 3550.0;
+const MAX_WINDOW: f64 = 3100.0;
 /// The factor of the window after a loss (CUBIC).
 const WINDOW_REDUCTION: f64 = 0.7;
 /// A packet is lost once a packet with a number this much higher is acknowledged.
