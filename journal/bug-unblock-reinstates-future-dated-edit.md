@@ -15,7 +15,10 @@ The first design signed a new grant at the unblock. I dropped it before writing 
 concurrent demotion, and a rollback of the unblocking moderator would revoke the member's later edits.
 
 Cost: an edit that a key signs after the unblock, but before its peer learns of it, stays revoked and goes to review, as the future-dated
-spam does. A packed edit of a member that was once blocked names its grant in full, which takes 18 bytes more.
+spam does. A packed edit of a member that was once blocked names its grant in full, which takes 18 bytes more, and so does each endorsement
+from an allowance that was once blocked. I first left the allowance out, trusting its endorsers' clocks; a new check of the seed sweep
+showed that 20 s of skew suffice.
 
 **Test:** `unblock_reinstates_no_future_dated_edit_of_a_moderator_a_member_or_a_guest`,
-`undo_after_an_unblock_reinstates_a_future_dated_edit`, `edit_after_an_unblock_that_its_author_has_not_received_goes_to_review`.
+`undo_after_an_unblock_reinstates_a_future_dated_edit`, `unblock_of_the_allowance_reinstates_no_future_dated_endorsement`,
+`edit_after_an_unblock_that_its_author_has_not_received_goes_to_review`.

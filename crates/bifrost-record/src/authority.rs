@@ -25,11 +25,12 @@ pub enum Authority {
     Grant(IdPrefix128),
     /// A record of format 1, which may use any authority of that format that its signer has.
     Unnamed,
-    /// The three authorities of a key that was blocked, each with the highest
+    /// The authorities of a signer whose target was unblocked, each with the highest
     /// [`crate::Reinstatement::unblock_number`] that the signer knew for itself.
     UnblockedGuest(u32),
     UnblockedAppointment(IdPrefix128, u32),
     UnblockedGrant(IdPrefix128, u32),
+    UnblockedCharter(u32),
 }
 
 /// The founding record. Its id is the community id.
@@ -185,6 +186,7 @@ impl Authority {
             Self::UnblockedGuest(number) => (Self::Guest, number),
             Self::UnblockedAppointment(id, number) => (Self::Appointment(id), number),
             Self::UnblockedGrant(id, number) => (Self::Grant(id), number),
+            Self::UnblockedCharter(number) => (Self::Charter, number),
             _ => (self, 0),
         }
     }
@@ -193,6 +195,7 @@ impl Authority {
     pub(crate) fn with_unblock_number(self, number: u32) -> Self {
         match self {
             _ if number == 0 => self,
+            Self::Charter => Self::UnblockedCharter(number),
             Self::Guest => Self::UnblockedGuest(number),
             Self::Appointment(id) => Self::UnblockedAppointment(id, number),
             Self::Grant(id) => Self::UnblockedGrant(id, number),

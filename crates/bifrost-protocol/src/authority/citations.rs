@@ -4,7 +4,7 @@
 //! therefore names those that the stored edits of other authors cite. A fix gives its rank to the edits
 //! that cite it, so none is named that would bury a protected fix.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bifrost_catalog::principal_scan::{list_affected_videos, list_first_copies, read_in_parallel};
 use bifrost_catalog::remaining::is_revoked;
@@ -46,18 +46,16 @@ pub(super) fn list_citation_entries(
 
 /// `versions` are those of one video, the highest first. `roles` has the rollback.
 fn select_citations(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<IdPrefix128> {
-    let parents = BTreeMap::from_iter(
-        (versions.iter()).map(|version| (version.rank.id, version.header.payload.parent)),
-    );
-    // `protected_id` is the highest remaining version so far, if that is protected.
-    let (mut entries, mut protected_id) = (BTreeSet::new(), None);
-    // The versions that have no gap in their ancestry down to a remaining one, or to the first.
-    let mut complete_ids = BTreeSet::new();
+    // `is_protected` holds for the highest remaining version so far.
+    let (mut entries, mut is_protected, mut was_protected) = (BTreeSet::new(), false, false);
+    // The versions that build, without a gap, on the last remaining protected fix. If there is none,
+    // on any remaining version or on no version.
+    let mut successor_ids = BTreeSet::new();
     for version in versions.iter().rev() {
-        let parent = version.header.payload.parent;
-        let is_complete = parent.is_none_or(|id| complete_ids.contains(&id));
-        complete_ids.extend(is_complete.then_some(version.rank.id));
         let headers = version.get_headers();
+        let is_successor =
+            (headers.header.parent).map_or(!was_protected, |id| successor_ids.contains(&id));
+        successor_ids.extend(is_successor.then_some(version.rank.id));
         if !roles.is_valid_without_cited_fixes(headers) {
             continue;
         }
@@ -65,20 +63,18 @@ fn select_citations(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<
             .list_cited_fixes()
             .filter(|fix| is_revoked(roles, *fix));
         let parts = Vec::from_iter(revoked_fixes.map(|fix| fix.get_header_part()));
-        // A moderator that has built on the protected fix has decided to replace it.
-        let is_decision = || {
-            let mut ancestors =
-                std::iter::successors(Some(version.rank.id), |id| *parents.get(id)?);
-            headers.header.is_fix() && ancestors.any(|id| Some(id) == protected_id)
-        };
-        // Without an anchor, an edit ranks below every protected fix. With one, a gap can hide such a fix.
+        // Without an anchor, an edit ranks below every protected fix. Only a fix may end a protection.
         if parts.is_empty()
             || version.rank.anchor.is_none()
-            || is_complete && (protected_id.is_none() || is_decision())
+            || is_successor && (!is_protected || headers.header.is_fix())
         {
-            complete_ids.insert(version.rank.id);
             entries.extend(parts.iter().map(|part| part.compute_citation_entry()));
-            protected_id = headers.is_protected().then_some(version.rank.id);
+            is_protected = headers.is_protected();
+            if is_protected {
+                successor_ids.clear();
+            }
+            successor_ids.extend((is_protected || !was_protected).then_some(version.rank.id));
+            was_protected |= is_protected;
         }
     }
     entries

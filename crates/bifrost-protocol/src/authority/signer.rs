@@ -159,8 +159,8 @@ impl RecordSigner<'_> {
             return self.sign_cancellation(block);
         };
         let unblock_number = match revocation.target {
-            // Honest members sign for the allowance, so their dates suffice.
-            Target::GuestAllowance | Target::Redemption(_) => 0,
+            // No record is signed under this target.
+            Target::Redemption(_) => 0,
             _ => self.roles.find_last_unblock_number().saturating_add(1),
         };
         let until_ms = revocation.timestamp_ms.max(self.context.timestamp_ms);

@@ -227,6 +227,7 @@ impl History {
         let has_authority = match part.authority {
             Authority::Guest | Authority::Unnamed => part.kind == PartKind::Edit,
             Authority::UnblockedGuest(_)
+            | Authority::UnblockedCharter(_)
             | Authority::UnblockedAppointment(..)
             | Authority::UnblockedGrant(..) => {
                 unreachable!("a part has the base of its authority")

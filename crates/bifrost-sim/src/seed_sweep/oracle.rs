@@ -84,6 +84,7 @@ impl Part {
             Authority::UnblockedGuest(number) => (Authority::Guest, number),
             Authority::UnblockedAppointment(id, number) => (Authority::Appointment(id), number),
             Authority::UnblockedGrant(id, number) => (Authority::Grant(id), number),
+            Authority::UnblockedCharter(number) => (Authority::Charter, number),
             _ => (authority, 0),
         };
         Self {

@@ -242,3 +242,19 @@ fn peer_that_has_only_shown_an_edit_in_flight_offers_it_after_a_restart() {
     simulation.start(0);
     wait_until_queued(&mut simulation, seconds(600), &[0], &[&edit]);
 }
+
+#[test]
+fn rolled_back_fix_gives_no_rank_over_a_concurrent_fix_that_was_unprotected_since() {
+    let mut simulation = start_with_one_video(10);
+    isolate_owner(&mut simulation);
+    for (author, title) in [(0, "By the owner"), (MODERATOR, "Spam")] {
+        submit_fix(&mut simulation, author, 0, title, true);
+        submit_fix(&mut simulation, author, 0, title, false);
+        simulation.run_for(seconds(5));
+    }
+    add_tag(&mut simulation, 2, "noir");
+    simulation.heal();
+    simulation.run_for(seconds(300));
+    roll_back_key(&mut simulation, MODERATOR, false);
+    wait_until_titles(&mut simulation, &["By the owner"]);
+}

@@ -1,9 +1,9 @@
 //! An unblock accepts only the records that are signed after it.
 
-use bifrost_record::Validity;
+use bifrost_record::{Target, Validity};
 
 use super::revocations::{get_target, roll_back_key, wait_until_titles};
-use super::rollback::submit_chain;
+use super::rollback::{make_rollback, start_rollback_at, submit_chain};
 use super::*;
 
 const DAY_MS: i64 = 86_400_000;
@@ -66,4 +66,28 @@ fn edit_after_an_unblock_that_its_author_has_not_received_goes_to_review() {
     simulation.run_for(seconds(5));
     simulation.heal();
     super::review::wait_until_queued(&mut simulation, seconds(300), &[0], &[&edit]);
+}
+
+#[test]
+fn unblock_of_the_allowance_reinstates_no_future_dated_endorsement() {
+    // The endorser is the owner or a member.
+    for endorser in [0, 2] {
+        let config = SimulationConfig::with_roles(4, 2, 1, 1).with_catalog(2);
+        let mut simulation = start_community(config);
+        simulation.set_clock_offset(endorser, DAY_MS);
+        simulation.partition(&[vec![1, 2 - endorser], vec![endorser, 3]]);
+        submit_edit(&mut simulation, 3, 0, "Spam");
+        simulation.run_for(seconds(60));
+        assert_eq!(get_title(&simulation, 3, 0), "Spam");
+        let request = make_rollback(Target::GuestAllowance, true);
+        start_rollback_at(&mut simulation, 1, &request).unwrap();
+        simulation.heal();
+        wait_until_titles(&mut simulation, &["Video 0"]);
+        (simulation.call(1, |peer| peer.unblock_target(Target::GuestAllowance, ""))).unwrap();
+        simulation.run_for(seconds(30));
+        assert_eq!(get_title(&simulation, 3, 0), "Video 0");
+        simulation.stop(1);
+        simulation.stop(2 - endorser);
+        submit_chain(&mut simulation, 1, &[(3, "Honest")]);
+    }
 }
