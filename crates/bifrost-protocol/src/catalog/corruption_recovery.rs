@@ -19,6 +19,8 @@ use crate::{Acceptance, Context};
 /// How often the store is asked for corruption that any reader found, a user's included.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The same after a repair, because searches fail until the last one.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// Limit on the retained edits that are requested in one such interval.
 const MAX_REFETCHED_EDIT_COUNT: usize = 8;
 
@@ -130,6 +132,7 @@ impl Context {
                     || generation > previous.generation =>
             {
                 self.metrics.add("winners", "repaired", 1);
+                self.advance_timer(Timer::CorruptionRecovery, PROGRESS_INTERVAL);
                 self.replace_winner(previous, Replacement::Edit(edit.clone()), generation);
                 Acceptance::Won
             }
