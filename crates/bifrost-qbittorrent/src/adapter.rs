@@ -188,17 +188,25 @@ impl Adapter {
         let unconfirmed_bytes: Vec<_> = (ids.iter())
             .map(|id| self.attribution.get_unconfirmed_bytes(id))
             .collect();
-        let (identities, confirmed_uploads) = block_on(self.node.call(move |peer| {
+        let (identities, receipt_results) = block_on(self.node.call(move |peer| {
             let identities = peer.identify_partners(&connections, &probe_ports);
-            let confirmed_uploads: Vec<_> = (connections.iter().zip(unconfirmed_bytes))
+            let receipt_results: Vec<_> = (connections.iter().zip(unconfirmed_bytes))
                 .map(|(connection, bytes)| {
-                    peer.exchange_receipts(connection, bytes.downloaded_bytes, bytes.uploaded_bytes)
+                    (
+                        peer.exchange_receipts(
+                            connection,
+                            bytes.downloaded_bytes,
+                            bytes.uploaded_bytes,
+                        ),
+                        peer.count_withheld_downloads(connection),
+                    )
                 })
                 .collect();
-            (identities, confirmed_uploads)
+            (identities, receipt_results)
         }))?;
-        for (id, uploaded_bytes) in ids.iter().zip(confirmed_uploads) {
+        for (id, (uploaded_bytes, withheld_bytes)) in ids.iter().zip(receipt_results) {
             self.attribution.confirm_bytes(id, uploaded_bytes);
+            self.attribution.withhold_downloads(id, withheld_bytes);
         }
         let identities: Vec<_> = ids.into_iter().zip(identities).collect();
         let mut transfers = self.attribution.build_transfers(&identities);

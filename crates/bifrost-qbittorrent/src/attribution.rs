@@ -39,6 +39,8 @@ pub(crate) struct Attribution {
     unconfirmed: BTreeMap<ConnectionId, Bytes>,
     /// The part of `pending` that counts as [`Totals::unconfirmed`] instead.
     awaiting_receipt: BTreeMap<ConnectionId, Bytes>,
+    /// The downloads that wait although their partner is known.
+    withheld_downloads: BTreeMap<ConnectionId, u64>,
     /// The time of the last call of [`Self::list_pending_bytes`].
     listed_at: Option<Instant>,
     totals: Totals,
@@ -70,6 +72,7 @@ impl Attribution {
         self.pending
             .retain(|_, (_, read_at)| now - *read_at < PENDING_LIFETIME);
         self.listed_at = Some(now);
+        self.withheld_downloads.clear();
         (self.awaiting_receipt).retain(|connection, _| self.pending.contains_key(connection));
         self.unconfirmed
             .retain(|connection, _| self.pending.contains_key(connection));
@@ -93,6 +96,12 @@ impl Attribution {
                 ..*bytes
             });
         }
+    }
+
+    /// Keeps `byte_count` downloaded bytes of `connection` pending until the next listing.
+    pub fn withhold_downloads(&mut self, connection: &ConnectionId, byte_count: u64) {
+        self.withheld_downloads
+            .insert(connection.clone(), byte_count);
     }
 
     /// Returns the transfers that [`Self::resolve_connections`] will count as attributed.
@@ -162,7 +171,11 @@ impl Attribution {
             },
             (HostIdentity::Shared, Some(&(bytes, _))) => bytes,
             (HostIdentity::Partner(_), Some(&(bytes, _))) => bytes.saturating_sub(Bytes {
-                downloaded_bytes: 0,
+                downloaded_bytes: self
+                    .withheld_downloads
+                    .get(connection)
+                    .copied()
+                    .unwrap_or(0),
                 ..self.get_unconfirmed_bytes(connection)
             }),
         }
@@ -230,5 +243,23 @@ mod tests {
             unconfirmed: make_bytes(3, 0),
         };
         assert_eq!(attribution.get_totals(), expected_totals);
+    }
+
+    #[test]
+    fn withheld_downloads_wait_for_the_partners_claim() {
+        let (connection, now): (ConnectionId, _) =
+            ((String::new(), [127, 0, 0, 1].into()), Instant::now());
+        let identities = [(connection.clone(), HostIdentity::Partner(PARTNER))];
+        let mut attribution = Attribution::default();
+        attribution.add_increment(connection.clone(), make_bytes(0, 100), now);
+        for (withheld_bytes, expected_bytes) in [(96, 4), (90, 6)] {
+            assert_eq!(attribution.list_pending_bytes(now).count(), 1);
+            attribution.withhold_downloads(&connection, withheld_bytes);
+            assert_eq!(
+                attribution.build_transfers(&identities)[0].downloaded_bytes,
+                expected_bytes
+            );
+            attribution.resolve_connections(&identities);
+        }
     }
 }

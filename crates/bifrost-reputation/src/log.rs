@@ -59,6 +59,8 @@ pub struct TransferLog {
     sequence: u32,
     /// Whether this run has signed a report.
     pub(crate) is_run_published: bool,
+    /// Whether no earlier run on this disk has signed one.
+    is_disk_unpublished: bool,
     entries: BTreeMap<PeerId, Counters>,
     /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
     totals: Counters,
@@ -93,6 +95,7 @@ impl TransferLog {
             run_id,
             sequence: 1,
             is_run_published: false,
+            is_disk_unpublished: false,
             entries: BTreeMap::new(),
             totals: Counters::default(),
             client_totals: Counters::default(),
@@ -183,6 +186,11 @@ impl TransferLog {
             }
         }
         self.raise_counters(sums, Counters::default())
+    }
+
+    /// Records that no earlier run on this disk has signed a report.
+    pub fn set_disk_unpublished(&mut self) {
+        self.is_disk_unpublished = true;
     }
 
     /// Returns the runs to store for [`Self::load_runs`].
@@ -311,6 +319,26 @@ impl TransferLog {
             // This run is later than those of the report, even if the clock says otherwise.
             self.sequence = self.sequence.max(reported_runs.get_next_sequence());
             self.count_run_bytes(0);
+            let local_ids = Vec::from_iter(
+                (self.earlier_runs.iter())
+                    .filter_map(|(run_id, pairs)| (!pairs.is_empty()).then_some(*run_id)),
+            );
+            if self.is_disk_unpublished
+                && local_ids
+                    .iter()
+                    .all(|run_id| reported_runs.get_run(*run_id).is_none())
+            {
+                // So are the earlier runs of this disk.
+                for run_id in local_ids {
+                    self.runs.merge_run(
+                        run_id,
+                        Run {
+                            sequence: reported_runs.get_next_sequence(),
+                            byte_count: 0,
+                        },
+                    );
+                }
+            }
         }
         let mut sums: BTreeMap<_, _> = (report.pairs.iter())
             .filter(|pair| !is_log_id(&pair.partner))

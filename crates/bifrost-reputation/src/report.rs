@@ -131,12 +131,24 @@ impl TransferReport {
                 .fold(0, |sum, (_, run)| run.byte_count.saturating_add(sum));
             return self.get_version().0.saturating_sub(later_bytes) >= earlier.get_version().0;
         }
-        earlier_runs
-            .iter_runs()
-            .all(|(run_id, earlier_run)| match runs.get_run(run_id) {
-                Some(run) => run.byte_count >= earlier_run.byte_count,
-                None => runs.may_omit_run(earlier_run.sequence),
-            })
+        let mut omitted_bytes = earlier.count_unlisted_bytes();
+        for (run_id, earlier_run) in earlier_runs.iter_runs() {
+            match runs.get_run(run_id) {
+                Some(run) if run.byte_count >= earlier_run.byte_count => {}
+                None if runs.may_omit_run(earlier_run.sequence) => {
+                    omitted_bytes = omitted_bytes.saturating_add(earlier_run.byte_count);
+                }
+                _ => return false,
+            }
+        }
+        self.count_unlisted_bytes() >= omitted_bytes
+    }
+
+    /// Returns the part of the version that belongs to no listed run.
+    fn count_unlisted_bytes(&self) -> u64 {
+        (self.list_runs().iter_runs()).fold(self.get_version().0, |rest, (_, run)| {
+            rest.saturating_sub(run.byte_count)
+        })
     }
 
     fn count_log_ids(&self) -> usize {

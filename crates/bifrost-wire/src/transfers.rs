@@ -147,6 +147,8 @@ pub enum ConnectionProbe {
         nonce: [u8; 16],
         /// If false, the receiver also challenges the sender, whose NAT is now open.
         is_reply: bool,
+        /// The challenger's [`DownloadReceipt::counter_id`].
+        counter_id: u32,
     },
     Proof {
         peer: PeerId,
@@ -155,12 +157,14 @@ pub enum ConnectionProbe {
     },
 }
 
-/// What the signer's client has kept from one torrent connection.
+/// What the signer's client has kept from one torrent connection, and sent on it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DownloadReceipt {
-    /// Random. It changes when `downloaded_bytes` restarts at zero.
+    /// Random. It changes when the signer has forgotten the connection.
     pub counter_id: u32,
+    /// Both counts restart at zero when the `counter_id` of either end changes.
     pub downloaded_bytes: u64,
+    pub uploaded_bytes: u64,
 }
 
 /// Tells the other end of a connection where the sender's peer listens, within the sender's network.

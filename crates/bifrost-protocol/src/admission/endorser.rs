@@ -1,6 +1,6 @@
 //! A member's decision on a guest's edit. It needs no timer and no human.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -31,6 +31,8 @@ use crate::{Acceptance, Channel, Context, Instant, LinkId};
 /// The price of each edit that was paid at this member, under [`make_payment_key`].
 const PAYMENTS: MetadataTable<u64> = MetadataTable::new(Table::Admission);
 
+/// How long a payment may wait for the disk before this member takes no more.
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// What an endorsement adds to a packed edit: a signature, a key prefix and tags.
 const ENDORSEMENT_BYTES: usize = 70;
 /// The time in which an endorsement reaches nearly all members.
@@ -62,8 +64,8 @@ pub(super) struct EndorserState {
     recent_authors: VecDeque<PeerId>,
     /// The source addresses of the latest unpaid endorsements by this member.
     recent_addresses: VecDeque<IpAddr>,
-    /// The paid edits whose publication waits for the disk.
-    unpublished_ids: BTreeSet<EditId>,
+    /// The paid edits whose publication waits for the disk, each with the time of its payment.
+    unpublished_ids: BTreeMap<EditId, Instant>,
 }
 
 fn make_payment_key(id: &EditId) -> Vec<u8> {
@@ -345,7 +347,12 @@ impl Admission {
         {
             return Answer::Declined;
         }
-        if self.endorser.unpublished_ids.contains(&edit.id()) {
+        let is_disk_stalled = (self.endorser.unpublished_ids.values())
+            .any(|time| context.now - *time >= PAYMENT_TIMEOUT);
+        if is_disk_stalled {
+            // The guest then turns to another member.
+            return Answer::Unpaid;
+        } else if self.endorser.unpublished_ids.contains_key(&edit.id()) {
             return Answer::Paid;
         }
         let (kind, label) = match refusal {
@@ -369,7 +376,7 @@ impl Admission {
             return Answer::Declined;
         };
         if kind == EndorsementKind::Paid {
-            self.endorser.unpublished_ids.insert(edit.id());
+            self.endorser.unpublished_ids.insert(edit.id(), context.now);
             // A crash must not forget the payment for an endorsement that has left this peer.
             context.defer_until_durable(move |this: &mut Self, context| {
                 this.endorser.unpublished_ids.remove(&edit.id());

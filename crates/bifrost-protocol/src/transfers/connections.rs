@@ -269,10 +269,9 @@ impl Transfers {
             return 0;
         };
         connection.receipts.add_download(downloaded_bytes, now);
-        let HostIdentity::Partner(peer) =
-            connection.binding.get_identity(now, HostIdentity::Partner)
-        else {
-            return 0;
+        let peer = match connection.binding.get_identity(now, HostIdentity::Partner) {
+            HostIdentity::Partner(peer) => Some(peer),
+            _ => None,
         };
         let confirmed_bytes = connection
             .receipts
@@ -280,12 +279,27 @@ impl Transfers {
         // A proof that arrives after the binding has expired would renew it at this end only.
         let later_identity =
             (connection.binding).get_identity(now + PROOF_TIMEOUT, HostIdentity::Partner);
-        if later_identity != HostIdentity::Unknown
+        if peer.is_some()
+            && later_identity != HostIdentity::Unknown
             && let Some(address) = connection.receipts.get_challenge_address(now)
         {
             self.send_connection_challenge(context, key, address, true);
         }
         confirmed_bytes
+    }
+
+    pub(crate) fn count_withheld_downloads(
+        &self,
+        context: &Context,
+        listed: &TorrentConnection,
+    ) -> u64 {
+        if !self.hosts.was_address_shared(listed.remote_ip, context.now) {
+            return 0;
+        }
+        let endpoints = self.make_endpoints(context, listed, self.estimate_public_address(context));
+        (self.connections.connections.get(&endpoints.get_key())).map_or(0, |connection| {
+            connection.receipts.count_unclaimed_downloads()
+        })
     }
 
     fn make_endpoints(
@@ -389,7 +403,12 @@ impl Transfers {
         };
         let endpoints = connection.endpoints;
         match probe {
-            ConnectionProbe::Challenge { nonce, is_reply } => {
+            ConnectionProbe::Challenge {
+                nonce,
+                is_reply,
+                counter_id,
+            } => {
+                connection.receipts.handle_challenge(counter_id);
                 let receipt = connection.receipts.own_receipt;
                 let payload = ConnectionProof {
                     peer: own_id,
@@ -459,12 +478,18 @@ impl Transfers {
         address: SocketAddr,
         is_reply: bool,
     ) {
-        if let Some(&mut Connection { nonce, .. }) = self.connections.charge_operation(key) {
+        if let Some(connection) = self.connections.charge_operation(key) {
+            let (nonce, counter_id) =
+                (connection.nonce, connection.receipts.own_receipt.counter_id);
             context.push_event(PeerEvent::AddressContacted(address));
             context.push_event(PeerEvent::ConnectionProbeNeeded(
                 address,
                 key,
-                ConnectionProbe::Challenge { nonce, is_reply },
+                ConnectionProbe::Challenge {
+                    nonce,
+                    is_reply,
+                    counter_id,
+                },
             ));
         }
     }

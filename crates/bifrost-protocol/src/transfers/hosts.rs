@@ -90,6 +90,13 @@ pub(super) struct HostTable {
     is_watching_client: bool,
 }
 
+impl HostTable {
+    pub(super) fn was_address_shared(&self, ip: IpAddr, now: Instant) -> bool {
+        (self.hosts.get(&ip).and_then(|host| host.shared_at))
+            .is_some_and(|time| now - time < BINDING_LIFETIME)
+    }
+}
+
 impl Transfers {
     pub(crate) fn identify_partners(
         &mut self,
@@ -173,6 +180,7 @@ impl Transfers {
 
     fn track_hosts(&mut self, context: &mut Context, connections: &[TorrentConnection]) {
         self.hosts.is_watching_client = true;
+        self.link_history.save_recent_peers(context);
         let (hosts, now) = (&mut self.hosts.hosts, context.now);
         hosts.retain(|_, host| now - host.requested_at < BINDING_LIFETIME);
         for connection in connections {
@@ -194,9 +202,7 @@ impl Transfers {
 
     /// Several peers at `ip` give `Unknown`, since one of them may still prove the connection.
     fn identify_host(&self, context: &Context, ip: IpAddr) -> HostIdentity {
-        let is_unshared = |host: &&Host| {
-            (host.shared_at).is_none_or(|time| context.now - time >= BINDING_LIFETIME)
-        };
+        let is_unshared = |_: &&Host| !self.hosts.was_address_shared(ip, context.now);
         let identity = self
             .hosts
             .hosts

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use bifrost_record::PeerId;
+use bifrost_record::{PeerId, decode, encode};
 
 use super::hosts::{BINDING_LIFETIME, Binding, HostIdentity};
 use crate::runtime::MetadataTable;
@@ -12,6 +12,10 @@ use crate::{Context, Instant, LinkId};
 
 const SHARED_ADDRESSES: MetadataTable<BTreeSet<IpAddr>> = MetadataTable::new(Table::Transfers);
 const SHARED_ADDRESSES_KEY: &[u8] = b"shared_addresses";
+
+/// The last peer of each address that has or recently had a link, while a client is watched.
+const RECENT_PEERS: MetadataTable<(IpAddr, PeerId)> = MetadataTable::new(Table::Transfers);
+const RECENT_PEER_PREFIX: &[u8] = b"recent_peer:";
 
 /// Limit on the addresses of closed links. Past it, every address counts as shared.
 const MAX_ADDRESS_COUNT: usize = 16_384;
@@ -28,6 +32,11 @@ pub(super) struct LinkHistory {
     /// The addresses that were shared when the previous run ended.
     inherited_addresses: BTreeSet<IpAddr>,
     stored_addresses: BTreeSet<IpAddr>,
+    stored_peers: BTreeMap<IpAddr, PeerId>,
+}
+
+fn make_recent_peer_key(ip: &IpAddr) -> Vec<u8> {
+    [RECENT_PEER_PREFIX, &encode(ip)].concat()
 }
 
 impl LinkHistory {
@@ -35,6 +44,31 @@ impl LinkHistory {
         let value = SHARED_ADDRESSES.read_value(&*context.reader, SHARED_ADDRESSES_KEY);
         self.stored_addresses = value.ok().flatten().unwrap_or_default();
         self.inherited_addresses = self.stored_addresses.clone();
+        let entries =
+            (context.reader).list_metadata(Table::Transfers, RECENT_PEER_PREFIX, MAX_ADDRESS_COUNT);
+        self.stored_peers = (entries.unwrap_or_default().iter())
+            .filter(|(key, _)| key.starts_with(RECENT_PEER_PREFIX))
+            .filter_map(|(_, value)| decode(value).ok())
+            .collect();
+        for (&ip, &peer) in &self.stored_peers {
+            (self.closed_links.entry(ip).or_default()).add_peer(peer, context.now);
+        }
+    }
+
+    pub fn save_recent_peers(&mut self, context: &mut Context) {
+        let open_peers = BTreeMap::from_iter(self.open_links.values().copied());
+        for (&ip, &peer) in &open_peers {
+            if self.stored_peers.insert(ip, peer) != Some(peer) {
+                RECENT_PEERS.write_value(context, &make_recent_peer_key(&ip), &(ip, peer));
+            }
+        }
+        self.stored_peers.retain(|ip, _| {
+            let is_recent = open_peers.contains_key(ip) || self.closed_links.contains_key(ip);
+            if !is_recent {
+                RECENT_PEERS.remove_value(context, &make_recent_peer_key(ip));
+            }
+            is_recent
+        });
     }
 
     pub fn add_link(&mut self, context: &mut Context, link: LinkId) {

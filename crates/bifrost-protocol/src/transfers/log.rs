@@ -169,6 +169,13 @@ impl Transfers {
             pairs,
             totals.unwrap_or_default(),
         );
+        if context
+            .reader
+            .get_metadata(Table::TransferReports, &owner.0)
+            == Ok(None)
+        {
+            log.set_disk_unpublished();
+        }
         let unix_seconds = (context.unix_ms / 1000).try_into().unwrap_or(0);
         for log_id in log.load_runs(&runs, &increments, unix_seconds) {
             for pair in &increments[&log_id] {

@@ -1,7 +1,8 @@
 //! The bytes that the two ends of a torrent connection confirm to each other.
 //!
 //! Another client can use the address of a proven partner. So an upload is logged only as far as
-//! the partner has signed that its own client received it.
+//! the partner has signed that its own client received it, and a download from a shared address only
+//! as far as the partner has signed that it sent it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -20,6 +21,10 @@ pub(super) struct Receipts {
     /// The uploads that the last call of [`Self::confirm_uploads`] left unconfirmed.
     unconfirmed_bytes: u64,
     active_at: Instant,
+    /// The counter id in the last challenge.
+    challenger_counter_id: Option<u32>,
+    /// The downloads that no receipt of the partner covered when the counts restarted.
+    earlier_unclaimed_bytes: u64,
 }
 
 struct Partner {
@@ -36,10 +41,13 @@ impl Receipts {
             own_receipt: DownloadReceipt {
                 counter_id,
                 downloaded_bytes: 0,
+                uploaded_bytes: 0,
             },
             partner: None,
             unconfirmed_bytes: 0,
             active_at: Instant(0),
+            challenger_counter_id: None,
+            earlier_unclaimed_bytes: 0,
         }
     }
 
@@ -59,6 +67,7 @@ impl Receipts {
             && (known.peer, known.receipt.counter_id) == (peer, receipt.counter_id)
         {
             receipt.downloaded_bytes = receipt.downloaded_bytes.max(known.receipt.downloaded_bytes);
+            receipt.uploaded_bytes = receipt.uploaded_bytes.max(known.receipt.uploaded_bytes);
             used_bytes = known.used_bytes;
         }
         self.partner = Some(Partner {
@@ -70,6 +79,32 @@ impl Receipts {
         is_restart
     }
 
+    /// Restarts the own counts if the challenger has restarted, because it would use them again.
+    pub fn handle_challenge(&mut self, counter_id: u32) {
+        if (self.challenger_counter_id.replace(counter_id))
+            .is_some_and(|known_id| known_id != counter_id)
+        {
+            self.earlier_unclaimed_bytes = self.count_unclaimed_downloads();
+            (
+                self.own_receipt.downloaded_bytes,
+                self.own_receipt.uploaded_bytes,
+            ) = (0, 0);
+            self.partner
+                .take_if(|partner| partner.receipt.counter_id != counter_id);
+        }
+    }
+
+    /// Returns the downloads beyond those that the partner says it has sent.
+    pub fn count_unclaimed_downloads(&self) -> u64 {
+        let claimed_bytes =
+            (self.partner.as_ref()).map_or(0, |partner| partner.receipt.uploaded_bytes);
+        (self
+            .own_receipt
+            .downloaded_bytes
+            .saturating_sub(claimed_bytes))
+        .saturating_add(self.earlier_unclaimed_bytes)
+    }
+
     pub fn add_download(&mut self, downloaded_bytes: u64, now: Instant) {
         if downloaded_bytes > 0 {
             let total_bytes = &mut self.own_receipt.downloaded_bytes;
@@ -79,14 +114,25 @@ impl Receipts {
     }
 
     /// Returns the part of `uploaded_bytes` that the unused receipt of `peer` covers, and uses it.
-    pub fn confirm_uploads(&mut self, peer: PeerId, uploaded_bytes: u64, now: Instant) -> u64 {
+    pub fn confirm_uploads(
+        &mut self,
+        peer: Option<PeerId>,
+        uploaded_bytes: u64,
+        now: Instant,
+    ) -> u64 {
         let mut confirmed_bytes = 0;
-        if let Some(partner) = self.partner.as_mut().filter(|partner| partner.peer == peer) {
+        if let Some(partner) = self
+            .partner
+            .as_mut()
+            .filter(|partner| Some(partner.peer) == peer)
+        {
             confirmed_bytes =
                 uploaded_bytes.min(partner.receipt.downloaded_bytes - partner.used_bytes);
             partner.used_bytes += confirmed_bytes;
         }
         if uploaded_bytes > self.unconfirmed_bytes {
+            let total_bytes = &mut self.own_receipt.uploaded_bytes;
+            *total_bytes = total_bytes.saturating_add(uploaded_bytes - self.unconfirmed_bytes);
             self.active_at = now;
         }
         self.unconfirmed_bytes = uploaded_bytes - confirmed_bytes;

@@ -213,3 +213,46 @@ fn entries_that_were_unreadable_at_the_start_are_added_when_they_are_readable() 
         8000
     );
 }
+
+fn restart_component(fixture: &mut Fixture<Transfers>) {
+    fixture.component = Transfers::default();
+    fixture.component.start(&mut fixture.context).unwrap();
+}
+
+#[test]
+fn address_is_shared_with_the_peer_that_had_it_before_a_restart() {
+    let (mut fixture, _) = start_with_download(1);
+    let link = open_link(&mut fixture, GUEST);
+    (fixture.component).identify_partners(&mut fixture.context, &[], &[]);
+    fixture.context.links.remove(&link);
+    restart_component(&mut fixture);
+    open_link(&mut fixture, GUEST + 1);
+    assert_eq!(identify_loopback_host(&mut fixture), HostIdentity::Unknown);
+}
+
+#[test]
+fn unpublished_run_is_added_to_a_report_whose_runs_have_later_dates() {
+    let (mut old_disk, partner) = start_with_download(100);
+    old_disk.context.unix_ms += 86_400_000;
+    let transfer = Transfer {
+        partner,
+        uploaded_bytes: 0,
+        downloaded_bytes: 100,
+    };
+    for _ in 0..19 {
+        restart_component(&mut old_disk);
+        (old_disk.component)
+            .record_transfers(&mut old_disk.context, &[transfer])
+            .unwrap();
+    }
+    let report = old_disk.context.reputation.get_log().build_report();
+    let (mut new_disk, _) = start_with_download(7);
+    for (fixture, expected_bytes) in [(&mut new_disk, 2007), (&mut old_disk, 2000)] {
+        for _ in 0..2 {
+            restart_component(fixture);
+            (fixture.component).recover_transfer_log(&mut fixture.context, &report);
+            let totals = fixture.context.reputation.get_log().get_totals();
+            assert_eq!(totals.downloaded_bytes, expected_bytes);
+        }
+    }
+}

@@ -74,3 +74,26 @@ fn reports_of_two_lost_disks_are_added() {
         "known issue: the reports of two lost disks merge by maxima"
     );
 }
+
+#[test]
+fn report_whose_runs_explain_all_its_bytes_includes_no_other_report() {
+    let mut report = extend_report(None, 2, 100);
+    for run_id in 3..=20 {
+        report = extend_report(Some(&report), run_id, 100);
+    }
+    assert!(!report.is_successor_of(&extend_report(None, 1, 1000)));
+    assert!(report.is_successor_of(&extend_report(None, 2, 100)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: many larger runs hide a missed report")]
+fn missed_report_outlives_many_larger_runs() {
+    let mut report = extend_report(None, 2, 100);
+    for run_id in 3..=20 {
+        report = extend_report(Some(&report), run_id, 100);
+    }
+    assert!(
+        !report.is_successor_of(&extend_report(None, 1, 50)),
+        "known issue: many larger runs hide a missed report"
+    );
+}

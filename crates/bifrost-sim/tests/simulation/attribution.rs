@@ -154,4 +154,23 @@ fn uploads_are_confirmed_only_as_far_as_the_partners_client_received_them() {
             expected_bytes
         );
     }
+    simulation.stop(VIEWER);
+    simulation.start(VIEWER);
+    simulation.wait_until_ready();
+    for (downloaded_bytes, expected_bytes) in [(0, 0), (5, 5)] {
+        let confirm_bytes = |index| {
+            exchange_receipts(
+                &mut simulation,
+                download,
+                if index == 0 { downloaded_bytes } else { 0 },
+                0,
+            );
+            exchange_receipts(&mut simulation, upload, 0, 566)
+        };
+        assert_eq!(
+            (0..6).map(confirm_bytes).sum::<u64>(),
+            expected_bytes,
+            "after a restart"
+        );
+    }
 }

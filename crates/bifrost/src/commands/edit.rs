@@ -160,7 +160,7 @@ impl EditTarget {
             let message = format!("video {} has no description; pass --title", self.video);
             return Err(Failure::NotFound.with_message(message));
         }
-        let tags = fields.compute_tags(current.as_ref());
+        let tags = fields.compute_tags(current.as_ref())?;
         // Tags that derive from the current list must not undo a change made meanwhile.
         if let Some(current) = current
             .as_ref()
@@ -245,15 +245,22 @@ impl TextFields {
 
 impl Fields {
     /// Returns the new tag list, or `None` if no option changes it.
-    fn compute_tags(&self, current: Option<&Value>) -> Option<Vec<String>> {
+    fn compute_tags(&self, current: Option<&Value>) -> anyhow::Result<Option<Vec<String>>> {
         let mut tags: Vec<&str> = match self.text.list_tags() {
             Some(tags) => tags,
-            None if self.added_tags.is_empty() && self.removed_tags.is_empty() => return None,
+            None if self.added_tags.is_empty() && self.removed_tags.is_empty() => return Ok(None),
             None => (current.into_iter())
                 .flat_map(|version| list_items(&version["tags"]))
                 .filter_map(Value::as_str)
                 .collect(),
         };
+        let is_absent =
+            |removed: &&String| tags.iter().all(|tag| fold_tag(tag) != fold_tag(removed));
+        if let Some(tag) = self.removed_tags.iter().find(is_absent) {
+            return Err(Failure::NotFound.with_message(format!(
+                "the shown description has no tag {tag:?}; a pending edit's tag can be removed once it is shown"
+            )));
+        }
         tags.retain(|tag| {
             !self
                 .removed_tags
@@ -265,7 +272,7 @@ impl Fields {
                 tags.push(tag);
             }
         }
-        Some(tags.into_iter().map(str::to_owned).collect())
+        Ok(Some(tags.into_iter().map(str::to_owned).collect()))
     }
 }
 

@@ -36,6 +36,12 @@ impl Peer {
         )
     }
 
+    /// Returns how many downloaded bytes of `connection` must not be logged yet, because several peers
+    /// use its address and the partner has not signed that it sent them.
+    pub fn count_withheld_downloads(&self, connection: &TorrentConnection) -> u64 {
+        (self.transfers).count_withheld_downloads(&self.context, connection)
+    }
+
     /// Stages all of `transfers`, or none. Confirm them to the caller with
     /// [`Self::run_when_durable`].
     pub fn record_transfers(&mut self, transfers: &[Transfer]) -> Result<(), RecordTransfersError> {

@@ -165,3 +165,14 @@ fn time_of_day_is_no_duration() {
     let arguments = ["rollback", "allowance", "--since", "08:30:00"];
     TestPeer::start_founder().assert_command_fails(&arguments, 2, "expected a duration");
 }
+
+#[test]
+fn removing_an_absent_tag_is_refused() {
+    let peer = TestPeer::start_founder();
+    peer.run_edit(&["edit", VIDEO_ID, "--title", "Tide"]);
+    peer.assert_command_fails(
+        &["edit", VIDEO_ID, "--remove-tag", "sea", "--timeout", "0"],
+        4,
+        "no tag",
+    );
+}

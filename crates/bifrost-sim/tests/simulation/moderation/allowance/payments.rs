@@ -159,3 +159,19 @@ fn edit_is_paid_once_if_the_guest_turns_to_a_second_member() {
         "known issue: an edit is paid at each member whose answer is lost"
     );
 }
+
+#[test]
+fn guest_turns_from_a_member_with_a_full_disk_to_a_healthy_one() {
+    for full_member in [1, 2] {
+        let mut simulation = start_without_allowance(1);
+        for member in [1, 2] {
+            record_upload(&mut simulation, GUEST, member, 20 * PRICE_BYTES);
+        }
+        simulation.run_for(seconds(2));
+        simulation.set_disk_full(full_member, true);
+        let edit = submit_edit(&mut simulation, GUEST, 0, "Paid");
+        simulation.wait_until(seconds(30), "the owner shows the edit", |simulation| {
+            simulation.is_showing(0, &edit)
+        });
+    }
+}

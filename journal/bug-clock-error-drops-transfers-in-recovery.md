@@ -1,0 +1,12 @@
+# After a wrong clock, a recovery dropped confirmed transfers
+
+**Found by.** A model that tried to break the fixes of the transfer log.
+
+**Symptom.** Transfers that were logged on a new disk before a restart were lost, if the old report listed 16 runs with later dates. The
+merge by runs had introduced this.
+
+**Cause.** A run that is dated before all listed runs counted as included.
+
+**Fix.** The runs of a disk that has never stored an own report are placed after the report's.
+
+**Test.** `unpublished_run_is_added_to_a_report_whose_runs_have_later_dates`.
