@@ -6,30 +6,24 @@ use super::*;
 const AUTHOR: usize = 2;
 
 #[test]
-#[should_panic(expected = "known issue: neighbors return only 64 edits")]
-fn author_that_lost_its_disk_lists_all_its_losing_edits() {
-    const VIDEO_COUNT: u64 = 70;
+#[should_panic(expected = "known issue: a disk loss undoes a dismissal")]
+fn dismissal_outlasts_a_disk_loss() {
     let mut config = SimulationConfig::with_roles(1, 2, 8, 0).with_catalog(1);
     config.peer_config.sync.disk_marker = Some(1);
     let mut simulation = start_community(config);
     simulation.partition(&[LEFT.to_vec(), RIGHT.to_vec()]);
-    for (index, title) in [(AUTHOR, "Left"), (6, "Right")] {
-        for number in 0..VIDEO_COUNT {
-            submit_edit(&mut simulation, index, number, title);
-            simulation.run_for(seconds(1));
-        }
-    }
+    let edit = set_title(&mut simulation, AUTHOR, "Left");
+    set_title(&mut simulation, 6, "Right");
     heal_partition(&mut simulation);
-    let expected_ids = list_own_ids(&simulation, AUTHOR, EditFilter::Conflict);
-    assert_eq!(expected_ids.len() as u64, VIDEO_COUNT);
+    (simulation.call(AUTHOR, |peer| peer.dismiss_conflict(&edit.id()))).unwrap();
     simulation.wipe(AUTHOR);
     simulation.start(AUTHOR);
     simulation.run_for(seconds(300));
     let ids = list_own_ids(&simulation, AUTHOR, EditFilter::Conflict);
-    assert!(ids.len() >= 64);
+
     assert!(
-        ids == expected_ids,
-        "known issue: neighbors return only 64 edits"
+        ids.is_empty(),
+        "known issue: a disk loss undoes a dismissal"
     );
 }
 
