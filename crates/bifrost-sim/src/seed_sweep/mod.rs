@@ -6,6 +6,7 @@
 
 mod checker;
 mod editing;
+mod false_reports;
 mod moderation;
 mod oracle;
 mod scenario;

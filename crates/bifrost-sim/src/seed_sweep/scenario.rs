@@ -148,6 +148,7 @@ impl Scenario {
             self.run_step()?;
         }
         self.run_quiet_phase()?;
+        self.check_false_reports()?;
         self.checker.coverage.simulated_seconds = self.simulation.get_time().as_secs();
         self.checker.coverage.packet_count = (0..self.simulation.count_peers())
             .map(|index| self.simulation.get_traffic(index).received_packet_count)
@@ -201,7 +202,23 @@ impl Scenario {
             scenario.checker.check_final_state(&scenario.simulation)
         })?;
         self.checker.coverage.max_convergence_ms = convergence_time.as_millis() as u64;
-        self.advance(COOL_DOWN_DURATION)
+        self.advance(COOL_DOWN_DURATION)?;
+        self.correct_clocks()
+    }
+
+    /// Ends the jitter and the clock errors, despite which the peers have converged. The final
+    /// checks must hold after that step of the clocks too.
+    fn correct_clocks(&mut self) -> Result<(), Violation> {
+        self.log(format_args!("all clocks are corrected"));
+        self.simulation.set_jitter(Duration::ZERO);
+        for index in 0..self.simulation.count_peers() {
+            self.simulation.set_clock_offset(index, 0);
+        }
+        self.submit_concurrent_edits();
+        self.checker.check_observations(&mut self.simulation)?;
+        self.advance(COOL_DOWN_DURATION)?;
+        self.wait_until(|scenario| scenario.checker.check_final_state(&scenario.simulation))?;
+        Ok(())
     }
 
     /// Heals the network while only the guests, or a random half of the peers, run.

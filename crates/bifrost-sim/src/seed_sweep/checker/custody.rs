@@ -87,9 +87,7 @@ impl Checker {
     ) -> CheckResult {
         let (edit, author) = (&submission.edit, simulation.get_peer(submission.author));
         let Some(holders) = &submission.holders else {
-            // A crash may have lost the author's record of the edit, which ends its retries.
-            let is_queued = author.has_queued_edits()
-                && (simulation.get_store(submission.author)).has_durable_edit(edit);
+            let is_queued = (simulation.get_store(submission.author)).has_durable_edit(edit);
             let is_unblocked = |key| author.get_roles().get_role(key) != Role::Blocked;
             let unblocked_keys = self.ledger.keys.iter().filter(|key| is_unblocked(key));
             let oracle = &self.ledger.disks[submission.author].oracle;

@@ -43,6 +43,8 @@ pub struct Version {
 pub struct Update {
     pub new_copies: Vec<Rc<EditCopy>>,
     pub new_revocations: Vec<(RecordId, Revocation)>,
+    /// Each is the issuer of an unblock, and the revocation that it ends.
+    pub new_unblocks: Vec<(usize, RecordId)>,
     /// The peers whose role records changed.
     pub role_changes: Vec<usize>,
     /// Each is a peer, and the roles that it had after one write of a role record.
@@ -172,8 +174,15 @@ impl Ledger {
         self.role_records.entry(id).or_insert_with(|| {
             let record = decode::<AuthorityRecord>(value).expect("the value is a role record");
             tracing::info!("peer {index} first stores {id:?}: {record:?}");
-            let revocation = record.as_revocation().cloned();
-            (update.new_revocations).extend(revocation.map(|revocation| (id, revocation)));
+            match &record {
+                AuthorityRecord::Revocation(signed) => {
+                    update.new_revocations.push((id, signed.payload.clone()));
+                }
+                AuthorityRecord::Reinstatement(signed) if signed.payload.until_ms.is_some() => {
+                    update.new_unblocks.push((index, signed.payload.revocation));
+                }
+                _ => {}
+            }
             record
         });
     }

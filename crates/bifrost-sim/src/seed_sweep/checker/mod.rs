@@ -31,6 +31,7 @@ use super::Coverage;
 use crate::{Observation, ObservationKind, Simulation};
 use custody::Submission;
 use ledger::Ledger;
+use revocation_scope::ScopeChecker;
 use signing::SigningChecker;
 use versions::VersionChecker;
 
@@ -99,6 +100,7 @@ pub struct Checker {
     pub(super) ledger: Ledger,
     versions: VersionChecker,
     signing: SigningChecker,
+    scopes: ScopeChecker,
     submissions: BTreeMap<EditId, Submission>,
     disk_loss_times: Vec<Option<Duration>>,
     received_transfer_bytes: Vec<u64>,
@@ -122,6 +124,7 @@ impl Checker {
             ledger: Ledger::new(simulation),
             versions: VersionChecker::new(peer_count),
             signing: SigningChecker::default(),
+            scopes: ScopeChecker::default(),
             submissions: BTreeMap::new(),
             disk_loss_times: vec![None; peer_count],
             received_transfer_bytes: vec![0; peer_count],
@@ -203,9 +206,8 @@ impl Checker {
         }
         self.signing
             .check_update(simulation, &self.ledger, &update)?;
-        for (id, revocation) in &update.new_revocations {
-            revocation_scope::check_spared_parts(simulation, &self.ledger, *id, revocation)?;
-        }
+        self.scopes
+            .check_update(simulation, &self.ledger, &update)?;
         self.versions.check_update(&self.ledger, &update)?;
         for Observation { peer, kind, time } in simulation.take_observations() {
             let _span =

@@ -1,13 +1,58 @@
-//! Which records a rollback must spare.
+//! Which records a rollback must spare, and which ones an unblock must leave revoked.
 
-use bifrost_record::{RecordId, Revocation, RevocationCommand};
+use std::collections::BTreeMap;
+
+use bifrost_record::{RecordId, Revocation, RevocationCommand, Target};
 
 use super::CheckResult;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, Update};
 use crate::Simulation;
+use crate::seed_sweep::oracle::Part;
+
+#[derive(Default)]
+pub(super) struct ScopeChecker {
+    /// For each revocation, the parts on any disk that it covered before its first unblock.
+    covered_parts: BTreeMap<RecordId, Vec<Part>>,
+}
+
+impl ScopeChecker {
+    pub fn check_update(
+        &mut self,
+        simulation: &Simulation,
+        ledger: &Ledger,
+        update: &Update,
+    ) -> CheckResult {
+        for &(issuer, id) in &update.new_unblocks {
+            let oracle = &ledger.disks[issuer].previous_oracle;
+            self.covered_parts.entry(id).or_insert_with(|| {
+                (ledger.videos.keys())
+                    .flat_map(|video| ledger.list_video_copies(*video))
+                    .flat_map(|copy| copy.list_parts().copied())
+                    // Known issue: an unblock of the allowance goes by dates alone.
+                    .filter(|part| !oracle.is_under_target(part, Target::GuestAllowance))
+                    .filter(|part| oracle.is_covered_by(part, id) == Some(true))
+                    .collect()
+            });
+        }
+        for &index in &update.role_changes {
+            for (id, parts) in &self.covered_parts {
+                for part in parts {
+                    require!(
+                        ledger.disks[index].oracle.is_covered_by(part, *id) != Some(false),
+                        RevocationMatchesCommand,
+                        "at peer {index}, the unblock of {id:?} reinstates the earlier {part:?}"
+                    );
+                }
+            }
+        }
+        (update.new_revocations.iter()).try_for_each(|(id, revocation)| {
+            check_spared_parts(simulation, ledger, *id, revocation)
+        })
+    }
+}
 
 /// Requires that a rollback covers no part whose date and arrival both precede its period.
-pub(super) fn check_spared_parts(
+fn check_spared_parts(
     simulation: &Simulation,
     ledger: &Ledger,
     id: RecordId,
