@@ -26,11 +26,11 @@ fn stop_node(node: TestNode) -> TempDir {
     node.directory
 }
 
-/// Returns the log of `node`, and the offset of the signature of `edit` in it.
+/// Returns the log of `node`, and the offset of the last signature of `edit` in it.
 fn find_signature(node: &TestNode, edit: &bifrost_record::VerifiedEdit) -> (fs::File, u64) {
     let path = node.directory.path().join("store/log-00000001");
     let offset = (fs::read(&path).unwrap().windows(32))
-        .position(|window| window == edit.header.signature.0[0]);
+        .rposition(|window| window == edit.header.signature.0[0]);
     (
         fs::File::options().write(true).open(path).unwrap(),
         offset.unwrap() as u64,
@@ -251,8 +251,18 @@ fn corrupt_winner_that_is_revoked_is_removed() {
     let owner = TestNode::create(None, LOOPBACK, |_| {});
     let guest = TestNode::create(Some(&owner.create_ticket()), LOOPBACK, |_| {});
     let edit = owner.submit_edit(1);
-    wait_until("the guest has the edit", || guest.has_edit(&edit));
+    let has_winner = || {
+        matches!(
+            guest.handle.get_reader().try_get_winner(&edit.video()),
+            Ok(Some(_))
+        )
+    };
+    wait_until("the guest shows the edit", || {
+        has_winner() && guest.call(|peer| peer.is_ready())
+    });
     let (file, offset) = find_signature(&guest, &edit);
+    let directory = stop_node(guest);
+    fs::remove_file(directory.path().join("store/wal")).unwrap();
     file.write_all_at(&[0; 32], offset).unwrap();
     let membership = bifrost_node::load(owner.directory.path()).unwrap();
     let revocation = Revocation {
@@ -274,6 +284,7 @@ fn corrupt_winner_that_is_revoked_is_removed() {
     owner
         .call(|peer| peer.submit_authority_record(record))
         .unwrap();
+    let guest = start_node(directory);
     wait_until("the video has no winner", || {
         guest.handle.get_reader().try_get_winner(&edit.video()) == Ok(None)
     });

@@ -3,7 +3,7 @@
 //! The search index and the revalidation skip such a winner, and rely on its being written again.
 //! So it stays listed even if it becomes readable, and across restarts.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -18,15 +18,16 @@ const MAX_LISTED_COUNT: usize = 1024;
 
 pub(crate) struct CorruptWinners {
     directory: PathBuf,
-    pub keys: Mutex<BTreeSet<VideoKey>>,
+    /// Each with whether the search index lacks its text.
+    pub keys: Mutex<BTreeMap<VideoKey, bool>>,
     /// The content of the file.
-    saved_keys: Mutex<BTreeSet<VideoKey>>,
+    saved_keys: Mutex<BTreeMap<VideoKey, bool>>,
 }
 
 impl CorruptWinners {
     pub fn load(directory: &Path) -> Self {
         let bytes = std::fs::read(directory.join(FILE_NAME)).unwrap_or_default();
-        let keys: BTreeSet<_> = decode_checksummed(&bytes).unwrap_or_default();
+        let keys: BTreeMap<_, _> = decode_checksummed(&bytes).unwrap_or_default();
         Self {
             directory: directory.to_owned(),
             saved_keys: keys.clone().into(),
@@ -38,7 +39,10 @@ impl CorruptWinners {
     pub fn list_keys(&self) -> Vec<VideoKey> {
         let (keys, first_key) = (self.keys.lock(), VideoKey(rand::random()));
         let rotated_keys = keys.range(first_key..).chain(keys.range(..first_key));
-        rotated_keys.take(MAX_LISTED_COUNT).copied().collect()
+        rotated_keys
+            .take(MAX_LISTED_COUNT)
+            .map(|(key, _)| *key)
+            .collect()
     }
 
     /// Makes the keys durable if they have changed.

@@ -1,5 +1,6 @@
 //! Reads of durable state: a lookup in the index, then a checksummed read from the log.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -80,8 +81,9 @@ impl Database {
             winner => Ok(winner),
         });
         if let Err(error) = &winner
-            && self.corrupt_winners.keys.lock().insert(key)
+            && let Entry::Vacant(entry) = self.corrupt_winners.keys.lock().entry(key)
         {
+            entry.insert(false);
             tracing::warn!(%error, "a stored description is unreadable; fetching it again");
         }
         winner

@@ -214,7 +214,9 @@ fn read_page(
     let served_pages = &shared.search.served_pages;
     let keys = served_pages.lock().continue_ranking(text, offset, keys);
     // A winner that was unreadable when it was indexed matches nothing.
-    let corrupt_count = shared.database.corrupt_winners.keys.lock().len();
+    let corrupt_count = (shared.database.corrupt_winners.keys.lock().values())
+        .filter(|lacks_text| **lacks_text)
+        .count();
     if progress.is_none() && corrupt_count > 0 {
         return Err(StoreError::Corrupt(format!(
             "{corrupt_count} descriptions await their repair"
@@ -407,7 +409,11 @@ fn read_intact_winner(
     key: VideoKey,
 ) -> Result<Option<StoredEdit>, StoreError> {
     match database.get_winner(key) {
-        Err(StoreError::Corrupt(_)) => database.get_winner_entry(key).map(|_| None),
+        Err(StoreError::Corrupt(_)) => {
+            database.get_winner_entry(key)?;
+            database.corrupt_winners.keys.lock().insert(key, true);
+            Ok(None)
+        }
         result => result,
     }
 }

@@ -458,6 +458,7 @@ fn corrupt_match_fails_the_search() {
     assert_eq!(search_titles(&opened, "walrus"), ["Walrus"]);
     flip_bit(&crate::list_segments(directory.path())[0], 20, 0);
     assert!(opened.reader.search("walrus", 0, 1, TIMEOUT).is_err());
+    assert!(opened.reader.search("lighthouse", 0, 1, TIMEOUT).is_ok());
 }
 
 #[test]
