@@ -6,6 +6,7 @@
 
 **Cause.** A deletion counted as a description.
 
-**Fix.** An id with a description precedes one with a deletion.
+**Fix.** For the file, an id with a description precedes one with a deletion. Redirecting the deleted id itself was
+[wrong](bug-alias-bypasses-protected-deletion.md).
 
 **Test.** `deleted_duplicate_hides_no_description_of_a_hybrid_torrent`.

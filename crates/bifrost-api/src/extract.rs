@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::parse_video_id;
 use crate::problem::Problem;
 use crate::state::ApiState;
-use crate::video_aliases::{list_aliases, select_alias};
+use crate::video_aliases::{list_aliases, resolve_alias};
 
 /// A JSON body, whatever the `Content-Type`. An empty body counts as `{}`.
 pub(crate) struct JsonBody<T>(pub T);
@@ -59,7 +59,7 @@ impl FromRequestParts<ApiState> for VideoPath {
             // An outdated store cannot tell which of them has the description.
             try_join_all(aliases.iter().map(|alias| state.wait_until_current(*alias))).await?;
         }
-        Ok(Self(select_alias(state.get_reader(), video, &aliases)))
+        Ok(Self(resolve_alias(state.get_reader(), video)?))
     }
 }
 

@@ -4,28 +4,33 @@ use axum::extract::Request;
 
 use crate::problem::{ApiResult, Problem};
 
-/// The parameters of all writes, and those of reads that a client may add to every call.
-const KNOWN_NAMES: [&str; 14] = [
+/// The parameters that a client may add to every call. None of them limits what a write does.
+const COMMON_NAMES: [&str; 7] = [
     "ask_neighbors",
     "cursor",
+    "limit",
+    "local",
+    "offset",
+    "q",
+    "timeout_ms",
+];
+const IMPORT_NAMES: [&str; 7] = [
     "dry-run",
     "dry_run",
     "dryRun",
     "dryrun",
     "format",
-    "limit",
     "literal_quotes",
-    "local",
-    "offset",
     "overwrite",
-    "q",
-    "timeout_ms",
 ];
 
 pub(crate) async fn check_query_parameters(request: Request) -> ApiResult<Request> {
     let query = (request.uri().query()).filter(|_| !request.method().is_safe());
     let mut parameters = form_urlencoded::parse(query.unwrap_or_default().as_bytes());
-    match parameters.find(|(name, _)| !KNOWN_NAMES.contains(&&**name)) {
+    let is_import = request.uri().path() == "/v1/import";
+    let is_known =
+        |name: &str| COMMON_NAMES.contains(&name) || is_import && IMPORT_NAMES.contains(&name);
+    match parameters.find(|(name, _)| !is_known(name)) {
         Some((name, _)) => Err(Problem::bad_request(format!(
             "unknown query parameter {name:?}"
         ))),

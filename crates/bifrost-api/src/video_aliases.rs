@@ -11,6 +11,8 @@ use bifrost_store::CatalogReader;
 use crate::problem::ApiResult;
 use crate::state::ApiState;
 
+const MAX_COMPARED_VERSION_COUNT: usize = 256;
+
 /// The value has all ids of the torrent in hex, separated by spaces.
 fn encode_key(video: VideoId) -> Vec<u8> {
     format!("alias/{video}").into_bytes()
@@ -46,25 +48,47 @@ pub(crate) async fn store_aliases(state: &ApiState, ids: Vec<VideoId>) -> ApiRes
     state.wait_until_durable().await
 }
 
-/// Applies [`select_alias`] to the stored aliases of `video`.
+/// Returns `video` if it has a version or no alias, and otherwise [`select_alias`].
 pub(crate) fn resolve_alias(reader: &CatalogReader, video: VideoId) -> Result<VideoId, StoreError> {
-    Ok(select_alias(reader, video, &list_aliases(reader, video)?))
+    let aliases = list_aliases(reader, video)?;
+    if aliases.is_empty() || reader.try_get_winner(&video) != Ok(None) {
+        return Ok(video);
+    }
+    select_alias(reader, &aliases)
 }
 
-/// Returns the first of `video` and `aliases` that has a description, else the first whose
-/// description is deleted, else the id under which a new one is published.
-pub(crate) fn select_alias(reader: &CatalogReader, video: VideoId, aliases: &[VideoId]) -> VideoId {
-    let Some(&first_id) = aliases.first() else {
-        return video;
-    };
-    let mut deleted_id = None;
-    for &id in [video].iter().chain(aliases) {
-        match reader.try_get_winner(&id) {
+/// Returns the first of `aliases` that has a description, else the first whose description is
+/// deleted, else the id under which a new one is published. A protected deletion precedes a
+/// description that began after it.
+pub(crate) fn select_alias(
+    reader: &CatalogReader,
+    aliases: &[VideoId],
+) -> Result<VideoId, StoreError> {
+    let (mut deletions, mut described_ids) = (Vec::new(), Vec::new());
+    for id in aliases {
+        match reader.try_get_winner(id) {
             Ok(None) => {}
-            Ok(Some(winner)) if winner.edit.body.deleted => deleted_id = deleted_id.or(Some(id)),
+            Ok(Some(winner)) if winner.edit.body.deleted => deletions.push(winner),
             // The caller reports or repairs a winner that cannot be read.
-            _ => return id,
+            _ => described_ids.push(*id),
         }
     }
-    deleted_id.unwrap_or(first_id)
+    let Some(deletion) = deletions.iter().find(|stored| stored.edit.is_protected()) else {
+        let deleted_id = deletions.first().map(|stored| stored.edit.video());
+        return Ok(described_ids
+            .first()
+            .copied()
+            .or(deleted_id)
+            .unwrap_or(aliases[0]));
+    };
+    for id in described_ids {
+        let versions = reader.list_versions(&id, MAX_COMPARED_VERSION_COUNT)?;
+        if versions
+            .iter()
+            .any(|stored| stored.position < deletion.position)
+        {
+            return Ok(id);
+        }
+    }
+    Ok(deletion.edit.video())
 }

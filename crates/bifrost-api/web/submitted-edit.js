@@ -7,19 +7,25 @@ const OWN_EDIT_COUNT = 100;
 
 /** Returns a string that the peer's normalization of `text` does not change. @param {Description} text */
 export function formatComparable({ title, tags, synopsis }) {
-  const foldedTags = new Set(tags.map((tag) => tag.trim().toLowerCase().normalize()));
-  return JSON.stringify([title.normalize(), [...foldedTags], synopsis.normalize()]);
+  const foldedTags = tags.map((tag) => tag.trim().toLowerCase().normalize());
+  const distinctTags = tags.filter((_, index) => foldedTags.indexOf(foldedTags[index]) === index);
+  return JSON.stringify([title, distinctTags, synopsis].flat().map((text) => text.normalize()));
+}
+
+/** Returns the user's edits of a video, the newest first. @param {string} videoId @returns {Promise<EditStatus[]>} */
+export async function fetchOwnEdits(videoId) {
+  return (await fetchJson("/v1/edits", { limit: OWN_EDIT_COUNT, video: videoId, local: "true" })).edits;
 }
 
 /**
- * Returns the user's newest edit of `base` that has one of `sentTexts`, and that text.
- * @param {string} videoId @param {Version | null} base @param {Description[]} sentTexts
+ * Returns the user's newest edit of `base` since `previousEditId` that has one of `sentTexts`, and that text.
+ * @template {Description} T
+ * @param {string} videoId @param {Version | null} base @param {T[]} sentTexts @param {string | undefined} previousEditId
  */
-export async function findSubmittedEdit(videoId, base, sentTexts) {
+export async function findSubmittedEdit(videoId, base, sentTexts, previousEditId) {
   if (!sentTexts.length) return null;
-  /** @type {{edits: EditStatus[]}} */
-  const { edits } = await fetchJson("/v1/edits", { limit: OWN_EDIT_COUNT, video: videoId });
-  for (const edit of edits) {
+  for (const edit of await fetchOwnEdits(videoId)) {
+    if (edit.edit_id === previousEditId) break;
     const text = sentTexts.findLast((text) => formatComparable(text) === formatComparable(edit));
     if (text && (!base || edit.parent === (base.restored_edit_id ?? base.edit_id))) return { edit, text };
   }

@@ -238,7 +238,7 @@ impl Header {
             .nth(self.indexes.video_ids[0])
             .unwrap_or_default();
         // The first condition is the cheap one, and excludes nearly every row.
-        let is_header = id_cell.len() < 32
+        let is_header = (1..32).contains(&id_cell.trim().len())
             && iter_cells().all(|cell| parse_video_id(&cell).is_err())
             && iter_cells().any(|cell| Field::parse_name(&cell) == Some(Field::VideoId))
             && (Field::parse_name(&id_cell).is_some()

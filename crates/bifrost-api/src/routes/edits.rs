@@ -11,6 +11,7 @@ use bifrost_record::{Edit, EditId, Record, VerifiedEdit};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use super::history::retry_lookup;
 use super::videos::PageQuery;
 use crate::documents::EditStatusDocument;
 use crate::extract::{CursorQuery, Readable, format_cursor};
@@ -109,10 +110,13 @@ pub(super) async fn fetch_edit(
 ) -> ApiResult<Option<VerifiedEdit>> {
     match state.get_reader().get_edit(&id) {
         Ok(None) | Err(StoreError::Corrupt(_)) if !is_local => {
-            let fetch = state.call_deferred(move |peer, reply| {
-                peer.fetch_version(id, |_, edit| reply.send(edit))
-            });
-            fetch.await
+            retry_lookup(|| {
+                state.call_deferred(move |peer, reply| match peer.has_lookup_slot() {
+                    true => peer.fetch_version(id, |_, edit| reply.send(Some(edit))),
+                    false => reply.send(None),
+                })
+            })
+            .await
         }
         result => Ok(result?),
     }

@@ -69,19 +69,30 @@ async fn fetch_page(
     query: HistoryQuery,
     scope: HistoryScope,
 ) -> ApiResult<HistoryPage> {
+    retry_lookup(|| {
+        let scope = scope.clone();
+        state.call_deferred(move |peer, reply| {
+            peer.fetch_history(query, scope, |_, page| {
+                reply.send((!page.as_ref().is_ok_and(|page| page.is_throttled)).then_some(page))
+            })
+        })
+    })
+    .await?
+    .map_err(Problem::from)
+}
+
+/// Repeats `attempt` while it gives `None`, which means that the peer has no free lookup slot.
+pub(super) async fn retry_lookup<T, F: Future<Output = ApiResult<Option<T>>>>(
+    attempt: impl Fn() -> F,
+) -> ApiResult<T> {
     let deadline = Instant::now() + LOOKUP_SLOT_TIMEOUT;
     while Instant::now() < deadline {
-        let scope = scope.clone();
-        let fetch = state.call_deferred(move |peer, reply| {
-            peer.fetch_history(query, scope, |_, page| reply.send(page))
-        });
-        let page = fetch.await??;
-        if !page.is_throttled {
-            return Ok(page);
+        if let Some(result) = attempt().await? {
+            return Ok(result);
         }
         tokio::time::sleep(LOOKUP_RETRY_DELAY).await;
     }
-    let detail = "the peer is at its limit of concurrent history lookups; retry later";
+    let detail = "the peer is at its limit of concurrent lookups; retry later";
     Err(
         Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
             .with_retry_after(Duration::from_secs(1)),
@@ -249,9 +260,7 @@ async fn revert_video(
         Some(id) => find_edit(&state, id, readable).await?,
         None => {
             let winner = winner.as_ref().ok_or(SubmitError::NotFound(video))?;
-            if winner.author() == state.get_node().peer_id()
-                && is_revert_summary(&winner.body.summary)
-            {
+            if winner.author() == state.get_node().peer_id() && is_revert(&state, winner).await? {
                 return Err(CommandError::Conflict(format!(
                     "the current version {} is this peer's own revert, which another one would undo; name the edit_id to restore",
                     winner.version_id()
@@ -278,6 +287,21 @@ async fn revert_video(
         readable,
     )
     .await
+}
+
+/// Returns whether `winner` has the summary of a revert, or returns to a stored earlier text.
+async fn is_revert(state: &ApiState, winner: &VerifiedEdit) -> ApiResult<bool> {
+    let video = winner.video();
+    let versions = (state
+        .read_blocking(move |reader| reader.list_versions(&video, REVERT_PAGE_LENGTH)))
+    .await?;
+    let has_equal_text = versions
+        .iter()
+        .map(|stored| stored.edit.body.has_equal_text(&winner.body));
+    Ok(is_revert_summary(&winner.body.summary)
+        || has_equal_text
+            .skip_while(|is_equal| *is_equal)
+            .any(|is_equal| is_equal))
 }
 
 /// Returns the latest valid ancestor of `winner` that has another author. If one author

@@ -40,7 +40,7 @@ async fn identify_torrent(State(state): State<ApiState>, body: Body) -> ApiResul
         () = wait_for_write_error => {}
         result = store_aliases(&state, ids.clone()) => result?,
     }
-    let video = select_alias(state.get_reader(), ids[0], &ids);
+    let video = select_alias(state.get_reader(), &ids)?;
     Ok(Json(json!({ "video_id": video.to_string() })))
 }
 

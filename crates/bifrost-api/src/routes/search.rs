@@ -134,6 +134,12 @@ fn search_catalog(
         true => reader.search(query, 0, result_count, timeout),
         false => Ok(SearchPage::default()),
     };
+    if named_winner.is_some()
+        && id_part == query.trim()
+        && matches!(result, Err(SearchError::DiskLimit { .. }))
+    {
+        result = Ok(SearchPage::default());
+    }
     match &mut result {
         Ok(page) => {
             // A word of 32 letters is also valid base32. An id has no similar words.

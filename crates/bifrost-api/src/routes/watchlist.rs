@@ -44,6 +44,13 @@ fn decode_value(value: &[u8]) -> Option<EditId> {
     value.try_into().ok().map(RecordId)
 }
 
+/// Lists the other ids that resolve to `video`.
+fn list_redirected_ids(state: &ApiState, video: VideoId) -> ApiResult<Vec<VideoId>> {
+    let mut ids = list_aliases(state.get_reader(), video)?;
+    ids.retain(|id| *id != video && resolve_alias(state.get_reader(), *id) == Ok(video));
+    Ok(ids)
+}
+
 async fn list_entries(State(state): State<ApiState>, _: Readable) -> ApiResult<Json<Value>> {
     state
         .read_blocking(|reader| {
@@ -72,7 +79,7 @@ async fn get_entry(
     VideoPath(video): VideoPath,
 ) -> ApiResult<Json<Value>> {
     let mut value = VIDEOS.read_value(state.get_reader(), video)?;
-    for alias in list_aliases(state.get_reader(), video)? {
+    for alias in list_redirected_ids(&state, video)? {
         value = value.or(VIDEOS.read_value(state.get_reader(), alias)?);
     }
     let seen_edit_id = value.as_deref().and_then(decode_value);
@@ -108,10 +115,8 @@ async fn write_entry(
 ) -> ApiResult<Json<Value>> {
     VIDEOS.write_value(&state, video, value).await?;
     // The entry may be from a time when another id of the torrent had the description, or none.
-    for alias in list_aliases(state.get_reader(), video)? {
-        if alias != video {
-            VIDEOS.write_value(&state, alias, None).await?;
-        }
+    for alias in list_redirected_ids(&state, video)? {
+        VIDEOS.write_value(&state, alias, None).await?;
     }
     get_entry(State(state), VideoPath(video)).await
 }

@@ -22,10 +22,11 @@ import {
 } from "../components/elements.js";
 import { createLiveRegion } from "../components/live.js";
 import { h, setChildren } from "../dom.js";
-import { findSubmittedEdit, formatComparable } from "../submitted-edit.js";
+import { fetchOwnEdits, findSubmittedEdit, formatComparable } from "../submitted-edit.js";
 import { formatTags, parseTags } from "../tags.js";
 
-/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean, sentTexts?: Description[]}} Draft */
+/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean, sentTexts?: SentText[], previousEditId?: string}} Draft */
+/** @typedef {Description & {isProtected: boolean}} SentText */
 
 // Drafts survive a reload and a visit to another page, but not the tab.
 addEventListener("beforeunload", (event) => {
@@ -106,13 +107,15 @@ async function loadDraft(draftKey, editId, winner) {
 /** @param {Page} page */
 async function loadForm(page) {
   // The form can start from an own edit in conflict, or from one that a moderator accepts.
-  const [resolvedId, acceptedId] = [page.query.get("resolve"), page.query.get("accept")];
+  let [resolvedId, acceptedId] = [page.query.get("resolve"), page.query.get("accept")];
   const draftKey = `draft/${page.id}/${resolvedId ?? acceptedId ?? ""}`;
   const winner = await fetchWinner(page.id);
   /** The version that the form's text builds on. */
   let base = winner;
-  /** The texts that this form has sent on `base`, and that the peer has not refused. @type {Description[]} */
+  /** The texts that this form has sent on `base`, and that the peer has not refused. @type {SentText[]} */
   let sentTexts = [];
+  /** The user's last edit of the video before those. @type {string | undefined} */
+  let previousEditId = (await fetchOwnEdits(page.id))[0]?.edit_id;
   const fields = new DescriptionFields();
   const summary = h("input", {
     name: "summary",
@@ -140,6 +143,7 @@ async function loadForm(page) {
       summary: summary.value,
       isProtected: protect.checked,
       sentTexts,
+      previousEditId,
     });
   /** Once the user has left the page, the draft may belong to a later form. */
   const saveDraft = () => page.signal.aborted || sessionStorage.setItem(draftKey, formatDraft());
@@ -188,11 +192,15 @@ async function loadForm(page) {
     if (!page.signal.aborted || sessionStorage.getItem(draftKey) === formatDraft()) sessionStorage.removeItem(draftKey);
   }
 
+  /** @param {SentText} sentText */
+  const hasOnlySentInput = (sentText) =>
+    isSameText(sentText, fields.getDescription()) && sentText.isProtected === protect.checked;
+
   /** Continues from an edit that this form has published already. Returns whether that has all of the form's text. */
   async function adoptSubmittedEdit() {
-    const submitted = await findSubmittedEdit(page.id, base, sentTexts);
+    const submitted = await findSubmittedEdit(page.id, base, sentTexts, previousEditId);
     if (!submitted) return false;
-    if (isSameText(submitted.text, fields.getDescription())) {
+    if (hasOnlySentInput(submitted.text)) {
       showPublishedEdit(submitted.edit.edit_id);
       return true;
     }
@@ -215,11 +223,14 @@ async function loadForm(page) {
       expect_absent: !base,
       protect: isModerator() ? isProtected : undefined,
     };
-    sentTexts.push(text);
+    const sentText = { ...text, isProtected: protect.checked };
+    sentTexts.push(sentText);
     saveDraft();
     try {
       const editId = await publish(body);
-      if (isSameText(text, fields.getDescription())) return showPublishedEdit(editId);
+      if (hasOnlySentInput(sentText)) return showPublishedEdit(editId);
+      if (acceptedId) [base, sentTexts] = [await fetchEdit(editId), []];
+      resolvedId = acceptedId = null;
       setChildren(
         conflict,
         renderNotice("accent", "Your edit is published, without what you have typed since. Publish again to add that."),
@@ -239,6 +250,7 @@ async function loadForm(page) {
   if (draft) [base, summary.value, protect.checked] = [draft.base, draft.summary, draft.isProtected];
   fields.setDescription(draft?.description ?? winner ?? EMPTY_DESCRIPTION);
   sentTexts = draft?.sentTexts ?? [];
+  if (sentTexts.length) previousEditId = draft?.previousEditId;
   const conflictId = sessionStorage.getItem(draftKey) ? null : resolvedId;
   try {
     if (!(await adoptSubmittedEdit()) && base?.edit_id !== winner?.edit_id) await rebaseForm(winner, conflictId);

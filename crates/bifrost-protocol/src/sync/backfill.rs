@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bifrost_record::EditId;
 
+use super::backfill_retries::BackfillRetries;
 use super::{SyncTimer, Synchronizer, Timer};
 use crate::runtime::MetadataTable;
 use crate::store::{StoreError, StoreReader, Table, VersionKind};
@@ -44,6 +45,7 @@ pub(super) struct Backfill {
     waiting_ids: Vec<EditId>,
     /// The store's last position and the Unix milliseconds when that page began.
     page_start: (u64, u64),
+    retries: BackfillRetries,
 }
 
 /// Returns the position of the last change of the next page, and the missing parents of its
@@ -119,6 +121,7 @@ impl Synchronizer {
         if read_backfill_start(context).is_none() || !context.is_ready() {
             return;
         }
+        self.backfill.retries.load_gaps(context);
         if self.read_backfill_cursor(context).is_none() {
             self.write_backfill_cursor(context, context.reader.get_last_position());
         }
@@ -131,7 +134,13 @@ impl Synchronizer {
         };
         context.set_timer(Timer::Sync(SyncTimer::Backfill), IDLE_INTERVAL);
         let cursor = self.read_backfill_cursor(context).unwrap_or(0);
-        if cursor >= context.reader.get_last_position()
+        let retried_ids = Vec::from_iter(
+            self.backfill
+                .retries
+                .iter_due_ids(context.now)
+                .take(PAGE_LENGTH),
+        );
+        if cursor >= context.reader.get_last_position() && retried_ids.is_empty()
             || self.backfill.page.is_some()
             || !context.is_ready()
             || context.is_flood_spreading()
@@ -150,13 +159,15 @@ impl Synchronizer {
         self.backfill.page_start = (reader.get_last_position(), context.unix_ms);
         context.spawn_job(
             move || find_gaps(&*reader, cursor, since_ms, examined_ms.unwrap_or(0)),
-            |this: &mut Self, context, page| {
+            move |this: &mut Self, context, page| {
                 this.backfill.page = None;
-                let Ok(Some((position, ids))) = page else {
-                    return;
+                let (position, ids) = match page {
+                    Ok(Some(page)) => page,
+                    Ok(None) if !retried_ids.is_empty() => (cursor, Vec::new()),
+                    _ => return,
                 };
                 this.backfill.page = Some((position, PAGE_LENGTH));
-                this.backfill.waiting_ids = ids;
+                this.backfill.waiting_ids = [ids, retried_ids].concat();
                 (0..PAGE_LENGTH).for_each(|_| this.finish_gap(context));
             },
         );
@@ -181,12 +192,16 @@ impl Synchronizer {
     ) {
         let is_needed = max_count > 0 && context.reader.get_edit(&id) == Ok(None);
         let Some(link) = sources.pop().filter(|_| is_needed) else {
+            if is_needed {
+                self.backfill.retries.record_failure(context, id);
+            }
             return self.finish_gap(context);
         };
         self.request_version(context, link, id, move |this: &mut Self, context, edit| {
             let Some(edit) = edit else {
                 return this.fetch_ancestor(context, id, sources, max_count);
             };
+            this.backfill.retries.remove_gap(context, id);
             if matches!(context.accept_edit(&edit), Acceptance::Superseded { .. }) {
                 context.metrics.add("archived_versions", "backfilled", 1);
                 context.record_missed_edit(&edit);
@@ -206,7 +221,11 @@ impl Synchronizer {
     fn finish_gap(&mut self, context: &mut Context) {
         while let Some(id) = self.backfill.waiting_ids.pop() {
             let sources = self.list_backfill_sources(context);
-            if !sources.is_empty() && context.reader.get_edit(&id) == Ok(None) {
+            if context.reader.get_edit(&id) != Ok(None) {
+                self.backfill.retries.remove_gap(context, id);
+            } else if sources.is_empty() {
+                self.backfill.retries.record_failure(context, id);
+            } else {
                 return self.fetch_ancestor(context, id, sources, MAX_GAP_LENGTH);
             }
         }

@@ -33,13 +33,17 @@ pub(super) struct Lookups {
 pub(super) type Callback<T> = Box<dyn FnOnce(&mut Synchronizer, &mut Context, T) + Send>;
 
 impl Synchronizer {
+    pub(crate) fn has_lookup_slot(&self) -> bool {
+        self.lookups.count < MAX_LOOKUP_COUNT
+    }
+
     pub(crate) fn fetch_version(
         &mut self,
         context: &mut Context,
         id: EditId,
         finish: impl FnOnce(&mut Self, &mut Context, Option<VerifiedEdit>) + Send + 'static,
     ) {
-        if self.lookups.count >= MAX_LOOKUP_COUNT {
+        if !self.has_lookup_slot() {
             return finish(self, context, None);
         }
         let mut sources = self.list_version_sources(context);

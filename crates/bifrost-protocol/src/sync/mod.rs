@@ -8,6 +8,7 @@ mod advertisement;
 mod archive;
 mod archive_deposit;
 mod backfill;
+mod backfill_retries;
 mod changes;
 mod disk_marker;
 mod downloader;

@@ -51,7 +51,8 @@ impl Search {
         } = self;
         let mut text = Vec::from_iter(words.into_iter().map(quote_tag_argument)).join(" ");
         if text.to_ascii_lowercase().ends_with(".torrent") && Path::new(&text).is_file() {
-            text = identify_torrent_file(context, &text)?;
+            // A name of this form needs no index.
+            text = format!("urn:btih:{}", identify_torrent_file(context, &text)?);
         }
         let query = String::from_iter(form_urlencoded::byte_serialize(text.as_bytes()));
         let path = format!("/v1/search?q={query}&limit={limit}&offset={offset}&local={is_local}");

@@ -9,6 +9,11 @@ use crate::store::StoreError;
 use crate::sync::{HistoryPage, HistoryScope, SyncProgress, SyncingCause, Warning};
 
 impl Peer {
+    /// Returns whether [`Self::fetch_version`] would ask other peers.
+    pub fn has_lookup_slot(&self) -> bool {
+        self.sync.has_lookup_slot()
+    }
+
     /// Lists the current warnings.
     pub fn list_warnings(&self) -> Vec<Warning> {
         self.sync.list_warnings(&self.context)

@@ -18,13 +18,13 @@ fn open_form(scenario: &Scenario, peer: usize) -> Result<&super::webdriver::Brow
     Ok(browser)
 }
 
-/// Makes the next `PUT` await the JavaScript `expression` once the peer has answered it.
+/// Makes the next edit await the JavaScript `expression` once the peer has answered it.
 fn intercept_reply(scenario: &Scenario, expression: &str) -> Result<()> {
     let script = format!(
         "const originalFetch = fetch;
         window.fetch = async (path, options) => {{
             const response = await originalFetch(path, options);
-            if (options.method !== 'PUT' || !path.startsWith('/v1/videos')) return response;
+            if (options.method === 'GET' || !/videos|accept/.test(path)) return response;
             window.fetch = originalFetch;
             await {expression};
             return response;
@@ -243,6 +243,99 @@ fn form_of_an_accepted_edit_applies_the_protection() -> Result<()> {
                 true
             );
             Ok(())
+        }],
+    )
+}
+
+#[test]
+fn fix_of_a_tags_letter_case_is_protected() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(AUTHOR, 0, json!({ "tags": ["nAsA"] }))?;
+            scenario.wait_for_winner(MODERATOR, 0, |winner| winner["tags"][0] == "nAsA")?;
+            open_form(scenario, MODERATOR)?.replace_text("tags", "NASA")?;
+            scenario.browser.press_control("Publish")?;
+            assert_eq!(
+                scenario.wait_for_winner(OTHER, 0, |winner| winner["tags"][0] == "NASA")?["protected"],
+                true
+            );
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn form_takes_no_earlier_edit_for_its_failed_request() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let path = format!("/v1{}", scenario.get_video_route(0));
+            scenario.call_api(AUTHOR, "PUT", &path, Some(json!({ "title": "Again" })))?;
+            scenario.call_api(AUTHOR, "DELETE", &path, None)?;
+            let browser = open_form(scenario, AUTHOR)?;
+            browser.type_text("title", "Again")?;
+            browser.run_script("window.originalFetch = fetch; window.fetch = (path, options) => options.method === 'PUT' ? Promise.reject(new Error()) : originalFetch(path, options);")?;
+            browser.press_control("Publish")?;
+            browser.wait_for_text("The peer does not answer")?;
+            browser.run_script("window.fetch = originalFetch")?;
+            browser.press_control("Publish")?;
+            scenario.wait_for_heading("Your edit")?;
+            scenario.call_api(AUTHOR, "GET", &path, None).map(drop)
+        }],
+    )
+}
+
+#[test]
+fn protection_that_is_chosen_during_a_save_stays_in_the_form() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let browser = open_form(scenario, MODERATOR)?;
+            browser.replace_text("title", "Fixed")?;
+            browser.type_text("protect", " ")?;
+            intercept_reply(
+                scenario,
+                "new Promise((resolve) => (window.deliverReply = resolve))",
+            )?;
+            browser.press_control("Publish")?;
+            scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Fixed")?;
+            browser.type_text("protect", " ")?;
+            retry_until_ok(|| browser.run_script("deliverReply()"))?;
+            browser.wait_for_text("Publish again")?;
+            browser.press_control("Publish")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| winner["protected"] == true)
+                .map(drop)
+        }],
+    )
+}
+
+#[test]
+fn form_of_an_accepted_edit_publishes_later_input() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            scenario.patch_video(AUTHOR, 0, json!({ "title": "Proposed" }))?;
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Second" }))?;
+            let browser = scenario.show_route(MODERATOR, "/review")?;
+            browser.press_control("Resolve")?;
+            browser.wait_for_text("Reapply")?;
+            intercept_reply(
+                scenario,
+                "new Promise((resolve) => (window.deliverReply = resolve))",
+            )?;
+            browser.press_control("Reapply")?;
+            scenario.wait_for_winner(OTHER, 0, |winner| winner["title"] == "Proposed")?;
+            browser.type_text("title", " too")?;
+            retry_until_ok(|| browser.run_script("deliverReply()"))?;
+            browser.wait_for_text("Publish again")?;
+            browser.press_control("Reapply")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| winner["title"] == "Proposed too")
+                .map(drop)
         }],
     )
 }

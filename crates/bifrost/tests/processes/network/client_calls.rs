@@ -24,6 +24,12 @@ pub(super) async fn get_json(cluster: &Cluster, peer: usize, path: &str) -> Resu
         .await
 }
 
+fn format_show_command(cluster: &Cluster) -> Result<String> {
+    let path = cluster.get_work_directory().join("film.torrent");
+    std::fs::write(&path, HYBRID_TORRENT)?;
+    Ok(format!("show {}", path.display()))
+}
+
 /// Returns the ids of version 1 and 2 of a torrent whose file only [`READER`] has read.
 async fn identify_hybrid_torrent(cluster: &Cluster) -> Result<[String; 2]> {
     let request = cluster
@@ -76,7 +82,7 @@ async fn deleted_duplicate_hides_no_description_of_a_hybrid_torrent() -> Result<
     read_text(&cluster, AUTHOR, &format!("delete {first_id}"))?;
     cluster.wait_for_convergence(TIMEOUT).await?;
     assert_eq!(
-        read_json(&cluster, READER, &format!("show {first_id}"))?["title"],
+        read_json(&cluster, READER, &format_show_command(&cluster)?)?["title"],
         "Tide"
     );
     Ok(())
@@ -291,4 +297,43 @@ async fn nickname_of_a_restored_peer_replaces_one_with_a_future_date() -> Result
     .await?;
     emulator.heal_partition();
     wait_for_nickname("Later").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_id_of_a_hybrid_torrent_replaces_no_protected_deletion() -> Result<()> {
+    let cluster = launch_members().await?;
+    let [first_id, second_id] = identify_hybrid_torrent(&cluster).await?;
+    read_text(&cluster, 0, &format!("edit {first_id} --title Tide"))?;
+    read_text(&cluster, 0, &format!("delete {first_id}"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    read_text(&cluster, AUTHOR, &format!("edit {second_id} --title Spam"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    for command_line in [format!("show {first_id}"), format_show_command(&cluster)?] {
+        assert_eq!(
+            super::moderation::run_command(&cluster, READER, &command_line)?
+                .status
+                .code(),
+            Some(4)
+        );
+    }
+    assert_eq!(
+        read_json(&cluster, READER, &format!("revert {first_id}"))?["video_id"],
+        first_id
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn both_descriptions_of_a_hybrid_torrent_can_be_watched() -> Result<()> {
+    let cluster = launch_members().await?;
+    for id in identify_hybrid_torrent(&cluster).await? {
+        read_text(&cluster, AUTHOR, &format!("edit {id} --title Tide"))?;
+        cluster.wait_for_convergence(TIMEOUT).await?;
+        cluster
+            .get_client(READER)?
+            .call_json(Method::PUT, &format!("/v1/watchlist/{id}"), None)
+            .await?;
+    }
+    assert!(get_json(&cluster, READER, "/v1/watchlist").await?["entries"][1].is_object());
+    Ok(())
 }

@@ -328,3 +328,68 @@ async fn history_lists_the_conflicts_of_a_partly_reapplied_chain() -> Result<()>
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watcher_asks_again_once_the_holders_of_a_version_return() -> Result<()> {
+    let cluster = launch_cluster(&[(Role::Moderator, 1), (Role::Member, 7)]).await?;
+    let (vandal_id, holders) = (cluster.get_peer_id(VANDAL), OTHER_MEMBERS);
+    let path = format!("/v1/watched-authors/{vandal_id}");
+    cluster
+        .get_client(READER)?
+        .call_json("PUT".parse()?, &path, None)
+        .await?;
+    cluster
+        .stop_peers(&[READER, 5, 6, 7], StopMode::Term)
+        .await?;
+    publish_title(&cluster, VANDAL, 1, "Spam").await?;
+    publish_title(&cluster, AUTHOR, 1, "Spam again").await?;
+    try_join_all([5, 6, 7].map(|peer| cluster.start_peer(peer))).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    cluster.stop_peers(&holders, StopMode::Term).await?;
+    cluster.start_peer(READER).await?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    // The first request comes 10 s after the peer is ready.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    try_join_all(holders.map(|peer| cluster.start_peer(peer))).await?;
+    wait_until_value(
+        &cluster,
+        [READER],
+        &format!("changes --author {vandal_id}"),
+        "/changes/0/title",
+        json!("Spam"),
+    )
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_lookups_of_an_edit_all_find_it() -> Result<()> {
+    let cluster = launch_with_slow_lookups().await?;
+    let winner = get_json(
+        &cluster,
+        READER,
+        &format!("/v1/videos/{}", make_video_id(1)),
+    )
+    .await?;
+    let (client, path) = (
+        cluster.get_client(READER)?,
+        format!("/v1/edits/{}", winner["parent"].as_str().unwrap()),
+    );
+    let neighbors = [AUTHOR, VANDAL, 4, 5];
+    neighbors
+        .iter()
+        .try_for_each(|peer| cluster.pause_peer(*peer))?;
+    let resume_neighbors = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        neighbors
+            .iter()
+            .try_for_each(|peer| cluster.resume_peer(*peer))
+    };
+    let requests = (0..40).map(|_| client.build_request(Default::default(), &path).send());
+    let (responses, result) = tokio::join!(try_join_all(requests), resume_neighbors);
+    let statuses = Vec::from_iter(responses?.iter().map(|response| response.status().as_u16()));
+    assert!(
+        statuses.contains(&200) && !statuses.contains(&404),
+        "{statuses:?}"
+    );
+    result
+}

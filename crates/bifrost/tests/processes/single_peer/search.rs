@@ -206,3 +206,24 @@ fn pages_list_each_match_once_although_the_ranking_changes() {
     }
     assert_eq!(video_ids.len(), 1000);
 }
+
+#[test]
+fn infohash_is_found_although_the_index_does_not_fit() {
+    let mut peer = TestPeer::create();
+    peer.run_json(&["init", "--name", "Test"]);
+    peer.start_with(&[&RUN_ARGUMENTS[..], &["--disk-limit", "10MB"]].concat());
+    let rows =
+        String::from_iter((1..=25_000).map(|number| format!("{number:040},Tide {number}\n")));
+    peer.send(
+        "POST",
+        "/v1/import?format=csv",
+        format!("video_id,title\n{rows}").as_bytes(),
+    );
+    wait_until("the refusal of the index", || {
+        peer.send("GET", "/v1/search?q=tide", b"").status == 507
+    });
+    assert_eq!(
+        peer.run_json(&["search", &format!("{:040}", 7)])["results"][0]["title"],
+        "Tide 7"
+    );
+}

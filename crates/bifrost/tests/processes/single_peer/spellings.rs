@@ -176,3 +176,13 @@ fn removing_an_absent_tag_is_refused() {
         "no tag",
     );
 }
+
+#[test]
+fn row_without_an_id_is_no_csv_header() {
+    let peer = TestPeer::start_founder();
+    let file = format!("video_id,title,tags\n,Link,name\n{VIDEO_ID},Tide,sea\n");
+    let report = peer
+        .send("POST", "/v1/import?format=csv", file.as_bytes())
+        .parse_json();
+    assert_eq!([&report["created_count"], &report["failed_count"]], [1, 1]);
+}

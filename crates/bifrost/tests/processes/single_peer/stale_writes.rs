@@ -77,7 +77,7 @@ fn repeated_revert_does_not_undo_the_first() {
     for title in ["Tide", "Mistake"] {
         peer.run_edit(&["edit", VIDEO_ID, "--title", title]);
     }
-    peer.run_edit(&["revert", VIDEO_ID]);
+    peer.run_edit(&["revert", VIDEO_ID, "-m", "A mistake"]);
     peer.assert_command_fails(&["revert", VIDEO_ID, "--timeout", "0"], 5, "own revert");
     assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
 }
@@ -88,5 +88,7 @@ fn write_with_an_unknown_query_parameter_is_refused() {
     peer.run_edit(&["edit", VIDEO_ID, "--title", "Tide"]);
     let reply = peer.send("DELETE", &format!("{VIDEO_PATH}&parent={:064}", 1), b"");
     reply.assert_problem(400, "unknown query parameter \"parent\"");
+    (peer.send("DELETE", &format!("{VIDEO_PATH}&dry_run=true"), b""))
+        .assert_problem(400, "dry_run");
     assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
 }
