@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Limit on the reapplied edits, and on the parents, that a cursor carries to the next page.
 const MAX_CARRIED_ID_COUNT: usize = 8;
+/// Limit on the ancestors that are searched for the change of one losing version.
+const MAX_COMPARED_ANCESTOR_COUNT: usize = 256;
 
 /// How a version relates to the winner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -155,7 +157,17 @@ impl Lineage {
                 }
                 None => version.original().is_some(),
             };
-            match is_merged || compare_text(winner, is_change_redundant) {
+            // A concurrent edit can have made the same change, which later ones extended.
+            let mut ancestors =
+                std::iter::successors(Some(winner.clone()), |child| get_edit(child.parent()?))
+                    .take_while(|ancestor| {
+                        ancestor.id() == winner.id() || ancestor.rank() > version.rank()
+                    })
+                    .take(MAX_COMPARED_ANCESTOR_COUNT);
+            match is_merged
+                || is_included(winner)
+                    && ancestors.any(|ancestor| compare_text(&ancestor, is_change_redundant))
+            {
                 true => Relation::Concurrent,
                 false => Relation::Conflict,
             }

@@ -370,7 +370,11 @@ impl Examiner<'_> {
             return Ok(state.clone());
         }
         let accepting_id = own.get_accepting_id();
-        let descent = transition.ancestry.find_ancestor(rank, |node| {
+        // After the rollback of a fix that the edit cites, its change returns with a lower rank.
+        let min_rank = (reapplications.iter().chain(&accepting_id))
+            .filter_map(|id| Some(*self.reader.get_edit(id).ok()??.rank()))
+            .fold(*rank, Rank::min);
+        let descent = transition.ancestry.find_ancestor(&min_rank, |node| {
             node.rank == *rank
                 || Some(node.rank) == witness
                 || reapplications.contains(&node.rank.id)

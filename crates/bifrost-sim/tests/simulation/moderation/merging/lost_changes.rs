@@ -376,3 +376,23 @@ fn edit_without_its_parent_is_included_after_a_disk_loss() {
     simulation.run_for(seconds(120));
     assert_eq!(get_outcome(&simulation, &edit), Outcome::Included);
 }
+
+#[test]
+fn removal_of_a_change_that_was_reapplied_below_its_rank_is_final() {
+    let mut simulation = start_community(SimulationConfig::with_roles(18, 2, 4, 0).with_catalog(1));
+    submit_fix(&mut simulation, 1, 0, "Fixed", false);
+    simulation.run_for(seconds(2));
+    // A rollback keeps the later edits that its issuer has.
+    simulation.partition(&[vec![AUTHOR], vec![0, 1, 3, 4, 5]]);
+    let edit = add_tag(&mut simulation, AUTHOR, "noir");
+    roll_back_peer(&mut simulation, 1);
+    heal_partition(&mut simulation);
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Reapplied);
+    simulation.stop(AUTHOR);
+    change_body(&mut simulation, 3, |body| body.tags.truncate(2));
+    extend_branch(&mut simulation, 3, 2);
+    simulation.run_for(seconds(120));
+    simulation.start(AUTHOR);
+    simulation.run_for(seconds(60));
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Changed);
+}
