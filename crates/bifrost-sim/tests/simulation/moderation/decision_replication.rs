@@ -14,7 +14,7 @@ const MODERATOR: usize = 1;
 const ABSENT_MEMBERS: std::ops::Range<usize> = 5..9;
 const GUEST: usize = 9;
 
-fn set_allowance_blocked(simulation: &mut Simulation, is_blocked: bool) {
+pub(super) fn set_allowance_blocked(simulation: &mut Simulation, is_blocked: bool) {
     let result = simulation.call(0, |peer| match is_blocked {
         true => peer.block_target(Target::GuestAllowance, ""),
         false => peer.unblock_target(Target::GuestAllowance, ""),
@@ -24,7 +24,7 @@ fn set_allowance_blocked(simulation: &mut Simulation, is_blocked: bool) {
 }
 
 /// Returns a saved pending edit, whose author and [`ABSENT_MEMBERS`] are offline.
-fn start_with_pending_edit(seed: u64, duration: Duration) -> (Simulation, VerifiedEdit) {
+pub(super) fn start_with_pending_edit(seed: u64, duration: Duration) -> (Simulation, VerifiedEdit) {
     let config = SimulationConfig::with_roles(seed, 2, 7, 1).with_catalog(1);
     let mut simulation = start_community(config);
     ABSENT_MEMBERS.for_each(|index| simulation.stop(index));
@@ -36,7 +36,7 @@ fn start_with_pending_edit(seed: u64, duration: Duration) -> (Simulation, Verifi
 }
 
 /// Lets the guest return to the members that were absent, and to no other peer.
-fn replace_online_peers(simulation: &mut Simulation) {
+pub(super) fn replace_online_peers(simulation: &mut Simulation) {
     ABSENT_MEMBERS.for_each(|index| simulation.start(index));
     simulation.run_for(seconds(60));
     (0..ABSENT_MEMBERS.start).for_each(|index| simulation.stop(index));

@@ -12,7 +12,7 @@ use super::*;
 const HOUR_MS: i64 = 3_600_000;
 
 /// Returns a rollback of peer `index` whose period begins now.
-fn begin_period(simulation: &Simulation, index: usize) -> RollbackRequest {
+pub(super) fn begin_period(simulation: &Simulation, index: usize) -> RollbackRequest {
     RollbackRequest {
         since_ms: get_unix_ms(simulation),
         ..make_rollback(get_target(simulation, index), false)
