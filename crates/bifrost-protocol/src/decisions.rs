@@ -183,6 +183,16 @@ impl Context {
         matches!(decision, Ok(Some(decision)) if decision.accepted_as.is_none())
     }
 
+    /// Returns whether the owner has revoked the acceptance of `edit` or its original. Only a review
+    /// may publish it then, because that acceptance can have replaced a rejection.
+    pub(crate) fn has_revoked_acceptance(&self, edit: &VerifiedEdit) -> bool {
+        let decision = read_signed_decision(&*self.reader, &edit.get_change_id().0);
+        decision.ok().flatten().is_some_and(|signed| {
+            signed.payload.accepted_as.is_some()
+                && is_decision_revoked(&self.roles, &signed.payload)
+        })
+    }
+
     /// Sends the decision on `id`, and returns whether there is one.
     pub(crate) fn answer_with_decision(&mut self, route: &PeerRoute, id: &IdPrefix64) -> bool {
         let Some(decision) = (read_signed_decision(&*self.reader, id).ok().flatten())

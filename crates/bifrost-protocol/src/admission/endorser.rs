@@ -344,6 +344,7 @@ impl Admission {
         if context.roles.check_edit(edit) != Validity::Pending
             || context.roles.get_role(&edit.author()) != Role::Guest
             || self.has_revoked_copy(context, edit)
+            || context.has_revoked_acceptance(edit)
         {
             return Answer::Declined;
         }

@@ -210,8 +210,8 @@ fn repeated_block_does_not_keep_a_rejected_edit_that_the_first_one_revoked() {
     assert_eq!(get_title(&simulation, 2, 0), "Video 0");
 }
 
-#[test]
-fn rejection_that_a_removal_does_not_keep_is_revoked_where_it_is_stored() {
+/// Returns a proposal that [`MODERATOR`] rejected after its removal, once it is in review again.
+pub(super) fn reject_after_removal() -> (Simulation, VerifiedEdit) {
     let mut simulation = start_community(SimulationConfig::with_roles(9, 2, 5, 0).with_catalog(1));
     set_title(&mut simulation, 0, "Protected");
     simulation.partition(&[vec![0], (1..7).collect()]);
@@ -223,5 +223,32 @@ fn rejection_that_a_removal_does_not_keep_is_revoked_where_it_is_stored() {
     simulation.run_for(seconds(60));
     simulation.heal();
     wait_until_queued(&mut simulation, seconds(300), &[0], &[&proposal]);
+    (simulation, proposal)
+}
+
+#[test]
+fn rejection_that_a_removal_does_not_keep_is_revoked_where_it_is_stored() {
+    let (simulation, proposal) = reject_after_removal();
     assert_eq!(get_outcome(&simulation, &proposal), Outcome::Waiting);
+}
+
+#[test]
+fn rejected_edit_with_a_rolled_back_acceptance_is_published_only_by_review() {
+    let mut simulation = start_community(SimulationConfig::with_roles(10, 2, 7, 1).with_catalog(1));
+    set_allowance_blocked(&mut simulation, true);
+    let edit = set_title(&mut simulation, GUEST, "Spam");
+    wait_until_queued(&mut simulation, seconds(60), &[0, MODERATOR], &[&edit]);
+    decide_review(&mut simulation, 0, &edit, false).unwrap();
+    set_allowance_blocked(&mut simulation, false);
+    add_tag(&mut simulation, 2, "noir");
+    add_tag(&mut simulation, 2, "silent");
+    decide_review(&mut simulation, MODERATOR, &edit, true).unwrap();
+    wait_until_titles(&mut simulation, &["Spam"]);
+    let request = make_rollback(Target::Key(simulation.get_peer_id(MODERATOR)), true);
+    start_rollback(&mut simulation, &request).unwrap();
+    simulation.run_for(seconds(120));
+    assert_eq!(get_title(&simulation, 2, 0), "Video 0");
+    assert_eq!(get_outcome(&simulation, &edit), Outcome::Waiting);
+    decide_review(&mut simulation, 0, &edit, true).unwrap();
+    wait_until_titles(&mut simulation, &["Spam"]);
 }

@@ -3,7 +3,7 @@
 use bifrost_record::Target;
 
 use super::decision_replication::{
-    replace_online_peers, set_allowance_blocked, start_with_pending_edit,
+    reject_after_removal, replace_online_peers, set_allowance_blocked, start_with_pending_edit,
 };
 use super::revocations::wait_until_titles;
 use super::rollback::{make_rollback, start_rollback, start_rollback_at, submit_chain};
@@ -65,5 +65,18 @@ fn rollback_keeps_an_earlier_edit_after_a_clock_correction_during_a_long_stop() 
         get_title(&simulation, 1, 0),
         "Earlier",
         "known issue: a clock correction during a long stop is not detected"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a reappointment reinstates a revoked rejection")]
+fn revoked_rejection_stays_revoked_after_a_reappointment() {
+    let (mut simulation, proposal) = reject_after_removal();
+    set_role(&mut simulation, 0, 1, Role::Moderator);
+    simulation.run_for(seconds(120));
+    let decision = simulation.get_peer(2).get_review_decision(&proposal.id());
+    assert!(
+        decision.unwrap().is_none(),
+        "known issue: a reappointment reinstates a revoked rejection"
     );
 }
