@@ -477,7 +477,7 @@ paths:
         default: *problem
   /v1/revocations/{revocation_id}/undo:
     post:
-      summary: Cancel a rollback, a block or a demotion, as if it had never been ordered
+      summary: Cancel a rollback, a block or a demotion, and bring back each of its edits that some peer still has
       parameters: [{ name: revocation_id, in: path, required: true, description: "An id from the log, a rollback_id, or a unique prefix of at least 6 digits", schema: *string }]
       requestBody: *reason_body
       responses:
