@@ -10,7 +10,6 @@ pub(crate) mod clock_steps;
 mod corruption_recovery;
 pub(crate) mod generation_limits;
 pub(crate) mod in_flight;
-pub(crate) mod lost_generations;
 mod packing;
 pub(crate) mod pulled_winners;
 pub(crate) mod revalidation;
@@ -93,10 +92,7 @@ impl Context {
 
     /// Returns the generation that a new edit of `key` signs, whether or not the video has a winner.
     pub(crate) fn get_generation(&self, key: VideoKey) -> Result<u64, StoreError> {
-        Ok(lost_generations::choose_generation(
-            &self.reader.get_winner_version(key)?,
-            self.read_recovery_epoch(),
-        ))
+        Ok(self.reader.get_winner_version(key)?.generation)
     }
 
     /// Stages `edit`, which the caller has found valid and higher than the current winner.

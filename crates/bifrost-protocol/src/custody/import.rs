@@ -7,7 +7,6 @@ use bifrost_record::{CommunityId, EditDraft, EditKind, Identity, Validity, Verif
 use super::import_plan::{ImportOptions, ImportOutcome, ImportRow, plan_row};
 use super::{Custody, MAX_BATCH_BYTES, MAX_BATCH_EDITS, SubmitError};
 use crate::Context;
-use crate::catalog::lost_generations::choose_generation;
 use crate::events::PeerEvent;
 use crate::store::StoreReader;
 
@@ -24,7 +23,7 @@ struct RowSigner {
     reader: Arc<dyn StoreReader>,
     context: bifrost_record::SigningContext,
     options: ImportOptions,
-    recovery_epoch: u64,
+    counter_step: u64,
 }
 
 impl RowSigner {
@@ -49,9 +48,7 @@ impl RowSigner {
     fn sign_row(&self, row: &ImportRow) -> SignedRow {
         let (winner, body) = plan_row(&*self.reader, self.identity.peer_id(), row, self.options)?;
         let version = self.reader.get_winner_version(row.video.compute_key());
-        let generation = version.map_or(0, |version| {
-            choose_generation(&version, self.recovery_epoch)
-        });
+        let generation = version.map_or(0, |version| version.generation);
         EditDraft::new(
             row.video,
             winner.as_ref(),
@@ -64,6 +61,7 @@ impl RowSigner {
                 &self.community,
                 EditDraft {
                     generation,
+                    basis: draft.basis.skip_edit_numbers(self.counter_step - 1),
                     ..draft
                 },
                 self.context,
@@ -95,7 +93,7 @@ impl Custody {
             community: context.community,
             reader: context.reader.clone(),
             context: context.get_signing_context(),
-            recovery_epoch: context.read_recovery_epoch(),
+            counter_step: context.get_counter_step(),
             options,
         };
         context.spawn_job(

@@ -112,9 +112,6 @@ impl Synchronizer {
 
     /// Records that the peer became ready on this disk.
     pub(super) fn confirm_disk_marker(&mut self, context: &mut Context) {
-        if context.status.disk == DiskState::Replaced {
-            context.record_recovery_epoch();
-        }
         if let Some(marker) = context.config.sync.disk_marker
             && std::mem::take(&mut context.status.disk) != DiskState::Intact
         {

@@ -37,6 +37,9 @@ const TOLERATED_RECONCILIATION_BYTES: usize = 32 * 1024;
 const TOLERATED_STREAM_BYTES: usize = 256 * 1024;
 /// Limit on the backoff. It leaves time for a pull within the 10 minutes promised for convergence.
 pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(256);
+/// Limit on the backoff after a busy answer, plus the time of the pull's wasted bytes at this rate.
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(4);
+const BUSY_RETRY_BYTES_PER_SECOND: u64 = 1000;
 /// The long-term rate at which comparisons with one neighbor fetch the same refused edits.
 const REFUSED_BYTES_PER_SECOND: u64 = 100;
 /// The burst and the long-term rate of one link's pulls that yield no winner.
@@ -161,6 +164,15 @@ impl LinkSchedule {
             }
             // A busy neighbor is usually one that is about to become ready.
             Err(PullError::Request(RequestError::Busy)) if !is_ready => {}
+            // Nothing announces a free upload turn, so the wait for one must not keep growing.
+            Err(PullError::Request(RequestError::Busy)) => {
+                self.failure_count = self.failure_count.saturating_add(1);
+                let max_delay = MAX_BUSY_DELAY
+                    + Duration::from_secs(
+                        pull.get_unproductive_bytes() as u64 / BUSY_RETRY_BYTES_PER_SECOND,
+                    );
+                delay = Backoff::new(delay, max_delay).compute_delay(self.failure_count);
+            }
             _ => {
                 self.failure_count = self.failure_count.saturating_add(1);
                 delay = Backoff::new(delay, Duration::MAX).compute_delay(self.failure_count);

@@ -24,33 +24,49 @@ pub(super) struct UploadTurns {
 #[derive(Clone, Copy)]
 struct Turn {
     link: LinkId,
-    /// Whether the link is untrusted, and its `waiting_since`. A lower rank takes the turn over.
+    /// Whether the link is untrusted, and its `waiting_since`. A lower rank takes the turn over,
+    /// within one level of trust only in its second half.
     rank: (bool, Instant),
     ends_at: Instant,
+    /// The turn ends early at this time, unless its link asks again.
+    idle_at: Instant,
 }
 
 impl UploadTurns {
     /// Returns whether a large response may be sent on `link`.
     pub fn try_take_turn(&mut self, now: Instant, link: LinkId, is_trusted: bool) -> bool {
-        if let Some(turn) = self.turn.take_if(|turn| turn.ends_at <= now) {
+        if let Some(turn) = self
+            .turn
+            .take_if(|turn| turn.ends_at.min(turn.idle_at) <= now)
+        {
             self.waiting_since.remove(&turn.link);
         }
-        if self.drained_at - now <= MAX_BACKLOG {
+        if self.turn.is_none() && self.drained_at - now <= MAX_BACKLOG {
             return true;
         }
         let rank = (!is_trusted, *self.waiting_since.entry(link).or_insert(now));
-        if self.turn.is_none_or(|turn| rank < turn.rank) {
+        let idle_at = self.drained_at.max(now) + MAX_BACKLOG;
+        // A takeover discards the responses that are queued for the former holder.
+        let is_replaced = |turn: Turn| {
+            rank < turn.rank && (rank.0 != turn.rank.0 || turn.ends_at - now <= TURN_DURATION / 2)
+        };
+        if self.turn.is_none_or(is_replaced) {
             self.turn = Some(Turn {
                 link,
                 rank,
                 ends_at: now + TURN_DURATION,
+                idle_at,
             });
         }
-        self.turn.is_some_and(|turn| turn.link == link)
+        let own_turn = self.turn.as_mut().filter(|turn| turn.link == link);
+        own_turn.map(|turn| turn.idle_at = idle_at).is_some()
     }
 
     pub fn record_response(&mut self, now: Instant, upload_time: Duration) {
         self.drained_at = self.drained_at.max(now) + upload_time;
+        if let Some(turn) = &mut self.turn {
+            turn.idle_at = turn.idle_at + upload_time;
+        }
     }
 
     /// Corrects too low an estimate of the uplink: the unread responses take at most `upload_time`.
@@ -76,6 +92,7 @@ mod tests {
         assert!(!turns.try_take_turn(start, LinkId(2), true));
         let later = start + TURN_DURATION;
         assert!(turns.try_take_turn(later, LinkId(1), true));
+        let later = later + TURN_DURATION / 2;
         assert!(turns.try_take_turn(later, LinkId(2), true));
         assert!(!turns.try_take_turn(later, LinkId(1), true));
     }

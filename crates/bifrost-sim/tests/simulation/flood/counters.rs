@@ -41,3 +41,24 @@ fn member_of_a_flooding_invite_skips_no_edit_numbers_for_another_flood() {
         "{edit_numbers:?}"
     );
 }
+
+#[test]
+fn imported_row_outranks_a_deferred_flood() {
+    let mut simulation = start_with_config(describe_small_ring());
+    run_flood(&mut simulation, 30);
+    let video = make_video(5000);
+    let row = bifrost_protocol::custody::ImportRow {
+        base: None,
+        video,
+        title: "Imported".into(),
+        tags: None,
+        synopsis: None,
+    };
+    simulation.call(1, |peer| {
+        peer.import_rows([row].into(), 0, Default::default(), |_, result| {
+            assert!(result.is_ok())
+        })
+    });
+    simulation.run_for(Duration::from_secs(1));
+    assert!(simulation.get_shown(1, video).unwrap().rank().edit_number >= 1 << 16);
+}
