@@ -13,6 +13,8 @@ use super::ancestry::{Ancestry, MAX_TEXT_BYTES, Node, count_text_bytes};
 
 pub(super) const TEXT_FIELDS: [Field; 2] = [Field::Title, Field::Synopsis];
 
+const MAX_COMMON_WORD_BYTES: usize = 4;
+
 /// Computes the [`Revert`] of each ancestor of one winner at most once.
 pub(super) struct RevertFinder<'a> {
     winner: &'a VerifiedEdit,
@@ -47,8 +49,16 @@ impl Revert {
             false => winner.clone(),
         };
         let words = TEXT_FIELDS.map(|field| {
-            &list_changed_words(field, parent, version)
-                & &list_changed_words(field, version, winner)
+            let mut words = &list_changed_words(field, parent, version)
+                & &list_changed_words(field, version, winner);
+            // Any sentence may add a short word again, so only its position can show an overlap.
+            let old_words = list_changed_words(field, &Body::default(), parent);
+            words.retain(|word| {
+                old_words.contains(word)
+                    || word.len() > MAX_COMMON_WORD_BYTES
+                    || !word.chars().all(char::is_alphabetic)
+            });
+            words
         });
         let has_words = words.iter().any(|words| !words.is_empty());
         (has_words || !after.has_equal_text(version)).then(|| Self {
@@ -186,6 +196,7 @@ mod tests {
             (["a b c", "X b Z", "a b Z", "Y b Z"], Some(Synopsis)),
             (["a b c d", "W X Y Z", "e b f g", "e V f g"], Some(Synopsis)),
             (["a b c", "X b c", "a b c", "a b Y"], None),
+            (["a b c", "in a b c", "a b c", "a b c in"], None),
             (["a b c", "X b c", "X b c", "Y b c"], None),
             (["a", "a #x", "a", "a #x"], Some(Tags)),
             (["a #x", "a", "a #x", "a"], Some(Tags)),

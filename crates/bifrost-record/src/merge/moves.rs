@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use unicode_segmentation::UnicodeSegmentation;
+
 use super::text_diff::{TextDiff, is_sentence_end, is_term};
 
 /// Limit on the possible destinations of one text.
@@ -49,8 +51,20 @@ fn compute_weight(counts: &TermCounts) -> usize {
         .sum()
 }
 
+/// Returns whether `text` has a term less often than all `sources`, or more often.
+pub(super) fn has_half_move(text: &str, sources: [&[&str]; 3]) -> bool {
+    let counts = count_terms(&Vec::from_iter(text.split_word_bounds()));
+    let sources = sources.map(count_terms);
+    (counts.keys().chain(sources[0].keys())).any(|term| {
+        let orders = sources
+            .each_ref()
+            .map(|source| counts.get(term).cmp(&source.get(term)));
+        orders[0].is_ne() && orders == [orders[0]; 3]
+    })
+}
+
 /// Lists the moves between `regions`. A move can change the letter case, the punctuation and up to
-/// half of the weight of the text.
+/// half of the text, by weight and by terms.
 pub(super) fn list_contested_moves(
     diffs: [&TextDiff; 2],
     regions: &[Range<usize>],
@@ -95,8 +109,10 @@ fn list_moves(moving: &TextDiff, other: &TextDiff, regions: &[Range<usize>]) -> 
         let min_weight = compute_weight(&removed).div_ceil(2);
         let matches = additions.iter().filter(|(destination, added)| {
             let span = source.start.min(destination.start)..source.end.max(destination.end);
+            let shared = combine_counts(&removed, added, usize::min);
             // One word in another sentence is a coincidence.
-            compute_weight(&combine_counts(&removed, added, usize::min)) >= min_weight
+            compute_weight(&shared) >= min_weight
+                && 2 * shared.len() >= removed.len()
                 && (is_phrase || !tokens[span].iter().any(|token| is_sentence_end(token)))
         });
 

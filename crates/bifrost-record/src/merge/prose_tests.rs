@@ -337,3 +337,32 @@ fn correction_of_a_split_joined_or_moved_sentence_repeats_no_words() {
         [Field::Synopsis]
     );
 }
+
+#[test]
+fn half_of_a_move_is_never_undone() {
+    for [first, second, third] in list_sentence_triples() {
+        let [base, own] = [[first, second], [second, first]].map(|pair| make_body(&pair.join(" ")));
+        for text in [
+            format!("{first} {second} {third}"),
+            format!("Then {first} {second}"),
+        ] {
+            let remaining = remove_undone_changes(&base, &own, &make_body(&text));
+            assert!(
+                remaining == base || remaining == own,
+                "{text}: {remaining:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_shared_name_is_no_move() {
+    let [without, with, other] = [
+        "One. Two.",
+        "One. Two. Amundsen is a cook.",
+        "Made for Amundsen by us. One. Two.",
+    ]
+    .map(make_body);
+    assert_eq!(remove_undone_changes(&without, &with, &other), without);
+    assert!(is_change_redundant(&with, &without, &other));
+}

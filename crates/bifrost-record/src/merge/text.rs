@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::moves::list_contested_moves;
+use super::moves::{has_half_move, list_contested_moves};
 use super::text_diff::{Hunk, TextDiff, find_touching_items, list_words};
 
 /// The result of [`merge_text`].
@@ -54,7 +54,7 @@ pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> Stri
     let (undo, later) = (TextDiff::new(own, base), TextDiff::new(own, successor));
     let regions = list_regions(&undo, &later);
     let moves = list_contested_moves([&undo, &later], &regions);
-    replace_regions(&undo.before, &regions, |region| {
+    let text = replace_regions(&undo.before, &regions, |region| {
         if moves.iter().any(|other| other.source == *region) {
             return undo.before[region.clone()].concat();
         }
@@ -78,7 +78,11 @@ pub(super) fn remove_undone_text(base: &str, own: &str, successor: &str) -> Stri
             undone.clear();
         }
         undo.apply_hunks(region, undone).concat()
-    })
+    });
+    match has_half_move(&text, [&undo.after, &undo.before, &later.after]) {
+        true => own.to_owned(),
+        false => text,
+    }
 }
 
 /// Returns whether `current` has all words that `own` added to `base`, and none that it removed.
