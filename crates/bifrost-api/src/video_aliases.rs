@@ -59,7 +59,7 @@ pub(crate) fn resolve_alias(reader: &CatalogReader, video: VideoId) -> Result<Vi
 
 /// Returns the first of `aliases` that has a description, else the first whose description is
 /// deleted, else the id under which a new one is published. A protected deletion precedes a
-/// description that began after it.
+/// description that began after it, unless that is protected too.
 pub(crate) fn select_alias(
     reader: &CatalogReader,
     aliases: &[VideoId],
@@ -85,7 +85,7 @@ pub(crate) fn select_alias(
         let versions = reader.list_versions(&id, MAX_COMPARED_VERSION_COUNT)?;
         if versions
             .iter()
-            .any(|stored| stored.position < deletion.position)
+            .any(|stored| stored.position < deletion.position || stored.edit.is_protected())
         {
             return Ok(id);
         }

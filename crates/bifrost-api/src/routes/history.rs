@@ -289,7 +289,7 @@ async fn revert_video(
     .await
 }
 
-/// Returns whether `winner` has the summary of a revert, or returns to a stored earlier text.
+/// Returns whether `winner` has the summary of a revert, or another summary and a stored earlier text.
 async fn is_revert(state: &ApiState, winner: &VerifiedEdit) -> ApiResult<bool> {
     let video = winner.video();
     let versions = (state
@@ -299,9 +299,10 @@ async fn is_revert(state: &ApiState, winner: &VerifiedEdit) -> ApiResult<bool> {
         .iter()
         .map(|stored| stored.edit.body.has_equal_text(&winner.body));
     Ok(is_revert_summary(&winner.body.summary)
-        || has_equal_text
-            .skip_while(|is_equal| *is_equal)
-            .any(|is_equal| is_equal))
+        || !winner.body.summary.is_empty()
+            && has_equal_text
+                .skip_while(|is_equal| *is_equal)
+                .any(|is_equal| is_equal))
 }
 
 /// Returns the latest valid ancestor of `winner` that has another author. If one author

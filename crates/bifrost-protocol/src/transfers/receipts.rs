@@ -23,8 +23,6 @@ pub(super) struct Receipts {
     active_at: Instant,
     /// The counter id in the last challenge.
     challenger_counter_id: Option<u32>,
-    /// The downloads that no receipt of the partner covered when the counts restarted.
-    earlier_unclaimed_bytes: u64,
 }
 
 struct Partner {
@@ -47,7 +45,6 @@ impl Receipts {
             unconfirmed_bytes: 0,
             active_at: Instant(0),
             challenger_counter_id: None,
-            earlier_unclaimed_bytes: 0,
         }
     }
 
@@ -84,7 +81,6 @@ impl Receipts {
         if (self.challenger_counter_id.replace(counter_id))
             .is_some_and(|known_id| known_id != counter_id)
         {
-            self.earlier_unclaimed_bytes = self.count_unclaimed_downloads();
             (
                 self.own_receipt.downloaded_bytes,
                 self.own_receipt.uploaded_bytes,
@@ -98,11 +94,7 @@ impl Receipts {
     pub fn count_unclaimed_downloads(&self) -> u64 {
         let claimed_bytes =
             (self.partner.as_ref()).map_or(0, |partner| partner.receipt.uploaded_bytes);
-        (self
-            .own_receipt
-            .downloaded_bytes
-            .saturating_sub(claimed_bytes))
-        .saturating_add(self.earlier_unclaimed_bytes)
+        (self.own_receipt.downloaded_bytes).saturating_sub(claimed_bytes)
     }
 
     pub fn add_download(&mut self, downloaded_bytes: u64, now: Instant) {
@@ -143,5 +135,20 @@ impl Receipts {
     /// open for those of the uploader.
     pub fn get_challenge_address(&self, now: Instant) -> Option<SocketAddr> {
         (now - self.active_at < EXCHANGE_PERIOD).then_some(self.partner.as_ref()?.address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn downloads_before_the_partners_restart_withhold_no_later_ones() {
+        let mut receipts = Receipts::new(1);
+        receipts.handle_challenge(2);
+        receipts.add_download(100, Instant(0));
+        assert_eq!(receipts.count_unclaimed_downloads(), 100);
+        receipts.handle_challenge(3);
+        assert_eq!(receipts.count_unclaimed_downloads(), 0);
     }
 }

@@ -256,3 +256,29 @@ fn unpublished_run_is_added_to_a_report_whose_runs_have_later_dates() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an unpublished backup counts twice")]
+fn restored_unpublished_run_counts_once_after_many_later_runs() {
+    let [(mut disk, partner), (mut backup, _)] = [100; 2].map(start_with_download);
+    let transfer = Transfer {
+        partner,
+        uploaded_bytes: 0,
+        downloaded_bytes: 100,
+    };
+    for _ in 0..19 {
+        restart_component(&mut disk);
+        (disk.component)
+            .record_transfers(&mut disk.context, &[transfer])
+            .unwrap();
+    }
+    restart_component(&mut backup);
+    let report = disk.context.reputation.get_log().build_report();
+    (backup.component).recover_transfer_log(&mut backup.context, &report);
+    let totals = backup.context.reputation.get_log().get_totals();
+    assert!((2000..=2100).contains(&totals.downloaded_bytes));
+    assert_eq!(
+        totals.downloaded_bytes, 2000,
+        "known issue: an unpublished backup counts twice"
+    );
+}

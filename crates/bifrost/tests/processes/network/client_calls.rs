@@ -337,3 +337,18 @@ async fn both_descriptions_of_a_hybrid_torrent_can_be_watched() -> Result<()> {
     assert!(get_json(&cluster, READER, "/v1/watchlist").await?["entries"][1].is_object());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn protected_description_of_a_hybrid_torrent_follows_a_protected_deletion() -> Result<()> {
+    let cluster = launch_members().await?;
+    let [first_id, second_id] = identify_hybrid_torrent(&cluster).await?;
+    read_text(&cluster, 0, &format!("edit {second_id} --title Spam"))?;
+    read_text(&cluster, 0, &format!("delete {second_id}"))?;
+    read_text(&cluster, 0, &format!("fix {first_id} --title Tide"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    assert_eq!(
+        read_json(&cluster, READER, &format_show_command(&cluster)?)?["title"],
+        "Tide"
+    );
+    Ok(())
+}

@@ -92,3 +92,12 @@ fn write_with_an_unknown_query_parameter_is_refused() {
         .assert_problem(400, "dry_run");
     assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
 }
+
+#[test]
+fn edit_that_returns_to_an_earlier_text_can_be_reverted() {
+    let peer = TestPeer::start_founder();
+    for title in ["Tide", "Harbor", "Tide"] {
+        peer.run_edit(&["edit", VIDEO_ID, "--title", title]);
+    }
+    assert_eq!(peer.run_edit(&["revert", VIDEO_ID])["title"], "Harbor");
+}
