@@ -71,7 +71,8 @@ fn get_change_id(version: &VersionSummary) -> EditId {
 }
 
 /// Lists the change ids of the highest valid one of `versions`, and of its ancestors. A reapplication
-/// also repeats the edits of its author on which its original directly builds.
+/// also repeats the edits of its author on which its original directly builds, unless their
+/// protection differs.
 fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> BTreeSet<EditId> {
     let by_id = BTreeMap::from_iter(versions.iter().map(|version| (version.rank.id, version)));
     let iter_ancestors = |first_id: Option<EditId>| {
@@ -90,6 +91,7 @@ fn list_applied_changes(roles: &RoleTable, versions: &[VersionSummary]) -> BTree
                 .map(|reapplication| reapplication.original),
         ) {
             if repeated.header.payload.author != header.author
+                || repeated.get_headers().is_protected() != version.get_headers().is_protected()
                 || !ids.insert(get_change_id(repeated))
             {
                 break;

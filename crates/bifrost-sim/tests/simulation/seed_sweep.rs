@@ -209,3 +209,15 @@ fn checker_accepts_a_restoration_for_a_revocation_that_ends_between_two_checks()
     }
     checker.check_observations(&mut simulation).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: RevocationMatchesCommand")]
+fn unblock_reinstates_no_future_dated_edit_in_seed_2612() {
+    run_seed(2612, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: GenerationHasCause")]
+fn every_generation_has_a_cause_in_seed_3971() {
+    run_seed(3971, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+}

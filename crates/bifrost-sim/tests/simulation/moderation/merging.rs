@@ -556,3 +556,24 @@ fn restored_backup_lists_the_conflict_that_a_reapplication_left_out() {
     assert_eq!(get_outcome(&simulation, &successor), Outcome::Reapplied);
     assert_eq!(get_outcome(&simulation, &overlapping), Outcome::Conflict);
 }
+
+#[test]
+fn losing_unprotected_fix_reaches_review_beside_a_reapplied_protected_one() {
+    let mut simulation = start_partition(1);
+    let mut publish_fix = |index, protect, change: fn(&mut Body)| {
+        let mut body = get_body(&simulation, index);
+        change(&mut body);
+        let request = EditRequest {
+            protect: Some(protect),
+            ..EditRequest::new(make_video(0), body.into())
+        };
+        (simulation.call(index, |peer| peer.submit_edit(request))).unwrap();
+        simulation.run_for(seconds(2));
+    };
+    publish_fix(1, false, |body| body.synopsis = "Corrected.".into());
+    publish_fix(1, true, |body| body.tags.push("sea".into()));
+    publish_fix(0, true, |body| body.title = "Fixed".into());
+    heal_partition(&mut simulation);
+    assert!(get_body(&simulation, 0).tags.contains(&"sea".into()));
+    assert_eq!(list_review_ids(&simulation).len(), 1);
+}
