@@ -175,3 +175,31 @@ fn guest_turns_from_a_member_with_a_full_disk_to_a_healthy_one() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a restart refills the burst of endorsements")]
+fn restart_does_not_refill_the_burst_that_endorsements_used() {
+    let mut config = SimulationConfig::with_roles(1, 1, MEMBER_COUNT - 1, 1);
+    config.policy.member_rate = bifrost_record::Rate {
+        per_minute: 1,
+        burst: 5,
+    };
+    let mut simulation = start_community(config);
+    (simulation.call(0, |peer| peer.block_target(Target::GuestAllowance, ""))).unwrap();
+    record_upload(&mut simulation, GUEST, 1, 20 * PRICE_BYTES);
+    for number in 0..8 {
+        if number == 5 {
+            assert_eq!(count_shown(&simulation, "Paid"), 5);
+            simulation.stop(1);
+            simulation.start(1);
+        }
+        simulation.run_for(seconds(2));
+        submit_edit(&mut simulation, GUEST, number, "Paid");
+        simulation.run_for(seconds(2));
+    }
+    simulation.run_for(seconds(60));
+    assert!(
+        count_shown(&simulation, "Paid") <= 6,
+        "known issue: a restart refills the burst of endorsements"
+    );
+}
