@@ -8,4 +8,6 @@
 
 **Fix.** It stops at the user's last edit from before the form was opened.
 
+The first version encoded a magnet link twice in that request, so the form did not open for one. The walkthrough test found that.
+
 **Test.** `form_takes_no_earlier_edit_for_its_failed_request`.

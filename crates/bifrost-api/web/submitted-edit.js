@@ -12,9 +12,10 @@ export function formatComparable({ title, tags, synopsis }) {
   return JSON.stringify([title, distinctTags, synopsis].flat().map((text) => text.normalize()));
 }
 
-/** Returns the user's edits of a video, the newest first. @param {string} videoId @returns {Promise<EditStatus[]>} */
+/** Returns the user's edits of a video, the newest first. @param {string} videoId As in a route. @returns {Promise<EditStatus[]>} */
 export async function fetchOwnEdits(videoId) {
-  return (await fetchJson("/v1/edits", { limit: OWN_EDIT_COUNT, video: videoId, local: "true" })).edits;
+  return (await fetchJson("/v1/edits", { limit: OWN_EDIT_COUNT, video: decodeURIComponent(videoId), local: "true" }))
+    .edits;
 }
 
 /**

@@ -73,13 +73,15 @@ fn import_skips_an_edit_that_copied_the_summary_of_an_import() {
 
 #[test]
 fn repeated_revert_does_not_undo_the_first() {
-    let peer = TestPeer::start_founder();
-    for title in ["Tide", "Mistake"] {
-        peer.run_edit(&["edit", VIDEO_ID, "--title", title]);
+    for options in [&[][..], &["-m", "A mistake"]] {
+        let peer = TestPeer::start_founder();
+        for title in ["Tide", "Mistake"] {
+            peer.run_edit(&["edit", VIDEO_ID, "--title", title]);
+        }
+        peer.run_edit(&[&["revert", VIDEO_ID], options].concat());
+        peer.assert_command_fails(&["revert", VIDEO_ID, "--timeout", "0"], 5, "own revert");
+        assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
     }
-    peer.run_edit(&["revert", VIDEO_ID, "-m", "A mistake"]);
-    peer.assert_command_fails(&["revert", VIDEO_ID, "--timeout", "0"], 5, "own revert");
-    assert_eq!(peer.get_json(VIDEO_PATH)["title"], "Tide");
 }
 
 #[test]
