@@ -7,6 +7,7 @@ merge by runs had introduced this.
 
 **Cause.** A run that is dated before all listed runs counted as included.
 
-**Fix.** The runs of a disk that has never stored an own report are placed after the report's.
+**Fix.** A new disk logs to its own [branch](bug-second-disk-loss-drops-transfers.md), which needs no clock. A first attempt dated the runs of a disk
+without an own report after the report's, and [counted a backup twice](bug-restored-unpublished-run-counts-twice.md).
 
 **Test.** `unpublished_run_is_added_to_a_report_whose_runs_have_later_dates`.

@@ -15,9 +15,7 @@ lacks. That costs about 40 bytes per listed run, and a second write per changed 
 I rejected two designs without building them. Starting a run only after a detected disk loss misses restored block devices. Publishing
 each run's counters per partner is exact, but multiplies the size of a report.
 
-Two cases remain, and both undercount. Reports of two lost disks that never met merge by maxima, because their increments are gone. The
-same happens to a run that 16 listed runs seem to follow, which takes a clock that is behind and a restart or a publication before the
-recovery.
+Runs alone were not enough; [branches](bug-second-disk-loss-drops-transfers.md) combine both rejected designs with them.
 
 **Test.** `reports_in_any_order_keep_the_transfers_and_payments_of_the_current_run`, and with random faults
-`log_keeps_what_a_disk_or_replica_held_and_counts_no_byte_twice`. `reports_of_two_lost_disks_are_added` is expected to fail.
+`log_keeps_what_a_disk_or_replica_held_and_counts_no_byte_twice`.

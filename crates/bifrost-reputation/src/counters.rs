@@ -24,6 +24,20 @@ impl Counters {
         self.combine(other, u64::saturating_add)
     }
 
+    /// Returns the sum of the three counters, which saturates at `u64::MAX`.
+    pub fn sum_bytes(&self) -> u64 {
+        (self.uploaded_bytes.saturating_add(self.downloaded_bytes)).saturating_add(self.spent_bytes)
+    }
+
+    pub(crate) fn saturating_sub(self, other: Self) -> Self {
+        self.combine(other, u64::saturating_sub)
+    }
+
+    /// Returns whether no counter is larger in `other`.
+    pub(crate) fn is_at_least(self, other: Self) -> bool {
+        self.merge_maxima(other) == self
+    }
+
     /// Returns the larger value of each counter.
     pub(crate) fn merge_maxima(self, other: Self) -> Self {
         self.combine(other, u64::max)

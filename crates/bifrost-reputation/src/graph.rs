@@ -8,7 +8,7 @@ use crate::peer_table::{BYTES_PER_PEER, PeerTable, push_with_small_reserve};
 use crate::report::MAX_PAIR_COUNT;
 use crate::row::{INDEX_LIMIT, Row, SEARCH_LANE_COUNT};
 use crate::row_filter::RowFilter;
-use crate::{CLIENT_TOTALS_ID, Counters, FlowPath, ReportVersion, TransferReport};
+use crate::{Counters, FlowPath, ReportVersion, TransferReport};
 
 /// An upper estimate of one reporter's tree entries, which allows for half-full nodes.
 const TREE_BYTES_PER_REPORTER: usize = 2 * (size_of::<(PeerId, u32)>() + 2 * size_of::<RowRank>());
@@ -155,8 +155,7 @@ impl Graph {
         let rows = Direction::ALL.map(|direction| {
             let mut listed_bytes = 0;
             let mut pairs = Vec::new();
-            let listed_pairs = report.pairs.iter().take(MAX_PAIR_COUNT);
-            for pair in listed_pairs.filter(|pair| pair.partner != CLIENT_TOTALS_ID) {
+            for pair in report.iter_partner_pairs().take(MAX_PAIR_COUNT) {
                 let amount = direction.select_bytes(&pair.counters);
                 listed_bytes += u128::from(amount);
                 if amount > 0 && pair.partner != *viewer {

@@ -16,6 +16,7 @@
 //! The crate has no I/O and no clock, and its results depend only on the sequence of calls.
 
 mod assessment;
+mod branches;
 mod counters;
 mod delta;
 mod graph;
@@ -29,9 +30,10 @@ mod runs;
 mod verdict;
 
 pub use assessment::{Assessment, FlowPath, MAX_PATH_COUNT};
+pub use branches::{BranchId, Subtotals, TOTALS_ID};
 pub use counters::Counters;
 pub use delta::{ReportDelta, ReportDigest};
-pub use log::{MAX_TOTAL_BYTES, Transfer, TransferError, TransferLog};
+pub use log::{MAX_TOTAL_BYTES, RunIncrements, Transfer, TransferError, TransferLog};
 pub use report::{CLIENT_TOTALS_ID, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport};
 pub use reputation::{DEFAULT_MEMORY_BUDGET_BYTES, Reputation};
 pub use runs::RunList;

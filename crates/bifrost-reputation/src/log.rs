@@ -6,19 +6,24 @@ use std::collections::BTreeMap;
 use bifrost_record::PeerId;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::report::is_reserved_id;
 use crate::runs::{Run, RunList, is_log_id, make_log_id, parse_log_id};
 use crate::{
-    CLIENT_TOTALS_ID, Counters, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, TransferReport,
+    BranchId, CLIENT_TOTALS_ID, Counters, MAX_PAIRS_PER_DIRECTION, Pair, ReportVersion, Subtotals,
+    TOTALS_ID, TransferReport,
 };
 
 /// The limit of each total counter (1 EiB). It keeps every sum of flows within a `u64`.
 pub const MAX_TOTAL_BYTES: u64 = 1 << 60;
 
-/// Limit on the runs that a log remembers. Older ones merge with a report by maxima.
+/// Limit on the runs that a log remembers.
 const MAX_RUN_COUNT: usize = 64;
 
 /// Limit on the increments of earlier runs (0.9 MB), beyond one for each partner.
 const MAX_RUN_PAIR_COUNT: usize = 16_384;
+
+/// What each run has added, by its log id and its branch.
+pub type RunIncrements = BTreeMap<(PeerId, BranchId), Vec<Pair>>;
 
 /// An increment of the bytes traded with one partner, as this peer saw them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +64,11 @@ pub struct TransferLog {
     sequence: u32,
     /// Whether this run has signed a report.
     pub(crate) is_run_published: bool,
-    /// Whether no earlier run on this disk has signed one.
-    is_disk_unpublished: bool,
+    /// The branch that this run adds to.
+    branch_id: BranchId,
+    /// Has no entry for [`BranchId::ALL`]; the next three fields are those. They exceed the sum over
+    /// the branches after recovering a report that did not list every subtotal.
+    subtotals: Subtotals,
     entries: BTreeMap<PeerId, Counters>,
     /// Exceeds the sum of `entries` after recovering a report that did not list every partner.
     totals: Counters,
@@ -69,7 +77,7 @@ pub struct TransferLog {
     /// What this run has added to `entries` and `client_totals`.
     current_run: BTreeMap<PeerId, Counters>,
     /// The same for the latest earlier runs on this disk, by run id.
-    earlier_runs: BTreeMap<u32, Vec<Pair>>,
+    earlier_runs: BTreeMap<u32, (BranchId, Vec<Pair>)>,
 }
 
 impl Transfer {
@@ -82,8 +90,13 @@ impl Transfer {
     }
 }
 
+fn iter_map_pairs(entries: &BTreeMap<PeerId, Counters>) -> impl ExactSizeIterator<Item = Pair> {
+    (entries.iter()).map(|(&partner, &counters)| Pair { partner, counters })
+}
+
 impl TransferLog {
-    /// Builds the log of `owner` from its stored `pairs` and `totals`.
+    /// Builds the log of `owner` from the `pairs` and `totals` of [`BranchId::LEGACY`]. The run
+    /// begins the branch `run_id`.
     pub fn new(
         owner: PeerId,
         run_id: u32,
@@ -95,7 +108,8 @@ impl TransferLog {
             run_id,
             sequence: 1,
             is_run_published: false,
-            is_disk_unpublished: false,
+            branch_id: BranchId(run_id.clamp(1, u32::MAX - 1)),
+            subtotals: Subtotals::default(),
             entries: BTreeMap::new(),
             totals: Counters::default(),
             client_totals: Counters::default(),
@@ -112,26 +126,33 @@ impl TransferLog {
         {
             log.runs.merge_run(run_id, Run::default());
         }
-        log.raise_counters(
-            pairs.iter().map(|pair| (pair.partner, pair.counters)),
-            totals,
-        );
+        let entries = pairs.iter().map(|pair| (pair.partner, pair.counters));
+        let subtotals = (entries.chain([(TOTALS_ID, totals)]))
+            .map(|(partner, counters)| ((partner, BranchId::LEGACY), counters));
+        log.raise_counters(Subtotals(subtotals.collect()));
         log
     }
 
-    /// Adds the stored `runs` and their `increments`, by log id and partner, to a new log. Returns
-    /// the log ids whose increments are no longer needed.
+    /// Adds the stored `subtotals` to a new log. The run continues `branch_id`, if there is one,
+    /// whose latest state the subtotals must have.
+    pub fn load_branches(&mut self, subtotals: Subtotals, branch_id: Option<BranchId>) {
+        self.raise_counters(subtotals);
+        self.branch_id = branch_id.unwrap_or(self.branch_id);
+    }
+
+    /// Adds the stored `runs` and their `increments` to a new log. Returns the keys of the
+    /// increments that are no longer needed.
     pub fn load_runs(
         &mut self,
         runs: &RunList,
-        increments: &BTreeMap<PeerId, Vec<Pair>>,
+        increments: &RunIncrements,
         unix_seconds: u32,
-    ) -> Vec<PeerId> {
+    ) -> Vec<(PeerId, BranchId)> {
         self.merge_runs(runs);
         self.merge_increments(increments);
         self.runs.retain_latest(MAX_RUN_COUNT);
         self.sequence = self.runs.get_next_sequence().max(unix_seconds);
-        let is_obsolete = |log_id: &PeerId| {
+        let is_obsolete = |(log_id, _): &(PeerId, BranchId)| {
             parse_log_id(log_id).is_none_or(|(run_id, _)| !self.earlier_runs.contains_key(&run_id))
         };
         increments.keys().copied().filter(is_obsolete).collect()
@@ -139,29 +160,21 @@ impl TransferLog {
 
     /// Adds the stored `increments` of earlier runs, and raises each counter to the sum over all
     /// runs. Returns the partners whose counters rose.
-    pub(crate) fn merge_increments(
-        &mut self,
-        increments: &BTreeMap<PeerId, Vec<Pair>>,
-    ) -> Vec<PeerId> {
-        // A run whose sequence number was raised is stored under several log ids, in ascending order.
-        let mut counters_by_run = BTreeMap::<u32, BTreeMap<_, _>>::new();
-        for (run_id, pairs) in std::mem::take(&mut self.earlier_runs) {
-            counters_by_run.insert(
-                run_id,
-                pairs
-                    .iter()
-                    .map(|pair| (pair.partner, pair.counters))
-                    .collect(),
-            );
+    pub(crate) fn merge_increments(&mut self, increments: &RunIncrements) -> Vec<PeerId> {
+        // A run can be stored under several sequence numbers, in ascending order.
+        let mut counters_by_run = BTreeMap::<u32, (BranchId, BTreeMap<_, _>)>::new();
+        for (run_id, (branch_id, pairs)) in std::mem::take(&mut self.earlier_runs) {
+            let counters = pairs.iter().map(|pair| (pair.partner, pair.counters));
+            counters_by_run.insert(run_id, (branch_id, counters.collect()));
         }
-        for (log_id, pairs) in increments {
-            if let Some((run_id, sequence)) = parse_log_id(log_id)
+        for (&(log_id, branch_id), pairs) in increments {
+            if let Some((run_id, sequence)) = parse_log_id(&log_id)
                 && run_id != self.run_id
             {
-                let counters = counters_by_run.entry(run_id).or_default();
+                let (_, counters) =
+                    (counters_by_run.entry(run_id)).or_insert((branch_id, BTreeMap::new()));
                 counters.extend(pairs.iter().map(|pair| (pair.partner, pair.counters)));
-                let byte_count =
-                    ReportVersion::from(counters.values().copied().sum::<Counters>()).0;
+                let byte_count = counters.values().copied().sum::<Counters>().sum_bytes();
                 self.runs.merge_run(
                     run_id,
                     Run {
@@ -171,26 +184,43 @@ impl TransferLog {
                 );
             }
         }
-        let (mut pair_count, mut sums) = (0, self.current_run.clone());
-        for (&partner, &counters) in counters_by_run.values().flatten() {
-            let sum = sums.entry(partner).or_default();
-            *sum = sum.saturating_add(counters);
+        let (mut pair_count, mut sums) = (0, Subtotals::default());
+        for pair in iter_map_pairs(&self.current_run) {
+            sums.add_pair(self.branch_id, pair);
+        }
+        for (branch_id, counters) in counters_by_run.values() {
+            iter_map_pairs(counters).for_each(|pair| sums.add_pair(*branch_id, pair));
         }
         for (run_id, _) in self.runs.iter_runs().take(MAX_RUN_COUNT) {
-            let counters = counters_by_run.remove(&run_id).unwrap_or_default();
+            let (branch_id, counters) = counters_by_run.remove(&run_id).unwrap_or_default();
             pair_count += counters.len();
             if pair_count <= MAX_RUN_PAIR_COUNT + self.entries.len() {
-                let pairs =
-                    (counters.into_iter()).map(|(partner, counters)| Pair { partner, counters });
-                self.earlier_runs.insert(run_id, pairs.collect());
+                let pairs = iter_map_pairs(&counters).collect();
+                self.earlier_runs.insert(run_id, (branch_id, pairs));
             }
         }
-        self.raise_counters(sums, Counters::default())
+        self.raise_counters(sums)
     }
 
-    /// Records that no earlier run on this disk has signed a report.
-    pub fn set_disk_unpublished(&mut self) {
-        self.is_disk_unpublished = true;
+    /// Returns the branch that the current run adds to.
+    pub fn get_branch_id(&self) -> BranchId {
+        self.branch_id
+    }
+
+    /// Returns the sum of all counters of that branch, with its client totals.
+    pub fn sum_branch_bytes(&self) -> u64 {
+        let totals = [TOTALS_ID, CLIENT_TOTALS_ID].iter();
+        let totals = totals.map(|partner| self.subtotals.get_counters(partner, self.branch_id));
+        totals.sum::<Counters>().sum_bytes()
+    }
+
+    /// Returns what to store for [`Self::load_branches`] about `partner`, which can be [`TOTALS_ID`].
+    pub fn list_subtotals(&self, partner: &PeerId) -> Vec<(BranchId, Counters)> {
+        let counters = self.get_counters(partner);
+        let is_incomplete = counters != self.subtotals.sum_branches(partner);
+        (self.subtotals.iter_branches(partner))
+            .chain(is_incomplete.then_some((BranchId::ALL, counters)))
+            .collect()
     }
 
     /// Returns the runs to store for [`Self::load_runs`].
@@ -210,7 +240,8 @@ impl TransferLog {
 
     /// Returns the version of [`Self::build_report`].
     pub fn get_version(&self) -> ReportVersion {
-        self.totals.saturating_add(self.client_totals).into()
+        let byte_count = self.totals.saturating_add(self.client_totals).sum_bytes();
+        ReportVersion(byte_count.saturating_add(self.subtotals.compute_version_offset()))
     }
 
     /// Returns the peer whose log this is.
@@ -220,10 +251,11 @@ impl TransferLog {
 
     /// Returns the counters for `partner`, which are zero for a stranger.
     pub fn get_counters(&self, partner: &PeerId) -> Counters {
-        if *partner == CLIENT_TOTALS_ID {
-            return self.client_totals;
+        match *partner {
+            CLIENT_TOTALS_ID => self.client_totals,
+            TOTALS_ID => self.totals,
+            _ => self.entries.get(partner).copied().unwrap_or_default(),
         }
-        self.entries.get(partner).copied().unwrap_or_default()
     }
 
     /// Returns the totals over all partners.
@@ -233,9 +265,7 @@ impl TransferLog {
 
     /// Returns all pairs in ascending order of partner.
     pub fn iter_pairs(&self) -> impl ExactSizeIterator<Item = Pair> {
-        self.entries
-            .iter()
-            .map(|(&partner, &counters)| Pair { partner, counters })
+        iter_map_pairs(&self.entries)
     }
 
     /// Returns the unsigned report of the current state.
@@ -268,6 +298,7 @@ impl TransferLog {
             totals: self.get_totals(),
             pairs,
         };
+        report.insert_subtotals(&self.subtotals);
         report.insert_runs(&self.runs);
         report
     }
@@ -279,7 +310,7 @@ impl TransferLog {
             if transfer.partner == self.owner {
                 return Err(TransferError::PartnerIsSelf { index });
             }
-            if is_log_id(&transfer.partner) {
+            if is_reserved_id(&transfer.partner) {
                 return Err(TransferError::PartnerIsReserved { index });
             }
             let totals = &mut sums[usize::from(transfer.partner == CLIENT_TOTALS_ID)];
@@ -308,75 +339,46 @@ impl TransferLog {
         is_affordable
     }
 
-    /// Raises each counter to that of `report` plus the increments of the runs that it lacks.
-    /// Returns the partners whose counters rose.
+    /// Raises each subtotal to that of `report` plus the increments of the runs that it lacks.
+    /// Returns the partners whose subtotals rose.
     pub(crate) fn recover(&mut self, report: &TransferReport) -> Vec<PeerId> {
         if report.reporter != self.owner {
             return Vec::new();
         }
-        let reported_runs = report.list_runs();
-        if !self.is_run_published && reported_runs.get_run(self.run_id).is_none() {
-            // This run is later than those of the report, even if the clock says otherwise.
-            self.sequence = self.sequence.max(reported_runs.get_next_sequence());
-            self.count_run_bytes(0);
-            let local_ids = Vec::from_iter(
-                (self.earlier_runs.iter())
-                    .filter_map(|(run_id, pairs)| (!pairs.is_empty()).then_some(*run_id)),
-            );
-            if self.is_disk_unpublished
-                && local_ids
-                    .iter()
-                    .all(|run_id| reported_runs.get_run(*run_id).is_none())
-            {
-                // So are the earlier runs of this disk.
-                for run_id in local_ids {
-                    self.runs.merge_run(
-                        run_id,
-                        Run {
-                            sequence: reported_runs.get_next_sequence(),
-                            byte_count: 0,
-                        },
-                    );
-                }
-            }
+        let (reported_runs, mut sums) = (report.list_runs(), report.list_subtotals());
+        let mut add_increment = |branch_id, pair| {
+            sums.add_pair(branch_id, pair);
+            sums.add_pair(BranchId::ALL, pair);
+        };
+        if reported_runs.lacks_run(self.run_id, self.sequence)
+            || !self.is_run_published
+                && report.run_id != self.run_id
+                && reported_runs.get_run(self.run_id).is_none()
+        {
+            iter_map_pairs(&self.current_run).for_each(|pair| add_increment(self.branch_id, pair));
         }
-        let mut sums: BTreeMap<_, _> = (report.pairs.iter())
-            .filter(|pair| !is_log_id(&pair.partner))
-            .map(|pair| (pair.partner, pair.counters))
-            .collect();
-        let mut totals = report.totals;
         for (run_id, run) in self.runs.iter_runs() {
-            if reported_runs.lacks_run(run_id, run.sequence) {
-                for pair in self.iter_run_increments(run_id) {
-                    let sum = sums.entry(pair.partner).or_default();
-                    *sum = sum.saturating_add(pair.counters);
-                    if pair.partner != CLIENT_TOTALS_ID {
-                        totals = totals.saturating_add(pair.counters);
-                    }
-                }
+            if reported_runs.lacks_run(run_id, run.sequence)
+                && let Some((branch_id, pairs)) = self.earlier_runs.get(&run_id)
+            {
+                pairs
+                    .iter()
+                    .for_each(|pair| add_increment(*branch_id, *pair));
             }
         }
         self.merge_runs(&reported_runs);
-        self.raise_counters(sums, totals)
+        self.raise_counters(sums)
     }
 
     /// Returns an upper estimate of the heap size, which allows for half-full tree nodes.
     pub(crate) fn estimate_memory_bytes(&self) -> usize {
-        let earlier_count: usize = self.earlier_runs.values().map(Vec::len).sum();
+        let earlier_count: usize = self
+            .earlier_runs
+            .values()
+            .map(|(_, pairs)| pairs.len())
+            .sum();
         (2 * (self.entries.len() + self.current_run.len()) + earlier_count) * size_of::<Pair>()
-    }
-
-    fn iter_run_increments(&self, run_id: u32) -> impl Iterator<Item = Pair> {
-        let current_run = (run_id == self.run_id).then_some(&self.current_run);
-        (current_run.into_iter().flatten())
-            .map(|(&partner, &counters)| Pair { partner, counters })
-            .chain(
-                self.earlier_runs
-                    .get(&run_id)
-                    .into_iter()
-                    .flatten()
-                    .copied(),
-            )
+            + 2 * self.subtotals.0.len() * size_of::<(BranchId, Pair)>()
     }
 
     fn merge_runs(&mut self, runs: &RunList) {
@@ -392,9 +394,7 @@ impl TransferLog {
             sequence: self.sequence,
             byte_count: known_run.byte_count.saturating_add(added_bytes),
         };
-        if run.byte_count > 0 {
-            self.runs.merge_run(self.run_id, run);
-        }
+        self.runs.merge_run(self.run_id, run);
     }
 
     fn add_increment(&mut self, partner: PeerId, increment: Counters) {
@@ -407,32 +407,64 @@ impl TransferLog {
         if partner != CLIENT_TOTALS_ID {
             add_to(&mut self.totals);
         }
-        self.count_run_bytes(ReportVersion::from(increment).0);
+        self.subtotals.add_pair(
+            self.branch_id,
+            Pair {
+                partner,
+                counters: increment,
+            },
+        );
+        self.count_run_bytes(increment.sum_bytes());
     }
 
     fn get_or_insert_entry(&mut self, partner: PeerId) -> &mut Counters {
         match partner {
             CLIENT_TOTALS_ID => &mut self.client_totals,
+            TOTALS_ID => &mut self.totals,
             _ => self.entries.entry(partner).or_default(),
         }
     }
 
-    /// Returns the partners whose counters rose.
-    fn raise_counters(
-        &mut self,
-        pairs: impl IntoIterator<Item = (PeerId, Counters)>,
-        totals: Counters,
-    ) -> Vec<PeerId> {
+    /// Raises the subtotals to `minima`, and the sums to match. Returns the partners that changed.
+    pub(crate) fn raise_counters(&mut self, minima: Subtotals) -> Vec<PeerId> {
         let mut changed_partners = Vec::new();
-        for (partner, minimum) in pairs {
-            let counters = self.get_or_insert_entry(partner);
-            let merged = counters.merge_maxima(minimum);
-            if std::mem::replace(counters, merged) != merged {
+        for ((partner, branch_id), minimum) in minima.0 {
+            if self.raise_subtotal(partner, branch_id, minimum) && partner != TOTALS_ID {
                 changed_partners.push(partner);
             }
         }
-        let listed_totals = self.entries.values().copied().sum();
-        self.totals = self.totals.merge_maxima(totals).merge_maxima(listed_totals);
+        changed_partners.dedup();
+        let mut totals = BTreeMap::from([(BranchId::ALL, self.entries.values().copied().sum())]);
+        for (&(partner, branch_id), &counters) in &self.subtotals.0 {
+            if ![TOTALS_ID, CLIENT_TOTALS_ID].contains(&partner) {
+                let sum: &mut Counters = totals.entry(branch_id).or_default();
+                *sum = sum.saturating_add(counters);
+            }
+        }
+        for (branch_id, minimum) in totals {
+            self.raise_subtotal(TOTALS_ID, branch_id, minimum);
+        }
         changed_partners
+    }
+
+    /// Returns whether the subtotal rose.
+    fn raise_subtotal(&mut self, partner: PeerId, branch_id: BranchId, minimum: Counters) -> bool {
+        if minimum == Counters::default() {
+            return false;
+        }
+        let counters = match branch_id {
+            BranchId::ALL => self.get_or_insert_entry(partner),
+            _ => self.subtotals.0.entry((partner, branch_id)).or_default(),
+        };
+        let is_raised = !counters.is_at_least(minimum);
+        *counters = counters.merge_maxima(minimum);
+        if is_raised && branch_id != BranchId::ALL {
+            self.raise_subtotal(
+                partner,
+                BranchId::ALL,
+                self.subtotals.sum_branches(&partner),
+            );
+        }
+        is_raised
     }
 }

@@ -9,7 +9,8 @@ use crate::graph::{Direction, Graph};
 use crate::verdict::Evidence;
 use crate::{
     Assessment, CLIENT_TOTALS_ID, Counters, FAIR_BACKING_BYTES, FlowPath, Judgement, NeighborPoll,
-    Pair, ReportVersion, Transfer, TransferError, TransferLog, TransferReport, Votes,
+    ReportVersion, RunIncrements, Subtotals, TOTALS_ID, Transfer, TransferError, TransferLog,
+    TransferReport, Votes,
 };
 
 /// The default limit on the heap size of a [`Reputation`]. It holds close to 3 million pairs among
@@ -175,24 +176,28 @@ impl Reputation {
     }
 
     /// Raises the log to what the viewer's own verified `report` from an earlier run states, after
-    /// its disk was lost or restored. The increments of each run that the report lacks stay on top of
-    /// it, so the order of reports is irrelevant and no byte counts twice. Returns the partners that
-    /// changed.
+    /// its disk was lost or restored. The order of reports is irrelevant, and no byte counts twice.
+    /// Returns the partners that changed.
     pub fn recover_log(&mut self, report: &TransferReport) -> Vec<PeerId> {
         let changed_partners = self.log.recover(report);
         self.rescale_flows(changed_partners.iter());
         changed_partners
     }
 
-    /// Raises the log to the stored `increments` of earlier runs, by log id, of which some were
-    /// unreadable at the start. Returns the partners that changed.
-    pub fn recover_increments(&mut self, increments: &BTreeMap<PeerId, Vec<Pair>>) -> Vec<PeerId> {
-        let changed_partners = self.log.merge_increments(increments);
+    /// Raises the log to the stored `subtotals` and `increments`, of which some were unreadable at
+    /// the start. Returns the partners that changed.
+    pub fn recover_entries(
+        &mut self,
+        subtotals: Subtotals,
+        increments: &RunIncrements,
+    ) -> Vec<PeerId> {
+        let mut changed_partners = self.log.raise_counters(subtotals);
+        changed_partners.extend(self.log.merge_increments(increments));
         self.rescale_flows(changed_partners.iter());
         changed_partners
     }
 
-    /// Returns the report to sign. It makes the sequence number of the current run final.
+    /// Returns the report to sign. From now on, a report may include bytes of the current run.
     pub fn prepare_publication(&mut self) -> TransferReport {
         self.log.is_run_published = true;
         self.log.build_report()
@@ -256,7 +261,7 @@ impl Reputation {
     /// Returns what the viewer itself traded with `peer`.
     pub fn get_first_hand_counters(&self, peer: &PeerId) -> Counters {
         match *peer {
-            CLIENT_TOTALS_ID => Counters::default(),
+            CLIENT_TOTALS_ID | TOTALS_ID => Counters::default(),
             _ => self.log.get_counters(peer),
         }
     }

@@ -1,7 +1,7 @@
 //! The runs whose transfers a log or a report includes. A run is one start of the peer's process.
 //!
 //! A report lists its latest runs. The bytes of a run that it certainly lacks can be added to its
-//! counters, whichever disk they were logged on and in whichever order reports arrive.
+//! counters. That separates the two continuations of a branch after an undetected restore.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,12 +1,13 @@
 //! The durable first-hand log, and the queries on the reputation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bifrost_record::{PeerId, Role, decode};
 use bifrost_reputation::{
-    CLIENT_TOTALS_ID, Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation, RunList, Transfer,
-    TransferError, TransferLog, TransferReport,
+    BranchId, CLIENT_TOTALS_ID, Counters, DEFAULT_MEMORY_BUDGET_BYTES, Pair, Reputation,
+    RunIncrements, RunList, Subtotals, TOTALS_ID, Transfer, TransferError, TransferLog,
+    TransferReport,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use crate::Context;
 use crate::requests::Backoff;
 use crate::runtime::{Timer, TransfersTimer};
 use crate::store::{StoreError, StoreReader, Table};
-use crate::trust::{RUNS_KEY, TOTALS_KEY};
+use crate::trust::{BRANCH_KEY, RUNS_KEY, StoredBranch, TOTALS_KEY};
 
 /// Releases before 0.5.0 stored a log id here while all stored bytes belonged to that log.
 const UNPUBLISHED_KEY: &[u8] = b"unpublished";
@@ -52,37 +53,75 @@ pub struct CreditedGuest {
 /// The readable entries of [`Table::Transfers`].
 #[derive(Default)]
 struct StoredLog {
-    totals: Option<Counters>,
+    branch: Option<StoredBranch>,
     runs: RunList,
-    pairs: Vec<Pair>,
-    /// By log id.
-    increments: BTreeMap<PeerId, Vec<Pair>>,
+    subtotals: Subtotals,
+    increments: RunIncrements,
     unpublished_log_id: Option<PeerId>,
+}
+
+fn parse_branch_id(suffix: &[u8]) -> Option<BranchId> {
+    match suffix {
+        [] => Some(BranchId::LEGACY),
+        _ => Some(BranchId(u32::from_be_bytes(suffix.try_into().ok()?))),
+    }
 }
 
 impl StoredLog {
     fn read(reader: &dyn StoreReader) -> Result<Self, StoreError> {
         let mut log = Self::default();
         for (key, value) in reader.list_metadata(Table::Transfers, &[], usize::MAX)? {
-            let decode_pair = |partner| {
-                let (partner, counters) = (PeerId(partner), decode(&value).ok()?);
-                Some(Pair { partner, counters })
-            };
-            match key.as_chunks::<32>() {
-                ([], TOTALS_KEY) => log.totals = decode(&value).ok(),
-                ([], RUNS_KEY) => log.runs = decode(&value).unwrap_or_default(),
-                ([], UNPUBLISHED_KEY) => {
-                    log.unpublished_log_id = value[..].try_into().ok().map(PeerId)
-                }
-                (&[partner], []) => log.pairs.extend(decode_pair(partner)),
-                (&[log_id, partner], []) => {
-                    (log.increments.entry(PeerId(log_id)).or_default())
-                        .extend(decode_pair(partner));
-                }
-                _ => {}
+            match &key[..] {
+                BRANCH_KEY => log.branch = decode(&value).ok(),
+                RUNS_KEY => log.runs = decode(&value).unwrap_or_default(),
+                UNPUBLISHED_KEY => log.unpublished_log_id = value[..].try_into().ok().map(PeerId),
+                _ => _ = log.insert_counters(&key, &value),
             }
         }
         Ok(log)
+    }
+
+    /// Returns `None` if `key` or `value` is invalid.
+    fn insert_counters(&mut self, key: &[u8], value: &[u8]) -> Option<()> {
+        let counters = decode(value).ok()?;
+        let (partner, suffix) = match key.as_chunks::<32>() {
+            (&[log_id, partner], suffix) => {
+                let (run, partner) = ((PeerId(log_id), parse_branch_id(suffix)?), PeerId(partner));
+                self.increments
+                    .entry(run)
+                    .or_default()
+                    .push(Pair { partner, counters });
+                return Some(());
+            }
+            (&[partner], suffix) => (PeerId(partner), suffix),
+            _ => (TOTALS_ID, key.strip_prefix(TOTALS_KEY)?),
+        };
+        self.subtotals
+            .0
+            .insert((partner, parse_branch_id(suffix)?), counters);
+        Some(())
+    }
+
+    /// Returns the entries of `branch_id`, with its client totals but without its totals.
+    fn iter_pairs(&self, branch_id: BranchId) -> impl Iterator<Item = Pair> {
+        (self.subtotals.0.iter())
+            .filter(move |((partner, id), _)| *id == branch_id && *partner != TOTALS_ID)
+            .map(|(&(partner, _), &counters)| Pair { partner, counters })
+    }
+
+    /// Returns the last branch, if this store is no copy and has all that the branch ever had.
+    fn find_intact_branch(&self, disk_marker: Option<u64>) -> Option<BranchId> {
+        let branch = self.branch.as_ref()?;
+        let sum: Counters = self.iter_pairs(branch.id).map(|pair| pair.counters).sum();
+        (branch.disk_marker == disk_marker && branch.byte_count == sum.sum_bytes())
+            .then_some(branch.id)
+    }
+
+    fn has_consistent_totals(&self) -> bool {
+        let entries = self.subtotals.0.iter().filter(|((partner, branch_id), _)| {
+            *branch_id != BranchId::ALL && ![TOTALS_ID, CLIENT_TOTALS_ID].contains(partner)
+        });
+        self.subtotals.sum_branches(&TOTALS_ID) == entries.map(|(_, counters)| *counters).sum()
     }
 }
 
@@ -111,9 +150,10 @@ impl Transfers {
                 .map(|transfer| transfer.partner)
                 .collect()
         };
-        context.save_log_entries(list_partners(|transfer| {
-            transfer.uploaded_bytes | transfer.downloaded_bytes > 0
-        }));
+        context.save_log_entries(
+            list_partners(|transfer| transfer.uploaded_bytes | transfer.downloaded_bytes > 0),
+            false,
+        );
         self.follow_uploaders(
             context,
             list_partners(|transfer| transfer.downloaded_bytes > 0),
@@ -141,45 +181,36 @@ impl Transfers {
     pub(super) fn load_transfer_log(&mut self, context: &mut Context) -> Result<(), StoreError> {
         // A corrupt entry is skipped. It takes its received and spent bytes with it, so nothing can
         // be spent twice, and the own report restores it.
-        let StoredLog {
-            totals,
-            runs,
-            pairs,
-            mut increments,
-            unpublished_log_id,
-        } = StoredLog::read(&*context.reader)?;
-        let has_totals = context.reader.get_metadata(Table::Transfers, TOTALS_KEY) != Ok(None);
-        let partner_pairs = pairs.iter().filter(|pair| pair.partner != CLIENT_TOTALS_ID);
-        if has_totals && totals != Some(partner_pairs.map(|pair| pair.counters).sum()) {
+        let mut stored = StoredLog::read(&*context.reader)?;
+        let branch_id = stored.find_intact_branch(context.config.sync.disk_marker);
+        let has_log = ([TOTALS_KEY, BRANCH_KEY].iter())
+            .any(|key| context.reader.get_metadata(Table::Transfers, key) != Ok(None));
+        if has_log && (branch_id.is_none() || !stored.has_consistent_totals()) {
             schedule_reread(context, 0);
         }
-        if let Some(log_id) = unpublished_log_id {
-            for pair in &pairs {
-                context.save_run_increment(&log_id, &pair.partner, Some(pair.counters));
+        let legacy_pairs = Vec::from_iter(stored.iter_pairs(BranchId::LEGACY));
+        if let Some(log_id) = stored.unpublished_log_id {
+            let run = (log_id, BranchId::LEGACY);
+            for pair in &legacy_pairs {
+                context.save_run_increment(run, &pair.partner, Some(pair.counters));
             }
             context.write_metadata(Table::Transfers, UNPUBLISHED_KEY, None);
-            increments.insert(log_id, pairs.clone());
+            stored.increments.insert(run, legacy_pairs.clone());
         }
         let owner = context.peer_id();
         self.recovery.may_have_lost_log =
-            !pairs.is_empty() && read_report(&*context.reader, &owner).is_none();
+            !stored.subtotals.0.is_empty() && read_report(&*context.reader, &owner).is_none();
         let mut log = TransferLog::new(
             owner,
             context.rng.random(),
-            pairs,
-            totals.unwrap_or_default(),
+            legacy_pairs,
+            Counters::default(),
         );
-        if context
-            .reader
-            .get_metadata(Table::TransferReports, &owner.0)
-            == Ok(None)
-        {
-            log.set_disk_unpublished();
-        }
+        log.load_branches(stored.subtotals, branch_id);
         let unix_seconds = (context.unix_ms / 1000).try_into().unwrap_or(0);
-        for log_id in log.load_runs(&runs, &increments, unix_seconds) {
-            for pair in &increments[&log_id] {
-                context.save_run_increment(&log_id, &pair.partner, None);
+        for run in log.load_runs(&stored.runs, &stored.increments, unix_seconds) {
+            for pair in &stored.increments[&run] {
+                context.save_run_increment(run, &pair.partner, None);
             }
         }
         self.uploaders.0 = (log.iter_pairs())
@@ -197,7 +228,9 @@ impl Transfers {
         context.spawn_job(
             move || StoredLog::read(&*reader).unwrap_or_default(),
             move |this: &mut Self, context, stored| {
-                let partners = context.reputation.recover_increments(&stored.increments);
+                let partners = context
+                    .reputation
+                    .recover_entries(stored.subtotals, &stored.increments);
                 if !partners.is_empty() {
                     this.save_recovered_entries(context, partners);
                 }
@@ -223,7 +256,7 @@ impl Transfers {
     }
 
     fn save_recovered_entries(&mut self, context: &mut Context, partners: Vec<PeerId>) {
-        context.save_log_entries(partners.iter().copied());
+        context.save_log_entries(partners.iter().copied(), true);
         self.follow_uploaders(context, partners);
         self.schedule_publication(context, true);
     }

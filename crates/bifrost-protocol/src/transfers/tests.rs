@@ -1,3 +1,5 @@
+mod disk_histories;
+
 use std::time::Duration;
 
 use bifrost_record::{PeerId, encode};
@@ -246,7 +248,11 @@ fn unpublished_run_is_added_to_a_report_whose_runs_have_later_dates() {
             .unwrap();
     }
     let report = old_disk.context.reputation.get_log().build_report();
-    let (mut new_disk, _) = start_with_download(7);
+    // Its own seed gives the new disk other random ids than the old one.
+    let mut new_disk = Fixture::new(MEMBER, Transfers::default());
+    new_disk.context.rng = rand::SeedableRng::seed_from_u64(1);
+    restart_component(&mut new_disk);
+    disk_histories::record_download(&mut new_disk, partner, 7);
     for (fixture, expected_bytes) in [(&mut new_disk, 2007), (&mut old_disk, 2000)] {
         for _ in 0..2 {
             restart_component(fixture);
@@ -258,7 +264,6 @@ fn unpublished_run_is_added_to_a_report_whose_runs_have_later_dates() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unpublished backup counts twice")]
 fn restored_unpublished_run_counts_once_after_many_later_runs() {
     let [(mut disk, partner), (mut backup, _)] = [100; 2].map(start_with_download);
     let transfer = Transfer {
@@ -276,9 +281,5 @@ fn restored_unpublished_run_counts_once_after_many_later_runs() {
     let report = disk.context.reputation.get_log().build_report();
     (backup.component).recover_transfer_log(&mut backup.context, &report);
     let totals = backup.context.reputation.get_log().get_totals();
-    assert!((2000..=2100).contains(&totals.downloaded_bytes));
-    assert_eq!(
-        totals.downloaded_bytes, 2000,
-        "known issue: an unpublished backup counts twice"
-    );
+    assert_eq!(totals.downloaded_bytes, 2000);
 }

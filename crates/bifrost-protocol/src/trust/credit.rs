@@ -3,18 +3,39 @@
 use std::cmp::Reverse;
 
 use bifrost_record::{PeerId, encode};
-use bifrost_reputation::Counters;
+use bifrost_reputation::{BranchId, Counters, TOTALS_ID};
+use serde::{Deserialize, Serialize};
 
 use crate::Context;
 use crate::events::PeerEvent;
 use crate::store::Table;
 
 /// The key of the totals in [`Table::Transfers`]. A key of 32 bytes is a partner's id. One of 64
-/// bytes is a log id and a partner's id, and has what that run added for the partner.
+/// bytes is a log id and a partner's id, and has what that run added for the partner. Each of these
+/// keys is followed by the 4 bytes of its branch id, unless that is [`BranchId::LEGACY`].
 pub(crate) const TOTALS_KEY: &[u8] = b"totals";
 
 /// The key of the [`bifrost_reputation::RunList`].
 pub(crate) const RUNS_KEY: &[u8] = b"runs";
+
+/// The key of the [`StoredBranch`].
+pub(crate) const BRANCH_KEY: &[u8] = b"branch";
+
+/// The branch that was last written. The next run continues it only if both other fields match.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredBranch {
+    pub id: BranchId,
+    pub disk_marker: Option<u64>,
+    /// The sum of the branch's entries.
+    pub byte_count: u64,
+}
+
+fn append_branch_id(key: &[u8], branch_id: BranchId) -> Vec<u8> {
+    match branch_id {
+        BranchId::LEGACY => key.to_vec(),
+        _ => [key, &branch_id.0.to_be_bytes()].concat(),
+    }
+}
 
 impl Context {
     /// Returns the credit of `peer` in bytes. This is on the path of every edit.
@@ -27,7 +48,7 @@ impl Context {
     pub(crate) fn try_spend_received_bytes(&mut self, author: &PeerId, price_bytes: u64) -> bool {
         let is_spent = self.reputation.spend_bytes(author, price_bytes);
         if is_spent && price_bytes > 0 {
-            self.save_log_entries([*author]);
+            self.save_log_entries([*author], false);
             self.push_event(PeerEvent::CreditSpent);
         }
         is_spent
@@ -63,29 +84,48 @@ impl Context {
         ranks.into_iter().map(|(_, partner)| partner).collect()
     }
 
-    pub(crate) fn save_log_entries(&mut self, partners: impl IntoIterator<Item = PeerId>) {
+    /// Stages the totals and the entries of `partners`. Only a recovery changes other branches than
+    /// the current one.
+    pub(crate) fn save_log_entries(
+        &mut self,
+        partners: impl IntoIterator<Item = PeerId>,
+        is_recovery: bool,
+    ) {
         let log = self.reputation.get_log();
         let (log_id, runs) = (log.get_log_id(), encode(log.get_runs()));
+        let branch = StoredBranch {
+            id: log.get_branch_id(),
+            disk_marker: self.config.sync.disk_marker,
+            byte_count: log.sum_branch_bytes(),
+        };
         self.write_metadata(Table::Transfers, RUNS_KEY, Some(runs));
-        for partner in partners {
-            let counters = self.reputation.get_log().get_counters(&partner);
-            self.write_metadata(Table::Transfers, &partner.0, Some(encode(&counters)));
+        self.write_metadata(Table::Transfers, BRANCH_KEY, Some(encode(&branch)));
+        for partner in partners.into_iter().chain([TOTALS_ID]) {
+            let key = if partner == TOTALS_ID {
+                TOTALS_KEY
+            } else {
+                &partner.0
+            };
+            for (branch_id, counters) in self.reputation.get_log().list_subtotals(&partner) {
+                if is_recovery || [branch.id, BranchId::ALL].contains(&branch_id) {
+                    let key = append_branch_id(key, branch_id);
+                    self.write_metadata(Table::Transfers, &key, Some(encode(&counters)));
+                }
+            }
             if let Some(increment) = self.reputation.get_log().get_run_increment(&partner) {
-                self.save_run_increment(&log_id, &partner, Some(increment));
+                self.save_run_increment((log_id, branch.id), &partner, Some(increment));
             }
         }
-        let totals = self.reputation.get_log().get_totals();
-        self.write_metadata(Table::Transfers, TOTALS_KEY, Some(encode(&totals)));
     }
 
     /// Stages what the run `log_id` added for `partner`, or with `None` its removal.
     pub(crate) fn save_run_increment(
         &mut self,
-        log_id: &PeerId,
+        (log_id, branch_id): (PeerId, BranchId),
         partner: &PeerId,
         increment: Option<Counters>,
     ) {
-        let key = [log_id.0, partner.0].concat();
+        let key = append_branch_id(&[log_id.0, partner.0].concat(), branch_id);
         self.write_metadata(Table::Transfers, &key, increment.as_ref().map(encode));
     }
 

@@ -15,7 +15,7 @@ pub(crate) mod suspects;
 
 use bifrost_record::{PeerId, Role};
 
-pub(crate) use self::credit::{RUNS_KEY, TOTALS_KEY};
+pub(crate) use self::credit::{BRANCH_KEY, RUNS_KEY, StoredBranch, TOTALS_KEY};
 pub(crate) use self::grant_rate::GrantRates;
 use crate::Context;
 use crate::events::PeerEvent;

@@ -27,7 +27,7 @@ fn report_lists_the_largest_pairs_in_each_direction_and_the_full_totals() {
     report.check_structure().unwrap();
     let expected_partners =
         (1..=MAX_PAIRS_PER_DIRECTION).chain(3001 - MAX_PAIRS_PER_DIRECTION..=3000);
-    let (run_pair, partner_pairs) = report.pairs.split_last().unwrap();
+    let (partner_pairs, [run_pair, _header]) = report.pairs.split_last_chunk().unwrap();
     assert_eq!(run_pair.partner, view.get_log().get_log_id());
     assert!(
         partner_pairs

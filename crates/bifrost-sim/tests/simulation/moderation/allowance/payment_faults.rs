@@ -1,8 +1,8 @@
 //! A member's transfer log under random transfers, payments, crashes, wipes and restores.
 
 use bifrost_protocol::store::Table;
-use bifrost_record::{Signed, decode};
-use bifrost_reputation::{Counters, TransferReport};
+use bifrost_record::{PeerId, Signed, decode};
+use bifrost_reputation::{Counters, Transfer, TransferReport};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -10,6 +10,7 @@ use super::payments::{GUEST, MEMBER_COUNT, start_without_allowance};
 use super::*;
 
 const MEMBER: usize = 1;
+const COMMON_PARTNER: PeerId = PeerId([9; 32]);
 
 /// The uploaded, downloaded and spent bytes.
 type Totals = [u64; 3];
@@ -40,28 +41,45 @@ fn list_other_peers() -> impl Iterator<Item = usize> {
     (0..=GUEST).filter(|&index| index != MEMBER)
 }
 
-/// Returns the highest totals in the other peers' copies of the member's report.
-fn read_replicated_totals(simulation: &Simulation) -> Totals {
+/// Returns the other peers' copies of the member's report.
+fn read_replicas(simulation: &Simulation) -> impl Iterator<Item = TransferReport> {
     let key = simulation.get_peer_id(MEMBER).0;
     list_other_peers()
-        .filter_map(|index| {
-            simulation
+        .filter_map(move |index| {
+            (simulation
                 .get_store(index)
-                .get_metadata(Table::TransferReports, &key)
-                .unwrap()
+                .get_metadata(Table::TransferReports, &key))
+            .unwrap()
         })
-        .map(|bytes| {
-            convert_counters(
-                decode::<Signed<TransferReport>>(&bytes)
-                    .unwrap()
-                    .payload
-                    .totals,
-            )
-        })
+        .map(|bytes| decode::<Signed<TransferReport>>(&bytes).unwrap().payload)
+}
+
+fn read_replicated_totals(simulation: &Simulation) -> Totals {
+    read_replicas(simulation)
+        .map(|report| convert_counters(report.totals))
         .fold([0; 3], merge_maxima)
 }
 
-fn run_random_faults(seed: u64) {
+/// Restarts the member `run_count` times. Each run uploads a byte to a new partner, and one to
+/// [`COMMON_PARTNER`].
+fn log_short_runs(simulation: &mut Simulation, rng: &mut ChaCha8Rng, run_count: u64) {
+    for _ in 0..run_count {
+        let mut new_partner = COMMON_PARTNER;
+        rng.fill(&mut new_partner.0[..16]);
+        let transfers = [new_partner, COMMON_PARTNER].map(|partner| Transfer {
+            partner,
+            uploaded_bytes: 1,
+            downloaded_bytes: 0,
+        });
+        (simulation.call(MEMBER, |peer| peer.record_transfers(&transfers))).unwrap();
+        simulation.run_for(seconds(1));
+        simulation.stop(MEMBER);
+        simulation.start(MEMBER);
+    }
+}
+
+/// With `has_many_starts`, the member also restarts in series, and detects each restore.
+fn run_random_faults(seed: u64, has_many_starts: bool) {
     let (mut simulation, mut rng) = (
         start_without_allowance(seed),
         ChaCha8Rng::seed_from_u64(seed),
@@ -69,9 +87,11 @@ fn run_random_faults(seed: u64) {
     simulation.set_jitter(Duration::from_millis(rng.random_range(0..100)));
     let (mut min_totals, mut max_totals): (Totals, Totals) = Default::default();
     let mut backups = vec![(simulation.take_snapshot(MEMBER), min_totals)];
+    let mut replicated_partners = std::collections::BTreeSet::new();
     for step in 0..60 {
         let other = rng.random_range(2..MEMBER_COUNT);
-        match rng.random_range(0..14) {
+        let action = rng.random_range(0..14);
+        match action {
             kind @ 0..=4 => {
                 let (index, byte_count) = (kind % 2, rng.random_range(1..10 * PRICE_BYTES));
                 let (uploader, recipient) = [(MEMBER, 0), (GUEST, MEMBER)][index];
@@ -110,10 +130,26 @@ fn run_random_faults(seed: u64) {
             _ if simulation.is_running(other) => simulation.stop(other),
             _ => simulation.start(other),
         }
+        if has_many_starts && matches!(action, 9 | 10) {
+            simulation.configure(MEMBER, |config, _| {
+                config.sync.disk_marker = Some(rng.random())
+            });
+        }
         if !simulation.is_running(MEMBER) {
             simulation.start(MEMBER);
         }
+        if has_many_starts {
+            let run_count = [0, 0, 0, 0, 1, 1, 20, 70][rng.random_range(0..8)];
+            log_short_runs(&mut simulation, &mut rng, run_count);
+            min_totals[0] += 2 * run_count;
+            max_totals[0] += 2 * run_count;
+        }
         simulation.run_for(seconds([1, 1, 5, 40][rng.random_range(0..4)]));
+        let pairs = read_replicas(&simulation).flat_map(|report| report.pairs);
+        replicated_partners.extend(pairs.filter_map(|pair| {
+            (pair.counters.uploaded_bytes == 1 && pair.partner.0.ends_with(&[9; 16]))
+                .then_some(pair.partner)
+        }));
         let totals = get_logged_totals(&simulation);
         assert_eq!(
             merge_maxima(totals, max_totals),
@@ -140,9 +176,26 @@ fn run_random_faults(seed: u64) {
         totals,
         "seed {seed} loses bytes"
     );
+    let log = simulation.get_peer(MEMBER).get_reputation().get_log();
+    assert!(
+        (replicated_partners.iter()).all(|partner| log.get_counters(partner).uploaded_bytes > 0),
+        "seed {seed} loses a run that a replica held"
+    );
+    let new_partners = (log.iter_pairs())
+        .filter(|pair| pair.counters.uploaded_bytes == 1 && pair.partner != COMMON_PARTNER);
+    assert_eq!(
+        log.get_counters(&COMMON_PARTNER).uploaded_bytes,
+        new_partners.count() as u64,
+        "seed {seed} has a part of a run"
+    );
 }
 
 #[test]
 fn log_keeps_what_a_disk_or_replica_held_and_counts_no_byte_twice() {
-    (0..40).for_each(run_random_faults);
+    (0..40).for_each(|seed| run_random_faults(seed, false));
+}
+
+#[test]
+fn log_has_every_replicated_run_after_many_starts_wipes_and_restores() {
+    (100..112).for_each(|seed| run_random_faults(seed, true));
 }
