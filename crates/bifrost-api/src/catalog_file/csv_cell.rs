@@ -26,7 +26,13 @@ pub(super) fn decode_text(cell: &str) -> String {
 }
 
 fn is_formula(text: &str) -> bool {
-    (text.trim_start_matches('\'')).starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+    // A spreadsheet may drop invisible characters before it parses the cell.
+    let is_skipped = |character: char| {
+        character.is_control()
+            || character.is_whitespace()
+            || matches!(character, '\'' | '\u{feff}')
+    };
+    (text.trim_start_matches(is_skipped)).starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
 }
 
 fn has_significant_space(text: &str) -> bool {

@@ -123,8 +123,12 @@ pub(super) fn read_rows(
         let raw_length = (reader.position().byte() - first_byte) as usize;
         if let Some(names) = header.parse_repeated_header(&record) {
             // Files that were joined can order their columns differently.
-            header.indexes = FieldIndexes::from_names(&names)
-                .map_err(|message| create_error(reader_line, message))?;
+            header.indexes = FieldIndexes::from_names(&names).map_err(|message| {
+                create_error(
+                    reader_line,
+                    format!("{message}; the rest of the file was not read"),
+                )
+            })?;
             file_reader.add_ignored_names(header.indexes.list_ignored_names(&names));
             header.names = names;
             raw_bytes.borrow_mut().drain(..raw_length);
@@ -231,18 +235,22 @@ fn split_header(line: &[u8], delimiter: u8) -> Vec<String> {
 }
 
 impl Header {
-    /// Returns the cells of `record` if they name a column of video ids, and none is a video id.
+    /// Returns the cells of `record` if they name columns, and none is a video id.
     fn parse_repeated_header(&self, record: &ByteRecord) -> Option<Vec<String>> {
         let iter_cells = || record.iter().map(String::from_utf8_lossy);
         let id_cell = iter_cells()
             .nth(self.indexes.video_ids[0])
             .unwrap_or_default();
+        let has_field = |field| iter_cells().any(|cell| Field::parse_name(&cell) == Some(field));
         // The first condition is the cheap one, and excludes nearly every row.
         let is_header = (1..32).contains(&id_cell.trim().len())
             && iter_cells().all(|cell| parse_video_id(&cell).is_err())
-            && iter_cells().any(|cell| Field::parse_name(&cell) == Some(Field::VideoId))
-            && (Field::parse_name(&id_cell).is_some()
-                || iter_cells().any(|cell| Field::parse_name(&cell) == Some(Field::Title)));
+            && match has_field(Field::Title) {
+                true => [Field::VideoId, Field::Tags, Field::Synopsis]
+                    .into_iter()
+                    .any(has_field),
+                false => has_field(Field::VideoId) && Field::parse_name(&id_cell).is_some(),
+            };
         is_header.then(|| iter_cells().map(String::from).collect())
     }
 

@@ -236,6 +236,30 @@ fn legacy_encodings_are_refused_not_garbled() {
     assert_eq!(rows, [(2, Err(NOT_UTF8_MESSAGE.to_owned()))]);
 }
 
+#[test]
+fn unusable_second_header_ends_the_file() {
+    for header in ["id,synopsis,title", "video_id,synopsis,label"] {
+        let text = format!("video_id,title,synopsis\n{ID},a,b\n{header}\n{ID},b,a\n");
+        let message = read_all(Format::Csv, text.as_bytes())
+            .unwrap_err()
+            .to_string();
+        assert!(message.contains("line 3: "), "{message}");
+        assert!(
+            message.contains("the rest of the file was not read"),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn formula_after_an_invisible_character_is_marked_as_text() {
+    for text in ["\0=1", "\u{feff}=1", "\u{1}\u{feff} @a", "'\0=1"] {
+        let cell = csv_cell::encode_text(text);
+        assert_eq!(cell, format!("'{text}"));
+        assert_eq!(csv_cell::decode_text(&cell), text);
+    }
+}
+
 const AWKWARD_TEXT: &str = "[-=+@'\", ;|\\[\\](){}\\\\\r\n\taé]{0,6}";
 
 proptest! {

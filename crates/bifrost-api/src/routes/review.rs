@@ -18,6 +18,7 @@ use crate::extract::{JsonBody, Readable};
 use crate::parse_video_id;
 use crate::problem::ApiResult;
 use crate::state::ApiState;
+use crate::video_aliases::resolve_alias;
 
 pub(super) fn create_router() -> Router<ApiState> {
     Router::new()
@@ -64,10 +65,13 @@ async fn list_review_queue(
     Query(query): Query<ReviewQuery>,
     _: Readable,
 ) -> ApiResult<Json<Value>> {
+    let video = query.video.as_deref().map(parse_video_id).transpose()?;
     let filter = ReviewFilter {
         is_proposal: query.kind.map(|kind| kind == ReviewKind::Proposal),
         author: query.author,
-        video: query.video.as_deref().map(parse_video_id).transpose()?,
+        video: video
+            .map(|video| resolve_alias(state.get_reader(), video))
+            .transpose()?,
         author_class: query.author_class,
     };
     let page = state

@@ -25,7 +25,7 @@ import { h, setChildren } from "../dom.js";
 import { fetchOwnEdits, findSubmittedEdit, formatComparable } from "../submitted-edit.js";
 import { formatTags, parseTags } from "../tags.js";
 
-/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean, sentTexts?: SentText[], previousEditId?: string}} Draft */
+/** @typedef {{base: Version | null, description: Description, summary: string, isProtected: boolean, isProtectChosen?: boolean, sentTexts?: SentText[], previousEditId?: string}} Draft */
 /** @typedef {Description & {isProtected: boolean}} SentText */
 
 // Drafts survive a reload and a visit to another page, but not the tab.
@@ -128,7 +128,7 @@ async function loadForm(page) {
     checked: base !== null,
   });
   let isProtectChosen = false;
-  protect.addEventListener("change", () => (isProtectChosen = true));
+  protect.addEventListener("input", () => (isProtectChosen = true));
   const wasProtected = (winner ?? (await fetchDeletion(page.id)))?.protected === true;
   protect.checked ||= wasProtected;
   const isProposal = !isModerator() && wasProtected;
@@ -142,6 +142,7 @@ async function loadForm(page) {
       description: fields.getDescription(),
       summary: summary.value,
       isProtected: protect.checked,
+      isProtectChosen,
       sentTexts,
       previousEditId,
     });
@@ -249,6 +250,7 @@ async function loadForm(page) {
   const draft = await loadDraft(draftKey, resolvedId ?? acceptedId, winner);
   if (draft) [base, summary.value, protect.checked] = [draft.base, draft.summary, draft.isProtected];
   fields.setDescription(draft?.description ?? winner ?? EMPTY_DESCRIPTION);
+  isProtectChosen = draft?.isProtectChosen ?? false;
   sentTexts = draft?.sentTexts ?? [];
   if (sentTexts.length) previousEditId = draft?.previousEditId;
   const conflictId = sessionStorage.getItem(draftKey) ? null : resolvedId;

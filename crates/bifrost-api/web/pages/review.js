@@ -44,9 +44,9 @@ const AUTHOR_CLASSES = {
 
 /** @param {ReviewRow} row */
 function renderRowActions(row) {
-  const submitDecision = async (/** @type {"accept" | "reject"} */ action, reason = "") => {
+  const submitDecision = async (/** @type {"accept" | "reject"} */ action, reason = "", options = {}) => {
     const editId = row.item.edit.edit_id;
-    const body = { reason, expect_queued: action === "accept" || undefined };
+    const body = { reason, expect_queued: action === "accept" || undefined, ...options };
     try {
       row.decision = (await sendJson("POST", `/v1/review/${editId}/${action}`, body)).decision;
     } catch (error) {
@@ -62,16 +62,23 @@ function renderRowActions(row) {
     openReasonDialog("Reject", h("p", {}, "The author sees the decision and its reason."), (reason) =>
       submitDecision("reject", reason),
     );
+  const openDeletionDialog = () => {
+    const { winner, edit } = row.item;
+    const question = h("p", {}, "The description changed after the author asked for its deletion. Delete it anyway?");
+    openReasonDialog("Delete", [question, renderDiff(winner, edit)], (reason) =>
+      submitDecision("accept", reason, { resolution: {}, parent: winner?.edit_id, expect_absent: !winner }),
+    );
+  };
+  const { deleted, video_id, edit_id } = row.item.edit;
+  const resolveButton = deleted
+    ? renderButton("Resolve", openDeletionDialog, "small primary")
+    : renderLinkButton("Resolve", `#/videos/${video_id}/edit?accept=${edit_id}`, "small primary");
   const actions =
     row.decision || !row.isQueued
       ? renderBadge(row.decision ?? "no longer waiting", row.decision === "accepted" ? "success" : "neutral")
       : [
           row.item.merged?.conflicts.length
-            ? renderLinkButton(
-                "Resolve",
-                `#/videos/${row.item.edit.video_id}/edit?accept=${row.item.edit.edit_id}`,
-                "small primary",
-              )
+            ? resolveButton
             : renderButton("Accept", () => submitDecision("accept"), "small primary"),
           renderButton("Reject", openRejectDialog, "small"),
         ];

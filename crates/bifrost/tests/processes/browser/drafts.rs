@@ -339,3 +339,51 @@ fn form_of_an_accepted_edit_publishes_later_input() -> Result<()> {
         }],
     )
 }
+
+#[test]
+fn conflicting_deletion_is_accepted_as_a_deletion() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let path = format!("/v1{}", scenario.get_video_route(0));
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Fixed" }))?;
+            scenario.wait_for_winner(AUTHOR, 0, |winner| winner["protected"] == true)?;
+            scenario.call_api(AUTHOR, "DELETE", &path, None)?;
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Second" }))?;
+            let browser = scenario.show_route(MODERATOR, "/review")?;
+            browser.press_control("Resolve")?;
+            browser.wait_for_text("Delete it anyway?")?;
+            scenario.patch_video(MODERATOR, 0, json!({ "title": "Unseen" }))?;
+            browser.press_control("Delete")?;
+            browser.wait_for_text("no longer")?;
+            assert_eq!(
+                scenario.call_api(MODERATOR, "GET", &path, None)?["title"],
+                "Unseen"
+            );
+            browser.press_control("Cancel")?;
+            browser.wait_for_text("Unseen")?;
+            browser.press_control("Resolve")?;
+            browser.press_control("Delete")?;
+            browser.wait_for_text("accepted")?;
+            let history = scenario.call_api(MODERATOR, "GET", &format!("{path}/history"), None)?;
+            assert_eq!(history["versions"][0]["deleted"], true);
+            Ok(())
+        }],
+    )
+}
+
+#[test]
+fn chosen_protection_survives_a_reload() -> Result<()> {
+    run_scenario(
+        ROLES,
+        &[|scenario| {
+            let browser = open_form(scenario, MODERATOR)?;
+            browser.type_text("protect", "  ")?;
+            browser.reload_page()?;
+            browser.press_control("Publish")?;
+            scenario
+                .wait_for_winner(OTHER, 0, |winner| winner["protected"] == true)
+                .map(drop)
+        }],
+    )
+}

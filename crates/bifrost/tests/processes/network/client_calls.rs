@@ -352,3 +352,16 @@ async fn protected_description_of_a_hybrid_torrent_follows_a_protected_deletion(
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn review_queue_is_filtered_by_either_id_of_a_hybrid_torrent() -> Result<()> {
+    let cluster = launch_cluster(&[(Role::Moderator, 2), (Role::Member, 4)]).await?;
+    let [first_id, second_id] = identify_hybrid_torrent(&cluster).await?;
+    read_text(&cluster, 0, &format!("fix {first_id} --title Tide"))?;
+    cluster.wait_for_convergence(TIMEOUT).await?;
+    read_text(&cluster, AUTHOR, &format!("edit {first_id} --title Tides"))?;
+    wait_until_value(&cluster, [READER], "review", "/total_count", 1.into()).await?;
+    let path = format!("/v1/review?video={second_id}");
+    assert_eq!(get_json(&cluster, READER, &path).await?["total_count"], 1);
+    Ok(())
+}
