@@ -103,8 +103,10 @@ impl Scenario {
         config.catalog = (0..[0, 3, 3, 300][rng.random_range(0..4)])
             .map(|number| (make_video(number), make_unique_body(&format!("v{number}"))))
             .collect();
-        config.peer_config.sync.disk_marker = Some(0);
         let is_restore_detectable = rng.random_bool(0.6);
+        // Without a marker, a peer does not even detect a wipe.
+        let has_disk_marker = is_restore_detectable || !seed.is_multiple_of(3);
+        config.peer_config.sync.disk_marker = has_disk_marker.then_some(0);
         // Otherwise a community with an empty catalog starts as if all peers had lost their disks.
         config.peer_config.sync.is_new_identity = !is_restore_detectable;
         config.leaks_member_invite = true;
@@ -323,13 +325,16 @@ impl Scenario {
         self.run_command(index, text, |peer| peer.assume_current());
     }
 
-    /// Without `kept_marker`, the disk gets a new marker.
+    /// Without `kept_marker`, the disk gets a new marker if the seed has markers.
     fn replace_disk(&mut self, index: usize, snapshot: &Snapshot, kept_marker: Option<u64>) {
         self.log(format_args!("replace the disk of peer {index}"));
         self.simulation.restore(index, snapshot);
         let marker = self.rng.random();
         self.simulation.configure(index, |config, _| {
-            config.sync.disk_marker = kept_marker.or(Some(marker));
+            // An owner with an empty store and no marker would take itself for the founder.
+            if config.sync.disk_marker.is_some() || index == 0 {
+                config.sync.disk_marker = kept_marker.or(Some(marker));
+            }
             config.sync.is_new_identity = false;
         });
         self.checker.record_disk_loss(&self.simulation, index);
@@ -502,7 +507,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn wiped_peer_detects_its_disk_loss_with_every_seed() {
+    fn wiped_owner_detects_its_disk_loss_with_every_seed() {
         for seed in 0..20 {
             let mut scenario = Scenario::new(seed, &[]);
             scenario.inject_fault(FaultKind::Wipe, 0).unwrap();

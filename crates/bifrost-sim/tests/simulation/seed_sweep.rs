@@ -217,7 +217,6 @@ fn unblock_reinstates_no_future_dated_edit_in_seed_2612() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: GenerationHasCause")]
 fn every_generation_has_a_cause_in_seed_3971() {
-    run_seed(3971, &[]).unwrap_or_else(|violation| panic!("known issue: {violation}"));
+    run_seed(3971, &[]).unwrap();
 }

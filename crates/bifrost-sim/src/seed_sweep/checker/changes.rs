@@ -58,7 +58,11 @@ pub(super) fn check_change(
     let mut missing_changes = Difference::compute(ledger, &copy).0;
     missing_changes.retain(|(word, is_added)| words.contains(word) != *is_added);
     missing_changes.retain(|(word, _)| !edit.body.deleted || *word == ABSENCE_WORD);
-    let is_included = missing_changes.is_empty();
+    let is_protected = |copy: Option<&EditCopy>| copy.is_some_and(|copy| copy.is_protected);
+    let has_protection = [ledger.get_parent(&copy), winner.as_deref()]
+        .map(is_protected)
+        .contains(&copy.is_protected);
+    let is_included = missing_changes.is_empty() && has_protection;
     // In the title and the synopsis, the new word stands for the whole replacement.
     let base_tags = (ledger.get_parent(&copy)).map_or(&[][..], |parent| &parent.edit.body.tags);
     missing_changes.retain(|(word, is_added)| *is_added || base_tags.iter().any(|tag| tag == word));
@@ -98,7 +102,8 @@ pub(super) fn check_change(
     });
     let is_true = match report.outcome {
         Outcome::Included | Outcome::Reapplied => is_included,
-        Outcome::Changed => true,
+        // A deletion lacks the words that the edit removed, and still replaces the edit.
+        Outcome::Changed => !is_included || words.contains(ABSENCE_WORD) && !edit.body.deleted,
         // Without faults, only an endorsement or a review can be outstanding.
         Outcome::Waiting if is_postponed || accepted_as.is_some_and(|id| id != attempt_id) => true,
         Outcome::Waiting => !(ledger.disks[submission.author].list_copies(video))

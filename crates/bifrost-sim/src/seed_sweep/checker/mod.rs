@@ -208,7 +208,8 @@ impl Checker {
             .check_update(simulation, &self.ledger, &update)?;
         self.scopes
             .check_update(simulation, &self.ledger, &update)?;
-        self.versions.check_update(&self.ledger, &update)?;
+        self.versions
+            .check_update(simulation, &self.ledger, &update)?;
         for Observation { peer, kind, time } in simulation.take_observations() {
             let _span =
                 tracing::info_span!("peer", index = peer, time_ms = time.as_millis()).entered();

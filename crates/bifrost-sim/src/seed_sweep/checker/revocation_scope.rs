@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bifrost_record::{RecordId, Revocation, RevocationCommand, Target};
+use bifrost_record::{RecordId, Revocation, RevocationCommand};
 
 use super::CheckResult;
 use super::ledger::{Ledger, Update};
@@ -28,8 +28,6 @@ impl ScopeChecker {
                 (ledger.videos.keys())
                     .flat_map(|video| ledger.list_video_copies(*video))
                     .flat_map(|copy| copy.list_parts().copied())
-                    // Known issue: an unblock of the allowance goes by dates alone.
-                    .filter(|part| !oracle.is_under_target(part, Target::GuestAllowance))
                     .filter(|part| oracle.is_covered_by(part, id) == Some(true))
                     .collect()
             });

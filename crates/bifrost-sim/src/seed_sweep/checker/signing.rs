@@ -186,7 +186,7 @@ impl SigningChecker {
                 _ => {
                     !is_covered
                         || disk.previous_oracle.is_part_revoked(part)
-                            && is_rejected(simulation, part.id)
+                            && is_rejected(simulation, &revocation.issuer, part.id)
                 }
             };
             require!(
@@ -199,10 +199,10 @@ impl SigningChecker {
     }
 }
 
-/// Returns whether any peer stores a rejection of the edit `change_id`.
-fn is_rejected(simulation: &Simulation, change_id: EditId) -> bool {
+/// Returns whether the peer `issuer` stores a rejection of the edit `change_id`.
+fn is_rejected(simulation: &Simulation, issuer: &PeerId, change_id: EditId) -> bool {
     let key = [&[DECISION_PREFIX], &change_id.0[..]].concat();
-    (0..simulation.count_peers())
+    (simulation.find_index(issuer).into_iter())
         .filter_map(|index| {
             simulation
                 .get_store(index)
@@ -227,7 +227,7 @@ fn check_revoked_endorsement(
         require!(
             !is_covered(header)
                 && (!endorsement.iter().any(is_covered)
-                    || is_rejected(simulation, copy.edit.get_change_id())),
+                    || is_rejected(simulation, &revocation.issuer, copy.edit.get_change_id())),
             RevocationMatchesCommand,
             "{revocation:?} covers {}, which no moderator rejected",
             ledger.format_edit(&copy.edit)

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bifrost_protocol::store::StoreReader;
 use bifrost_record::{Edit, EditId, RecordId, VerifiedEdit, VideoId};
@@ -11,8 +12,12 @@ use super::ledger::{Ledger, Update, Version, format_video};
 use crate::Simulation;
 use crate::seed_sweep::oracle::{EditCopy, Rank};
 
+/// The time without a member after which a guest may take another guest's generation.
+const VOUCHER_TIMEOUT: Duration = Duration::from_secs(45);
+
 #[derive(Clone, Default)]
 struct PeerHistory {
+    start_time: Duration,
     /// The last version shown since the disk was replaced.
     shown: BTreeMap<VideoId, Version>,
     /// The edits shown since then that the peer's role records have never invalidated.
@@ -92,6 +97,7 @@ impl VersionChecker {
 
     pub fn record_start(&mut self, simulation: &Simulation, ledger: &Ledger, index: usize) {
         let peer = &mut self.peers[index];
+        peer.start_time = simulation.get_time();
         peer.recoverable.clear();
         for (&video, shown) in &peer.ever_shown {
             let winners: Option<Vec<_>> = (0..simulation.count_peers())
@@ -104,7 +110,12 @@ impl VersionChecker {
     }
 
     /// Checks the new generations, and applies the role changes.
-    pub fn check_update(&mut self, ledger: &Ledger, update: &Update) -> CheckResult {
+    pub fn check_update(
+        &mut self,
+        simulation: &Simulation,
+        ledger: &Ledger,
+        update: &Update,
+    ) -> CheckResult {
         for (index, interim_oracle) in update.interim_oracles.iter().cloned() {
             for copies in self.peers[index].unrevoked_edits.values_mut() {
                 copies.retain(|copy| {
@@ -131,9 +142,18 @@ impl VersionChecker {
                 })
             };
             let holders = &self.generation_holders[&(video, generation)];
+            let is_taken_without_member = || {
+                holders.len() > 1
+                    && simulation.get_time() >= self.peers[index].start_time + VOUCHER_TIMEOUT
+                    && (simulation.list_neighbors(index).into_iter().chain([index]))
+                        .all(|peer| !disk.oracle.is_member(ledger.keys[peer]))
+            };
             require!(
                 generation <= disk.oracle.epoch
-                    && (is_derived || is_signed() || holders.iter().any(is_vouched)),
+                    && (is_derived
+                        || is_signed()
+                        || holders.iter().any(is_vouched)
+                        || is_taken_without_member()),
                 GenerationHasCause,
                 "peer {index} takes generation {generation:#x} of video {} in epoch {:#x}, after {}",
                 format_video(video),
@@ -211,10 +231,13 @@ impl VersionChecker {
         for (video, shown, winners) in std::mem::take(&mut self.peers[index].recoverable) {
             let version = Version::read_durable(simulation, ledger, index, video);
             let min_rank = winners.iter().map(|winner| winner.rank).min();
+            // A revocation can lower the rank under a higher generation, or leave no version.
+            let is_revoked = winners.iter().any(|winner| ledger.was_ever_revoked(winner));
             require!(
-                (version.is_at_least(&shown) || !can_reach_member(simulation, ledger, index))
-                    && version.get_rank() >= min_rank.min(shown.get_rank())
-                    || winners.iter().any(|winner| ledger.was_ever_revoked(winner)),
+                (version.is_at_least(&shown)
+                    || is_revoked && version.copy.is_none()
+                    || !can_reach_member(simulation, ledger, index))
+                    && (version.get_rank() >= min_rank.min(shown.get_rank()) || is_revoked),
                 NoRegressionAfterDiskLoss,
                 "peer {index} is ready with {}, after {}",
                 version.format(ledger),

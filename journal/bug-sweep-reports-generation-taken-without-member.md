@@ -1,0 +1,13 @@
+# The seed sweep reported a generation that a guest may take
+
+**Found by.** A model that ran the sweep.
+
+**Symptom.** Seed 3971 failed `GenerationHasCause`.
+
+**Cause.** The checker, not the product. A guest that reaches no member for 45 s takes another guest's generation, and the checker
+knew only generations from a revocation, an edit or a member.
+
+**Fix.** The checker accepts such a generation only if another peer has stored it, neither the taker nor any of its neighbors is a member,
+and the taker has run for 45 s.
+
+**Test.** `every_generation_has_a_cause_in_seed_3971`.
